@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.22)
+project(Bellows VERSION 0.1.0 LANGUAGES C CXX)
+
+option(BELLOWS_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+
+include(cmake/Compiler.cmake)
+include(cmake/Layers.cmake)
+
+# Lowest first: a layer may use only those before it.
+foreach(layer base wire grid plan store protocol net ledger node cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
+    add_subdirectory(src/${layer})
+  endif()
+endforeach()
+
+if(BELLOWS_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  add_subdirectory(tests/unit)
+endif()

@@ -1,0 +1,9 @@
+# bellows_layer(NAME [LIBRARY...]) builds the folder's sources into the library bellows_NAME.
+function(bellows_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(bellows_${name} STATIC ${sources})
+  target_include_directories(bellows_${name} PUBLIC
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_link_libraries(bellows_${name} PUBLIC ${ARGN})
+endfunction()

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.hpp"
+#include "grid/partial.hpp"
+#include "grid/tiling.hpp"
+
+namespace bellows::grid {
+
+/// One of the directions in which this program's tiles exchange halos: 0 to side_count() - 1.
+using Side = std::uint32_t;
+
+/// What one tile gives to the halo of a neighbour.
+struct Face {
+  TileId tile = 0;  ///< The receiving tile.
+  Side side = 0;    ///< The side of the receiving tile that it lies on.
+  Step step = 0;
+  SharedBytes cells;  ///< Says which fields it holds. Never null, though it may hold none.
+};
+
+/// One field of one tile, without its halo.
+struct PackedField {
+  Step version = 0;  ///< The superstep that last changed it; zero for the start.
+  SharedBytes bytes;
+};
+
+/// What is to happen next, as the program decides between two supersteps.
+struct Decision {
+  std::optional<std::uint32_t> phase;  ///< None ends the job.
+  Bytes globals;
+  std::vector<std::string> output;  ///< The tiles' lines in tile order, then the decision's own.
+};
+
+/// A tile's cells in memory, with room for halos. One thread at a time may use it.
+class Tile {
+ public:
+  virtual ~Tile() = default;
+
+  virtual Step step() const = 0;
+  virtual Step version(std::uint32_t field) const = 0;
+
+  /// Fills one side's halo from a face of this tile's step.
+  virtual void absorb(const Face& face) = 0;
+
+  /// Runs superstep step() + 1. Every face of step() must have been absorbed. Throws Error, naming
+  /// the tile and the superstep, if the kernel throws.
+  virtual Partial compute(std::uint32_t phase, std::string_view globals) = 0;
+
+  /// One face for each neighbour, with the fields that changed in the last superstep; or with all
+  /// that any phase reads through a halo, if the tile has not computed since it was made.
+  virtual std::vector<Face> faces() const = 0;
+
+  virtual Bytes pack(std::uint32_t field) const = 0;
+
+  /// The rim: the halos of the fields that did not change in the last superstep. No face will
+  /// bring them again, so a seed must.
+  virtual Bytes pack_rim() const = 0;
+
+  /// Of every field's own cells. Halos do not count.
+  virtual std::uint64_t hash() const = 0;
+};
+
+/// A program bound to a tiling: all that the rest of the runtime knows of it. Thread-safe.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  virtual const Tiling& tiling() const = 0;
+  virtual std::uint32_t field_count() const = 0;  ///< Per-tile lists count as fields.
+  virtual Step expected_steps() const = 0;        ///< For progress bars; zero if unknown.
+
+  virtual Side side_count() const = 0;
+  virtual std::optional<TileId> neighbour(TileId tile, Side side) const = 0;
+
+  /// A tile's size when packed, and in memory with its halos. Neither counts per-tile lists.
+  virtual std::uint64_t packed_bytes(TileId tile) const = 0;
+  virtual std::uint64_t live_bytes(TileId tile) const = 0;
+
+  /// The tile at step zero. Throws Error if the program's start kernel throws.
+  virtual std::unique_ptr<Tile> start(TileId tile) const = 0;
+
+  /// Rebuilds a tile. `rim` may be empty. Throws Error if the sizes do not fit.
+  virtual std::unique_ptr<Tile> unpack(TileId tile, Step step, std::span<const PackedField> fields,
+                                       std::string_view rim) const = 0;
+
+  virtual Decision first_decision() const = 0;
+
+  /// Decides after superstep `step`, which ran `phase` with `globals`, from all tiles' partials
+  /// merged. Throws Error if the program does.
+  virtual Decision decide(Step step, std::uint32_t phase, std::string_view globals,
+                          const Partial& total) const = 0;
+};
+
+/// A job's digest is digest_text() of the wrapping sum of digest_term() over every field of every
+/// tile, where `hash` is hash_bytes() of the packed field. A sum can be taken in any order.
+std::uint64_t digest_term(TileId tile, std::uint32_t field, std::uint64_t hash);
+std::string digest_text(std::uint64_t sum, std::string_view globals);
+
+}  // namespace bellows::grid

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/types.hpp"
+
+namespace bellows::grid {
+
+/// How a grid is cut into tiles. Each dimension is split as evenly as it can be, so no tile is a
+/// sliver. Tiles are numbered with the first dimension varying fastest; unused dimensions have an
+/// extent of 1.
+class Tiling {
+ public:
+  using Triple = std::array<std::int64_t, 3>;
+
+  Tiling(Triple extent, std::array<bool, 3> periodic, Triple counts)
+      : extent_(extent), periodic_(periodic), counts_(counts) {}
+
+  const Triple& extent() const { return extent_; }
+  const std::array<bool, 3>& periodic() const { return periodic_; }
+  const Triple& counts() const { return counts_; }
+  TileId tile_count() const { return static_cast<TileId>(counts_[0] * counts_[1] * counts_[2]); }
+
+  Triple position(TileId tile) const {
+    return {tile % counts_[0], tile / counts_[0] % counts_[1], tile / counts_[0] / counts_[1]};
+  }
+  TileId tile_at(const Triple& position) const {
+    return static_cast<TileId>(position[0] + counts_[0] * (position[1] + counts_[1] * position[2]));
+  }
+
+  /// A tile's first cell, and one past its last.
+  Triple lower(TileId tile) const { return corner(tile, 0); }
+  Triple upper(TileId tile) const { return corner(tile, 1); }
+
+  std::int64_t cells(TileId tile) const {
+    const Triple from = lower(tile);
+    const Triple to = upper(tile);
+    return (to[0] - from[0]) * (to[1] - from[1]) * (to[2] - from[2]);
+  }
+
+  /// The tile one place away by `offset`; none beyond a fixed edge. It can be `tile` itself.
+  std::optional<TileId> neighbour(TileId tile, const std::array<int, 3>& offset) const {
+    Triple at = position(tile);
+    for (int d = 0; d < 3; ++d) {
+      at[d] += offset[d];
+      if (at[d] >= 0 && at[d] < counts_[d]) continue;
+      if (!periodic_[d]) return std::nullopt;
+      at[d] = (at[d] + counts_[d]) % counts_[d];
+    }
+    return tile_at(at);
+  }
+
+ private:
+  Triple corner(TileId tile, int shift) const {
+    Triple at = position(tile);
+    for (int d = 0; d < 3; ++d) at[d] = (at[d] + shift) * extent_[d] / counts_[d];
+    return at;
+  }
+
+  Triple extent_;
+  std::array<bool, 3> periodic_;
+  Triple counts_;
+};
+
+}  // namespace bellows::grid

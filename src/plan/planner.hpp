@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "base/types.hpp"
+#include "plan/problem.hpp"
+
+// Every function here is pure and deterministic.
+namespace bellows::plan {
+
+/// New owners: none on leavers, work balanced by speed, few bytes moved, each node's tiles compact.
+/// Gives nothing if the tiles do not fit in the nodes that stay, or none stays.
+std::optional<Assignment> choose_owners(const Problem& problem);
+
+/// Who holds each tile's second copy, among the nodes that own tiles in `owners`: on another host
+/// whenever there is one, spread evenly, each owner's over a few others, and where it is now if
+/// that is as good. Leavers are chosen only for lack of others. With one node, the owner itself.
+Assignment choose_keepers(const Problem& problem, const Assignment& owners);
+
+/// Owners after a loss, each among its tile's `holders` (never empty), so that no tile has to move
+/// before the job steps again. Tiles stay with Problem::owners (which holds kNobody for the lost)
+/// where that is a holder, except that a holder which stays is preferred to a leaver.
+Assignment choose_owners_among(const Problem& problem,
+                               const std::vector<std::vector<NodeIndex>>& holders);
+
+/// The `count` nodes, not leaving already, that are cheapest to drain; `spared` only if it must be.
+std::vector<NodeIndex> choose_leavers(const Problem& problem, std::size_t count, NodeIndex spared);
+
+/// How long the slowest node would compute in a superstep.
+Seconds step_time(const Problem& problem, const Assignment& owners);
+
+/// Whether the tiles fit in the memory of the nodes that stay. Cheap, unlike a plan.
+bool fits(const Problem& problem);
+
+struct ReleaseEstimate {
+  Seconds switched = 0;  ///< Until the leavers own nothing.
+  Seconds released = 0;  ///< Until the last of them is released.
+};
+
+/// How long draining the leavers will take if each link carries `link_bytes_per_s` of tiles and
+/// supersteps now take `step_s`. Cheap, unlike a plan.
+ReleaseEstimate estimate_release(const Problem& problem, double link_bytes_per_s, Seconds step_s,
+                                 bool with_save);
+
+}  // namespace bellows::plan

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+#include "grid/tiling.hpp"
+
+namespace bellows::plan {
+
+/// A position in Problem::nodes.
+using NodeIndex = std::uint32_t;
+inline constexpr NodeIndex kNobody = std::numeric_limits<NodeIndex>::max();
+
+/// One node for each tile.
+using Assignment = std::vector<NodeIndex>;
+
+struct Node {
+  double speed = 1;  ///< Work done in a second, by all its threads.
+  std::uint32_t threads = 1;
+  std::uint64_t capacity_bytes = std::numeric_limits<std::uint64_t>::max();  ///< For live tiles.
+  std::uint32_t host = 0;
+  std::uint32_t rack = 0;
+  bool leaving = false;
+  bool may_receive = true;  ///< If false it can keep or lose tiles, but gains none.
+  bool preemptible = false;
+};
+
+struct Problem {
+  grid::Tiling tiling;
+  std::vector<double> work;               ///< For each tile, in a superstep.
+  std::vector<std::uint64_t> bytes;       ///< For each tile: what moving it sends.
+  std::vector<std::uint64_t> live_bytes;  ///< For each tile: the memory that its owner needs.
+  std::vector<Node> nodes;
+  Assignment owners;         ///< Empty for a fresh layout.
+  Assignment keepers;        ///< Who holds the second copies now. May be empty or hold kNobody.
+  Assignment shadows;        ///< Where a tile can go for free. May be empty or hold kNobody.
+  std::vector<bool> frozen;  ///< Tiles that must stay with their owner. May be empty.
+};
+
+}  // namespace bellows::plan

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/types.hpp"
+#include "wire/message.pb.h"
+#include "wire/peer.hpp"
+
+namespace bellows::protocol {
+
+/// Work that may block or take long runs in one of these, each a queue with threads of its own.
+enum class Pool : std::uint8_t {
+  kCompute,     ///< Kernels. One thread for each of the node's.
+  kCopy,        ///< Packing, checksums and the shelf.
+  kPlan,        ///< The planner.
+  kCheckpoint,  ///< Checkpoints on shared disk.
+  kHistory,     ///< The history. One thread, in order.
+};
+
+struct Task {
+  Pool pool = Pool::kCopy;
+  const char* name = "";       ///< For traces.
+  std::optional<TileId> tile;  ///< For traces, and for a simulator to price the task.
+  /// Runs on one of the pool's threads, and shares nothing mutable with the protocol. Never throws.
+  std::function<void()> work;
+  /// Runs on the protocol's thread afterwards, with how long `work` took.
+  std::function<void(Seconds)> done;
+};
+
+/// The ledger holds one value for each job. Its stamp is never reused, so that a swap cannot be
+/// fooled by a ledger that was restored from an old copy.
+struct LedgerEntry {
+  std::string stamp;  ///< Empty if nothing has been written.
+  Bytes value;
+};
+
+/// Given what the ledger holds after the call; or nothing, within a few seconds, if it did not
+/// answer. A swap that got no answer may still take effect, even much later.
+using LedgerCallback = std::function<void(std::optional<LedgerEntry>)>;
+
+struct Outcome {
+  enum class Kind : std::uint8_t {
+    kDone,    ///< Released, or the job finished or was suspended: exit with zero.
+    kFailed,  ///< Exit with an error.
+    kFenced,  ///< Counted as lost: drop everything, and join again under a new id.
+  };
+  Kind kind = Kind::kDone;
+  std::string why;
+};
+
+/// All that the protocol asks of the outside, so that a process and a simulator run the same code.
+/// The protocol is single-threaded. No method calls back before it returns, and after each callback
+/// or batch of them the world calls Node::advance().
+class World {
+ public:
+  virtual ~World() = default;
+
+  virtual Seconds now() const = 0;        ///< Monotonic, from any origin.
+  virtual Seconds unix_time() const = 0;  ///< May be skewed, and may jump.
+
+  /// Messages to one peer on one lane arrive in order, or Node::link_failed() is called.
+  virtual void send(const wire::Peer& to, wire::Lane lane, wire::Message message) = 0;
+
+  /// Opens a connection ahead of its first message.
+  virtual void connect(const wire::Peer& to, wire::Lane lane) = 0;
+
+  /// Drops the connections to a node that has left, and whatever is queued on them.
+  virtual void disconnect(NodeId node) = 0;
+
+  virtual void run(Task task) = 0;
+
+  virtual void read_ledger(LedgerCallback callback) = 0;
+  virtual void swap_ledger(std::string expected_stamp, LedgerEntry next,
+                           LedgerCallback callback) = 0;
+
+  /// A line for the node's own log.
+  virtual void log(const std::string& line) = 0;
+
+  /// Ends this incarnation: the world delivers what was sent, briefly, and never calls back again.
+  virtual void stop(Outcome outcome) = 0;
+};
+
+}  // namespace bellows::protocol

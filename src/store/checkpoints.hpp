@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+#include "grid/engine.hpp"
+#include "store/disk.hpp"
+#include "store/shelf.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::store {
+
+/// A folder name that sorts by step, and that no other attempt shares.
+std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial);
+
+/// Reads single tiles out of a checkpoint. Thread-safe.
+class CheckpointReader {
+ public:
+  virtual ~CheckpointReader() = default;
+  virtual const wire::Manifest& manifest() const = 0;
+
+  /// Throws Error, naming the file, unless every byte is as it was written.
+  virtual std::vector<grid::PackedField> read(TileId tile) = 0;
+};
+
+/// The checkpoints in a job's folder. Every call may block, and throws Error when the disk fails.
+class Checkpoints {
+ public:
+  struct Listing {
+    std::vector<wire::Manifest> manifests;  ///< Newest first.
+    std::vector<std::string> damage;        ///< A line for each manifest that cannot be read.
+  };
+
+  explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
+
+  /// Writes one node's tiles, durably, holding one field in memory at a time.
+  void write_part(const std::string& name, NodeId writer, std::span<const Copy> copies) const;
+
+  /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
+  /// deletes all but the two newest, and what abandoned attempts before it left behind.
+  void publish(const wire::Manifest& manifest) const;
+
+  /// Deletes an attempt that was never published.
+  void abandon(const std::string& name) const;
+
+  /// Takes a checkpoint that failed to verify out of the listing, so that it never counts as one of
+  /// the two that are kept.
+  void condemn(const std::string& name) const;
+
+  Listing list() const;
+  std::unique_ptr<CheckpointReader> open(const std::string& name) const;
+
+ private:
+  std::shared_ptr<Disk> job_;
+};
+
+}  // namespace bellows::store

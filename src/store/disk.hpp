@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.hpp"
+
+namespace bellows::store {
+
+/// A folder, real or simulated. Paths are relative to it. Every call may block, is thread-safe, and
+/// throws Error, naming the file, when it fails.
+class Disk {
+ public:
+  class Writer {
+   public:
+    virtual ~Writer() = default;
+    virtual void append(std::string_view bytes) = 0;
+    virtual void sync() = 0;
+  };
+
+  virtual ~Disk() = default;
+
+  /// Makes a new file, and the folders above it. Gives null if the file exists already.
+  virtual std::unique_ptr<Writer> create(const std::string& path) = 0;
+
+  /// Gives fewer bytes only at the end of the file.
+  virtual Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) = 0;
+  virtual std::optional<std::uint64_t> size(const std::string& path) = 0;  ///< None if absent.
+  virtual std::vector<std::string> list(const std::string& folder) = 0;    ///< Sorted names.
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& path) = 0;  ///< With all that is in it, if it exists.
+
+  /// Makes the names in a folder durable.
+  virtual void sync_folder(const std::string& folder) = 0;
+};
+
+}  // namespace bellows::store

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/types.hpp"
+#include "store/disk.hpp"
+#include "wire/client.pb.h"
+#include "wire/peer.hpp"
+
+// A job's events, as JSON lines in its folder. Each coordinator writes a segment of its own, named
+// by its term, and starts it by sealing the one before: whatever a deposed coordinator adds later
+// is never read. Every call may block, and throws Error when the disk fails.
+namespace bellows::store {
+
+/// What the history has said so far, as far as a successor must know it.
+struct Summary {
+  std::uint64_t version = 0;      ///< The highest `version` of any event.
+  std::uint64_t layout = 0;       ///< The highest `layout`.
+  std::uint64_t resize = 0;       ///< The highest `resize`.
+  std::optional<Step> last_step;  ///< The highest of any `step` event; output up to it is logged.
+  std::optional<Step> saved;      ///< Of the last `saved` event, unless a `rollback` went below it.
+  Step checkpoint = 0;            ///< Of the last `checkpoint` event.
+};
+
+/// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.
+struct Head {
+  std::uint64_t term = 0;
+  wire::Peer coordinator;
+};
+
+std::optional<Head> read_head(Disk& job);
+
+/// The status that the last coordinator left, if the job ended or was suspended in the newest term.
+std::optional<wire::JobStatus> read_final_status(Disk& job);
+
+class HistoryWriter {
+ public:
+  virtual ~HistoryWriter() = default;
+
+  /// Of everything before this segment.
+  virtual const Summary& inherited() const = 0;
+
+  /// Appends all of the events or none, as readers and successors see it, and durably if `sync`.
+  /// After a failure the same events can be appended again, and appear once.
+  virtual void append(std::span<const wire::Event> events, bool sync) = 0;
+
+  /// Keeps a committed layout, with its nodes' names, for reports.
+  virtual void keep_layout(const wire::Record& record) = 0;
+
+  virtual void write_final_status(const wire::JobStatus& status) = 0;
+};
+
+/// Gives null if this term or a later one has a segment already: the caller has been deposed.
+std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Head& head);
+
+}  // namespace bellows::store

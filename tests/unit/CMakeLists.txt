@@ -1,0 +1,11 @@
+# One test program for each layer that has a folder here.
+file(GLOB layers LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *)
+foreach(layer ${layers})
+  if(TARGET bellows_${layer})
+    file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cpp)
+    add_executable(${layer}_test ${sources})
+    target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${layer}_test bellows_${layer} GTest::gmock GTest::gtest_main rapidcheck)
+    add_test(NAME ${layer} COMMAND ${layer}_test)
+  endif()
+endforeach()
