@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/world.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::ledger {
+
+using Entry = protocol::LedgerEntry;
+
+class Gateway;
+
+/// A job's entry in etcd: the site's if the settings name one, or else the job's private one, whose
+/// members are looked up in JOB/ledger again after every failure.
+///
+/// Calls block, and give nothing within a few seconds if no member answered. For one thread at a
+/// time.
+class Etcd {
+ public:
+  /// Makes no connection yet. Throws Error if the job's credentials cannot be read.
+  Etcd(const std::filesystem::path& job, const wire::Settings& settings);
+  ~Etcd();
+
+  /// Linearizable. The stamp is empty if nothing has been written.
+  std::optional<Entry> read();
+
+  /// Writes `next` if the stamp is `expected_stamp`, and gives what the ledger holds afterwards.
+  /// A swap that gave nothing may still take effect.
+  std::optional<Entry> swap(const std::string& expected_stamp, const Entry& next);
+
+  /// Why the last call gave nothing, in one line.
+  const std::string& error() const;
+
+ private:
+  std::unique_ptr<Gateway> gateway_;
+  std::string stamp_key_;
+  std::string value_key_;
+};
+
+}  // namespace bellows::ledger

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+
+namespace bellows::ledger {
+
+struct MemberOptions {
+  std::filesystem::path job;
+  std::string name = "first";
+  std::string listen = "127.0.0.1";
+};
+
+/// How to run one member of a job's private etcd.
+struct MemberLaunch {
+  std::vector<std::string> command;      ///< The first word is an absolute path.
+  std::vector<std::string> environment;  ///< NAME=VALUE: the whole of it, for execve.
+  std::string endpoint;                  ///< The URL at which clients will reach it.
+};
+
+/// Readies JOB/ledger for a member to start, and publishes its endpoint. The first name founds the
+/// ledger; a known name restarts from its data; a new name, or one whose data is lost, is added to
+/// the running members. The job's credentials must exist. Throws Error, also if that member is
+/// already running.
+MemberLaunch prepare_member(const MemberOptions& options);
+
+/// Blocks until the job's private ledger answers a linearizable read. Throws Error after `timeout`,
+/// or as soon as `keep_waiting` says no.
+void wait_until_healthy(
+    const std::filesystem::path& job, Seconds timeout,
+    const std::function<bool()>& keep_waiting = [] { return true; });
+
+}  // namespace bellows::ledger

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace bellows::node {
+
+/// How one node runs. What is empty or zero gets its default when the node starts. Paths must be
+/// absolute, since the program runs in the job's directory.
+struct Options {
+  std::string job;
+  std::string name;         ///< Default: HOST-PID.
+  std::string listen;       ///< A host name, IP address or interface. Default: loopback.
+  std::string bulk_listen;  ///< The same, for the bulk lane. Default: as `listen`.
+  std::string host_id;      ///< Default: the host name.
+  std::string rack;
+  std::string scratch;             ///< Gets a private subfolder. Default: the temporary folder.
+  std::uint32_t threads = 0;       ///< Default: all the cores that the process may use.
+  std::uint64_t memory_bytes = 0;  ///< Default: the cgroup's limit, or the machine's memory.
+  double link_mbit = 0;
+  bool preemptible = false;
+  std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file to keep them in.
+  std::string trace;    ///< A file for a Chrome trace.
+};
+
+/// A program that finds this variable set to encode_options() runs as a node.
+inline constexpr const char* kNodeVariable = "BELLOWS_NODE";
+
+std::string encode_options(const Options& options);
+
+/// Throws Error.
+Options decode_options(std::string_view text);
+
+}  // namespace bellows::node
