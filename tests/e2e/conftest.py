@@ -1,0 +1,36 @@
+"""Fixtures for tests that run real jobs. BELLOWS_BIN names the programs' folder."""
+
+import contextlib
+import itertools
+
+import pytest
+from harness import Job
+
+
+@pytest.fixture
+def new_job(tmp_path):
+    """Makes jobs whose processes are ended with the test."""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as jobs:
+        yield lambda: jobs.enter_context(Job(tmp_path / str(next(numbers))))
+
+
+@pytest.fixture
+def job(new_job):
+    return new_job()
+
+
+@pytest.fixture(scope="session")
+def reference(tmp_path_factory):
+    """Gives the digest of an undisturbed run of a command on one node."""
+    digests = {}
+
+    def digest(command, **options):
+        key = (command, *sorted(options.items()))
+        if key not in digests:
+            with Job(tmp_path_factory.mktemp("reference")) as fixed:
+                fixed.run(1, command, threads=2, **options)
+                digests[key] = fixed.digest()
+        return digests[key]
+
+    return digest

@@ -1,0 +1,66 @@
+"""Processes that a test owns. Each is ended by its id, and none outlives the test."""
+
+import subprocess
+import time
+from pathlib import Path
+
+# How long anything may take before it counts as hung. Tests wait for conditions, never for this.
+PATIENCE_S = 120
+
+
+def wait_until(condition, what, timeout=PATIENCE_S):
+    """Polls until `condition()` is true, and returns its value."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+        time.sleep(0.02)
+    return value
+
+
+def is_alive(pid):
+    """False also for a process that has ended but has not been reaped."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except OSError:
+        return False
+
+
+def children_of(pid):
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for path in lists for child in path.read_text().split()]
+
+
+class Process:
+    """A command in the background, with its output in files."""
+
+    def __init__(self, command, log_stem, env=None):
+        self._out = Path(f"{log_stem}.out")
+        self._err = Path(f"{log_stem}.err")
+        with self._out.open("w") as out, self._err.open("w") as err:
+            self._popen = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=out, stderr=err, env=env
+            )
+        self.pid = self._popen.pid
+
+    @property
+    def stdout(self):
+        return self._out.read_text()
+
+    @property
+    def stderr(self):
+        return self._err.read_text()
+
+    @property
+    def running(self):
+        return self._popen.poll() is None
+
+    def signal(self, number):
+        self._popen.send_signal(number)
+
+    def wait(self, timeout=PATIENCE_S):
+        """Returns the exit code."""
+        return self._popen.wait(timeout)
+
+    def kill(self):
+        self._popen.kill()
+        self._popen.wait()

@@ -1,0 +1,12 @@
+"""Where the programs under test are."""
+
+import os
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[3]
+BIN = Path(os.environ.get("BELLOWS_BIN", ROOT / "build" / "bin")).resolve()
+
+
+def program(name, *args):
+    """The command line of a built program."""
+    return (str(BIN / name), *map(str, args))
