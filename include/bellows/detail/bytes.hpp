@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "bellows/detail/definition.hpp"
+
+namespace bellows::detail {
+
+/// Padding holds whatever the stack did, which would make equal states hash differently.
+template <class T>
+void clear_padding([[maybe_unused]] std::byte* elements, [[maybe_unused]] std::size_t count) {
+#if __has_builtin(__builtin_clear_padding)
+  for (std::size_t i = 0; i < count; ++i) {
+    __builtin_clear_padding(reinterpret_cast<T*>(elements) + i);
+  }
+#endif
+}
+
+template <class T>
+std::string to_bytes(T value) {
+  clear_padding<T>(reinterpret_cast<std::byte*>(&value), 1);
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+/// The runtime has checked the size of `bytes`.
+template <class T>
+T from_bytes(std::string_view bytes) {
+  T value;
+  std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof value);
+  return value;
+}
+
+template <class T>
+std::string type_name() {
+  const std::string bits = std::to_string(8 * sizeof(T));
+  if (std::is_floating_point_v<T> && sizeof(T) <= 8) return "f" + bits;
+  if (std::is_integral_v<T> && sizeof(T) <= 8) return (std::is_signed_v<T> ? "i" : "u") + bits;
+  return "opaque";
+}
+
+template <class T>
+grid::FieldSpec field_spec(std::string name) {
+  static_assert(std::is_trivially_copyable_v<T>, "the runtime moves a field by copying its bytes");
+  static_assert(alignof(T) <= alignof(std::max_align_t), "over-aligned types are not supported");
+  constexpr bool kMayHavePadding = !std::is_arithmetic_v<T> || sizeof(T) > 8;
+  return {.name = std::move(name),
+          .type = type_name<T>(),
+          .element_bytes = sizeof(T),
+          .per_tile = false,
+          .outside = {},
+          .clear_padding = kMayHavePadding ? &clear_padding<T> : nullptr};
+}
+
+}  // namespace bellows::detail

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "bellows/detail/definition.hpp"
+#include "bellows/handles.hpp"
+#include "bellows/tile.hpp"
+#include "bellows/vectorise.hpp"
+
+namespace bellows {
+
+/// Declares what a phase touches, and last its kernel. Whatever it changes it may also read. A
+/// field that it does not change costs no halo traffic and is not saved again.
+template <class Globals>
+class [[nodiscard]] PhaseBuilder {
+ public:
+  PhaseBuilder(grid::Definition& definition, std::uint32_t id) : definition_(definition), id_(id) {}
+
+  template <class T>
+  PhaseBuilder& reads(Field<T> field, Halo halo) {
+    spec().uses.push_back({field.id, grid::Access::kRead, halo});
+    return *this;
+  }
+
+  /// Fields, with no halo, or tile lists. So also for the next three.
+  template <class... Handles>
+  PhaseBuilder& reads(Handles... handles) {
+    return use(grid::Access::kRead, id_of(handles)...);
+  }
+
+  /// The kernel fills a new copy, while Tile::read() still shows the old. The copy begins as zeros,
+  /// or for a list, empty.
+  template <class... Handles>
+  PhaseBuilder& writes(Handles... handles) {
+    return use(grid::Access::kWrite, id_of(handles)...);
+  }
+
+  /// As writes(), but the kernel promises to write every cell, so the copy is not cleared first.
+  /// Check mode catches a broken promise.
+  template <class... Handles>
+  PhaseBuilder& overwrites(Handles... handles) {
+    return use(grid::Access::kOverwrite, id_of(handles)...);
+  }
+
+  /// The kernel changes them in place. Cells that it leaves alone keep their values.
+  template <class... Handles>
+  PhaseBuilder& updates(Handles... handles) {
+    return use(grid::Access::kUpdate, id_of(handles)...);
+  }
+
+  /// After the kernel the two fields trade values, at no cost. For leapfrog schemes: update
+  /// `previous` in place to hold the next values, and swap it with `current`.
+  template <class T>
+  PhaseBuilder& swaps(Field<T> first, Field<T> second) {
+    spec().swaps.emplace_back(first.id, second.id);
+    return reads(first, second);
+  }
+
+  template <class... Reductions>
+  PhaseBuilder& reduces(Reductions... reductions) {
+    (spec().reductions.push_back(reduction_id(reductions)), ...);
+    return *this;
+  }
+
+  /// `function` takes a Tile<Globals>&, and must be a pure function of it.
+  template <class Function>
+  Phase kernel(Function function) {
+    spec().kernel = [function = std::move(function)](grid::KernelContext& context) {
+      Tile<Globals> tile(context);
+      detail::call_vectorised(function, tile);
+    };
+    return Phase{id_};
+  }
+
+ private:
+  template <class T>
+  static std::uint32_t id_of(Field<T> field) {
+    return field.id;
+  }
+  template <class T>
+  static std::uint32_t id_of(TileList<T> list) {
+    return list.id;
+  }
+  template <class T>
+  static std::uint32_t reduction_id(Reduction<T> reduction) {
+    return reduction.id;
+  }
+  template <class T>
+  static std::uint32_t reduction_id(ArrayReduction<T> reduction) {
+    return reduction.id;
+  }
+
+  template <class... Ids>
+  PhaseBuilder& use(grid::Access access, Ids... ids) {
+    (spec().uses.push_back({ids, access}), ...);
+    return *this;
+  }
+
+  grid::PhaseSpec& spec() { return definition_.phases[id_]; }
+
+  grid::Definition& definition_;
+  std::uint32_t id_;
+};
+
+}  // namespace bellows

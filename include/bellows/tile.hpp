@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <type_traits>
+
+#include "bellows/detail/bytes.hpp"
+#include "bellows/detail/definition.hpp"
+#include "bellows/geometry.hpp"
+#include "bellows/handles.hpp"
+#include "bellows/view.hpp"
+
+namespace bellows {
+
+/// All that a kernel may depend on, and all that it may change. A kernel runs on many threads at
+/// once, and may run more than once for the same tile and superstep. Asking for anything that the
+/// phase did not declare throws.
+template <class Globals>
+class Tile {
+ public:
+  explicit Tile(grid::KernelContext& context)
+      : context_(context), globals_(detail::from_bytes<Globals>(context.globals)) {}
+
+  const Box& box() const { return context_.box; }
+  const Globals& globals() const { return globals_; }
+
+  /// The number of this superstep, counting from one. Zero in a start kernel.
+  std::uint64_t step() const { return context_.step; }
+
+  /// Calls `visit(i, j, k)` for each of the tile's own cells, in memory order.
+  template <class Visit>
+  void for_each(Visit&& visit) const {
+    box().for_each(visit);
+  }
+
+  /// The field as the last superstep left it, with the halo that the phase declared. If the phase
+  /// `updates` the field, this is the same memory as write() gives.
+  template <class T>
+  View<const T> read(Field<T> field) const {
+    return view<const T>(context_.read(field.id));
+  }
+
+  /// Where the field's new values go. Only the tile's own cells may be written.
+  template <class T>
+  View<T> write(Field<T> field) {
+    return view<T>(context_.write(field.id));
+  }
+
+  template <class T>
+  std::span<const T> read(TileList<T> list) const {
+    const auto& bytes = context_.read_list(list.id);
+    return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
+  }
+
+  template <class T>
+  ListView<T> write(TileList<T> list) {
+    return ListView<T>(context_.write_list(list.id));
+  }
+
+  /// Combines `value` into this tile's partial. Keep a local total in a loop, and call this once.
+  template <class T>
+  void reduce(Reduction<T> reduction, std::type_identity_t<T> value) {
+    T& partial = *reinterpret_cast<T*>(context_.partial(reduction.id));
+    if (reduction.combine == Combine::kSum) {
+      partial += value;
+    } else if (reduction.combine == Combine::kMin ? value < partial : value > partial) {
+      partial = value;
+    } else if (value != value) {
+      partial = value;  // A NaN must not go unnoticed.
+    }
+  }
+
+  /// This tile's partials, to combine values into. Each begins as the identity: zero for a sum.
+  template <class T>
+  std::span<T> partial(ArrayReduction<T> reduction) {
+    return {reinterpret_cast<T*>(context_.partial(reduction.id)), reduction.size};
+  }
+
+  /// Adds a line to the job's output, once however often the kernel runs. A tile may emit 16 KiB
+  /// in a superstep.
+  void emit(std::string_view line) { context_.emit(line); }
+
+ private:
+  template <class T>
+  View<T> view(const grid::RawView& raw) const {
+    return {reinterpret_cast<T*>(raw.first), box().lower, raw.stride_j, raw.stride_k};
+  }
+
+  grid::KernelContext& context_;
+  Globals globals_;
+};
+
+}  // namespace bellows

@@ -1,0 +1,47 @@
+#pragma once
+
+// A kernel given to a phase is compiled twice, for plain x86-64 and for AVX2, along with all that
+// can be inlined into it; each node runs the widest that it can. The bits are the same, because
+// Bellows::bellows compiles programs with -ffp-contract=off and never with -ffast-math.
+
+#ifdef __FAST_MATH__
+#error "-ffast-math makes results depend on the processor, so tiles could not move between nodes"
+#endif
+
+/// Put before a function in another file, C or C++, to give it the same two versions. It must not
+/// throw. Sanitizers cannot run the resolver that picks a version, so they get the plain one.
+#if defined(__x86_64__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+#define BELLOWS_VECTORISED __attribute__((target_clones("avx2", "default")))
+#else
+#define BELLOWS_VECTORISED
+#endif
+
+/// Put before a loop in which no iteration reads what another writes. A wide stencil needs it: the
+/// compiler gives up on vectorising when there are more than ten possible overlaps to rule out.
+#ifdef __clang__
+#define BELLOWS_INDEPENDENT _Pragma("clang loop vectorize(assume_safety)")
+#else
+#define BELLOWS_INDEPENDENT _Pragma("GCC ivdep")
+#endif
+
+#ifdef __cplusplus
+namespace bellows::detail {
+
+#ifdef __x86_64__
+template <class Function, class Argument>
+[[gnu::target("avx2"), gnu::flatten]] void call_with_avx2(const Function& function,
+                                                          Argument& argument) {
+  function(argument);
+}
+#endif
+
+template <class Function, class Argument>
+void call_vectorised(const Function& function, Argument& argument) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return call_with_avx2(function, argument);
+#endif
+  function(argument);
+}
+
+}  // namespace bellows::detail
+#endif
