@@ -13,7 +13,8 @@
 
 namespace bellows::store {
 
-/// A folder name that sorts by step, and that no other attempt shares.
+/// A folder name that sorts by step, and that no other attempt shares. Serials must rise within a
+/// term: checkpoints count as newer by term and serial, since a rollback makes steps go down.
 std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial);
 
 /// Reads single tiles out of a checkpoint. Thread-safe.
@@ -43,7 +44,7 @@ class Checkpoints {
   /// deletes all but the two newest, and what abandoned attempts before it left behind.
   void publish(const wire::Manifest& manifest) const;
 
-  /// Deletes an attempt that was never published.
+  /// Deletes an attempt that was never published. One that was is left alone.
   void abandon(const std::string& name) const;
 
   /// Takes a checkpoint that failed to verify out of the listing, so that it never counts as one of

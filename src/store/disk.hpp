@@ -12,7 +12,8 @@
 namespace bellows::store {
 
 /// A folder, real or simulated. Paths are relative to it. Every call may block, is thread-safe, and
-/// throws Error, naming the file, when it fails.
+/// throws Error, naming the file, when it fails. The folder itself is "". An absent folder lists as
+/// empty, and a rename replaces its target.
 class Disk {
  public:
   class Writer {

@@ -23,12 +23,14 @@ struct Summary {
   std::optional<Step> last_step;  ///< The highest of any `step` event; output up to it is logged.
   std::optional<Step> saved;      ///< Of the last `saved` event, unless a `rollback` went below it.
   Step checkpoint = 0;            ///< Of the last `checkpoint` event.
+
+  bool operator==(const Summary&) const = default;
 };
 
 /// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.
 struct Head {
   std::uint64_t term = 0;
-  wire::Peer coordinator;
+  wire::Peer coordinator;  ///< The address is empty until the segment has its header.
 };
 
 std::optional<Head> read_head(Disk& job);
@@ -44,7 +46,7 @@ class HistoryWriter {
   virtual const Summary& inherited() const = 0;
 
   /// Appends all of the events or none, as readers and successors see it, and durably if `sync`.
-  /// After a failure the same events can be appended again, and appear once.
+  /// After a failure the same events can be appended again, with more after them, and appear once.
   virtual void append(std::span<const wire::Event> events, bool sync) = 0;
 
   /// Keeps a committed layout, with its nodes' names, for reports.
@@ -53,7 +55,8 @@ class HistoryWriter {
   virtual void write_final_status(const wire::JobStatus& status) = 0;
 };
 
-/// Gives null if this term or a later one has a segment already: the caller has been deposed.
+/// Gives null if a later term has a segment already, or another node has one in this term: the
+/// caller has been deposed. After a failure it can be called again with the same head.
 std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Head& head);
 
 }  // namespace bellows::store

@@ -51,6 +51,11 @@ class Shelf {
 
   std::uint64_t bytes_in_memory() const;
   std::uint64_t bytes_on_disk() const;
+
+ private:
+  class Store;
+  class Item;
+  std::shared_ptr<Store> store_;
 };
 
 }  // namespace bellows::store

@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+bellows_layer(store bellows_wire)
+target_link_libraries(bellows_store PRIVATE $<BUILD_INTERFACE:nlohmann_json::nlohmann_json>)

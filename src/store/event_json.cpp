@@ -1,0 +1,85 @@
+#include "store/event_json.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "base/check.hpp"
+
+// Protocol Buffers' own JSON would put 64-bit numbers in quotes, and drop bytes that are not UTF-8.
+namespace bellows::store {
+namespace {
+
+using Field = google::protobuf::FieldDescriptor;
+
+std::string value_json(const wire::Event& event, const Field* field) {
+  const auto* fields = wire::Event::GetReflection();
+  switch (field->cpp_type()) {
+    case Field::CPPTYPE_UINT32:
+      return fmt::to_string(fields->GetUInt32(event, field));
+    case Field::CPPTYPE_UINT64:
+      return fmt::to_string(fields->GetUInt64(event, field));
+    case Field::CPPTYPE_BOOL:
+      return fmt::to_string(fields->GetBool(event, field));
+    case Field::CPPTYPE_DOUBLE: {
+      const double value = fields->GetDouble(event, field);
+      return std::isfinite(value) ? fmt::format("{:.6f}", value) : "null";
+    }
+    default:
+      BELLOWS_CHECK(field->cpp_type() == Field::CPPTYPE_STRING);
+      return json_string(fields->GetString(event, field));
+  }
+}
+
+void set_value(wire::Event& event, const Field* field, const nlohmann::json& value) {
+  const auto* fields = wire::Event::GetReflection();
+  const auto type = field->cpp_type();
+  if (type == Field::CPPTYPE_UINT32 && value.is_number_unsigned()) {
+    fields->SetUInt32(&event, field, value.get<std::uint32_t>());
+  } else if (type == Field::CPPTYPE_UINT64 && value.is_number_unsigned()) {
+    fields->SetUInt64(&event, field, value.get<std::uint64_t>());
+  } else if (type == Field::CPPTYPE_BOOL && value.is_boolean()) {
+    fields->SetBool(&event, field, value.get<bool>());
+  } else if (type == Field::CPPTYPE_DOUBLE && value.is_number()) {
+    fields->SetDouble(&event, field, value.get<double>());
+  } else if (type == Field::CPPTYPE_STRING && value.is_string()) {
+    fields->SetString(&event, field, value.get<std::string>());
+  }
+}
+
+}  // namespace
+
+std::string json_string(const std::string& text) {
+  const auto plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+  if (std::ranges::all_of(text, plain)) return '"' + text + '"';
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string event_json(const wire::Event& event) {
+  const Field* time = wire::Event::descriptor()->FindFieldByNumber(wire::Event::kTFieldNumber);
+  std::vector<const Field*> fields;
+  wire::Event::GetReflection()->ListFields(event, &fields);
+  std::string line = R"({"t":)" + value_json(event, time);
+  for (const Field* field : fields) {
+    if (field == time) continue;
+    line.append(",\"").append(field->name()).append("\":").append(value_json(event, field));
+  }
+  return line += '}';
+}
+
+std::optional<wire::Event> parse_event(std::string_view line) {
+  const auto object = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+  if (!object.is_object()) return std::nullopt;
+  wire::Event event;
+  for (const auto& item : object.items()) {
+    const Field* field = wire::Event::descriptor()->FindFieldByName(item.key());
+    if (field != nullptr) set_value(event, field, item.value());
+  }
+  if (event.event().empty()) return std::nullopt;
+  return event;
+}
+
+}  // namespace bellows::store

@@ -1,0 +1,95 @@
+#include "store/files.hpp"
+
+#include <charconv>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+
+namespace bellows::store {
+namespace {
+
+constexpr std::size_t kChecksumBytes = 16;
+
+std::string checksum(std::string_view bytes, std::string_view path) {
+  return fmt::format("{:016x}", hash_bytes(bytes, hash_bytes(path)));
+}
+
+}  // namespace
+
+Bytes with_checksum(Bytes bytes, std::string_view path) {
+  bytes += checksum(bytes, path);
+  return bytes;
+}
+
+Bytes without_checksum(Bytes bytes, std::string_view path) {
+  if (bytes.size() >= kChecksumBytes) {
+    const std::string_view body(bytes.data(), bytes.size() - kChecksumBytes);
+    if (bytes.ends_with(checksum(body, path))) {
+      bytes.resize(body.size());
+      return bytes;
+    }
+  }
+  throw Error("{} is truncated or damaged", path);
+}
+
+std::optional<Bytes> read_file(Disk& disk, const std::string& path) {
+  const auto size = disk.size(path);
+  if (!size) return std::nullopt;
+  return disk.read(path, 0, *size);
+}
+
+void replace_file(Disk& disk, const std::string& path, std::string_view tag,
+                  const std::function<void(Disk::Writer&)>& fill) {
+  const std::string draft = fmt::format("{}.{}.tmp", path, tag);
+  try {
+    auto file = disk.create(draft);
+    if (!file) {
+      disk.remove(draft);
+      file = disk.create(draft);
+    }
+    if (!file) throw Error("cannot write {}: another process is writing it", path);
+    fill(*file);
+    file->sync();
+    file.reset();
+    disk.rename(draft, path);
+  } catch (const Error&) {
+    try_remove(disk, draft);
+    throw;
+  }
+  sync_path(disk, path);
+}
+
+void replace_file(Disk& disk, const std::string& path, std::string_view tag,
+                  std::string_view bytes) {
+  replace_file(disk, path, tag, [&](Disk::Writer& file) { file.append(bytes); });
+}
+
+void sync_path(Disk& disk, std::string path) {
+  while (!path.empty()) {
+    const std::size_t slash = path.rfind('/');
+    path.resize(slash == std::string::npos ? 0 : slash);
+    disk.sync_folder(path);
+  }
+}
+
+bool try_remove(Disk& disk, const std::string& path) {
+  try {
+    disk.remove(path);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+std::vector<std::uint64_t> numbers_in(std::string_view name) {
+  std::vector<std::uint64_t> numbers;
+  const char* const end = name.data() + name.size();
+  for (const char* at = name.data();;) {
+    const auto [next, error] = std::from_chars(at, end, numbers.emplace_back());
+    if (error != std::errc() || (next != end && *next != '-')) return {};
+    if (next == end) return numbers;
+    at = next + 1;
+  }
+}
+
+}  // namespace bellows::store

@@ -1,0 +1,201 @@
+#include "store/history.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.hpp"
+#include "store/event_json.hpp"
+#include "store/files.hpp"
+#include "store/segment.hpp"
+#include "wire/record_codec.hpp"
+
+// Two rules let readers know what no seal can cut off. An opener creates its segment before it
+// reads the one it seals. And a writer looks for a later segment before each write, and falls
+// silent if there is one: so a batch with anything after it was whole before any successor looked.
+namespace bellows::store {
+namespace {
+
+void include(Summary& summary, const wire::Event& event) {
+  summary.version = std::max(summary.version, event.version());
+  summary.layout = std::max(summary.layout, event.layout());
+  summary.resize = std::max(summary.resize, event.resize());
+  const std::string& kind = event.event();
+  if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
+  if (kind == "saved") summary.saved = event.step();
+  if (kind == "rollback" && summary.saved > event.step()) summary.saved.reset();
+  if (kind == "checkpoint") summary.checkpoint = event.step();
+}
+
+class SegmentWriter final : public HistoryWriter {
+ public:
+  SegmentWriter(std::shared_ptr<Disk> job, const Segment& segment,
+                std::unique_ptr<Disk::Writer> file, std::uint64_t length, const Summary& inherited)
+      : job_(std::move(job)),
+        segment_(segment),
+        file_(std::move(file)),
+        length_(length),
+        inherited_(inherited),
+        summary_(inherited) {}
+
+  const Summary& inherited() const override { return inherited_; }
+
+  void append(std::span<const wire::Event> events, bool sync) override {
+    settle_failed_write();
+    std::vector<std::string> lines;
+    for (const wire::Event& event : events) lines.push_back(event_json(event));
+    const auto repeated =
+        static_cast<std::size_t>(std::ranges::mismatch(lines, unacknowledged_).in1 - lines.begin());
+    if (repeated < lines.size() && !deposed()) {
+      Write write{.summary = summary_};
+      std::string text;
+      for (std::size_t i = repeated; i < lines.size(); ++i) {
+        text.append(lines[i]) += '\n';
+        include(write.summary, events[i]);
+      }
+      write.bytes = close_batch(std::move(text), write.summary);
+      write.lines = std::move(lines);
+      perform(std::move(write));
+    }
+    if (sync) file_->sync();
+    unacknowledged_.clear();
+  }
+
+  void keep_layout(const wire::Record& record) override {
+    wire::Record kept;
+    *kept.mutable_layout() = record.layout();
+    *kept.mutable_members() = record.members();
+    write_whole(layout_path(record.layout().number()), wire::pack_record(kept));
+  }
+
+  // No batch will follow to vouch for the last one, so a blank line does.
+  void write_final_status(const wire::JobStatus& status) override {
+    settle_failed_write();
+    if (deposed()) return;
+    perform({.bytes = " \n", .lines = unacknowledged_, .summary = summary_});
+    file_->sync();
+    write_whole(final_status_path(segment_.term), status.SerializeAsString());
+  }
+
+ private:
+  /// Bytes for the file, and what is true once they are all in it.
+  struct Write {
+    Bytes bytes;
+    std::vector<std::string> lines;
+    Summary summary;
+  };
+
+  bool deposed() {
+    deposed_ = deposed_ || std::ranges::any_of(list_segments(*job_), [&](const Segment& other) {
+                 return other.term > segment_.term ||
+                        (other.coordinator == segment_.coordinator && other > segment_);
+               });
+    return deposed_;
+  }
+
+  void perform(Write write) {
+    in_doubt_ = std::move(write);
+    file_->append(in_doubt_->bytes);
+    settle(length_ + in_doubt_->bytes.size());
+  }
+
+  /// A write that failed may have left nothing, a torn batch that readers skip, or a whole one.
+  void settle_failed_write() {
+    if (in_doubt_) settle(whole(*job_, segment_.path()).length);
+  }
+
+  void settle(std::uint64_t length) {
+    if (length == length_ + in_doubt_->bytes.size()) {
+      summary_ = in_doubt_->summary;
+      unacknowledged_ = std::move(in_doubt_->lines);
+    }
+    length_ = length;
+    in_doubt_.reset();
+  }
+
+  void write_whole(const std::string& path, Bytes bytes) {
+    replace_file(*job_, path, std::to_string(segment_.term), with_checksum(std::move(bytes), path));
+  }
+
+  std::shared_ptr<Disk> job_;
+  Segment segment_;
+  std::unique_ptr<Disk::Writer> file_;
+  std::uint64_t length_;
+  Summary inherited_;
+  Summary summary_;
+  std::optional<Write> in_doubt_;
+  std::vector<std::string> unacknowledged_;  ///< In the file, though their append() threw.
+  bool deposed_ = false;
+};
+
+bool is_overtaken(const Head& head, const std::vector<Segment>& segments) {
+  return std::ranges::any_of(segments, [&](const Segment& other) {
+    return other.term > head.term ||
+           (other.term == head.term && other.coordinator != head.coordinator.id);
+  });
+}
+
+/// Seals the newest segment before `own` that has a header, and gives the summary up to the seal.
+std::pair<Span, Summary> seal_predecessor(Disk& job, const std::vector<Segment>& segments,
+                                          const Segment& own) {
+  for (const Segment& segment : segments | std::views::reverse) {
+    if (segment >= own) continue;
+    const std::string path = segment.path();
+    if (const auto last = last_batch(job, whole(job, path))) {
+      return {{path, last->end}, last->summary};
+    }
+    // Hours of retries on a full disk must not leave thousands of files.
+    if (segment.term == own.term) try_remove(job, path);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Head& head) {
+  auto segments = list_segments(*job);
+  if (is_overtaken(head, segments)) return nullptr;
+  Segment own{.term = head.term, .coordinator = head.coordinator.id};
+  if (!segments.empty() && segments.back().term == head.term) {
+    own.attempt = segments.back().attempt + 1;
+  }
+  auto file = job->create(own.path());
+  if (!file) return nullptr;
+
+  // Of two that open at once, at least one sees the other now.
+  segments = list_segments(*job);
+  if (is_overtaken(head, segments)) {
+    try_remove(*job, own.path());
+    return nullptr;
+  }
+
+  const auto [sealed, summary] = seal_predecessor(*job, segments, own);
+  const Bytes header = close_batch(header_line({head.coordinator.address, sealed}), summary);
+  file->append(header);
+  file->sync();
+  sync_path(*job, own.path());
+  return std::make_unique<SegmentWriter>(std::move(job), own, std::move(file), header.size(),
+                                         summary);
+}
+
+std::optional<Head> read_head(Disk& job) {
+  const auto segments = list_segments(job);
+  if (segments.empty()) return std::nullopt;
+  const Segment& newest = segments.back();
+  const auto header = read_header(job, whole(job, newest.path()));
+  return Head{newest.term, {newest.coordinator, header ? header->address : ""}};
+}
+
+std::optional<wire::JobStatus> read_final_status(Disk& job) {
+  const auto segments = list_segments(job);
+  if (segments.empty()) return std::nullopt;
+  const std::string path = final_status_path(segments.back().term);
+  auto bytes = read_file(job, path);
+  if (!bytes) return std::nullopt;
+  wire::JobStatus status;
+  if (!status.ParseFromString(without_checksum(std::move(*bytes), path))) {
+    throw Error("{} is damaged", path);
+  }
+  return status;
+}
+
+}  // namespace bellows::store

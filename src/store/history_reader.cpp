@@ -1,0 +1,104 @@
+#include "store/history_reader.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.hpp"
+#include "store/files.hpp"
+#include "store/segment.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::store {
+namespace {
+
+constexpr std::string_view kEventStart = R"({"t":)";
+
+struct Tip {
+  Span span;
+  Summary summary;
+};
+
+/// How far the history goes, as far as no seal can shorten it.
+std::optional<Tip> find_tip(Disk& job, const std::vector<Segment>& segments) {
+  for (const Segment& segment : segments | std::views::reverse) {
+    Span span = whole(job, segment.path());
+    if (span.length == 0) continue;
+    // A successor that is not there after we took the length will see at least as much. One that is
+    // there may have missed the very last batch, but none that has a byte after it.
+    if (segment != segments.back() || list_segments(job) != segments) --span.length;
+    if (const auto last = last_batch(job, span)) return Tip{{span.path, last->end}, last->summary};
+  }
+  return std::nullopt;
+}
+
+/// What comes before a segment. If its header has been damaged, the best guess is the whole of the
+/// file before it.
+Span predecessor(Disk& job, const std::vector<Segment>& segments, const Span& span) {
+  const auto header = read_header(job, span);
+  if (header && header->sealed.path.empty()) return {};
+  for (const Segment& segment : segments | std::views::reverse) {
+    const std::string path = segment.path();
+    if (path >= span.path) continue;
+    if (!header) return whole(job, path);
+    if (path > header->sealed.path) continue;
+    return path == header->sealed.path ? header->sealed : whole(job, path);
+  }
+  return {};
+}
+
+void give_events(std::string_view lines, const HistoryReader::LineHandler& handle) {
+  for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos;
+       lines.remove_prefix(end + 1)) {
+    if (lines.starts_with(kEventStart)) handle(lines.substr(0, end));
+  }
+}
+
+}  // namespace
+
+void HistoryReader::read_new(const LineHandler& handle) {
+  const auto tip = find_tip(*job_, list_segments(*job_));
+  if (!tip) return;
+  std::vector<Span> chain{tip->span};
+  if (tip->span.path > segment_) {
+    // Listed afresh: the tip may follow a segment that was created during the first listing.
+    const auto segments = list_segments(*job_);
+    while (chain.back().path > segment_) {
+      chain.push_back(predecessor(*job_, segments, chain.back()));
+    }
+  }
+  for (const Span& span : chain | std::views::reverse) {
+    if (span.path < segment_) continue;
+    if (span.path != segment_) offset_ = 0;
+    segment_ = span.path;
+    scan_batches(*job_, span, offset_, [&](const Batch& batch) {
+      offset_ = batch.end;
+      give_events(batch.lines, handle);
+      return true;
+    });
+  }
+}
+
+Summary summarise(Disk& job) {
+  const auto tip = find_tip(job, list_segments(job));
+  return tip ? tip->summary : Summary{};
+}
+
+std::vector<std::uint64_t> list_layouts(Disk& job) {
+  std::vector<std::uint64_t> layouts;
+  for (const std::string& name : job.list(kLayoutFolder)) {
+    const auto numbers = numbers_in(name);
+    if (numbers.size() == 1) layouts.push_back(numbers[0]);
+  }
+  return layouts;
+}
+
+wire::Record read_layout(Disk& job, std::uint64_t number) {
+  const std::string path = layout_path(number);
+  auto bytes = read_file(job, path);
+  if (!bytes) throw Error("{} is missing", path);
+  auto record = wire::unpack_record(without_checksum(std::move(*bytes), path));
+  if (!record) throw Error("{} is damaged", path);
+  return std::move(*record);
+}
+
+}  // namespace bellows::store

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/disk.hpp"
+#include "store/event_json.hpp"
+#include "store/history.hpp"
+#include "wire/record.pb.h"
+
+// Reading a job's history, while it runs or afterwards. Every call may block, and throws Error when
+// the disk fails.
+namespace bellows::store {
+
+/// Streams events, oldest first, holding one batch in memory at a time. It never gives an event
+/// that a later coordinator's seal cuts off.
+class HistoryReader {
+ public:
+  /// Given one JSON object, without its newline. parse_event() turns it back into an event.
+  using LineHandler = std::function<void(std::string_view)>;
+
+  /// `job` must outlive the reader.
+  explicit HistoryReader(Disk& job) : job_(&job) {}
+
+  /// Gives the events that no earlier call gave. Call it again and again to follow a job.
+  void read_new(const LineHandler& handle);
+
+ private:
+  Disk* job_;
+  std::string segment_;  ///< Everything before `offset_` in this segment has been given.
+  std::uint64_t offset_ = 0;
+};
+
+/// Of all that a reader would give now. It reads only the history's end.
+Summary summarise(Disk& job);
+
+/// The numbers of the layouts that were kept, ascending.
+std::vector<std::uint64_t> list_layouts(Disk& job);
+
+/// A record with only `layout` and `members` set. Throws Error if it is missing or damaged.
+wire::Record read_layout(Disk& job, std::uint64_t number);
+
+}  // namespace bellows::store

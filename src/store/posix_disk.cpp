@@ -1,0 +1,147 @@
+#include "store/posix_disk.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+#include "base/check.hpp"
+
+namespace bellows::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::error_code last_error() {
+  return {errno, std::generic_category()};
+}
+
+[[noreturn]] void fail(const char* verb, const fs::path& path, std::error_code why = last_error()) {
+  throw Error("cannot {} {}: {}", verb, path.native(), why.message());
+}
+
+class File final : public Disk::Writer {
+ public:
+  File(int descriptor, const fs::path& path) : descriptor_(descriptor), path_(path) {}
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() override { ::close(descriptor_); }
+
+  static File open(const fs::path& path) {
+    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) fail("open", path);
+    return {descriptor, path};
+  }
+
+  void append(std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t written = ::write(descriptor_, bytes.data(), bytes.size());
+      if (written < 0 && errno != EINTR) fail("write", path_);
+      if (written > 0) bytes.remove_prefix(written);
+    }
+  }
+
+  // Some network file systems answer EINVAL for a folder, whose changes they never hold back.
+  void sync() override {
+    if (::fsync(descriptor_) != 0 && errno != EINVAL) fail("sync", path_);
+  }
+
+  Bytes read(std::uint64_t offset, std::uint64_t size) const {
+    struct stat status{};
+    if (::fstat(descriptor_, &status) != 0) fail("read", path_);
+    const auto length = static_cast<std::uint64_t>(status.st_size);
+    Bytes bytes(std::min(size, length - std::min(offset, length)), '\0');
+    std::size_t filled = 0;
+    while (filled < bytes.size()) {
+      const ssize_t got = ::pread(descriptor_, bytes.data() + filled, bytes.size() - filled,
+                                  static_cast<off_t>(offset + filled));
+      if (got == 0) break;
+      if (got < 0 && errno != EINTR) fail("read", path_);
+      if (got > 0) filled += got;
+    }
+    bytes.resize(filled);
+    return bytes;
+  }
+
+ private:
+  int descriptor_;
+  fs::path path_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(const fs::path& root) : root_(fs::absolute(root)) {}
+
+  std::unique_ptr<Writer> create(const std::string& path) override {
+    const fs::path file = root_ / path;
+    const auto open = [&] {
+      return ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+    };
+    int descriptor = open();
+    if (descriptor < 0 && errno == ENOENT) {
+      std::error_code why;
+      fs::create_directories(file.parent_path(), why);
+      if (why) fail("create", file, why);
+      descriptor = open();
+    }
+    if (descriptor >= 0) return std::make_unique<File>(descriptor, file);
+    if (errno != EEXIST) fail("create", file);
+    return nullptr;
+  }
+
+  Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
+    return File::open(root_ / path).read(offset, size);
+  }
+
+  // Opening the file, unlike a bare stat, makes NFS ask the server instead of its cache.
+  std::optional<std::uint64_t> size(const std::string& path) override {
+    const fs::path file = root_ / path;
+    const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0 && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
+    if (descriptor < 0) fail("open", file);
+    const File closer(descriptor, file);
+    struct stat status{};
+    if (::fstat(descriptor, &status) != 0) fail("read", file);
+    return status.st_size;
+  }
+
+  std::vector<std::string> list(const std::string& folder) override {
+    std::vector<std::string> names;
+    std::error_code why;
+    for (fs::directory_iterator entry(root_ / folder, why), end; !why && entry != end;
+         entry.increment(why)) {
+      names.push_back(entry->path().filename());
+    }
+    if (why && why != std::errc::no_such_file_or_directory) fail("list", root_ / folder, why);
+    std::ranges::sort(names);
+    return names;
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    std::error_code why;
+    fs::rename(root_ / from, root_ / to, why);
+    if (why) fail("rename", root_ / from, why);
+  }
+
+  void remove(const std::string& path) override {
+    std::error_code why;
+    fs::remove_all(root_ / path, why);
+    if (why && why != std::errc::no_such_file_or_directory) fail("remove", root_ / path, why);
+  }
+
+  void sync_folder(const std::string& folder) override { File::open(root_ / folder).sync(); }
+
+ private:
+  fs::path root_;
+};
+
+}  // namespace
+
+std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root) {
+  return std::make_shared<PosixDisk>(root);
+}
+
+}  // namespace bellows::store

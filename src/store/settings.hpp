@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "grid/tiling.hpp"
+#include "store/disk.hpp"
+#include "wire/job.pb.h"
+
+// JOB/settings.json. Every call throws Error, saying what is wrong, for settings that make no
+// sense.
+namespace bellows::store {
+
+/// Gives nothing if the folder holds no job.
+std::optional<wire::Settings> read_settings(Disk& job);
+
+/// Makes or replaces the file, atomically and durably.
+void write_settings(Disk& job, const wire::Settings& settings);
+
+void check_settings(const wire::Settings& settings);
+
+/// Throws Error unless the schema describes a grid that can exist.
+grid::Tiling tiling_of(const wire::Schema& schema);
+
+}  // namespace bellows::store

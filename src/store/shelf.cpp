@@ -1,0 +1,204 @@
+#include "store/shelf.hpp"
+
+#include <map>
+#include <mutex>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "store/files.hpp"
+
+namespace bellows::store {
+
+/// Shared with the blobs, which may outlive the shelf. The lock is never held across I/O.
+class Shelf::Store {
+ public:
+  using Key = std::uint64_t;
+
+  Store(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes)
+      : scratch_(std::move(scratch)), budget_bytes_(budget_bytes) {}
+
+  Key add(SharedBytes bytes) {
+    const std::lock_guard lock(mutex_);
+    memory_bytes_ += bytes->size();
+    resident_.emplace(next_key_, std::move(bytes));
+    return next_key_++;
+  }
+
+  void drop(Key key) {
+    Memory::node_type dropped;  // Large, so it is freed after the lock.
+    const std::lock_guard lock(mutex_);
+    if ((dropped = resident_.extract(key)) || (dropped = spilling_.extract(key))) {
+      memory_bytes_ -= dropped.mapped()->size();
+    } else {
+      garbage_.push_back(std::move(spilled_.extract(key).mapped()));
+    }
+  }
+
+  SharedBytes fetch(Key key, std::uint64_t hash) {
+    std::unique_lock lock(mutex_);
+    for (const Memory* memory : {&resident_, &spilling_}) {
+      if (const auto found = memory->find(key); found != memory->end()) return found->second;
+    }
+    const File file = spilled_.at(key);
+    lock.unlock();
+    Bytes bytes = scratch_->read(file.path, 0, file.size);
+    if (bytes.size() != file.size || hash_bytes(bytes) != hash) {
+      throw Error("the scratch file {} is truncated or damaged", file.path);
+    }
+    return share(std::move(bytes));
+  }
+
+  void set_live_bytes(std::uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    live_bytes_ = bytes;
+  }
+
+  /// Spills, oldest first, until what nobody else is spilling fits in the budget.
+  void make_room() {
+    std::unique_lock lock(mutex_);
+    while (!resident_.empty() && staying_bytes() + live_bytes_ > budget_bytes_) {
+      const auto [key, bytes] = *resident_.begin();
+      spilling_.insert(resident_.extract(key));
+      lock.unlock();
+      try {
+        spill(key, *bytes);
+      } catch (const Error&) {
+        lock.lock();
+        resident_.insert(spilling_.extract(key));
+        throw;
+      }
+      lock.lock();
+    }
+  }
+
+  void sweep() {
+    std::unique_lock lock(mutex_);
+    while (!garbage_.empty()) {
+      const File file = std::move(garbage_.back());
+      garbage_.pop_back();
+      lock.unlock();
+      const bool removed = try_remove(*scratch_, file.path);
+      lock.lock();
+      if (!removed) {
+        garbage_.push_back(file);
+        return;
+      }
+      disk_bytes_ -= file.size;
+    }
+  }
+
+  std::uint64_t memory_bytes() const {
+    const std::lock_guard lock(mutex_);
+    return memory_bytes_;
+  }
+
+  std::uint64_t disk_bytes() const {
+    const std::lock_guard lock(mutex_);
+    return disk_bytes_;
+  }
+
+ private:
+  using Memory = std::map<Key, SharedBytes>;
+  struct File {
+    std::string path;
+    std::uint64_t size = 0;
+  };
+
+  std::uint64_t staying_bytes() const {
+    std::uint64_t bytes = memory_bytes_;
+    for (const auto& [key, leaving] : spilling_) bytes -= leaving->size();
+    return bytes;
+  }
+
+  // Nothing is synced: a node that loses power comes back as a newcomer, with no use for its files.
+  void spill(Key key, const Bytes& bytes) {
+    File file;
+    std::unique_ptr<Disk::Writer> writer;
+    for (int copy = 0; !writer; ++copy) {  // An earlier shelf may have used this folder.
+      file.path = fmt::format("spill/{}-{}", key, copy);
+      writer = scratch_->create(file.path);
+    }
+    try {
+      writer->append(bytes);
+    } catch (const Error&) {
+      const std::lock_guard lock(mutex_);
+      garbage_.push_back(std::move(file));
+      throw;
+    }
+    file.size = bytes.size();
+    const std::lock_guard lock(mutex_);
+    disk_bytes_ += file.size;
+    if (spilling_.erase(key) == 0) {  // It was dropped meanwhile.
+      garbage_.push_back(std::move(file));
+      return;
+    }
+    memory_bytes_ -= file.size;
+    spilled_.emplace(key, std::move(file));
+  }
+
+  const std::shared_ptr<Disk> scratch_;
+  const std::uint64_t budget_bytes_;
+
+  mutable std::mutex mutex_;
+  Key next_key_ = 0;
+  // A blob is in exactly one of these three.
+  Memory resident_;
+  Memory spilling_;
+  std::map<Key, File> spilled_;
+  std::vector<File> garbage_;
+  std::uint64_t live_bytes_ = 0;
+  std::uint64_t memory_bytes_ = 0;
+  std::uint64_t disk_bytes_ = 0;
+};
+
+class Shelf::Item final : public Blob {
+ public:
+  Item(std::shared_ptr<Store> store, SharedBytes bytes, std::uint64_t hash)
+      : store_(std::move(store)),
+        size_(bytes->size()),
+        hash_(hash),
+        key_(store_->add(std::move(bytes))) {}
+  Item(const Item&) = delete;
+  Item& operator=(const Item&) = delete;
+  ~Item() override { store_->drop(key_); }
+
+  std::uint64_t size() const override { return size_; }
+  std::uint64_t hash() const override { return hash_; }
+  SharedBytes fetch() const override { return store_->fetch(key_, hash_); }
+
+ private:
+  std::shared_ptr<Store> store_;
+  std::uint64_t size_;
+  std::uint64_t hash_;
+  Store::Key key_;
+};
+
+Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes)
+    : store_(std::make_shared<Store>(std::move(scratch), budget_bytes)) {}
+
+std::shared_ptr<const Blob> Shelf::put(SharedBytes bytes, std::uint64_t hash) {
+  store_->sweep();
+  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
+  store_->make_room();
+  return blob;
+}
+
+void Shelf::reserve(std::uint64_t live_bytes) {
+  store_->sweep();
+  store_->set_live_bytes(live_bytes);
+  store_->make_room();
+}
+
+void Shelf::sweep() {
+  store_->sweep();
+}
+
+std::uint64_t Shelf::bytes_in_memory() const {
+  return store_->memory_bytes();
+}
+
+std::uint64_t Shelf::bytes_on_disk() const {
+  return store_->disk_bytes();
+}
+
+}  // namespace bellows::store
