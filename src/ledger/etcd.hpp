@@ -33,12 +33,13 @@ class Etcd {
   std::optional<Entry> swap(const std::string& expected_stamp, const Entry& next);
 
   /// Why the last call gave nothing, in one line.
-  const std::string& error() const;
+  const std::string& error() const { return error_; }
 
  private:
   std::unique_ptr<Gateway> gateway_;
   std::string stamp_key_;
   std::string value_key_;
+  std::string error_;
 };
 
 }  // namespace bellows::ledger

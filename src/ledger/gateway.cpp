@@ -1,0 +1,145 @@
+#include "ledger/gateway.hpp"
+
+#include <openssl/evp.h>
+
+#include <chrono>
+#include <cstdlib>
+#include <utility>
+
+#include "base/check.hpp"
+#include "ledger/members.hpp"
+
+namespace bellows::ledger {
+namespace {
+
+// A request that reaches etcd during an election can hang long after the election is over, so it is
+// better to give up early and ask again.
+constexpr long kAttemptMilliseconds = 1500;
+constexpr std::chrono::milliseconds kNoNewAttemptAfter{2 * kAttemptMilliseconds + 500};
+constexpr std::size_t kMaxAnswerBytes = std::size_t{32} << 20;
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+std::size_t collect(char* data, std::size_t, std::size_t size, void* target) {
+  std::string& answer = *static_cast<std::string*>(target);
+  if (answer.size() + size > kMaxAnswerBytes) return 0;
+  answer.append(data, size);
+  return size;
+}
+
+CURL* make_curl() {
+  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  BELLOWS_CHECK(started == CURLE_OK);
+  return curl_easy_init();
+}
+
+}  // namespace
+
+Access private_access(const std::filesystem::path& job) {
+  const auto endpoints = [job] {
+    std::vector<std::string> urls;
+    for (const Member& member : read_members(job)) urls.push_back(member.client_url);
+    return urls;
+  };
+  return {endpoints, net::load_credentials(job), true};
+}
+
+Access site_access(std::vector<std::string> urls) {
+  for (std::string& url : urls) {
+    while (url.ends_with('/')) url.pop_back();
+  }
+  return {[urls = std::move(urls)] { return urls; },
+          {variable("ETCDCTL_CACERT"), variable("ETCDCTL_CERT"), variable("ETCDCTL_KEY")}};
+}
+
+Gateway::Gateway(Access access)
+    : access_(std::move(access)),
+      headers_(nullptr, curl_slist_free_all),
+      curl_(make_curl(), curl_easy_cleanup) {
+  BELLOWS_CHECK(curl_ != nullptr);
+  // The second makes a member that is cut off say so at once; the third saves a round trip.
+  for (const char* header :
+       {"Content-Type: application/json", "Grpc-Metadata-hasleader: true", "Expect:"}) {
+    headers_.reset(curl_slist_append(headers_.release(), header));
+  }
+  CURL* curl = curl_.get();
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers_.get());
+  curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  curl_easy_setopt(curl, CURLOPT_PROXY, "");
+  curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, kAttemptMilliseconds);
+  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, collect);
+
+  const net::Credentials& files = access_.credentials;
+  if (!files.authority.empty()) curl_easy_setopt(curl, CURLOPT_CAINFO, files.authority.c_str());
+  if (!files.certificate.empty())
+    curl_easy_setopt(curl, CURLOPT_SSLCERT, files.certificate.c_str());
+  if (!files.key.empty()) curl_easy_setopt(curl, CURLOPT_SSLKEY, files.key.c_str());
+  if (access_.own_authority) curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
+}
+
+std::optional<nlohmann::json> Gateway::call(const std::string& path,
+                                            const nlohmann::json& request) {
+  if (endpoints_.empty()) endpoints_ = access_.endpoints();
+  if (endpoints_.empty()) error_ = "the job has no ledger; start one with `bellows ledger`";
+
+  const std::string body = request.dump();
+  const auto give_up = std::chrono::steady_clock::now() + kNoNewAttemptAfter;
+  for (std::size_t tried = 0; tried < endpoints_.size(); ++tried) {
+    if (auto answer = post(endpoints_[current_ % endpoints_.size()], path, body)) return answer;
+    ++current_;
+    if (std::chrono::steady_clock::now() > give_up) break;
+  }
+  endpoints_.clear();
+  return std::nullopt;
+}
+
+std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const std::string& path,
+                                            const std::string& body) {
+  CURL* curl = curl_.get();
+  std::string text;
+  curl_easy_setopt(curl, CURLOPT_URL, (endpoint + path).c_str());
+  curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.data());
+  curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
+  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &text);
+  if (const CURLcode code = curl_easy_perform(curl); code != CURLE_OK) {
+    error_ = fmt::format("etcd at {}: {}", endpoint, curl_easy_strerror(code));
+    return std::nullopt;
+  }
+  long status = 0;
+  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
+  nlohmann::json answer = nlohmann::json::parse(text, nullptr, false);
+  // Every answer of etcd's has a header. Without one, silence about a key must not be believed.
+  if (status == 200 && answer.contains("header")) return answer;
+  const bool explained = answer.contains("error") && answer["error"].is_string();
+  error_ = fmt::format("etcd at {}: {}", endpoint,
+                       explained ? answer["error"].get<std::string>()
+                                 : fmt::format("unexpected answer (HTTP {})", status));
+  return std::nullopt;
+}
+
+std::string to_base64(std::string_view bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
+  text.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                              reinterpret_cast<const unsigned char*>(bytes.data()),
+                              static_cast<int>(bytes.size())));
+  return text;
+}
+
+std::optional<Bytes> from_base64(std::string_view text) {
+  if (text.size() % 4 != 0) return std::nullopt;
+  Bytes bytes(text.size() / 4 * 3, '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                                   reinterpret_cast<const unsigned char*>(text.data()),
+                                   static_cast<int>(text.size()));
+  const int padding = text.ends_with("==") ? 2 : (text.ends_with('=') ? 1 : 0);
+  if (size < padding) return std::nullopt;
+  bytes.resize(size - padding);
+  return bytes;
+}
+
+}  // namespace bellows::ledger

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <curl/curl.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.hpp"
+#include "net/credentials.hpp"
+
+namespace bellows::ledger {
+
+/// Where an etcd is, and how to prove who we are.
+struct Access {
+  /// Gives the members' URLs. Asked again after a failure.
+  std::function<std::vector<std::string>()> endpoints;
+  net::Credentials credentials;  ///< Any of the paths may be empty.
+  bool own_authority = false;    ///< Trust no other, not even the system's.
+};
+
+/// For a job's private etcd. Throws Error.
+Access private_access(const std::filesystem::path& job);
+
+/// For a site's etcd, with the files that ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY name.
+Access site_access(std::vector<std::string> urls);
+
+/// etcd's JSON gateway. It stays with one member for as long as that answers.
+class Gateway {
+ public:
+  explicit Gateway(Access access);
+
+  /// Tries the members in turn for a few seconds, so a request must be safe to repeat.
+  std::optional<nlohmann::json> call(const std::string& path, const nlohmann::json& request);
+
+  /// Why the last call gave nothing.
+  const std::string& error() const { return error_; }
+
+ private:
+  std::optional<nlohmann::json> post(const std::string& endpoint, const std::string& path,
+                                     const std::string& body);
+
+  Access access_;
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
+  std::vector<std::string> endpoints_;
+  std::size_t current_ = 0;
+  std::string error_;
+};
+
+/// The gateway carries keys and values in Base64.
+std::string to_base64(std::string_view bytes);
+std::optional<Bytes> from_base64(std::string_view text);
+
+}  // namespace bellows::ledger

@@ -1,0 +1,88 @@
+#include "ledger/membership.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "base/check.hpp"
+#include "ledger/gateway.hpp"
+
+namespace bellows::ledger {
+namespace {
+
+using nlohmann::json;
+
+// etcd refuses a change of members until those that it has have been in touch for five seconds.
+constexpr std::chrono::seconds kPatience{60};
+constexpr std::chrono::milliseconds kRetryAfter{200};
+
+/// A member as etcd itself knows it.
+struct Enrolled {
+  json id;
+  std::string name;  ///< Empty until it has started.
+  std::string peer_url;
+};
+
+std::optional<std::vector<Enrolled>> list_enrolled(Gateway& gateway) {
+  const auto answer = gateway.call("/v3/cluster/member/list", json::object());
+  if (!answer) return std::nullopt;
+  std::vector<Enrolled> enrolled;
+  for (const json& entry : answer->at("members")) {
+    enrolled.push_back({entry.at("ID"), entry.value("name", ""), entry.at("peerURLs").at(0)});
+  }
+  return enrolled;
+}
+
+// etcd wants a name for each member, but learns the real ones from the members themselves.
+std::string initial_cluster(const std::vector<Enrolled>& enrolled, const Member& member) {
+  std::string cluster = member.name + "=" + member.peer_url;
+  for (const Enrolled& other : enrolled) {
+    if (other.peer_url == member.peer_url) continue;
+    cluster += fmt::format(",{}={}", other.id.get<std::string>(), other.peer_url);
+  }
+  return cluster;
+}
+
+// Takes the next step toward enrolment, and gives the cluster once there is none left. Each step is
+// chosen from what etcd says, so one that got no answer does no harm.
+std::optional<std::string> try_to_enrol(Gateway& gateway, const Member& member) {
+  const auto enrolled = list_enrolled(gateway);
+  if (!enrolled) return std::nullopt;
+  const auto found = std::ranges::find_if(*enrolled, [&](const Enrolled& entry) {
+    return entry.name == member.name || entry.peer_url == member.peer_url;
+  });
+  if (found == enrolled->end()) {
+    gateway.call("/v3/cluster/member/add", {{"peerURLs", json::array({member.peer_url})}});
+  } else if (!found->name.empty()) {
+    gateway.call("/v3/cluster/member/remove", {{"ID", found->id}});
+  } else {
+    return initial_cluster(*enrolled, member);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string enrol(const std::filesystem::path& job, const Member& member) {
+  Gateway gateway(private_access(job));
+  const auto give_up = std::chrono::steady_clock::now() + kPatience;
+  while (std::chrono::steady_clock::now() < give_up) {
+    if (const auto cluster = try_to_enrol(gateway, member)) return *cluster;
+    std::this_thread::sleep_for(kRetryAfter);
+  }
+  throw Error("cannot add '{}' to the ledger ({}); start its other members first", member.name,
+              gateway.error());
+}
+
+void update_peer_urls(const std::filesystem::path& job) {
+  Gateway gateway(private_access(job));
+  const std::vector<Member> published = read_members(job);
+  for (const Enrolled& entry : list_enrolled(gateway).value_or(std::vector<Enrolled>())) {
+    const auto member = std::ranges::find(published, entry.name, &Member::name);
+    if (member == published.end() || member->peer_url == entry.peer_url) continue;
+    gateway.call("/v3/cluster/member/update",
+                 {{"ID", entry.id}, {"peerURLs", json::array({member->peer_url})}});
+  }
+}
+
+}  // namespace bellows::ledger

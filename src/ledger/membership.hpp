@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "ledger/members.hpp"
+
+namespace bellows::ledger {
+
+/// Has a job's running etcd expect `member`, which has no data. If it was a member before, that one
+/// is removed first: having forgotten its votes, it must not vote as its old self. Gives the value
+/// for etcd's --initial-cluster. Blocks until the others can agree to it; throws Error if they
+/// cannot.
+std::string enrol(const std::filesystem::path& job, const Member& member);
+
+/// Tells etcd of members that have come back at another address, if it can hear that now.
+void update_peer_urls(const std::filesystem::path& job);
+
+}  // namespace bellows::ledger

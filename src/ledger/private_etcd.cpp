@@ -1,0 +1,193 @@
+#include "ledger/private_etcd.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <asio/io_context.hpp>
+#include <cctype>
+#include <cerrno>
+#include <chrono>
+#include <cstdlib>
+#include <cstring>
+#include <random>
+#include <sstream>
+#include <thread>
+
+#include "base/check.hpp"
+#include "ledger/gateway.hpp"
+#include "ledger/membership.hpp"
+#include "net/address.hpp"
+
+namespace bellows::ledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Below the ports that the kernel hands out by itself, so that no outgoing connection takes one
+// before etcd binds it, or while etcd is down.
+constexpr std::uint16_t kLowestPort = 20000;
+constexpr std::uint16_t kHighestPort = 32000;
+constexpr int kPortsTried = 100;
+constexpr std::string_view kScheme = "https://";
+
+/// Members that start together take turns, so that only one founds the ledger.
+class FolderLock {
+ public:
+  explicit FolderLock(const fs::path& folder) {
+    std::error_code ignored;  // open will say.
+    fs::create_directories(folder, ignored);
+    fs::permissions(folder, fs::perms::owner_all, ignored);
+    file_ = open((folder / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+    if (file_ < 0) throw Error("cannot write in {}: {}", folder.string(), std::strerror(errno));
+    flock(file_, LOCK_EX);  // Some shared file systems have no locks, and must do without.
+  }
+  ~FolderLock() { close(file_); }
+  FolderLock(const FolderLock&) = delete;
+  FolderLock& operator=(const FolderLock&) = delete;
+
+ private:
+  int file_;
+};
+
+std::string find_etcd() {
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(std::string(path != nullptr ? path : "") + ":/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const fs::path program = fs::absolute(fs::path(folder) / "etcd");
+    if (access(program.c_str(), X_OK) == 0 && fs::is_regular_file(program)) return program;
+  }
+  throw Error("etcd is not on the PATH: install etcd-server, or name a site's etcd with --etcd");
+}
+
+void check_name(const std::string& name) {
+  const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_'; };
+  if (name.empty() || name == "lock" || !std::ranges::all_of(name, plain)) {
+    throw Error("'{}' cannot name a ledger member: use letters, digits, '-' and '_'", name);
+  }
+}
+
+asio::error_code try_port(const net::Endpoint& endpoint) {
+  asio::io_context io;
+  asio::ip::tcp::acceptor acceptor(io);
+  asio::error_code error;
+  acceptor.open(endpoint.protocol(), error);
+  if (!error) acceptor.set_option(asio::socket_base::reuse_address(true), error);
+  if (!error) acceptor.bind(endpoint, error);
+  return error;
+}
+
+// Keeps the port of `earlier_url` if it can, and never gives `taken_url`.
+std::string choose_url(const asio::ip::address& address, std::string_view earlier_url,
+                       std::string_view taken_url) {
+  if (earlier_url.starts_with(kScheme)) earlier_url.remove_prefix(kScheme.size());
+  const auto earlier = net::endpoint_of(earlier_url, wire::Lane::kControl);
+  std::random_device random;
+  std::uniform_int_distribution<std::uint16_t> ports(kLowestPort, kHighestPort);
+  asio::error_code error;
+  for (int tried = 0; tried < kPortsTried; ++tried) {
+    const net::Endpoint endpoint(address, tried == 0 && earlier ? earlier->port() : ports(random));
+    std::string url = std::string(kScheme) + net::format_endpoint(endpoint);
+    error = try_port(endpoint);
+    if (!error && url != taken_url) return url;
+  }
+  throw Error("cannot listen on {}: {}", address.to_string(), error.message());
+}
+
+bool is_running(const fs::path& job, const Member& member) {
+  Access access = private_access(job);
+  access.endpoints = [&] { return std::vector{member.client_url}; };
+  return Gateway(access).call("/v3/cluster/member/list", nlohmann::json::object()).has_value();
+}
+
+std::vector<std::string> etcd_command(const std::string& program, const Member& member,
+                                      const fs::path& data, const net::Credentials& files) {
+  std::vector<std::string> command = {
+      program,
+      "--name=" + member.name,
+      "--data-dir=" + data.string(),
+      "--listen-client-urls=" + member.client_url,
+      "--advertise-client-urls=" + member.client_url,
+      "--listen-peer-urls=" + member.peer_url,
+      "--initial-advertise-peer-urls=" + member.peer_url,
+      // A machine with several interfaces may dial from another address than it listens on.
+      "--experimental-peer-skip-client-san-verification",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      "--pre-vote",
+      // Only the newest record matters, so keep few of them on disk and in memory.
+      "--auto-compaction-mode=revision",
+      "--auto-compaction-retention=16",
+      "--snapshot-count=1000",
+      "--logger=zap",
+      "--log-level=error",
+  };
+  for (const std::string prefix : {"--", "--peer-"}) {
+    command.push_back(prefix + "client-cert-auth");
+    command.push_back(prefix + "trusted-ca-file=" + files.authority.string());
+    command.push_back(prefix + "cert-file=" + files.certificate.string());
+    command.push_back(prefix + "key-file=" + files.key.string());
+  }
+  return command;
+}
+
+}  // namespace
+
+MemberLaunch prepare_member(const MemberOptions& options) {
+  check_name(options.name);
+  const std::string program = find_etcd();
+  const fs::path job = fs::absolute(options.job);
+  net::load_credentials(job);
+  const asio::ip::address address = net::local_address(options.listen);
+  const FolderLock lock(ledger_folder(job));
+
+  const std::vector<Member> members = read_members(job);
+  const auto found = std::ranges::find(members, options.name, &Member::name);
+  const bool known = found != members.end();
+  const bool alone = members.size() == (known ? 1 : 0);
+  if (known && is_running(job, *found)) {
+    throw Error("the ledger's member '{}' is running already, at {}", found->name,
+                found->client_url);
+  }
+  Member member = known ? *found : Member{options.name};
+  member.peer_url = choose_url(address, member.peer_url, member.client_url);
+  member.client_url = choose_url(address, member.client_url, member.peer_url);
+
+  const fs::path folder = ledger_folder(job) / member.name;
+  const fs::path data = folder / "data";
+  // An empty environment, so that no ETCD_ variable or proxy of the user's changes the member.
+  MemberLaunch launch{
+      etcd_command(program, member, data, net::issue_credentials(job, address.to_string(), folder)),
+      {},
+      member.client_url};
+  if (fs::exists(data / "member" / "wal")) {
+    publish_member(job, member);
+    if (!alone) update_peer_urls(job);
+    return launch;
+  }
+  fs::remove_all(data);
+  if (alone) {
+    launch.command.push_back("--initial-cluster=" + member.name + "=" + member.peer_url);
+  } else {
+    update_peer_urls(job);
+    launch.command.push_back("--initial-cluster=" + enrol(job, member));
+    launch.command.emplace_back("--initial-cluster-state=existing");
+  }
+  publish_member(job, member);
+  return launch;
+}
+
+void wait_until_healthy(const fs::path& job, Seconds timeout,
+                        const std::function<bool()>& keep_waiting) {
+  Gateway gateway(private_access(job));
+  const auto give_up = std::chrono::steady_clock::now() + std::chrono::duration<Seconds>(timeout);
+  while (!gateway.call("/v3/kv/range", {{"key", to_base64("/bellows")}})) {
+    if (!keep_waiting() || std::chrono::steady_clock::now() >= give_up) {
+      throw Error("the ledger did not start ({})", gateway.error());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+}
+
+}  // namespace bellows::ledger

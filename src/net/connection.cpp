@@ -1,0 +1,238 @@
+#include "net/connection.hpp"
+
+#include <asio/post.hpp>
+#include <utility>
+
+#include "base/check.hpp"
+#include "net/socket_options.hpp"
+#include "wire/hello.pb.h"
+
+namespace bellows::net {
+namespace {
+
+// All that a peer may send before it has been greeted. A real one sends about 1 KiB.
+constexpr std::size_t kMaxHandshakeBytes = 8192;
+
+Ending ending_of(const asio::error_code& error) {
+  namespace code = asio::error;
+  if (error == code::eof) return Ending::kClosed;
+  if (error == code::connection_refused) return Ending::kRefused;
+  if (error == code::timed_out || error == code::host_unreachable ||
+      error == code::network_unreachable || error == code::network_down) {
+    return Ending::kTimedOut;
+  }
+  return Ending::kBroken;
+}
+
+bool parse(std::string_view frame, google::protobuf::MessageLite& message) {
+  return message.ParseFromArray(frame.data(), static_cast<int>(frame.size()));
+}
+
+}  // namespace
+
+Connection::Connection(Station& station, Owner& owner, Role role, asio::ip::tcp::socket socket)
+    : station_(station), owner_(&owner), role_(role), socket_(std::move(socket)) {}
+
+std::shared_ptr<Connection> Connection::dial(Station& station, Owner& owner, const wire::Peer& to,
+                                             wire::Lane lane, const Endpoint& endpoint) {
+  asio::io_context& io = station.reactor.io();
+  auto made =
+      std::make_shared<Connection>(station, owner, Role::kDialler, asio::ip::tcp::socket(io));
+  made->peer_ = to;
+  made->lane_ = lane;
+  asio::error_code error;
+  made->socket_.open(endpoint.protocol(), error);
+  if (!error) made->socket_.non_blocking(true, error);
+  if (error) {
+    asio::post(io, [made, error] { made->fail(error); });
+    return made;
+  }
+  tune_dialled(made->socket_.native_handle(), station.options.failure_timeout);
+  made->socket_.async_connect(endpoint,
+                              [made](asio::error_code outcome) { made->connected(outcome); });
+  return made;
+}
+
+std::shared_ptr<Connection> Connection::accept(Station& station, Owner& owner,
+                                               asio::ip::tcp::socket socket) {
+  auto made = std::make_shared<Connection>(station, owner, Role::kAcceptor, std::move(socket));
+  asio::error_code error;
+  made->socket_.non_blocking(true, error);
+  BELLOWS_CHECK(!error);
+  tune_accepted(made->socket_.native_handle());
+  made->writable_ = true;
+  made->await(asio::socket_base::wait_read, &Connection::readable_);
+  return made;
+}
+
+void Connection::connected(const asio::error_code& error) {
+  if (error) fail(error);
+  if (owner_ == nullptr) return;
+  writable_ = true;
+  await(asio::socket_base::wait_read, &Connection::readable_);
+  schedule();
+}
+
+void Connection::send(const wire::Message& message) {
+  BELLOWS_CHECK(greeted_);
+  queue_.push(message);
+  if (writable_) schedule();
+}
+
+void Connection::send(FrameQueue frames) {
+  BELLOWS_CHECK(greeted_ && queue_.empty());
+  queue_ = std::move(frames);
+  if (writable_) schedule();
+}
+
+void Connection::finish() {
+  BELLOWS_CHECK(queued_bytes() == 0);
+  asio::error_code ignored;  // The pending read will meet it too.
+  socket_.shutdown(asio::socket_base::shutdown_send, ignored);
+}
+
+void Connection::close() {
+  owner_ = nullptr;
+  asio::error_code ignored;
+  socket_.close(ignored);
+}
+
+void Connection::fail(const asio::error_code& error) {
+  end(ending_of(error), error.message());
+}
+
+void Connection::end(Ending ending, const std::string& why) {
+  Owner* owner = owner_;
+  close();
+  if (owner != nullptr) owner->ended(*this, ending, why);
+}
+
+// ---- Taking turns
+
+void Connection::schedule() {
+  station_.reactor.schedule(shared_from_this(),
+                            greeted_ ? static_cast<Priority>(lane_) : Priority::kHandshake);
+}
+
+// An error also counts as ready: the read or write that follows will name it.
+void Connection::await(asio::socket_base::wait_type what, bool Connection::* ready) {
+  this->*ready = false;
+  socket_.async_wait(what, [self = shared_from_this(), ready](asio::error_code) {
+    if (self->owner_ == nullptr) return;
+    (*self).*ready = true;
+    self->schedule();
+  });
+}
+
+void Connection::serve() {
+  if (owner_ != nullptr && role_ == Role::kDialler && !has_spoken()) take({});
+  if (owner_ != nullptr && readable_) read();
+  if (owner_ != nullptr && writable_ && queued_bytes() > 0) write();
+  if (owner_ != nullptr && (readable_ || (writable_ && queued_bytes() > 0))) schedule();
+}
+
+// ---- Reading
+
+void Connection::read() {
+  auto& buffer = station_.scratch->received;
+  asio::error_code error;
+  const std::size_t size = socket_.read_some(asio::buffer(buffer), error);
+  if (error && error != asio::error::would_block) return fail(error);
+  if (size < buffer.size()) await(asio::socket_base::wait_read, &Connection::readable_);
+  if (size > 0) take({buffer.data(), size});
+}
+
+void Connection::take(std::string_view received) {
+  if (!greeted_) {
+    handshake_bytes_ += received.size();
+    if (handshake_bytes_ > kMaxHandshakeBytes) return end(Ending::kStranger, "endless handshake");
+    if (!tls_) tls_.emplace(station_.tls, role_);
+  }
+  if (tls_) {
+    const auto plain = tls_->open(received, station_.scratch->opened, unsent_);
+    if (!plain) return end(greeted_ ? Ending::kBroken : Ending::kStranger, take_openssl_error());
+    received = *plain;
+    if (!said_hello_ && tls_->established() && !say_hello()) {
+      return end(Ending::kBroken, take_openssl_error());
+    }
+  }
+  const bool understood = reader_.feed(received, kMaxFrameBytes, [this](std::string_view frame) {
+    return greeted_ ? take_message(frame) : take_hello(frame);
+  });
+  if (!understood) end(Ending::kBroken, "malformed frame");
+}
+
+bool Connection::say_hello() {
+  wire::Hello hello;
+  hello.set_id(station_.options.id);
+  hello.set_address(station_.address);
+  hello.set_expected(peer_.id);
+  hello.set_lane(static_cast<std::uint32_t>(lane_));
+  Bytes frame;
+  append_frame(hello, frame);
+  said_hello_ = true;
+  return tls_->seal(frame, unsent_);
+}
+
+// A dialler sends nothing more until it has the acceptor's hello, and an acceptor speaks only when
+// spoken to. So both can stop encrypting here, and no message ever reaches the wrong node.
+bool Connection::take_hello(std::string_view frame) {
+  wire::Hello hello;
+  if (!parse(frame, hello) || hello.id() == 0 ||
+      hello.lane() > static_cast<std::uint32_t>(wire::Lane::kBulk)) {
+    return false;
+  }
+  const NodeId wanted = role_ == Role::kDialler ? peer_.id : hello.expected();
+  const NodeId found = role_ == Role::kDialler ? hello.id() : station_.options.id;
+  if (wanted != 0 && wanted != found) {
+    write();  // Our own hello tells a dialler what happened.
+    end(Ending::kStranger, "another node listens there");
+    return false;
+  }
+  if (role_ == Role::kAcceptor) {
+    peer_ = {hello.id(), hello.address()};
+    lane_ = static_cast<wire::Lane>(hello.lane());
+  }
+  greeted_ = true;
+  if (!station_.options.encrypt) tls_.reset();
+  owner_->greeted(*this);
+  return owner_ != nullptr;
+}
+
+bool Connection::take_message(std::string_view frame) {
+  Arrival arrival{peer_, {}};
+  if (!parse(frame, arrival.message)) return false;
+  station_.events.emplace_back(std::move(arrival));
+  return true;
+}
+
+// ---- Writing
+
+void Connection::write() {
+  if (!unsent_.empty()) {
+    unsent_.erase(0, write_some(unsent_));
+    if (unsent_.empty()) unsent_.shrink_to_fit();
+  } else if (!tls_) {
+    queue_.consume(write_some(queue_.front()));
+  } else if (!queue_.empty()) {
+    Bytes& sealed = station_.scratch->sealed;
+    sealed.clear();
+    const std::string_view plain = queue_.front();
+    if (!tls_->seal(plain, sealed)) return end(Ending::kBroken, take_openssl_error());
+    queue_.consume(plain.size());
+    unsent_ = sealed.substr(write_some(sealed));
+  }
+}
+
+std::size_t Connection::write_some(std::string_view bytes) {
+  asio::error_code error;
+  const std::size_t written = socket_.write_some(asio::buffer(bytes), error);
+  if (error && error != asio::error::would_block) {
+    fail(error);
+  } else if (written < bytes.size()) {
+    await(asio::socket_base::wait_write, &Connection::writable_);
+  }
+  return written;
+}
+
+}  // namespace bellows::net

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "net/address.hpp"
+#include "net/frames.hpp"
+#include "net/station.hpp"
+
+namespace bellows::net {
+
+enum class Ending : std::uint8_t {
+  kClosed,    ///< The peer closed it.
+  kBroken,    ///< It was reset, or failed in some other way.
+  kRefused,   ///< Nothing listens there.
+  kTimedOut,  ///< Or there is no route.
+  kStranger,  ///< The other end is not of this job, or not the node that was wanted.
+};
+
+/// One socket: a TLS handshake, a hello each way, and then messages, which go straight to the
+/// station's events. Its owner hears from it only during the reactor's turn.
+class Connection final : public Reactor::Work, public std::enable_shared_from_this<Connection> {
+ public:
+  class Owner {
+   public:
+    /// The peer has proved that it is of this job, and has said who it is.
+    virtual void greeted(Connection& connection) = 0;
+    /// The connection is closed already. Not called after close().
+    virtual void ended(Connection& connection, Ending ending, const std::string& why) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  static std::shared_ptr<Connection> dial(Station& station, Owner& owner, const wire::Peer& to,
+                                          wire::Lane lane, const Endpoint& endpoint);
+  static std::shared_ptr<Connection> accept(Station& station, Owner& owner,
+                                            asio::ip::tcp::socket socket);
+
+  Connection(Station& station, Owner& owner, Role role, asio::ip::tcp::socket socket);
+
+  /// Only once greeted. The second form takes the place of an empty queue.
+  void send(const wire::Message& message);
+  void send(FrameQueue frames);
+
+  /// Says that nothing more will come. The peer closes its end once it has read everything.
+  void finish();
+  void close();
+
+  const wire::Peer& peer() const { return peer_; }
+  wire::Lane lane() const { return lane_; }
+  bool has_spoken() const { return greeted_ || tls_.has_value(); }
+  std::size_t queued_bytes() const { return queue_.bytes() + unsent_.size(); }
+
+ private:
+  void serve() override;
+  void schedule();
+  void await(asio::socket_base::wait_type what, bool Connection::* ready);
+  void connected(const asio::error_code& error);
+
+  void read();
+  void take(std::string_view received);
+  bool take_hello(std::string_view frame);
+  bool take_message(std::string_view frame);
+  bool say_hello();
+
+  void write();
+  std::size_t write_some(std::string_view bytes);
+
+  void fail(const asio::error_code& error);
+  void end(Ending ending, const std::string& why);
+
+  Station& station_;
+  Owner* owner_;  // Null once closed.
+  const Role role_;
+  asio::ip::tcp::socket socket_;
+  wire::Peer peer_;
+  wire::Lane lane_ = wire::Lane::kControl;
+
+  std::optional<TlsSession> tls_;  // From the first byte; until the hellos, if not encrypting.
+  std::size_t handshake_bytes_ = 0;
+  bool said_hello_ = false;
+  bool greeted_ = false;
+
+  FrameReader reader_;
+  FrameQueue queue_;
+  Bytes unsent_;  // Sealed already, so it goes before the queue.
+  bool readable_ = false;
+  bool writable_ = false;
+};
+
+}  // namespace bellows::net

@@ -1,0 +1,179 @@
+#include "net/credentials.hpp"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <cstring>
+
+#include "base/check.hpp"
+#include "net/openssl.hpp"
+
+namespace bellows::net {
+namespace {
+
+namespace fs = std::filesystem;
+using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = Owned<X509, X509_free>;
+using File = Owned<BIO, BIO_free>;
+
+struct Identity {
+  Key key;
+  Certificate certificate;
+};
+
+Credentials files_in(const fs::path& folder) {
+  return {folder / "authority.pem", folder / "certificate.pem", folder / "key.pem"};
+}
+
+fs::path folder_of(const fs::path& job) {
+  return job / "credentials";
+}
+
+fs::path authority_key_of(const fs::path& job) {
+  return folder_of(job) / "authority-key.pem";
+}
+
+void require(bool succeeded) {
+  if (!succeeded) throw Error("cannot make the job's credentials: {}", take_openssl_error());
+}
+
+void extend(X509* certificate, X509* issuer, int id, const std::string& value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
+  require(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+}
+
+// The subject has no common name, since etcd's gateway can refuse a client that has one.
+Identity unsigned_identity(const std::string& organisation) {
+  Identity made{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
+  X509* certificate = made.certificate.get();
+  std::uint64_t serial = 0;
+  require(made.key && certificate != nullptr &&
+          RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
+          X509_set_version(certificate, X509_VERSION_3) == 1 &&
+          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1) == 1 &&
+          X509_set_pubkey(certificate, made.key.get()) == 1);
+  // Valid whatever a node's clock says. Credentials end with the job's folder, not with a date.
+  require(ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
+          ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1);
+  require(X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "O", MBSTRING_ASC,
+                                     reinterpret_cast<const unsigned char*>(organisation.c_str()),
+                                     -1, -1, 0) == 1);
+  return made;
+}
+
+void sign(X509* certificate, const Identity& issuer) {
+  require(X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
+          X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
+}
+
+Identity make_authority() {
+  Identity made = unsigned_identity("Bellows job");
+  X509* certificate = made.certificate.get();
+  extend(certificate, certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  extend(certificate, certificate, NID_key_usage, "critical,keyCertSign");
+  sign(certificate, made);
+  return made;
+}
+
+// `names` are alternative names in OpenSSL's notation, and may be empty.
+Identity make_member(const Identity& authority, const std::string& names) {
+  Identity made = unsigned_identity("Bellows");
+  X509* certificate = made.certificate.get();
+  X509* issuer = authority.certificate.get();
+  extend(certificate, issuer, NID_key_usage, "critical,digitalSignature");
+  extend(certificate, issuer, NID_ext_key_usage, "serverAuth,clientAuth");
+  if (!names.empty()) extend(certificate, issuer, NID_subject_alt_name, names);
+  sign(certificate, authority);
+  return made;
+}
+
+void make_private_folder(const fs::path& folder) {
+  std::error_code ignored;  // mkdir will say.
+  fs::create_directories(folder.parent_path(), ignored);
+  if ((mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) || chmod(folder.c_str(), 0700) != 0) {
+    throw Error("cannot create {}: {}", folder.string(), std::strerror(errno));
+  }
+}
+
+template <class Write>
+void write_private_file(const fs::path& path, Write write) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  const File file(descriptor < 0 ? nullptr : BIO_new_fd(descriptor, BIO_CLOSE));
+  if (!file || write(file.get()) != 1 || fsync(descriptor) != 0) {
+    throw Error("cannot write {}: {}", path.string(), std::strerror(errno));
+  }
+}
+
+void write_key(const fs::path& path, const Key& key) {
+  write_private_file(path, [&](BIO* file) {
+    return PEM_write_bio_PrivateKey(file, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+void write_certificate(const fs::path& path, const Certificate& certificate) {
+  write_private_file(path, [&](BIO* file) { return PEM_write_bio_X509(file, certificate.get()); });
+}
+
+Credentials write_member(const Identity& authority, const std::string& names,
+                         const fs::path& folder) {
+  const Identity member = make_member(authority, names);
+  Credentials files = files_in(folder);
+  make_private_folder(folder);
+  write_certificate(files.authority, authority.certificate);
+  write_certificate(files.certificate, member.certificate);
+  write_key(files.key, member.key);
+  return files;
+}
+
+Identity read_authority(const fs::path& job) {
+  const File certificate(BIO_new_file(load_credentials(job).authority.c_str(), "r"));
+  const File key(BIO_new_file(authority_key_of(job).c_str(), "r"));
+  require(certificate && key);
+  Identity authority{Key(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
+                     Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
+  require(authority.key && authority.certificate);
+  return authority;
+}
+
+bool is_ip_address(const std::string& host) {
+  in6_addr parsed{};
+  return inet_pton(AF_INET, host.c_str(), &parsed) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
+}
+
+}  // namespace
+
+Credentials create_credentials(const fs::path& job) {
+  const Identity authority = make_authority();
+  Credentials files = write_member(authority, "", folder_of(job));
+  write_key(authority_key_of(job), authority.key);
+  return files;
+}
+
+Credentials load_credentials(const fs::path& job) {
+  Credentials files = files_in(folder_of(job));
+  for (const fs::path& path : {files.authority, files.certificate, files.key}) {
+    if (access(path.c_str(), R_OK) != 0) {
+      throw Error("cannot read {}: {}; only a job's owner can join or control it", path.string(),
+                  std::strerror(errno));
+    }
+  }
+  return files;
+}
+
+Credentials issue_credentials(const fs::path& job, const std::string& host,
+                              const fs::path& folder) {
+  return write_member(read_authority(job), (is_ip_address(host) ? "IP:" : "DNS:") + host, folder);
+}
+
+}  // namespace bellows::net

@@ -1,0 +1,30 @@
+#include "net/doorbell.hpp"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/check.hpp"
+
+namespace bellows::net {
+
+Doorbell::Doorbell() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (descriptor_ < 0) throw Error("cannot make an eventfd: {}", std::strerror(errno));
+}
+
+Doorbell::~Doorbell() {
+  close(descriptor_);
+}
+
+void Doorbell::ring() const {
+  eventfd_write(descriptor_, 1);
+}
+
+void Doorbell::silence() const {
+  eventfd_t rings = 0;
+  eventfd_read(descriptor_, &rings);
+}
+
+}  // namespace bellows::net

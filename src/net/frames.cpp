@@ -1,0 +1,93 @@
+#include "net/frames.hpp"
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::net {
+namespace {
+
+constexpr std::size_t kHeaderBytes = 4;
+
+std::size_t message_size(std::string_view frame) {
+  std::uint32_t size = 0;
+  google::protobuf::io::CodedInputStream::ReadLittleEndian32FromArray(
+      reinterpret_cast<const std::uint8_t*>(frame.data()), &size);
+  return size;
+}
+
+// `size` is what ByteSizeLong() has just given, which also cached the sizes of the parts.
+void append_sized(const google::protobuf::MessageLite& message, std::size_t size, Bytes& out) {
+  const std::size_t start = out.size();
+  out.resize(start + kHeaderBytes + size);
+  std::uint8_t* body = google::protobuf::io::CodedOutputStream::WriteLittleEndian32ToArray(
+      static_cast<std::uint32_t>(size), reinterpret_cast<std::uint8_t*>(out.data() + start));
+  message.SerializeWithCachedSizesToArray(body);
+}
+
+}  // namespace
+
+void append_frame(const google::protobuf::MessageLite& message, Bytes& out) {
+  append_sized(message, message.ByteSizeLong(), out);
+}
+
+void FrameQueue::push(const google::protobuf::MessageLite& message) {
+  const std::size_t size = message.ByteSizeLong();
+  const std::size_t frame_bytes = kHeaderBytes + size;
+  if (segments_.empty() || segments_.back().size() + frame_bytes > kBatchBytes) {
+    segments_.emplace_back();
+  }
+  append_sized(message, size, segments_.back());
+  bytes_ += frame_bytes;
+}
+
+std::string_view FrameQueue::front() const {
+  if (segments_.empty()) return {};
+  return std::string_view(segments_.front()).substr(consumed_, kBatchBytes);
+}
+
+void FrameQueue::consume(std::size_t bytes) {
+  BELLOWS_CHECK(bytes <= front().size());
+  bytes_ -= bytes;
+  consumed_ += bytes;
+  if (!segments_.empty() && consumed_ == segments_.front().size()) {
+    segments_.pop_front();
+    consumed_ = 0;
+  }
+}
+
+bool FrameReader::fill(std::string_view& bytes, std::size_t size) {
+  if (partial_.size() >= size) return true;
+  const std::size_t taken = std::min(size - partial_.size(), bytes.size());
+  partial_.append(bytes.substr(0, taken));
+  bytes.remove_prefix(taken);
+  return partial_.size() == size;
+}
+
+bool FrameReader::feed(std::string_view bytes, std::size_t max_bytes, const Sink& sink) {
+  while (!bytes.empty()) {
+    // Whole frames are parsed where they lie.
+    if (partial_.empty() && bytes.size() >= kHeaderBytes) {
+      const std::size_t size = message_size(bytes);
+      if (size > max_bytes) return false;
+      if (bytes.size() >= kHeaderBytes + size) {
+        if (!sink(bytes.substr(kHeaderBytes, size))) return false;
+        bytes.remove_prefix(kHeaderBytes + size);
+        continue;
+      }
+    }
+    if (!fill(bytes, kHeaderBytes)) break;
+    const std::size_t size = message_size(partial_);
+    if (size > max_bytes) return false;
+    if (!fill(bytes, kHeaderBytes + size)) break;
+    const Bytes frame = std::exchange(partial_, {});
+    if (!sink(std::string_view(frame).substr(kHeaderBytes))) return false;
+  }
+  return true;
+}
+
+}  // namespace bellows::net

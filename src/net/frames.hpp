@@ -1,0 +1,60 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstddef>
+#include <functional>
+#include <list>
+#include <string_view>
+
+#include "base/types.hpp"
+
+namespace bellows::net {
+
+// A frame is a message's length in four bytes, least significant first, and then the message.
+
+inline constexpr std::size_t kMaxFrameBytes = std::size_t{64} << 20;
+
+/// The most that one system call reads or writes: enough to hide its cost, and small enough to stay
+/// in a core's cache and to keep no other connection waiting for long.
+inline constexpr std::size_t kBatchBytes = std::size_t{128} << 10;
+
+void append_frame(const google::protobuf::MessageLite& message, Bytes& out);
+
+/// Frames that wait to be written. Small ones lie together, so that they leave in one write.
+class FrameQueue {
+ public:
+  void push(const google::protobuf::MessageLite& message);
+
+  /// The next bytes to write: at most kBatchBytes, and some unless the queue is empty.
+  std::string_view front() const;
+  void consume(std::size_t bytes);
+
+  std::size_t bytes() const { return bytes_; }
+  bool empty() const { return bytes_ == 0; }
+
+ private:
+  std::list<Bytes> segments_;
+  std::size_t consumed_ = 0;  // Of the first segment.
+  std::size_t bytes_ = 0;
+};
+
+/// Cuts a stream into frames. It holds only the bytes of an unfinished one.
+class FrameReader {
+ public:
+  /// Is given a frame's message, and says whether to go on.
+  using Sink = std::function<bool(std::string_view)>;
+
+  /// False if the sink said so, or a frame is over `max_bytes`. The stream is then of no more use.
+  bool feed(std::string_view bytes, std::size_t max_bytes, const Sink& sink);
+
+  std::size_t held_bytes() const { return partial_.capacity(); }
+
+ private:
+  /// Moves bytes to the unfinished frame, and says whether it now has `size` of them.
+  bool fill(std::string_view& bytes, std::size_t size);
+
+  Bytes partial_;
+};
+
+}  // namespace bellows::net

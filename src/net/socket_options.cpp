@@ -1,0 +1,44 @@
+#include "net/socket_options.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace bellows::net {
+namespace {
+
+// TCP_RTO_MIN_US, from Linux 6.15 on. With the usual 200 ms, one lost packet at the end of a face
+// would hold up a whole superstep for that long.
+constexpr int kMinRetransmitOption = 45;
+constexpr int kMinRetransmitMicroseconds = 20'000;
+
+constexpr int kKeepaliveIdleSeconds = 60;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kKeepaliveProbes = 6;
+
+// A kernel that lacks an option still carries the traffic, so a refusal is ignored.
+void set_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof value);
+}
+
+}  // namespace
+
+void tune_dialled(int socket, Seconds failure_timeout) {
+  const auto milliseconds = static_cast<int>(std::clamp(failure_timeout * 1e3, 1.0, 1e9));
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, milliseconds);
+  set_option(socket, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds);
+}
+
+void tune_accepted(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbes);
+}
+
+}  // namespace bellows::net

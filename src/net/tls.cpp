@@ -1,0 +1,94 @@
+#include "net/tls.hpp"
+
+#include "base/check.hpp"
+
+namespace bellows::net {
+namespace {
+
+constexpr long kMaxCertificateBytes = 4096;
+
+}  // namespace
+
+TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TLS_method())) {
+  SSL_CTX* context = context_.get();
+  const bool loaded =
+      context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+      SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+      SSL_CTX_load_verify_file(context, credentials.authority.c_str()) == 1 &&
+      SSL_CTX_use_certificate_file(context, credentials.certificate.c_str(), SSL_FILETYPE_PEM) ==
+          1 &&
+      SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) == 1 &&
+      SSL_CTX_check_private_key(context) == 1;
+  if (!loaded) {
+    throw Error("the credentials in {} are damaged: {}", credentials.key.parent_path().string(),
+                take_openssl_error());
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_max_cert_list(context, kMaxCertificateBytes);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  // An idle connection keeps no buffers, and the peer has the authority's certificate already.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+}
+
+const BIO_METHOD* TlsSession::memory_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session");
+    BELLOWS_CHECK(made != nullptr);
+    BIO_meth_set_read_ex(made, [](BIO* bio, char* data, std::size_t size, std::size_t* read) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      *read = input.copy(data, size);
+      input.remove_prefix(*read);
+      BIO_clear_retry_flags(bio);
+      if (*read == 0) BIO_set_retry_read(bio);
+      return *read > 0 ? 1 : 0;
+    });
+    BIO_meth_set_write_ex(made, [](BIO* bio, const char* data, std::size_t size, std::size_t* put) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_->append(data, size);
+      *put = size;
+      return 1;
+    });
+    BIO_meth_set_ctrl(
+        made, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return made;
+  }();
+  return method;
+}
+
+TlsSession::TlsSession(const TlsContext& context, Role role)
+    : ssl_(SSL_new(context.context_.get())) {
+  BIO* bio = BIO_new(memory_method());
+  BELLOWS_CHECK(ssl_ && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  if (role == Role::kDialler) {
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
+
+std::optional<std::string_view> TlsSession::open(std::string_view sealed, std::span<char> room,
+                                                 Bytes& answer) {
+  BELLOWS_CHECK(room.size() >= sealed.size() + kCarriedBytes);
+  input_ = sealed;
+  output_ = &answer;
+  ERR_clear_error();
+  std::size_t filled = 0;
+  std::size_t read = 0;
+  while (SSL_read_ex(ssl_.get(), room.data() + filled, room.size() - filled, &read) == 1) {
+    filled += read;
+  }
+  if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ || !input_.empty()) return std::nullopt;
+  return std::string_view(room.data(), filled);
+}
+
+bool TlsSession::seal(std::string_view plain, Bytes& sealed) {
+  output_ = &sealed;
+  std::size_t written = 0;
+  return SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1;
+}
+
+}  // namespace bellows::net

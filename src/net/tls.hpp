@@ -1,0 +1,60 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/types.hpp"
+#include "net/credentials.hpp"
+#include "net/openssl.hpp"
+
+namespace bellows::net {
+
+enum class Role : bool { kDialler, kAcceptor };
+
+/// TLS 1.3, in which both ends must show a certificate from the job's own authority.
+class TlsContext {
+ public:
+  /// Throws Error.
+  explicit TlsContext(const Credentials& credentials);
+
+ private:
+  friend class TlsSession;
+  Owned<SSL_CTX, SSL_CTX_free> context_;
+};
+
+/// One end of a TLS connection, as a transformer of bytes. It touches no socket, so that many
+/// records can share one system call, and all connections one set of buffers.
+class TlsSession {
+ public:
+  /// How many more bytes open() can give than it takes: those of a record begun earlier.
+  static constexpr std::size_t kCarriedBytes = SSL3_RT_MAX_PACKET_SIZE;
+
+  TlsSession(const TlsContext& context, Role role);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  /// Takes bytes from the peer, or none to begin a dialler's handshake, and appends the handshake's
+  /// answers to `answer`. Gives the plain text, which lies in `room`; or nothing if the peer is not
+  /// of this job or the bytes are damaged, and take_openssl_error() then says which.
+  std::optional<std::string_view> open(std::string_view sealed, std::span<char> room,
+                                       Bytes& answer);
+
+  /// Appends `plain` to `sealed`, encrypted. False as for open().
+  [[nodiscard]] bool seal(std::string_view plain, Bytes& sealed);
+
+  bool established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
+
+ private:
+  static const BIO_METHOD* memory_method();
+
+  Owned<SSL, SSL_free> ssl_;
+  // What OpenSSL reads from and writes to, during a call.
+  std::string_view input_;
+  Bytes* output_ = nullptr;
+};
+
+}  // namespace bellows::net

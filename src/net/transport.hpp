@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/types.hpp"
+#include "wire/message.pb.h"
+#include "wire/peer.hpp"
+
+namespace bellows::net {
+
+struct Arrival {
+  wire::Peer from;
+  wire::Message message;
+};
+
+/// Messages to a node may have been lost, and those still queued for it on that lane are dropped.
+struct LinkFailure {
+  NodeId node = 0;
+  wire::Suspicion::Sign sign = wire::Suspicion::RESET;
+  std::string why;
+};
+
+using Event = std::variant<Arrival, LinkFailure>;
+
+/// How one incarnation of a node reaches the others. This is all that another fabric, such as UCX,
+/// would have to provide. For one thread, and nothing happens outside poll() and drain().
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  /// Where others reach this node. It means nothing outside the transport.
+  virtual const std::string& address() const = 0;
+
+  /// Messages to one peer on one lane arrive in order, or poll() gives a LinkFailure.
+  virtual void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) = 0;
+
+  /// Opens a connection ahead of its first message.
+  virtual void connect(const wire::Peer& to, wire::Lane lane) = 0;
+
+  /// Drops the connections to a node and what is queued on them, with no LinkFailure.
+  virtual void disconnect(NodeId node) = 0;
+
+  /// Sends and receives until there are events, the doorbell rings, or `timeout` has passed. A
+  /// batch is bounded, and the control lane comes first in it.
+  virtual std::vector<Event> poll(Seconds timeout) = 0;
+
+  /// Sends what is queued, for at most `timeout`, and discards what arrives.
+  virtual void drain(Seconds timeout) = 0;
+};
+
+}  // namespace bellows::net
