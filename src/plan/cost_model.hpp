@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,10 @@ class CostModel {
 
   /// Of one thread, relative to a typical one; 1 for an unknown node.
   double speed(NodeId node) const;
+
+ private:
+  grid::Tiling tiling_;
+  std::map<TileId, float> seconds_;
 };
 
 }  // namespace bellows::plan

@@ -1,0 +1,1 @@
+bellows_layer(plan bellows_base)

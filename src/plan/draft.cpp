@@ -1,0 +1,129 @@
+#include "plan/draft.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+namespace bellows::plan {
+namespace {
+
+std::vector<double> positive(std::vector<double> work) {
+  const double costliest = std::ranges::max(work);
+  const double least = costliest > 0 ? costliest * 1e-6 : 1;
+  for (double& one : work) one = std::max(one, least);
+  return work;
+}
+
+}  // namespace
+
+Draft::Draft(const Problem& problem)
+    : problem_(problem),
+      geometry_(problem.tiling),
+      work_(positive(problem.work)),
+      owners_(work_.size(), kNobody),
+      pinned_(work_.size()),
+      place_(work_.size()),
+      loads_(problem.nodes.size()) {
+  double speed = 0;
+  double thread_speed = 0;
+  for (const Node& node : problem.nodes) {
+    if (node.leaving) continue;
+    speed += node.speed;
+    thread_speed = std::max(thread_speed, node.speed / node.threads);
+  }
+  fair_time_ = std::accumulate(work_.begin(), work_.end(), 0.0) / speed;
+  least_time_ = std::max(fair_time_, std::ranges::max(work_) / thread_speed);
+
+  for (TileId tile = 0; tile < owners_.size(); ++tile) {
+    const NodeIndex owner = old_owner(tile);
+    if (owner == kNobody || problem.nodes[owner].leaving) continue;
+    owners_[tile] = owner;
+    pinned_[tile] = !problem.frozen.empty() && problem.frozen[tile];
+  }
+  if (!problem.shadows.empty()) keep_shadows();
+  for (TileId tile = 0; tile < owners_.size(); ++tile) {
+    if (owners_[tile] != old_owner(tile)) moved_bytes_ += problem.bytes[tile];
+    if (pinned_[tile]) add(tile);
+  }
+}
+
+// Assumes first that every shadow is kept, because a node may have room for its own only once
+// others have taken theirs. Then drops those of the nodes which that overloads.
+void Draft::keep_shadows() {
+  const Assignment before = owners_;
+  std::vector<Load> loads(loads_.size());
+  for (TileId tile = 0; tile < owners_.size(); ++tile) {
+    const NodeIndex shadow = problem_.shadows[tile];
+    if (shadow != kNobody && !pinned_[tile] && receives(shadow)) owners_[tile] = shadow;
+    if (owners_[tile] == kNobody) continue;
+    loads[owners_[tile]].work += work_[tile];
+    loads[owners_[tile]].live_bytes += problem_.live_bytes[tile];
+  }
+  for (TileId tile = 0; tile < owners_.size(); ++tile) {
+    if (owners_[tile] == before[tile]) continue;
+    const Node& node = problem_.nodes[owners_[tile]];
+    Load& load = loads[owners_[tile]];
+    pinned_[tile] = load.work - work_[tile] < fair_time_ * node.speed * (1 - 1e-9) &&
+                    load.live_bytes <= node.capacity_bytes;
+    if (pinned_[tile]) continue;
+    load.work -= work_[tile];
+    load.live_bytes -= problem_.live_bytes[tile];
+    owners_[tile] = before[tile];
+  }
+}
+
+Seconds Draft::time(NodeIndex node, double work, double costliest) const {
+  const Node& it = problem_.nodes[node];
+  const Seconds one_tile = costliest * it.threads / it.speed;
+  return std::max(work / it.speed, one_tile > least_time_ * 1.03 ? one_tile : 0);
+}
+
+bool Draft::receives(NodeIndex node) const {
+  return problem_.nodes[node].may_receive && !problem_.nodes[node].leaving;
+}
+
+bool Draft::accepts(NodeIndex node, TileId tile) const {
+  return receives(node) || (node == old_owner(tile) && !problem_.nodes[node].leaving);
+}
+
+bool Draft::has_room(NodeIndex node, std::uint64_t more_bytes, std::uint64_t freed_bytes) const {
+  return live_bytes(node) + more_bytes - freed_bytes <= problem_.nodes[node].capacity_bytes;
+}
+
+double Draft::extra_bytes(TileId tile, NodeIndex node) const {
+  const NodeIndex home = old_owner(tile);
+  return static_cast<double>(problem_.bytes[tile]) * ((node != home) - (owners_[tile] != home));
+}
+
+void Draft::admit(std::span<const TileId> tiles) {
+  for (const TileId tile : tiles) add(tile);
+}
+
+void Draft::assign(TileId tile, NodeIndex node) {
+  moved_bytes_ += extra_bytes(tile, node);
+  remove(tile);
+  owners_[tile] = node;
+  add(tile);
+}
+
+void Draft::add(TileId tile) {
+  if (owners_[tile] == kNobody) return;
+  Load& load = loads_[owners_[tile]];
+  load.work += work_[tile];
+  load.live_bytes += problem_.live_bytes[tile];
+  if (pinned_[tile]) return;
+  place_[tile] = load.movable.size();
+  load.movable.push_back(tile);
+}
+
+void Draft::remove(TileId tile) {
+  if (owners_[tile] == kNobody) return;
+  Load& load = loads_[owners_[tile]];
+  load.work -= work_[tile];
+  load.live_bytes -= problem_.live_bytes[tile];
+  place_[load.movable.back()] = place_[tile];
+  load.movable[place_[tile]] = load.movable.back();
+  load.movable.pop_back();
+}
+
+}  // namespace bellows::plan

@@ -1,0 +1,84 @@
+#include "plan/keeper_rules.hpp"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+namespace bellows::plan {
+namespace {
+
+/// For the sake of racks, a keeper may hold this many times an even share. A save lasts as long as
+/// its busiest link, and a deep shrink has little time to spare.
+constexpr double kRackOverload = 1.15;
+/// The same, for the sake of keeping preemptible nodes' copies on nodes that are not.
+constexpr double kStableOverload = 1.5;
+
+}  // namespace
+
+KeeperRules::KeeperRules(const Problem& problem, const Assignment& owners)
+    : nodes_(problem.nodes), owned_(nodes_.size()), least_faults_(nodes_.size(), ~0u) {
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    Owned& owned = owned_[owners[tile]];
+    ++owned.tiles;
+    owned.bytes += std::max<double>(1, problem.bytes[tile]);
+    owned.live_bytes += problem.live_bytes[tile];
+  }
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (owned_[node].tiles > 0) ring_.push_back(node);
+  }
+  std::ranges::sort(ring_, {}, [&](NodeIndex node) {
+    return std::tuple(nodes_[node].rack, nodes_[node].host, node);
+  });
+  racks_ = rack_rule(problem.keep_across_racks);
+  for (const NodeIndex owner : ring_) {
+    unsigned& least = least_faults_[owner];
+    for (auto keeper = ring_.begin(); keeper != ring_.end() && least > 0; ++keeper) {
+      least = std::min(least, faults(owner, *keeper));
+    }
+  }
+}
+
+// All or nothing: one tile with both copies in a rack is enough to lose the save with that rack.
+KeeperRules::Racks KeeperRules::rack_rule(bool across) const {
+  std::map<std::uint32_t, std::pair<double, std::size_t>> racks;
+  double total = 0;
+  for (const NodeIndex node : ring_) {
+    racks[nodes_[node].rack].first += owned_[node].bytes;
+    ++racks[nodes_[node].rack].second;
+    total += owned_[node].bytes;
+  }
+  const bool even = std::ranges::all_of(racks, [&](const auto& rack) {
+    const auto [bytes, nodes] = rack.second;
+    const std::size_t keepers = across ? ring_.size() - nodes : nodes;
+    return bytes <= kRackOverload * total / ring_.size() * keepers;
+  });
+  return !even ? Racks::kAny : across ? Racks::kOther : Racks::kSame;
+}
+
+std::vector<double> KeeperRules::quotas(bool preemptible_only) const {
+  double total = 0;
+  double at_risk = 0;
+  double stable = 0;
+  double preemptible = 0;
+  for (const NodeIndex node : ring_) {
+    total += owned_[node].bytes;
+    if (nodes_[node].preemptible) at_risk += owned_[node].bytes;
+    if (!nodes_[node].leaving) ++(nodes_[node].preemptible ? preemptible : stable);
+  }
+  const double even = total / std::max(1.0, stable + preemptible);
+  std::vector<double> quotas(nodes_.size());
+  double rest = preemptible_only ? at_risk : total;
+  for (const NodeIndex node : ring_) {
+    if (nodes_[node].leaving || nodes_[node].preemptible) continue;
+    const double room = nodes_[node].capacity_bytes - owned_[node].live_bytes;
+    quotas[node] = std::max(even, std::min({at_risk / stable, room, kStableOverload * even}));
+    rest -= quotas[node];
+  }
+  for (const NodeIndex node : ring_) {
+    if (nodes_[node].leaving || !nodes_[node].preemptible) continue;
+    quotas[node] = std::max(0.0, rest) / preemptible;
+  }
+  return quotas;
+}
+
+}  // namespace bellows::plan

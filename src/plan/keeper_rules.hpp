@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "plan/problem.hpp"
+
+namespace bellows::plan {
+
+/// Who may keep whose second copies, and how many bytes each node should keep.
+class KeeperRules {
+ public:
+  KeeperRules(const Problem& problem, const Assignment& owners);
+
+  /// The nodes that own tiles, and so can keep them, by rack and host.
+  const std::vector<NodeIndex>& ring() const { return ring_; }
+
+  /// Whether no node is a better place than `keeper` for the copies of `owner`.
+  bool allows(NodeIndex owner, NodeIndex keeper) const {
+    return faults(owner, keeper) == least_faults_[owner];
+  }
+  /// The same, racks aside: good enough for a copy that is there already.
+  bool tolerates(NodeIndex owner, NodeIndex keeper) const {
+    return (faults(owner, keeper) | kWrongRack) == (least_faults_[owner] | kWrongRack);
+  }
+
+  /// The bytes that each node should hold once the copies of the preemptible owners are placed,
+  /// which go first, or once all are.
+  std::vector<double> quotas(bool preemptible_only) const;
+
+ private:
+  /// Bits, the worst highest.
+  enum Fault : unsigned { kWrongRack = 1, kLeaving = 2, kSameHost = 4, kSelf = 8, kIdle = 16 };
+  enum class Racks { kAny, kSame, kOther };
+
+  unsigned faults(NodeIndex owner, NodeIndex keeper) const {
+    const Node& a = nodes_[owner];
+    const Node& b = nodes_[keeper];
+    const bool wrong_rack = racks_ == (a.rack == b.rack ? Racks::kOther : Racks::kSame);
+    return wrong_rack * kWrongRack | b.leaving * kLeaving | (a.host == b.host) * kSameHost |
+           (owner == keeper) * kSelf | (owned_[keeper].tiles == 0) * kIdle;
+  }
+  Racks rack_rule(bool across) const;
+
+  struct Owned {
+    std::uint32_t tiles = 0;
+    double bytes = 0;
+    double live_bytes = 0;
+  };
+
+  const std::vector<Node>& nodes_;
+  std::vector<Owned> owned_;
+  std::vector<NodeIndex> ring_;
+  Racks racks_;
+  std::vector<unsigned> least_faults_;
+};
+
+}  // namespace bellows::plan

@@ -1,0 +1,246 @@
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+
+#include "base/check.hpp"
+#include "plan/geometry.hpp"
+#include "plan/keeper_rules.hpp"
+#include "plan/planner.hpp"
+
+namespace bellows::plan {
+namespace {
+
+/// Each owner's tiles are cut into this many pieces, for as many keepers. Evening out adds a few.
+constexpr int kPieces = 5;
+constexpr std::size_t kMostKeepers = 8;
+
+/// First decides how many of each owner's tiles go to which keeper, and only then which they are.
+class KeeperPlan {
+ public:
+  KeeperPlan(const Problem& problem, const Assignment& owners)
+      : problem_(problem),
+        rules_(problem, owners),
+        unchanged_(owners == problem.owners),
+        keepers_(owners.size(), kNobody),
+        owners_(problem.nodes.size()),
+        kept_(problem.nodes.size()) {
+    for (TileId tile = 0; tile < owners.size(); ++tile) {
+      bytes_.push_back(std::max<double>(1, problem.bytes[tile]));
+      owners_[owners[tile]].open.push_back(tile);
+      owners_[owners[tile]].tile_bytes += bytes_.back();
+    }
+    for (const NodeIndex node : rules_.ring()) {
+      Owner& owner = owners_[node];
+      owner.tile_bytes /= owner.open.size();
+      owner.piece = (owner.open.size() + kPieces - 1) / kPieces;
+    }
+  }
+
+  Assignment choose() {
+    const bool recovering = std::ranges::count(problem_.owners, kNobody) > 0;
+    if (recovering && !problem_.keepers.empty()) {
+      for (const NodeIndex owner : rules_.ring()) keep_all_copies(owner);
+    }
+    for (const bool preemptible : {true, false}) {
+      std::vector<NodeIndex> group;
+      for (const NodeIndex node : rules_.ring()) {
+        if (problem_.nodes[node].preemptible == preemptible) group.push_back(node);
+      }
+      quotas_ = rules_.quotas(preemptible);
+      if (!recovering && !problem_.keepers.empty()) {
+        for (const NodeIndex owner : group) keep_good_pieces(owner);
+      }
+      deal(group);
+    }
+    even_out();
+    cut_pieces();
+    return keepers_;
+  }
+
+ private:
+  struct Share {
+    NodeIndex owner;
+    NodeIndex keeper;
+    int tiles;
+  };
+  struct Owner {
+    std::vector<TileId> open;  ///< Its tiles that need a new keeper.
+    double tile_bytes = 0;     ///< On average.
+    int piece = 0;             ///< In tiles.
+    std::vector<NodeIndex> keepers;
+  };
+
+  double excess(NodeIndex keeper) const { return kept_[keeper] - quotas_[keeper]; }
+  bool uses(NodeIndex owner, NodeIndex keeper) const {
+    return std::ranges::count(owners_[owner].keepers, keeper) > 0;
+  }
+  void charge(NodeIndex owner, NodeIndex keeper, double bytes) {
+    kept_[keeper] += bytes;
+    if (!uses(owner, keeper)) owners_[owner].keepers.push_back(keeper);
+  }
+  void keep(NodeIndex owner, TileId tile) {
+    keepers_[tile] = problem_.keepers[tile];
+    charge(owner, keepers_[tile], bytes_[tile]);
+  }
+  void close_kept(NodeIndex owner) {
+    std::erase_if(owners_[owner].open, [&](TileId tile) { return keepers_[tile] != kNobody; });
+  }
+
+  /// After a loss the job is exposed until every copy is made, so none is made for balance alone.
+  void keep_all_copies(NodeIndex owner) {
+    for (const TileId tile : owners_[owner].open) {
+      const NodeIndex keeper = problem_.keepers[tile];
+      if (keeper != kNobody && rules_.tolerates(owner, keeper)) keep(owner, tile);
+    }
+    close_kept(owner);
+  }
+
+  /// Keeping every scrap would give an owner more keepers with each resize, so where some of its
+  /// tiles need a new keeper anyway, the small pieces are dealt again with them.
+  void keep_good_pieces(NodeIndex index) {
+    const Owner& owner = owners_[index];
+    std::map<NodeIndex, std::vector<TileId>> pieces;
+    bool whole = true;
+    for (const TileId tile : owner.open) {
+      const NodeIndex keeper = problem_.keepers[tile];
+      if (keeper != kNobody && rules_.allows(index, keeper)) {
+        pieces[keeper].push_back(tile);
+      } else {
+        whole = false;
+      }
+    }
+    whole = whole && pieces.size() <= kMostKeepers && unchanged_;
+    for (auto& [keeper, tiles] : pieces) {
+      if (!whole) {
+        const double room = -excess(keeper) / owner.tile_bytes + 0.5;
+        tiles.resize(std::clamp<double>(room, 0, std::min<double>(tiles.size(), owner.piece)));
+        if (tiles.size() * 3 < owner.piece * 2u) continue;
+      }
+      for (const TileId tile : tiles) keep(index, tile);
+    }
+    close_kept(index);
+  }
+
+  /// The keeper with the most to spare, but a new one for this owner while any has room. Ties go
+  /// round the ring from `start`, so that neighbouring owners do not all choose alike.
+  NodeIndex next_keeper(NodeIndex owner, std::size_t start) const {
+    const auto& ring = rules_.ring();
+    const Owner& it = owners_[owner];
+    const double repeat_bytes = it.keepers.size() < kPieces ? 2.0 * it.piece * it.tile_bytes : 0;
+    NodeIndex best = kNobody;
+    double least = std::numeric_limits<double>::max();
+    for (std::size_t i = start; i < start + ring.size(); ++i) {
+      const NodeIndex keeper = ring[i < ring.size() ? i : i - ring.size()];
+      double score = excess(keeper);
+      if (score >= least || !rules_.allows(owner, keeper)) continue;
+      if (uses(owner, keeper))
+        score = std::max(score, std::min(score + repeat_bytes, -it.tile_bytes));
+      if (score < least) std::tie(best, least) = std::pair(keeper, score);
+    }
+    return best;
+  }
+
+  /// A piece for each owner in turn, so that none is left with only its own host to choose from.
+  void deal(const std::vector<NodeIndex>& group) {
+    std::vector<int> left;
+    for (const NodeIndex owner : group) left.push_back(owners_[owner].open.size());
+    const std::size_t ring = rules_.ring().size();
+    for (int round = 0; round < kPieces; ++round) {
+      for (std::size_t i = 0; i < group.size(); ++i) {
+        if (left[i] == 0) continue;
+        const Owner& owner = owners_[group[i]];
+        const int pieces = (left[i] + owner.piece - 1) / owner.piece;
+        const int tiles = (left[i] + pieces - 1) / pieces;
+        const NodeIndex keeper = next_keeper(group[i], (i + ring / 2 + round) % ring);
+        shares_.push_back({group[i], keeper, tiles});
+        charge(group[i], keeper, tiles * owner.tile_bytes);
+        left[i] -= tiles;
+      }
+    }
+  }
+
+  /// Passes part of one of the shares that `from` keeps, to the node with the most to spare.
+  bool relieve(NodeIndex from, std::vector<std::vector<std::size_t>>& held) {
+    std::size_t best_share = 0;
+    NodeIndex to = kNobody;
+    double least = std::numeric_limits<double>::max();
+    for (const std::size_t index : held[from]) {
+      const Share& share = shares_[index];
+      const Owner& owner = owners_[share.owner];
+      if (share.tiles == 0) continue;
+      const double limit = excess(from) - 1.25 * owner.tile_bytes;
+      const auto& candidates = owner.keepers.size() < kMostKeepers ? rules_.ring() : owner.keepers;
+      const double crowding = owner.keepers.size() * owner.tile_bytes / kMostKeepers;
+      for (const NodeIndex keeper : candidates) {
+        if (excess(keeper) > limit || excess(keeper) + crowding >= least) continue;
+        if (!rules_.allows(share.owner, keeper)) continue;
+        std::tie(best_share, to, least) = std::tuple(index, keeper, excess(keeper) + crowding);
+      }
+    }
+    if (to == kNobody) return false;
+    const NodeIndex owner = shares_[best_share].owner;
+    const double tile_bytes = owners_[owner].tile_bytes;
+    const double gap = std::min(excess(from), (excess(from) - std::min(0.0, excess(to))) / 2);
+    const double wanted = excess(to) > 0 ? (excess(from) - excess(to)) / 2 : gap;
+    const int tiles =
+        std::clamp<int>(std::lround(wanted / tile_bytes), 1, shares_[best_share].tiles);
+    shares_[best_share].tiles -= tiles;
+    kept_[from] -= tiles * tile_bytes;
+    held[to].push_back(shares_.size());
+    shares_.push_back({owner, to, tiles});
+    charge(owner, to, tiles * tile_bytes);
+    return true;
+  }
+
+  void even_out() {
+    std::vector<std::vector<std::size_t>> held(kept_.size());
+    for (std::size_t i = 0; i < shares_.size(); ++i) held[shares_[i].keeper].push_back(i);
+    std::vector<NodeIndex> fullest = rules_.ring();
+    for (std::size_t tries = 4 * fullest.size(); tries > 0 && !fullest.empty(); --tries) {
+      const auto from =
+          std::ranges::max_element(fullest, {}, [&](NodeIndex n) { return excess(n); });
+      if (excess(*from) <= 0.02 * quotas_[*from]) break;
+      if (!relieve(*from, held)) fullest.erase(from);
+    }
+  }
+
+  void cut_pieces() {
+    const Geometry geometry(problem_.tiling);
+    std::vector<std::vector<Geometry::Part>> parts(owners_.size());
+    for (const Share& share : shares_) {
+      if (share.tiles == 0) continue;
+      auto& list = parts[share.owner];
+      auto part = std::ranges::find(list, share.keeper, &Geometry::Part::node);
+      if (part == list.end()) part = list.insert(part, {share.keeper, 0});
+      part->share += share.tiles;
+    }
+    for (const NodeIndex owner : rules_.ring()) {
+      geometry.bisect(owners_[owner].open, bytes_, parts[owner], keepers_);
+    }
+  }
+
+  const Problem& problem_;
+  const KeeperRules rules_;
+  const bool unchanged_;  ///< No tile changes owner.
+  Assignment keepers_;
+  std::vector<double> bytes_;  ///< Of each tile, never zero.
+  std::vector<Owner> owners_;
+  std::vector<double> kept_;
+  std::vector<double> quotas_;
+  std::vector<Share> shares_;
+};
+
+}  // namespace
+
+Assignment choose_keepers(const Problem& problem, const Assignment& owners) {
+  BELLOWS_CHECK(owners.size() == problem.tiling.tile_count());
+  if (std::ranges::count(owners, owners.front()) == std::ssize(owners)) return owners;
+  Assignment keepers = KeeperPlan(problem, owners).choose();
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    BELLOWS_CHECK(keepers[tile] != kNobody && keepers[tile] != owners[tile]);
+  }
+  return keepers;
+}
+
+}  // namespace bellows::plan

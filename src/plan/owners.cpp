@@ -1,0 +1,116 @@
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/check.hpp"
+#include "plan/planner.hpp"
+#include "plan/stages.hpp"
+
+namespace bellows::plan {
+namespace {
+
+/// A plan for an even load may move this many times the least possible bytes.
+constexpr double kAllowance = 1.1;
+/// With no node to drain or to bring in, a resize must shorten the superstep by this part.
+constexpr double kWorthwhileGain = 0.03;
+constexpr std::size_t kMaxBands = 8;
+
+/// Whether every cell costs the same, and every node that stays is as fast.
+bool is_even(const Problem& problem) {
+  const auto close = [](double a, double b) { return std::abs(a - b) <= 0.01 * b; };
+  const double per_cell = problem.work[0] / problem.tiling.cells(0);
+  for (TileId tile = 1; tile < problem.work.size(); ++tile) {
+    if (problem.work[tile] == problem.work[tile - 1]) continue;
+    if (!close(problem.work[tile] / problem.tiling.cells(tile), per_cell)) return false;
+  }
+  const double speed = std::ranges::find(problem.nodes, false, &Node::leaving)->speed;
+  return std::ranges::all_of(
+      problem.nodes, [&](const Node& node) { return node.leaving || close(node.speed, speed); });
+}
+
+/// Sorts the tiles that may move into bands of like cost, costliest first. Sharing out each band
+/// by itself gives every node some costly tiles, and so about the same bytes, and leaves the cheap
+/// ones to fill the gaps.
+std::vector<std::vector<TileId>> bands_by_cost(const Draft& draft, bool even) {
+  std::vector<TileId> rest;
+  for (TileId tile = 0; tile < draft.work().size(); ++tile) {
+    if (!draft.pinned(tile)) rest.push_back(tile);
+  }
+  const auto work = [&](TileId tile) { return draft.work()[tile]; };
+  std::vector<double> sorted = draft.work();
+  const auto cheap = sorted.begin() + sorted.size() / 10;
+  std::nth_element(sorted.begin(), cheap, sorted.end());
+
+  std::vector<std::vector<TileId>> bands;
+  while (!rest.empty()) {
+    const double top = work(std::ranges::max(rest, {}, work));
+    const bool last = even || top < 3 * *cheap || bands.size() + 1 == kMaxBands;
+    const auto cheaper = std::ranges::stable_partition(
+        rest, [&](TileId tile) { return last || work(tile) > top * 0.6; });
+    bands.emplace_back(rest.begin(), cheaper.begin());
+    rest.erase(rest.begin(), cheaper.begin());
+  }
+  return bands;
+}
+
+bool fits_memory(const Problem& problem, const Assignment& owners) {
+  std::vector<std::uint64_t> used(problem.nodes.size());
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    used[owners[tile]] += problem.live_bytes[tile];
+    if (used[owners[tile]] > problem.nodes[owners[tile]].capacity_bytes) return false;
+  }
+  return true;
+}
+
+/// Whether the present layout will do, and `owners` is too little better to be worth a resize.
+bool gains_nothing(const Problem& problem, const Assignment& owners) {
+  if (problem.owners.empty()) return false;
+  std::vector<bool> owns(problem.nodes.size());
+  for (const NodeIndex owner : problem.owners) {
+    if (owner == kNobody || problem.nodes[owner].leaving) return false;
+    owns[owner] = true;
+  }
+  const bool brings_in = std::ranges::any_of(owners, [&](NodeIndex node) { return !owns[node]; });
+  return !brings_in && fits_memory(problem, problem.owners) &&
+         step_time(problem, owners) >= (1 - kWorthwhileGain) * step_time(problem, problem.owners);
+}
+
+std::optional<Assignment> balance(const Problem& problem) {
+  Draft draft(problem);
+  const bool even = is_even(problem);
+  for (const auto& band : bands_by_cost(draft, even)) {
+    draft.admit(band);
+    if (!meet_quotas(draft, band, choose_quotas(draft, band))) return std::nullopt;
+    level(draft, even ? kAllowance * draft.moved_bytes() : std::numeric_limits<double>::max());
+  }
+  if (!fits_memory(problem, draft.owners())) return std::nullopt;
+  return draft.owners();
+}
+
+}  // namespace
+
+std::optional<Assignment> choose_owners(const Problem& problem) {
+  const TileId tiles = problem.tiling.tile_count();
+  BELLOWS_CHECK(problem.work.size() == tiles && problem.bytes.size() == tiles &&
+                problem.live_bytes.size() == tiles);
+  BELLOWS_CHECK(problem.owners.empty() || problem.owners.size() == tiles);
+  if (!fits(problem)) return std::nullopt;
+  auto owners = balance(problem);
+  if (!owners) owners = pack(problem);
+  if (owners && gains_nothing(problem, *owners)) return problem.owners;
+  return owners;
+}
+
+Seconds step_time(const Problem& problem, const Assignment& owners) {
+  std::vector<double> work(problem.nodes.size());
+  Seconds slowest = 0;
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    if (owners[tile] == kNobody) continue;
+    const Node& node = problem.nodes[owners[tile]];
+    const double sum = work[owners[tile]] += problem.work[tile];
+    slowest = std::max(slowest, std::max(sum, problem.work[tile] * node.threads) / node.speed);
+  }
+  return slowest;
+}
+
+}  // namespace bellows::plan

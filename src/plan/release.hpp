@@ -1,0 +1,16 @@
+#pragma once
+
+#include "plan/planner.hpp"
+
+namespace bellows::plan {
+
+/// The few figures on which the time of a release depends.
+struct Drain {
+  Seconds seeding_s = 0;   ///< For the seeds to cross the busiest link.
+  Seconds saving_s = 0;    ///< The same for the second copies; zero without a save.
+  Seconds new_step_s = 0;  ///< A superstep on the nodes that stay.
+};
+
+ReleaseEstimate estimate_release(const Drain& drain);
+
+}  // namespace bellows::plan

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "plan/draft.hpp"
+
+// The stages of choose_owners, in their order. `tiles` are admitted, and of about the same cost.
+namespace bellows::plan {
+
+/// How much work in `tiles` each node should gain, or if negative give: the least that levels the
+/// nodes' times, after the tiles without an owner have been shared out.
+std::vector<double> choose_quotas(const Draft& draft, std::span<const TileId> tiles);
+
+/// Decides which of `tiles` go where, so as to meet the quotas with compact pieces. Fails if a
+/// tile is left for which no node has room.
+bool meet_quotas(Draft& draft, std::span<const TileId> tiles, std::vector<double> quotas);
+
+/// Moves and swaps single tiles off the slowest nodes, which makes up for the tiles' differences.
+void level(Draft& draft, double max_moved_bytes);
+
+/// Any layout that fits in memory, balanced or not: the last resort when memory is tight.
+std::optional<Assignment> pack(const Problem& problem);
+
+}  // namespace bellows::plan
