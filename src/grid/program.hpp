@@ -18,6 +18,9 @@ namespace bellows::grid {
 wire::Schema describe(const Definition& definition,
                       std::optional<Tiling::Triple> tile_shape = std::nullopt);
 
+/// The schema of a valid definition that is cut into `counts` tiles.
+wire::Schema schema_of(const Definition& definition, const Tiling::Triple& counts);
+
 /// Reads "X", "X,Y" or "X,Y,Z". The last size stands for any that are left out.
 Tiling::Triple parse_tile_shape(std::string_view text);
 

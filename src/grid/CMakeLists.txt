@@ -1,0 +1,1 @@
+bellows_layer(grid bellows_wire)

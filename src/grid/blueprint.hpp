@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "bellows/detail/definition.hpp"
+#include "grid/array_shape.hpp"
+#include "grid/tiling.hpp"
+
+namespace bellows::grid {
+
+/// For each field, the least halo that serves all of `phases`.
+std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSpec> phases);
+
+/// For each field, the most that `phase` declares of it.
+std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase);
+
+/// The ways to a tile's neighbours, in an order that reversed gives the opposite ways.
+std::vector<Offset> offsets_of(std::size_t dimensions, bool corners);
+
+/// Whether a halo includes the cells that come from the neighbour at `offset`.
+bool reaches(const Halo& halo, const Offset& offset);
+
+/// Throws Error if tiles so cut could not exchange the program's halos.
+void check_halos(const Definition& definition, const Tiling& tiling);
+
+/// What all tiles of a job have in common, worked out once.
+struct Blueprint {
+  /// A face names its fields by the bits of one word.
+  static constexpr std::size_t kMaxHaloFields = 64;
+
+  /// `program` must have passed validate() and check_halos().
+  Blueprint(std::shared_ptr<const Definition> program, const Tiling& cut);
+
+  struct FieldPlan {
+    Halo halo;
+    /// The same in every tile, with room for the largest, so that tiles can trade buffers.
+    ArrayShape shape;
+  };
+
+  struct PhasePlan {
+    std::vector<Access> access;          ///< By field.
+    std::vector<std::uint32_t> changed;  ///< Written, updated or swapped.
+  };
+
+  std::shared_ptr<const Definition> definition;
+  Tiling tiling;
+  std::vector<FieldPlan> fields;
+  std::vector<PhasePlan> phases;
+  PhasePlan start;
+  std::vector<std::uint32_t> halo_fields;  ///< Those that some phase reads through a halo.
+  std::vector<Offset> sides;
+};
+
+}  // namespace bellows::grid

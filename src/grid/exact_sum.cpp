@@ -1,0 +1,167 @@
+#include "grid/exact_sum.hpp"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <cstring>
+#include <limits>
+
+namespace bellows::grid {
+namespace {
+
+using Limb = std::uint64_t;
+__extension__ using DoubleLimb = unsigned __int128;
+
+// Doubles span 2,098 bits. The other 78 hold the sign and the carries.
+constexpr int kLimbs = 34;
+constexpr int kLeastExponent = -1074;
+constexpr int kFractionBits = 52;
+
+// A sum that is not finite has no limbs, and these in place of its first limb's index.
+constexpr int kPlusInfinity = 1;
+constexpr int kMinusInfinity = 2;
+constexpr int kNan = kPlusInfinity | kMinusInfinity;
+
+constexpr std::size_t kHeaderBytes = 2;
+
+Limb sign_of(Limb limb) {
+  return static_cast<Limb>(static_cast<std::int64_t>(limb) >> 63);
+}
+
+/// One stored sum: the index of its first limb, how many it has, and then the limbs.
+class StoredSum {
+ public:
+  explicit StoredSum(const char* bytes) : bytes_(bytes) {}
+
+  int low() const { return static_cast<unsigned char>(bytes_[0]); }
+  int count() const { return static_cast<unsigned char>(bytes_[1]); }
+  int high() const { return low() + count(); }
+  int infinities() const { return count() == 0 ? low() : 0; }
+  std::string_view bytes() const { return {bytes_, kHeaderBytes + sizeof(Limb) * count()}; }
+
+  /// Any limb of a sum that is finite and not zero.
+  Limb limb(int index) const {
+    if (index < low()) return 0;
+    Limb value = 0;
+    const int stored = std::min(index, high() - 1) - low();
+    std::memcpy(&value, bytes_ + kHeaderBytes + sizeof(Limb) * stored, sizeof value);
+    return index < high() ? value : sign_of(value);
+  }
+
+ private:
+  const char* bytes_;
+};
+
+StoredSum take(std::string_view& sums) {
+  const StoredSum sum(sums.data());
+  sums.remove_prefix(sum.bytes().size());
+  return sum;
+}
+
+void append_header(Bytes& out, int low, std::size_t count) {
+  out.push_back(static_cast<char>(low));
+  out.push_back(static_cast<char>(count));
+}
+
+void append_limbs(Bytes& out, int low, std::span<const Limb> limbs) {
+  for (; !limbs.empty() && limbs.front() == 0; ++low) limbs = limbs.subspan(1);
+  while (limbs.size() > 1 && limbs.back() == sign_of(limbs[limbs.size() - 2])) {
+    limbs = limbs.first(limbs.size() - 1);
+  }
+  append_header(out, limbs.empty() ? 0 : low, limbs.size());
+  out.append(reinterpret_cast<const char*>(limbs.data()), limbs.size_bytes());
+}
+
+void append_double(Bytes& out, double value) {
+  if (value == 0) return append_header(out, 0, 0);
+  if (std::isnan(value)) return append_header(out, kNan, 0);
+  if (std::isinf(value)) return append_header(out, value > 0 ? kPlusInfinity : kMinusInfinity, 0);
+
+  constexpr Limb kHiddenBit = Limb{1} << kFractionBits;
+  const auto bits = std::bit_cast<Limb>(std::fabs(value));
+  const int exponent = static_cast<int>(bits >> kFractionBits);
+  const Limb mantissa = (bits & (kHiddenBit - 1)) | (exponent == 0 ? 0 : kHiddenBit);
+  const int shift = std::max(exponent - 1, 0);
+  DoubleLimb wide = DoubleLimb{mantissa} << (shift % 64);
+  if (value < 0) wide = -wide;
+  append_limbs(out, shift / 64, std::array{static_cast<Limb>(wide), static_cast<Limb>(wide >> 64)});
+}
+
+void append_total(Bytes& out, StoredSum first, StoredSum second) {
+  if (const int infinities = first.infinities() | second.infinities()) {
+    return append_header(out, infinities, 0);
+  }
+  if (first.count() == 0 || second.count() == 0) {
+    out.append(first.count() == 0 ? second.bytes() : first.bytes());
+    return;
+  }
+  const int low = std::min(first.low(), second.low());
+  const int high = std::min(std::max(first.high(), second.high()) + 1, kLimbs);
+  std::array<Limb, kLimbs> limbs;
+  DoubleLimb carry = 0;
+  for (int i = low; i < high; ++i) {
+    carry += DoubleLimb{first.limb(i)} + second.limb(i);
+    limbs[i] = static_cast<Limb>(carry);
+    carry >>= 64;
+  }
+  append_limbs(out, low, std::span(limbs).subspan(low, high - low));
+}
+
+double round_sum(StoredSum sum) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  constexpr std::array kWithoutLimbs{0.0, kInfinity, -kInfinity,
+                                     std::numeric_limits<double>::quiet_NaN()};
+  if (sum.count() == 0) return kWithoutLimbs[sum.infinities()];
+
+  const Limb sign = sum.limb(sum.high());
+  std::array<Limb, kLimbs> magnitude{};
+  DoubleLimb carry = sign & 1;
+  int top = 1;
+  for (int i = sum.low(); i < sum.high(); ++i) {
+    carry += sum.limb(i) ^ sign;
+    magnitude[i] = static_cast<Limb>(carry);
+    carry >>= 64;
+    if (magnitude[i] != 0) top = std::max(top, i);
+  }
+  // The top two limbs hold more bits than a double, so the rest can only break a tie.
+  const bool sticky =
+      std::any_of(magnitude.begin(), magnitude.begin() + top - 1, [](Limb l) { return l != 0; });
+  const DoubleLimb leading = DoubleLimb{magnitude[top]} << 64 | magnitude[top - 1] | sticky;
+  const double rounded = std::ldexp(static_cast<double>(leading), 64 * (top - 1) + kLeastExponent);
+  return sign != 0 ? -rounded : rounded;
+}
+
+}  // namespace
+
+Bytes exact_sums(std::span<const double> values) {
+  Bytes sums;
+  sums.reserve(values.size() * kHeaderBytes);
+  for (const double value : values) append_double(sums, value);
+  return sums;
+}
+
+bool valid_exact_sums(std::string_view sums, std::size_t count) {
+  for (; count > 0; --count) {
+    if (sums.size() < kHeaderBytes) return false;
+    const StoredSum sum(sums.data());
+    if (sum.high() > kLimbs || sum.infinities() > kNan) return false;
+    if (sums.size() < kHeaderBytes + sizeof(Limb) * sum.count()) return false;
+    take(sums);
+  }
+  return sums.empty();
+}
+
+Bytes add_exact_sums(std::string_view first, std::string_view second) {
+  Bytes totals;
+  totals.reserve(std::max(first.size(), second.size()));
+  while (!first.empty()) append_total(totals, take(first), take(second));
+  return totals;
+}
+
+void round_exact_sums(std::string_view sums, std::span<double> rounded) {
+  for (double& value : rounded) value = round_sum(take(sums));
+}
+
+}  // namespace bellows::grid

@@ -1,0 +1,122 @@
+#include "grid/kernel_run.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::grid {
+namespace {
+
+constexpr std::size_t kMaxOutputBytes = std::size_t{16} << 10;
+constexpr std::size_t kMaxListBytes = std::size_t{64} << 20;
+
+bool needs_copy(Access access) {
+  return access == Access::kWrite || access == Access::kOverwrite;
+}
+
+}  // namespace
+
+KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& plan,
+                     const PhaseSpec* phase, std::span<FieldData> fields)
+    : blueprint_(blueprint), plan_(plan), phase_(phase), fields_(fields), output_(kMaxOutputBytes) {
+  for (const std::uint32_t field : plan.changed) {
+    if (!needs_copy(plan.access[field])) continue;
+    copies_.resize(fields.size());
+    if (blueprint.definition->fields[field].per_tile) continue;
+    const std::size_t bytes = blueprint.fields[field].shape.bytes();
+    copies_[field].cells =
+        plan.access[field] == Access::kWrite ? Buffer::zeroed(bytes) : Buffer::dirty(bytes);
+  }
+  if (phase == nullptr) return;
+  partials_.reserve(phase->reductions.size());
+  for (const std::uint32_t reduction : phase->reductions) {
+    partials_.push_back(identity_of(blueprint.definition->reductions[reduction]));
+  }
+}
+
+void KernelRun::require(std::uint32_t field, bool per_tile, Access least) const {
+  const std::vector<FieldSpec>& specs = blueprint_.definition->fields;
+  if (field >= specs.size() || specs[field].per_tile != per_tile) {
+    throw Error("it used a field that this program did not declare");
+  }
+  if (plan_.access[field] >= least) return;
+  if (least == Access::kRead) {
+    throw Error("it read '{}' without declaring so: add reads() to the phase", specs[field].name);
+  }
+  throw Error("it wrote '{}' without declaring so: add writes() or updates() to the phase",
+              specs[field].name);
+}
+
+FieldData& KernelRun::destination(std::uint32_t field) {
+  return needs_copy(plan_.access[field]) ? copies_[field] : fields_[field];
+}
+
+RawView KernelRun::read(std::uint32_t field) {
+  require(field, false, Access::kRead);
+  return blueprint_.fields[field].shape.view(fields_[field].cells.data());
+}
+
+RawView KernelRun::write(std::uint32_t field) {
+  require(field, false, Access::kUpdate);
+  return blueprint_.fields[field].shape.view(destination(field).cells.data());
+}
+
+const std::vector<std::byte>& KernelRun::read_list(std::uint32_t field) {
+  require(field, true, Access::kRead);
+  return fields_[field].list;
+}
+
+std::vector<std::byte>& KernelRun::write_list(std::uint32_t field) {
+  require(field, true, Access::kUpdate);
+  return destination(field).list;
+}
+
+std::byte* KernelRun::partial(std::uint32_t reduction) {
+  if (phase_ == nullptr) throw Error("only a phase can reduce, not a start kernel");
+  const auto found = std::ranges::find(phase_->reductions, reduction);
+  if (found == phase_->reductions.end()) {
+    throw Error("it used a reduction without declaring so: add reduces() to the phase");
+  }
+  return partials_[found - phase_->reductions.begin()].data();
+}
+
+void KernelRun::emit(std::string_view line) {
+  if (phase_ == nullptr) throw Error("only a phase can emit output, not a start kernel");
+  output_.emit(line);
+}
+
+void KernelRun::settle(std::uint32_t field) {
+  const FieldSpec& spec = blueprint_.definition->fields[field];
+  FieldData& data = fields_[field];
+  if (needs_copy(plan_.access[field])) {
+    std::swap(data, copies_[field]);
+    if (!spec.per_tile) Buffer::recycle(std::move(copies_[field].cells));
+  }
+  if (data.list.size() > kMaxListBytes) {
+    throw Error("its list '{}' has outgrown {} MiB: keep that much data in a field", spec.name,
+                kMaxListBytes >> 20);
+  }
+  if (spec.clear_padding == nullptr) return;
+  if (spec.per_tile) {
+    spec.clear_padding(data.list.data(), data.list.size() / spec.element_bytes);
+    return;
+  }
+  blueprint_.fields[field].shape.for_each_row(
+      own_cells(box), [&](Index row) { spec.clear_padding(data.cells.data() + row, box.size(0)); });
+}
+
+Partial KernelRun::finish() {
+  for (const std::uint32_t field : plan_.changed) settle(field);
+  if (phase_ == nullptr) return {};
+  for (const auto& [first, second] : phase_->swaps) std::swap(fields_[first], fields_[second]);
+
+  std::vector<Column> columns;
+  columns.reserve(partials_.size());
+  for (std::size_t i = 0; i < partials_.size(); ++i) {
+    columns.emplace_back(blueprint_.definition->reductions[phase_->reductions[i]], partials_[i]);
+  }
+  return {tile, std::move(columns), output_.take()};
+}
+
+}  // namespace bellows::grid

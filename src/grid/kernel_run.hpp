@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "bellows/detail/definition.hpp"
+#include "grid/blueprint.hpp"
+#include "grid/buffer.hpp"
+#include "grid/column.hpp"
+#include "grid/partial.hpp"
+#include "grid/user_code.hpp"
+
+namespace bellows::grid {
+
+/// One field of one tile: its cells with their margin, or its list.
+struct FieldData {
+  Buffer cells;
+  std::vector<std::byte> list;
+};
+
+/// One run of a kernel on one tile. It lends the kernel what its phase declared, and nothing else.
+class KernelRun final : public KernelContext {
+ public:
+  /// `phase` is null for the start kernels.
+  KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& plan, const PhaseSpec* phase,
+            std::span<FieldData> fields);
+
+  RawView read(std::uint32_t field) override;
+  RawView write(std::uint32_t field) override;
+  const std::vector<std::byte>& read_list(std::uint32_t field) override;
+  std::vector<std::byte>& write_list(std::uint32_t field) override;
+  std::byte* partial(std::uint32_t reduction) override;
+  void emit(std::string_view line) override;
+
+  /// Puts the new values in place of the old.
+  Partial finish();
+
+ private:
+  void require(std::uint32_t field, bool per_tile, Access least) const;
+  FieldData& destination(std::uint32_t field);
+  void settle(std::uint32_t field);
+
+  const Blueprint& blueprint_;
+  const Blueprint::PhasePlan& plan_;
+  const PhaseSpec* phase_;
+  std::span<FieldData> fields_;
+  std::vector<FieldData> copies_;          ///< By field; empty if all changes are in place.
+  std::vector<ReductionValues> partials_;  ///< In the phase's order.
+  Output output_;
+};
+
+}  // namespace bellows::grid

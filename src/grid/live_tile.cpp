@@ -1,0 +1,273 @@
+#include "grid/live_tile.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+
+namespace bellows::grid {
+namespace {
+
+std::string_view as_text(const std::vector<std::byte>& bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace
+
+LiveTile::LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id)
+    : blueprint_(std::move(blueprint)),
+      id_(id),
+      box_{blueprint_->tiling.lower(id), blueprint_->tiling.upper(id)},
+      size_(own_cells(box_).upper),
+      fields_(blueprint_->fields.size()),
+      versions_(fields_.size()) {
+  for (Side side = 0; side < blueprint_->sides.size(); ++side) {
+    if (blueprint_->tiling.neighbour(id, blueprint_->sides[side]))
+      neighbours_ |= SideSet{1} << side;
+  }
+  for (std::size_t field = 0; field < fields_.size(); ++field) {
+    if (blueprint_->definition->fields[field].per_tile) continue;
+    fields_[field].cells = Buffer::zeroed(blueprint_->fields[field].shape.bytes());
+  }
+}
+
+void LiveTile::start() {
+  KernelRun run(*blueprint_, blueprint_->start, nullptr, fields_);
+  run.box = box_;
+  run.tile = id_;
+  run.globals = blueprint_->definition->first_globals;
+  run_user_code(
+      [&] {
+        for (const Kernel& kernel : blueprint_->definition->starts) kernel(run);
+        run.finish();
+      },
+      [&] { return fmt::format("the start kernel failed on tile {}", id_); });
+  for (const std::uint32_t field : blueprint_->halo_fields) fill_outside(field);
+}
+
+Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
+  const Definition& definition = *blueprint_->definition;
+  if (phase >= definition.phases.size() || globals.size() != definition.first_globals.size()) {
+    throw Error("superstep {} has a phase or globals that are not this program's", step_ + 1);
+  }
+  if (absorbed_ != neighbours_) {
+    throw Error("tile {} began superstep {} with a halo missing", id_, step_ + 1);
+  }
+  const PhaseSpec& spec = definition.phases[phase];
+  KernelRun run(*blueprint_, blueprint_->phases[phase], &spec, fields_);
+  run.box = box_;
+  run.tile = id_;
+  run.step = step_ + 1;
+  run.globals = globals;
+  Partial partial = run_user_code(
+      [&] {
+        spec.kernel(run);
+        return run.finish();
+      },
+      [&] {
+        return fmt::format("phase '{}' failed on tile {} in superstep {}", spec.name, id_,
+                           run.step);
+      });
+
+  ++step_;
+  has_computed_ = true;
+  absorbed_ = 0;
+  for (const std::uint32_t field : blueprint_->phases[phase].changed) {
+    versions_[field] = {.step = step_};
+    fill_outside(field);
+  }
+  return partial;
+}
+
+void LiveTile::fill_outside(std::uint32_t field) {
+  const auto& [halo, shape] = blueprint_->fields[field];
+  for (Side side = 0; side < blueprint_->sides.size(); ++side) {
+    const Offset& offset = blueprint_->sides[side];
+    if (has_neighbour(side) || !reaches(halo, offset)) continue;
+    shape.fill(fields_[field].cells.data(), halo_box(size_, offset, halo.depth),
+               blueprint_->definition->fields[field].outside);
+  }
+}
+
+LiveTile::FieldSet LiveTile::changed_fields() const {
+  FieldSet changed = 0;
+  for (std::size_t bit = 0; bit < blueprint_->halo_fields.size(); ++bit) {
+    if (versions_[blueprint_->halo_fields[bit]].step == step_) changed |= FieldSet{1} << bit;
+  }
+  return changed;
+}
+
+template <class Visit>
+void LiveTile::for_each_halo(FieldSet set, Side side, Visit visit) const {
+  for (std::size_t bit = 0; bit < blueprint_->halo_fields.size(); ++bit) {
+    const std::uint32_t field = blueprint_->halo_fields[bit];
+    const auto& [halo, shape] = blueprint_->fields[field];
+    if ((set >> bit & 1) == 0 || !reaches(halo, blueprint_->sides[side])) continue;
+    visit(shape, fields_[field].cells.data(), halo.depth);
+  }
+}
+
+std::size_t LiveTile::halo_bytes(FieldSet set, Side side) const {
+  std::size_t bytes = 0;
+  for_each_halo(set, side, [&](const ArrayShape& shape, const std::byte*, int depth) {
+    bytes += shape.bytes(face_box(size_, blueprint_->sides[side], depth));
+  });
+  return bytes;
+}
+
+const char* LiveTile::scatter_halos(FieldSet set, Side side, const char* packed) {
+  for_each_halo(set, side, [&](const ArrayShape& shape, std::byte* cells, int depth) {
+    packed = shape.scatter(cells, halo_box(size_, blueprint_->sides[side], depth), packed);
+  });
+  return packed;
+}
+
+// A face is a FieldSet and then the cells of each, or no bytes at all if it holds no cells.
+SharedBytes LiveTile::pack_face(FieldSet set, Side side) const {
+  static const SharedBytes kNoCells = share({});
+  const std::size_t bytes = halo_bytes(set, side);
+  if (bytes == 0) return kNoCells;
+  Bytes face(sizeof set + bytes, '\0');
+  std::memcpy(face.data(), &set, sizeof set);
+  char* packed = face.data() + sizeof set;
+  for_each_halo(set, side, [&](const ArrayShape& shape, const std::byte* cells, int depth) {
+    packed = shape.gather(cells, face_box(size_, blueprint_->sides[side], depth), packed);
+  });
+  return share(std::move(face));
+}
+
+std::vector<Face> LiveTile::faces() const {
+  const FieldSet set = has_computed_ ? changed_fields() : ~FieldSet{0};
+  const auto sides = static_cast<Side>(blueprint_->sides.size());
+  std::vector<Face> faces;
+  faces.reserve(std::popcount(neighbours_));
+  for (Side side = 0; side < sides; ++side) {
+    if (!has_neighbour(side)) continue;
+    faces.push_back({.tile = *blueprint_->tiling.neighbour(id_, blueprint_->sides[side]),
+                     .side = sides - 1 - side,
+                     .step = step_,
+                     .cells = pack_face(set, side)});
+  }
+  return faces;
+}
+
+void LiveTile::absorb(const Face& face) {
+  if (face.tile != id_ || face.step != step_ || face.side >= blueprint_->sides.size() ||
+      !has_neighbour(face.side)) {
+    throw Error("tile {} at step {} was given a face for tile {}, side {}, step {}", id_, step_,
+                face.tile, face.side, face.step);
+  }
+  BELLOWS_CHECK(face.cells != nullptr);
+  if (const Bytes& bytes = *face.cells; !bytes.empty()) {
+    FieldSet set = 0;
+    std::memcpy(&set, bytes.data(), std::min(sizeof set, bytes.size()));
+    if (bytes.size() != sizeof set + halo_bytes(set, face.side)) {
+      throw Error("a face of {} bytes does not fit side {} of tile {}", bytes.size(), face.side,
+                  id_);
+    }
+    scatter_halos(set, face.side, bytes.data() + sizeof set);
+  }
+  absorbed_ |= SideSet{1} << face.side;
+}
+
+std::size_t LiveTile::rim_bytes() const {
+  const FieldSet unchanged = ~changed_fields();
+  std::size_t bytes = 0;
+  for (Side side = 0; side < blueprint_->sides.size(); ++side) {
+    if (has_neighbour(side)) bytes += halo_bytes(unchanged, side);
+  }
+  return bytes;
+}
+
+Bytes LiveTile::pack_rim() const {
+  const FieldSet unchanged = ~changed_fields();
+  Bytes rim(rim_bytes(), '\0');
+  char* packed = rim.data();
+  for (Side side = 0; side < blueprint_->sides.size(); ++side) {
+    if (!has_neighbour(side)) continue;
+    for_each_halo(unchanged, side, [&](const ArrayShape& shape, const std::byte* cells, int depth) {
+      packed = shape.gather(cells, halo_box(size_, blueprint_->sides[side], depth), packed);
+    });
+  }
+  return rim;
+}
+
+Bytes LiveTile::pack(std::uint32_t field) const {
+  BELLOWS_CHECK(field < fields_.size());
+  if (blueprint_->definition->fields[field].per_tile) return Bytes(as_text(fields_[field].list));
+  return blueprint_->fields[field].shape.gather(fields_[field].cells.data(), own_cells(box_));
+}
+
+void LiveTile::unpack_field(std::uint32_t field, std::string_view packed) {
+  const FieldSpec& spec = blueprint_->definition->fields[field];
+  const ArrayShape& shape = blueprint_->fields[field].shape;
+  if (spec.per_tile ? packed.size() % spec.element_bytes != 0
+                    : packed.size() != shape.bytes(own_cells(box_))) {
+    throw Error("a copy of {} bytes does not fit '{}' on tile {}", packed.size(), spec.name, id_);
+  }
+  if (spec.per_tile) {
+    const auto bytes = std::as_bytes(std::span(packed));
+    fields_[field].list.assign(bytes.begin(), bytes.end());
+  } else {
+    shape.scatter(fields_[field].cells.data(), own_cells(box_), packed.data());
+    fill_outside(field);
+  }
+}
+
+void LiveTile::unpack(Step step, std::span<const PackedField> fields, std::string_view rim) {
+  if (fields.size() != fields_.size()) {
+    throw Error("a copy of tile {} has {} fields, not {}", id_, fields.size(), fields_.size());
+  }
+  step_ = step;
+  for (std::uint32_t field = 0; field < fields.size(); ++field) {
+    if (fields[field].bytes == nullptr || fields[field].version > step) {
+      throw Error("a copy of tile {} lacks field {} as of step {}", id_, field, step);
+    }
+    versions_[field].step = fields[field].version;
+    unpack_field(field, *fields[field].bytes);
+  }
+  if (rim.empty()) return;
+  if (rim.size() != rim_bytes()) {
+    throw Error("a rim of {} bytes does not fit tile {}", rim.size(), id_);
+  }
+  const char* packed = rim.data();
+  for (Side side = 0; side < blueprint_->sides.size(); ++side) {
+    if (has_neighbour(side)) packed = scatter_halos(~changed_fields(), side, packed);
+  }
+}
+
+// Rows are too short to hash one by one, and a packed copy of the whole would not stay in the
+// cache.
+std::uint64_t LiveTile::hash_field(std::uint32_t field) const {
+  if (blueprint_->definition->fields[field].per_tile)
+    return hash_bytes(as_text(fields_[field].list));
+  constexpr std::size_t kBatchBytes = std::size_t{16} << 10;
+  const ArrayShape& shape = blueprint_->fields[field].shape;
+  const std::size_t row_bytes = shape.bytes({.upper = {size_[0], 1, 1}});
+  const auto rows = std::clamp(static_cast<Index>(kBatchBytes / row_bytes), Index{1}, size_[1]);
+  Bytes batch(rows * row_bytes, '\0');
+  std::uint64_t hash = 0;
+  for (Index k = 0; k < size_[2]; ++k) {
+    for (Index j = 0; j < size_[1]; j += rows) {
+      const Box box{{0, j, k}, {size_[0], std::min(j + rows, size_[1]), k + 1}};
+      const char* end = shape.gather(fields_[field].cells.data(), box, batch.data());
+      hash = hash_bytes({batch.data(), end}, hash);
+    }
+  }
+  return hash;
+}
+
+std::uint64_t LiveTile::hash() const {
+  std::uint64_t sum = 0;
+  for (std::uint32_t field = 0; field < fields_.size(); ++field) {
+    std::optional<std::uint64_t>& known = versions_[field].hash;
+    if (!known) known = hash_field(field);
+    sum += digest_term(id_, field, *known);
+  }
+  return sum;
+}
+
+}  // namespace bellows::grid

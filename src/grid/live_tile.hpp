@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "grid/blueprint.hpp"
+#include "grid/engine.hpp"
+#include "grid/kernel_run.hpp"
+
+namespace bellows::grid {
+
+/// The engine's Tile. Halos lie in the margin of each field's buffer, and stay there until the
+/// field changes.
+class LiveTile final : public Tile {
+ public:
+  /// All zeros, at step zero. Follow with start() or unpack().
+  LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id);
+
+  void start();
+  void unpack(Step step, std::span<const PackedField> fields, std::string_view rim);
+
+  Step step() const override { return step_; }
+  Step version(std::uint32_t field) const override { return versions_.at(field).step; }
+  void absorb(const Face& face) override;
+  Partial compute(std::uint32_t phase, std::string_view globals) override;
+  std::vector<Face> faces() const override;
+  Bytes pack(std::uint32_t field) const override;
+  Bytes pack_rim() const override;
+  std::uint64_t hash() const override;
+
+ private:
+  /// A bit for each of the blueprint's halo fields.
+  using FieldSet = std::uint64_t;
+  /// A bit for each side.
+  using SideSet = std::uint32_t;
+
+  struct Version {
+    Step step = 0;
+    mutable std::optional<std::uint64_t> hash;  ///< Kept, so that a static field is hashed once.
+  };
+
+  bool has_neighbour(Side side) const { return (neighbours_ >> side & 1) != 0; }
+  FieldSet changed_fields() const;
+
+  /// Calls `visit(shape, cells, depth)` for each of `set` that has a halo on `side`.
+  template <class Visit>
+  void for_each_halo(FieldSet set, Side side, Visit visit) const;
+  std::size_t halo_bytes(FieldSet set, Side side) const;
+  std::size_t rim_bytes() const;
+  const char* scatter_halos(FieldSet set, Side side, const char* packed);
+  SharedBytes pack_face(FieldSet set, Side side) const;
+  void fill_outside(std::uint32_t field);
+  void unpack_field(std::uint32_t field, std::string_view packed);
+  std::uint64_t hash_field(std::uint32_t field) const;
+
+  std::shared_ptr<const Blueprint> blueprint_;
+  TileId id_;
+  Box box_;
+  Triple size_;
+  Step step_ = 0;
+  bool has_computed_ = false;
+  SideSet neighbours_ = 0;
+  SideSet absorbed_ = 0;
+  std::vector<FieldData> fields_;
+  std::vector<Version> versions_;
+};
+
+}  // namespace bellows::grid

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "grid/engine.hpp"
+
+namespace bellows::grid {
+
+/// A whole job on one thread: what a run on any number of nodes must equal.
+class SerialRun {
+ public:
+  explicit SerialRun(std::shared_ptr<const Engine> engine);
+
+  Step step() const { return step_; }
+  bool finished() const { return !decision_.phase; }
+
+  /// The last one made, with the output of the last superstep.
+  const Decision& decision() const { return decision_; }
+
+  /// Each has absorbed the faces of step().
+  const Tile& tile(TileId id) const { return *tiles_.at(id); }
+
+  /// Runs one superstep. Throws Error if the program does.
+  void advance();
+
+  std::string digest() const;
+
+ private:
+  void exchange(const std::vector<Face>& faces);
+
+  std::shared_ptr<const Engine> engine_;
+  std::vector<std::unique_ptr<Tile>> tiles_;
+  std::vector<std::vector<Face>> waiting_;  ///< By tile: faces that came before it had computed.
+  Decision decision_;
+  Step step_ = 0;
+};
+
+}  // namespace bellows::grid

@@ -1,0 +1,33 @@
+#include "grid/user_code.hpp"
+
+#include <google/protobuf/stubs/common.h>
+
+#include <algorithm>
+
+namespace bellows::grid {
+
+std::string one_line(std::string_view text) {
+  std::string line(text);
+  std::ranges::replace(line, '\n', ' ');
+  // A message with a string that is not UTF-8 would be refused by every node that received it.
+  if (!google::protobuf::internal::IsStructurallyValidUTF8(line)) {
+    std::ranges::replace_if(line, [](unsigned char byte) { return byte >= 0x80; }, '?');
+  }
+  return line;
+}
+
+void Output::emit(std::string_view text) {
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  bytes_ += text.size() + 1;
+  if (bytes_ > max_bytes_) {
+    throw Error("it emitted more than {} KiB: keep large results in fields or tile lists",
+                max_bytes_ >> 10);
+  }
+  for (std::size_t from = 0; from <= text.size();) {
+    const std::size_t to = std::min(text.find('\n', from), text.size());
+    lines_.push_back(one_line(text.substr(from, to - from)));
+    from = to + 1;
+  }
+}
+
+}  // namespace bellows::grid

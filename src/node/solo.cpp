@@ -1,0 +1,48 @@
+#include "node/solo.hpp"
+
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+#include <optional>
+#include <string_view>
+
+#include "grid/program.hpp"
+#include "grid/serial_run.hpp"
+
+namespace bellows::node {
+namespace {
+
+std::string_view environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+void run_to_end(std::shared_ptr<const grid::Definition> definition) {
+  const std::string_view tile = environment("BELLOWS_TILE");
+  const wire::Schema schema = grid::describe(
+      *definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
+
+  grid::SerialRun run(grid::make_engine(std::move(definition), schema));
+  while (!run.finished()) {
+    run.advance();
+    for (const std::string& line : run.decision().output) fmt::print("{}\n", line);
+    std::fflush(stdout);
+  }
+  fmt::print("digest {}\n", run.digest());
+}
+
+}  // namespace
+
+int run_solo(std::shared_ptr<const grid::Definition> definition) {
+  try {
+    run_to_end(std::move(definition));
+    return EXIT_SUCCESS;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "bellows: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
+
+}  // namespace bellows::node
