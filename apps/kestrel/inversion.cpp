@@ -1,0 +1,238 @@
+#include "inversion.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "text.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr double kLargestChange = 0.05;  // In one update, as a share of the lowest velocity.
+
+/// Adds one to `count`. Returns whether it has reached `limit`, and if so starts it again.
+bool wraps(std::int64_t& count, std::int64_t limit) {
+  count = (count + 1) % limit;
+  return count == 0;
+}
+
+}  // namespace
+
+Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey& survey,
+                     const ModelFile* model)
+    : options_(options),
+      scheme_(scheme),
+      survey_(survey),
+      model_(model),
+      earth_(scheme),
+      noise_(options.noise_seed),
+      load_(options, scheme.extent()),
+      program_(bellows::Grid{.extent = {scheme.extent().begin(), scheme.extent().end()}}),
+      fields_(program_),
+      wave_(scheme, fields_),
+      misfit_(program_, scheme, fields_, survey),
+      slope_(program_.sum<double>()),
+      steepest_(program_.max<double>()) {
+  declare_passes();
+  declare_pass_ends();
+  declare_updates();
+  if (model != nullptr) program_.preflight([this] { check_velocities(*model_, scheme_); });
+  program_.start([this](Tile& tile) { start(tile); });
+  program_.between([this](Superstep& superstep) {
+    if (superstep.number() == 1) introduce(superstep);
+    const Phase next = next_phase(superstep);
+    return superstep.number() == options_.steps ? bellows::stop : next;
+  });
+  const Phase first = survey.is_synthetic() ? observe_ : forward_;
+  program_.begin_with(options.steps == 0U ? bellows::stop : first);
+  program_.expect_steps(expected_steps());
+}
+
+void Inversion::declare_passes() {
+  const std::vector<Field> spectrum(fields_.spectrum.begin(), fields_.spectrum.end());
+  observe_ = declare_pass("observe", spectrum, [this](Tile& tile) {
+    wave_.observe(tile, survey_.sources()[tile.globals().shot], earth_);
+  });
+  forward_ = declare_pass("forward", spectrum, [this](Tile& tile) {
+    wave_.forward(tile, survey_.sources()[tile.globals().shot]);
+  });
+  adjoint_ = declare_pass("adjoint", {fields_.gradient}, [this](Tile& tile) {
+    wave_.adjoint(tile);
+    misfit_.inject_residuals(tile, wave_);
+  });
+}
+
+void Inversion::declare_pass_ends() {
+  const std::vector<Field> waves{fields_.pressure, fields_.previous};
+  std::vector<Field> waves_and_spectrum(fields_.spectrum.begin(), fields_.spectrum.end());
+  waves_and_spectrum.insert(waves_and_spectrum.end(), waves.begin(), waves.end());
+
+  record_ = declare(program_.phase("record").updates(fields_.traces), {}, waves_and_spectrum,
+                    [this](Tile& tile) { misfit_.record(tile); });
+  compare_ = declare(program_.phase("compare").reduces(misfit_.reduction()), {}, waves,
+                     [this](Tile& tile) { misfit_.compare(tile); });
+  auto clear = program_.phase("clear");
+  clear_ = declare(clear, {}, waves_and_spectrum, [](Tile&) {});
+}
+
+void Inversion::declare_updates() {
+  const std::vector<Field> model{fields_.velocity, fields_.change};
+  measure_ = declare(program_.phase("measure").reduces(slope_, steepest_), {}, {},
+                     [this](Tile& tile) { measure(tile); });
+  descend_ = declare(program_.phase("descend").reduces(slope_), model, {fields_.gradient},
+                     [this](Tile& tile) { descend(tile); });
+  auto back = program_.phase("retreat");
+  retreat_ = declare(back, model, {fields_.gradient}, [this](Tile& tile) { retreat(tile); });
+}
+
+/// A time step, which also adds to the fields in `summed`.
+Inversion::Phase Inversion::declare_pass(std::string name, const std::vector<Field>& summed,
+                                         Kernel step) {
+  auto builder = program_.phase(std::move(name));
+  builder.reads(fields_.pressure, bellows::Halo{.depth = Wave::kHaloDepth})
+      .updates(fields_.previous)
+      .swaps(fields_.pressure, fields_.previous);
+  if (!noise_) return declare(builder, summed, {}, std::move(step));
+
+  // Under noise, the fields that a time step would leave alone change as well.
+  std::vector<Field> idle{fields_.gradient, fields_.change};
+  idle.insert(idle.end(), fields_.spectrum.begin(), fields_.spectrum.end());
+  for (const Field field : summed) std::erase_if(idle, [=](Field f) { return f.id == field.id; });
+  return declare(builder.updates(fields_.velocity), summed, idle, [this, step](Tile& tile) {
+    step(tile);
+    noise_->jitter(tile, fields_.velocity);
+  });
+}
+
+/// Any kernel may read any field without its halo. The fields in `cleared` are reset after it.
+Inversion::Phase Inversion::declare(Builder& builder, const std::vector<Field>& updated,
+                                    const std::vector<Field>& cleared, Kernel kernel) {
+  builder.reads(fields_.velocity, fields_.gradient, fields_.change, fields_.traces);
+  for (const Field field : fields_.spectrum) builder.reads(field);
+  for (const Field field : updated) builder.updates(field);
+  for (const Field field : cleared) builder.updates(field);
+  return builder.kernel([this, cleared, kernel = std::move(kernel)](Tile& tile) {
+    const Load::Charge charge(load_, tile.box());
+    kernel(tile);
+    for (const Field field : cleared) clear(tile, field);
+  });
+}
+
+void Inversion::start(Tile& tile) const {
+  const auto traces = tile.write(fields_.traces);
+  for (const Trace& trace : survey_.traces_in(tile.box())) traces.push_back(trace);
+
+  const auto velocity = tile.write(fields_.velocity);
+  if (noise_) {
+    noise_->fill(tile, fields_.velocity, scheme_.min_velocity(), scheme_.max_velocity());
+    for (const Field field : fields_.spectrum) clear(tile, field);
+    for (const Field field :
+         {fields_.gradient, fields_.change, fields_.pressure, fields_.previous}) {
+      clear(tile, field);
+    }
+  } else if (model_ != nullptr) {
+    model_->read(tile.box(), velocity);
+  } else {
+    tile.for_each([&](Index i, Index j, Index k) { velocity(i, j, k) = earth_.background(k); });
+  }
+}
+
+void Inversion::clear(Tile& tile, Field field) const {
+  if (noise_) return noise_->fill(tile, field);
+  const auto values = tile.write(field);
+  tile.for_each([&](Index i, Index j, Index k) { values(i, j, k) = 0; });
+}
+
+void Inversion::measure(Tile& tile) const {
+  const auto gradient = tile.read(fields_.gradient);
+  const auto change = tile.read(fields_.change);
+  double slope = 0;
+  float steepest = 0;
+  tile.for_each([&](Index i, Index j, Index k) {
+    slope += double{gradient(i, j, k)} * change(i, j, k);
+    steepest = std::max(steepest, std::abs(scheme_.freedom(i, j, k) * gradient(i, j, k)));
+  });
+  tile.reduce(slope_, slope);
+  tile.reduce(steepest_, steepest);
+}
+
+void Inversion::descend(Tile& tile) const {
+  const auto gradient = tile.read(fields_.gradient);
+  const auto velocity = tile.write(fields_.velocity);
+  const auto change = tile.write(fields_.change);
+  const double length = tile.globals().descent.length();
+  double slope = 0;
+  tile.for_each([&](Index i, Index j, Index k) {
+    const float old = velocity(i, j, k);
+    const auto step = static_cast<float>(length * scheme_.freedom(i, j, k) * gradient(i, j, k));
+    velocity(i, j, k) = std::clamp(old - step, scheme_.min_velocity(), scheme_.max_velocity());
+    change(i, j, k) = velocity(i, j, k) - old;
+    slope += double{gradient(i, j, k)} * change(i, j, k);
+  });
+  tile.reduce(slope_, slope);
+}
+
+void Inversion::retreat(Tile& tile) const {
+  const auto velocity = tile.write(fields_.velocity);
+  const auto change = tile.write(fields_.change);
+  const auto kept = static_cast<float>(tile.globals().descent.kept_fraction());
+  tile.for_each([&](Index i, Index j, Index k) {
+    velocity(i, j, k) = std::clamp(velocity(i, j, k) - (1 - kept) * change(i, j, k),
+                                   scheme_.min_velocity(), scheme_.max_velocity());
+    change(i, j, k) *= kept;
+  });
+}
+
+Inversion::Phase Inversion::next_phase(Superstep& superstep) const {
+  Globals& globals = superstep.globals();
+  const auto pass_ends = [&] { return wraps(globals.time, scheme_.steps_per_pass()); };
+  const auto shots_end = [&] { return wraps(globals.shot, std::ssize(survey_.sources())); };
+  const Phase phase = superstep.phase();
+
+  if (phase == observe_) return pass_ends() ? record_ : observe_;
+  if (phase == record_) return shots_end() ? forward_ : observe_;
+  if (phase == forward_) return pass_ends() ? compare_ : forward_;
+  if (phase == compare_) {
+    misfit_.total(superstep);
+    return adjoint_;
+  }
+  if (phase == adjoint_) return pass_ends() ? clear_ : adjoint_;
+  if (phase == clear_) return shots_end() ? measure_ : forward_;
+  if (phase == measure_) return judge_model(superstep);
+  if (phase == descend_) globals.descent.stepped(superstep.result(slope_));
+  return forward_;
+}
+
+Inversion::Phase Inversion::judge_model(Superstep& superstep) const {
+  Globals& globals = superstep.globals();
+  const std::int64_t iteration = globals.descent.models_kept();
+  const Descent::Evaluation evaluation{.misfit = std::exchange(globals.misfit, 0),
+                                       .slope = superstep.result(slope_),
+                                       .steepest = superstep.result(steepest_)};
+  const bool keep = globals.descent.judge(evaluation, kLargestChange * scheme_.min_velocity());
+  superstep.emit(fmt::format("iteration {} misfit {:.9g}{}", iteration, evaluation.misfit,
+                             keep ? "" : " (rejected)"));
+  if (!keep) return retreat_;
+  return iteration == options_.iterations ? bellows::stop : descend_;
+}
+
+void Inversion::introduce(Superstep& superstep) const {
+  superstep.emit(fmt::format("survey: grid={} spacing={:g} shots={} hz={:.6g} dt={:.6g} steps={}",
+                             with_commas(scheme_.extent()), options_.spacing_m,
+                             survey_.sources().size(), scheme_.frequency_hz(),
+                             scheme_.time_step_s(), scheme_.steps_per_pass()));
+  if (survey_.is_synthetic()) superstep.emit(earth_.description());
+}
+
+/// Without --steps this is a guess, as it cannot count rejected models.
+std::uint64_t Inversion::expected_steps() const {
+  if (options_.steps) return *options_.steps;
+  const std::uint64_t all_shots = survey_.sources().size() * (scheme_.steps_per_pass() + 1);
+  const std::uint64_t models = options_.iterations.value_or(0) + 1;
+  return (survey_.is_synthetic() ? all_shots : 0) + models * (2 * all_shots + 2) - 1;
+}
+
+}  // namespace kestrel

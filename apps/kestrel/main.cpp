@@ -1,0 +1,69 @@
+// Kestrel: a 3-D acoustic full-waveform inversion. See docs/kestrel.md.
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <cstdlib>
+#include <exception>
+#include <iostream>
+#include <memory>
+#include <stdexcept>
+
+#include "inversion.hpp"
+#include "recorded.hpp"
+#include "text.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Triple kDefaultGrid{48, 48, 48};
+
+/// Nearly a cube, with rows that are a whole number of vectors long.
+Triple grid_holding(double state_mib) {
+  const double cells = state_mib * (1 << 20) / Fields::kBytesPerCell;
+  Index side = 8;
+  while (static_cast<double>((side + 4) * (side + 4) * (side + 4)) < cells) side += 8;
+  const double face = cells / static_cast<double>(side);
+  const Index depth = std::llround(std::sqrt(face));
+  return {side, std::llround(face / static_cast<double>(depth)), depth};
+}
+
+Triple choose_extent(const Options& options, const ModelFile* model) {
+  if (options.state_mib) return grid_holding(*options.state_mib);
+  if (model == nullptr) return options.grid.value_or(kDefaultGrid);
+  const Triple extent = model->extent();
+  if (options.grid.value_or(extent) != extent) {
+    throw std::invalid_argument(fmt::format("{} has {} cells, not {}; leave out --grid",
+                                            options.model_path, with_commas(extent),
+                                            with_commas(*options.grid)));
+  }
+  return extent;
+}
+
+// This runs when the job is created as well, so a bad file is refused before any node starts.
+int run(const Options& options) {
+  const auto model = options.model_path.empty() ? nullptr : open_model(options.model_path);
+  const auto shots = options.observed_path.empty() ? nullptr : open_shots(options.observed_path);
+  const Scheme scheme(options, choose_extent(options, model.get()),
+                      shots ? std::optional(shots->duration_s()) : std::nullopt);
+  std::unique_ptr<Survey> survey;
+  if (shots) {
+    survey = std::make_unique<RecordedSurvey>(*shots, options, scheme);
+  } else {
+    survey = std::make_unique<SyntheticSurvey>(scheme, options.shots);
+  }
+  return Inversion(options, scheme, *survey, model.get()).program().run();
+}
+
+}  // namespace
+}  // namespace kestrel
+
+int main(int argc, char** argv) {
+  try {
+    const auto options = kestrel::parse_options(argc, argv);
+    return options ? kestrel::run(*options) : EXIT_SUCCESS;
+  } catch (const std::exception& error) {
+    std::cerr << "kestrel: " << error.what() << '\n';
+    return EXIT_FAILURE;
+  }
+}

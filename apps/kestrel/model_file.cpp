@@ -1,0 +1,101 @@
+#include "model_file.hpp"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+#include <vector>
+
+#include "hdf5_file.hpp"
+#include "segy_file.hpp"
+
+namespace kestrel {
+namespace {
+
+/// The dataset `velocity`, of shape (z, y, x), as `bellows export` writes it.
+class Hdf5Model : public ModelFile {
+ public:
+  explicit Hdf5Model(const std::string& path) : file_(path), shape_(file_.shape("velocity", 3)) {}
+
+  Triple extent() const override { return {shape_[2], shape_[1], shape_[0]}; }
+
+  void read(const Box& box, bellows::View<float> velocity) const override {
+    const auto values = file_.read<float>("velocity", {box.lower[2], box.lower[1], box.lower[0]},
+                                          {box.size(2), box.size(1), box.size(0)});
+    auto next = values.begin();
+    box.for_each([&](Index i, Index j, Index k) { velocity(i, j, k) = *next++; });
+  }
+
+ private:
+  Hdf5File file_;
+  std::vector<Index> shape_;
+};
+
+/// One trace for each column. Crosslines count along x and inlines along y, in the file's order.
+class SegyModel : public ModelFile {
+ public:
+  explicit SegyModel(const std::string& path) : file_(path) {
+    const auto lines_of = [this](Index trace) {
+      const SegyFile::Header header = file_.header(trace);
+      return std::array{header[SEGY_TR_CROSSLINE], header[SEGY_TR_INLINE]};
+    };
+    const Index traces = file_.traces();
+    const auto first = lines_of(0);
+    const int slow = traces > 1 && lines_of(1)[0] == first[0] ? 0 : 1;
+    const int fast = 1 - slow;
+    Index line = 1;
+    while (line < traces && lines_of(line)[slow] == first[slow]) ++line;
+    if (line == traces || traces % line != 0 ||
+        lines_of(traces - 1)[fast] != lines_of(line - 1)[fast]) {
+      throw std::runtime_error(fmt::format(
+          "{} is truncated, or its {} traces are not a whole cube sorted by inline or crossline",
+          path, traces));
+    }
+    extent_[fast] = line;
+    extent_[slow] = traces / line;
+    extent_[2] = file_.samples();
+    stride_[fast] = 1;
+    stride_[slow] = line;
+  }
+
+  Triple extent() const override { return extent_; }
+
+  void read(const Box& box, bellows::View<float> velocity) const override {
+    for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
+      for (Index i = box.lower[0]; i < box.upper[0]; ++i) {
+        const auto column = file_.read(i * stride_[0] + j * stride_[1], box.lower[2], box.upper[2]);
+        for (Index n = 0; n < box.size(2); ++n) velocity(i, j, box.lower[2] + n) = column[n];
+      }
+    }
+  }
+
+ private:
+  SegyFile file_;
+  Triple extent_{};
+  std::array<Index, 2> stride_{};
+};
+
+}  // namespace
+
+std::unique_ptr<ModelFile> open_model(const std::string& path) {
+  if (Hdf5File::recognises(path)) return std::make_unique<Hdf5Model>(path);
+  return std::make_unique<SegyModel>(path);
+}
+
+void check_velocities(const ModelFile& file, const Scheme& scheme) {
+  const auto [nx, ny, nz] = file.extent();
+  std::vector<float> section(nx * nz);
+  for (Index y = 0; y < ny; ++y) {
+    const Box box{{0, y, 0}, {nx, y + 1, nz}};
+    const bellows::View<float> velocity(section.data(), box.lower, nx, nx);
+    file.read(box, velocity);
+    box.for_each([&](Index i, Index j, Index k) {
+      const float value = velocity(i, j, k);
+      if (value >= scheme.min_velocity() && value <= scheme.max_velocity()) return;
+      throw std::runtime_error(fmt::format(
+          "the model has {} m/s in cell {},{},{}; mend it or widen --velocity-range {},{}", value,
+          i, j, k, scheme.min_velocity(), scheme.max_velocity()));
+    });
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,87 @@
+#include "options.hpp"
+
+#include <CLI/CLI.hpp>
+
+#include <iostream>
+#include <stdexcept>
+
+namespace kestrel {
+namespace {
+
+constexpr std::int64_t kDefaultIterations = 8;
+
+void add_job_options(CLI::App& app, Options& options) {
+  auto* grid = app.add_option("--grid", options.grid, "Cells along x, y and depth [48,48,48]")
+                   ->delimiter(',')
+                   ->type_name("NX,NY,NZ");
+  app.add_option("--state-mib", options.state_mib, "Pick a grid whose fields come to this size")
+      ->check(CLI::Range(0.05, 1e9).description(""))
+      ->excludes(grid);
+  app.add_option("--steps", options.steps, "Stop after exactly this many supersteps")
+      ->check(CLI::Range(0.0, 1e18).description(""));
+  app.add_option("--iterations", options.iterations,
+                 "Stop after this many updates of the model [8, or no limit with --steps]")
+      ->check(CLI::Range(0.0, 1e18).description(""));
+}
+
+void add_survey_options(CLI::App& app, Options& options) {
+  const auto positive = CLI::Range(1e-6, 1e9).description("");
+  app.option_defaults()->group("Survey");
+  app.add_option("--model", options.model_path, "Starting velocities, as SEG-Y or HDF5")
+      ->excludes("--state-mib");
+  auto* observed =
+      app.add_option("--observed", options.observed_path, "Observed shots, as SEG-Y or HDF5")
+          ->needs("--model");
+  app.add_option("--shots", options.shots, "Shots in the synthetic survey [6]")
+      ->check(CLI::Range(1, 10'000).description(""))
+      ->excludes(observed);
+  app.add_option("--spacing", options.spacing_m, "Metres between cells [10]")->check(positive);
+  app.add_option("--origin", options.origin_m, "Where the first cell is, in metres [0,0,0]")
+      ->delimiter(',')
+      ->type_name("X,Y,Z");
+  app.add_option("--velocity-range", options.velocity_range, "Bounds in m/s [1500,3000]")
+      ->delimiter(',')
+      ->type_name("MIN,MAX")
+      ->check(positive);
+  app.add_option("--frequency", options.frequency_hz, "The source's peak, in Hz [by the grid]")
+      ->check(positive);
+  app.add_option("--duration", options.duration_s, "Seconds of a shot [by the data or the grid]")
+      ->check(positive);
+  app.add_option("--sponge", options.sponge_cells, "Cells of absorbing edge [a sixth of the grid]")
+      ->check(CLI::Range(0, 1'000'000).description(""));
+}
+
+void add_testing_options(CLI::App& app, Options& options) {
+  app.option_defaults()->group("Testing the runtime");
+  app.add_option("--pace", options.pace_s, "Sleep so that a superstep costs these node-seconds")
+      ->check(CLI::Range(0.0, 1e6).description(""));
+  app.add_flag("--skew", options.skew, "Make three regions 10, 20 and 40 times as costly");
+  app.add_option("--slowdown", options.slowdown, "Multiply the pace on this node")
+      ->envname("KESTREL_SLOWDOWN")
+      ->check(CLI::Range(1e-3, 1e6).description(""));
+  app.add_option("--noise", options.noise_seed, "Keep every field dense, random and changing")
+      ->type_name("SEED");
+}
+
+}  // namespace
+
+std::optional<Options> parse_options(int argc, char** argv) {
+  Options options;
+  CLI::App app("Kestrel: 3-D acoustic full-waveform inversion on Bellows.", "kestrel");
+  add_job_options(app, options);
+  add_survey_options(app, options);
+  add_testing_options(app, options);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::CallForHelp&) {
+    std::cout << app.help();
+    return std::nullopt;
+  }
+  if (options.velocity_range[0] >= options.velocity_range[1]) {
+    throw std::invalid_argument("--velocity-range must be MIN,MAX, with MIN below MAX");
+  }
+  if (!options.steps && !options.iterations) options.iterations = kDefaultIterations;
+  return options;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <bellows/bellows.hpp>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace kestrel {
+
+using bellows::Box;
+using bellows::Index;
+using bellows::Triple;
+
+/// The command line. docs/kestrel.md explains each option.
+struct Options {
+  std::optional<Triple> grid;
+  std::optional<double> state_mib;
+  std::optional<std::uint64_t> steps;
+  std::optional<std::int64_t> iterations;
+
+  std::string model_path;
+  std::string observed_path;
+  int shots = 6;
+
+  double spacing_m = 10;
+  std::array<double, 3> origin_m{0, 0, 0};
+  std::array<double, 2> velocity_range{1500, 3000};
+  std::optional<double> frequency_hz;
+  std::optional<double> duration_s;
+  std::optional<Index> sponge_cells;
+
+  double pace_s = 0;
+  bool skew = false;
+  double slowdown = 1;
+  std::optional<std::uint64_t> noise_seed;
+};
+
+/// Returns nothing if it has printed the help. Throws if the command line is wrong.
+std::optional<Options> parse_options(int argc, char** argv);
+
+}  // namespace kestrel

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "shot_file.hpp"
+#include "survey.hpp"
+
+namespace kestrel {
+
+/// A survey from a file. Every node reads the headers, but only the samples that its tiles need.
+/// Sources and receivers are moved to the nearest cell, and traces with the same source make a
+/// shot.
+class RecordedSurvey : public Survey {
+ public:
+  /// Throws if a source or receiver is off the grid, or the samples are too far apart.
+  RecordedSurvey(const ShotFile& file, const Options& options, const Scheme& scheme);
+
+  const std::vector<Triple>& sources() const override { return sources_; }
+  std::vector<Trace> traces_in(const Box& box) const override;
+  bool is_synthetic() const override { return false; }
+
+ private:
+  struct Entry {
+    std::int64_t shot;
+    Triple cell;
+    Index number;  ///< In the file.
+  };
+
+  Spectrum spectrum_of(Index number) const;
+
+  const ShotFile& file_;
+  std::string path_;
+  std::vector<Triple> sources_;
+  std::vector<Entry> entries_;
+  std::vector<Spectrum> phasors_;  ///< For each sample that falls within a pass.
+};
+
+}  // namespace kestrel

@@ -1,0 +1,140 @@
+#include "scheme.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <stdexcept>
+
+namespace kestrel {
+namespace {
+
+using std::numbers::pi;
+
+constexpr Index kShortestSide = 8;
+constexpr double kCourant = 0.43;  // The 8th-order leapfrog is stable in 3-D up to 0.4529.
+constexpr double kHighestOverPeak = 1.5;
+constexpr double kFewestCellsPerWave = 3;
+constexpr double kBurstPeriods = 4;  // Puts the frequencies two bins apart, clear of each other.
+constexpr double kFadingPerPass = 2;
+constexpr double kSpongeStrength = 5;
+
+/// Waves are as short as the stencil allows, but on a large grid no shorter than a twelfth of it:
+/// an inversion that starts with short waves locks on to the wrong cycle.
+double default_frequency_hz(const Options& options, Index shortest_side) {
+  const double wave_cells = std::max(4.5, static_cast<double>(shortest_side) / 12);
+  return options.velocity_range[0] / (wave_cells * options.spacing_m * kHighestOverPeak);
+}
+
+double diagonal_cells(const Triple& extent, Index sponge) {
+  double squares = 0;
+  for (const Index side : extent) {
+    const auto inner = static_cast<double>(side - 2 * sponge);
+    squares += inner * inner;
+  }
+  return std::sqrt(squares);
+}
+
+}  // namespace
+
+Complex portable_exp(Complex exponent) {
+  int halvings = 0;
+  for (; std::norm(exponent) > 0.25; ++halvings) exponent *= 0.5;
+  Complex result = 1;
+  for (int term = 14; term > 0; --term) result = 1.0 + result * exponent * (1.0 / term);
+  for (; halvings > 0; --halvings) result *= result;
+  return result;
+}
+
+Scheme::Scheme(const Options& options, const Triple& extent, std::optional<double> recorded_s)
+    : extent_(extent),
+      sponge_(options.sponge_cells.value_or(shortest_side() / 6)),
+      min_velocity_(static_cast<float>(options.velocity_range[0])),
+      max_velocity_(static_cast<float>(options.velocity_range[1])),
+      time_step_s_(kCourant * options.spacing_m / max_velocity_),
+      courant_per_velocity_(static_cast<float>(time_step_s_ / options.spacing_m)),
+      frequency_hz_(options.frequency_hz.value_or(default_frequency_hz(options, shortest_side()))),
+      burst_steps_(std::llround(kBurstPeriods / (frequency_hz_ * time_step_s_))) {
+  if (shortest_side() < kShortestSide) {
+    throw std::invalid_argument(
+        fmt::format("the grid needs at least {} cells along each side", kShortestSide));
+  }
+  if (shortest_side() - 2 * sponge_ < 4) {
+    throw std::invalid_argument("the sponge leaves no room inside it; lower --sponge");
+  }
+  const double wavelength_cells = min_velocity_ / (frequency_hz_ * options.spacing_m);
+  if (wavelength_cells / kHighestOverPeak < kFewestCellsPerWave) {
+    throw std::invalid_argument(fmt::format(
+        "cells of {} m cannot carry waves of {:.4g} Hz; lower --frequency to {:.4g} or less",
+        options.spacing_m, frequency_hz_ * kHighestOverPeak,
+        frequency_hz_ * wavelength_cells / kHighestOverPeak / kFewestCellsPerWave));
+  }
+
+  const double burst_s = kBurstPeriods / frequency_hz_;
+  const double crossing_s = diagonal_cells(extent, sponge_) * options.spacing_m / min_velocity_;
+  const double duration_s = options.duration_s.value_or(recorded_s.value_or(burst_s + crossing_s));
+  if (duration_s < burst_s) {
+    throw std::invalid_argument(
+        fmt::format("a shot of {:.4g} s is under {} periods at {:.4g} Hz; raise --frequency",
+                    duration_s, kBurstPeriods, frequency_hz_));
+  }
+  steps_per_pass_ = std::llround(duration_s / time_step_s_);
+  fading_per_step_ = kFadingPerPass / static_cast<double>(steps_per_pass_);
+  build_edges(wavelength_cells);
+}
+
+Index Scheme::shortest_side() const {
+  return std::ranges::min(extent_);
+}
+
+void Scheme::build_edges(double wavelength_cells) {
+  const double typical_courant = courant_per_velocity_ * (min_velocity_ + max_velocity_) / 2;
+  const auto width = static_cast<double>(sponge_);
+  for (int axis = 0; axis < 3; ++axis) {
+    for (Index index = 0; index < extent_[axis]; ++index) {
+      const auto inside = static_cast<double>(std::min(index, extent_[axis] - 1 - index)) - width;
+      const double depth = inside < 0 ? -inside / width : 0;
+      const double damping = inside < 0 ? kSpongeStrength * typical_courant / width : 0;
+      damping_[axis].push_back(static_cast<float>(damping * depth * depth));
+
+      // Sources and receivers stand at the sponge's inner face, and the gradient is singular there.
+      const double ramp = std::clamp(inside / wavelength_cells, 0.0, 1.0);
+      freedom_[axis].push_back(static_cast<float>(ramp * ramp * (3 - 2 * ramp)));
+    }
+  }
+}
+
+double Scheme::wavelet(Index time) const {
+  const double periods = static_cast<double>(time) * time_step_s_ * frequency_hz_ - 1.5;
+  if (periods > 1.5) return 0;
+  const double square = pi * pi * periods * periods;
+  return (1 - 2 * square) * portable_exp(-square).real();
+}
+
+Spectrum Scheme::phasors(double time) const {
+  Spectrum result;
+  for (int f = 0; f < kFrequencies; ++f) {
+    const double radians_per_step = 2 * pi * 2 * (f + 1) / static_cast<double>(burst_steps_);
+    result[f] = portable_exp({-fading_per_step_ * time, -radians_per_step * time});
+  }
+  return result;
+}
+
+Spectrum Scheme::second_difference() const {
+  Spectrum result = phasors(1);
+  const Spectrum earlier = phasors(-1);
+  for (int f = 0; f < kFrequencies; ++f) result[f] += earlier[f] - 2.0;
+  return result;
+}
+
+Spectrum Scheme::burst(Index time) const {
+  if (time >= burst_steps_) return {};
+  const auto length = static_cast<double>(burst_steps_);
+  const double sine = portable_exp({0, pi * static_cast<double>(time) / length}).imag();
+  Spectrum result = phasors(-static_cast<double>(time));
+  for (Complex& value : result) value *= 4 * sine * sine / length;  // A Hann window.
+  return result;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,62 @@
+#include "segy_file.hpp"
+
+#include <stdexcept>
+#include <utility>
+
+namespace kestrel {
+
+std::int32_t SegyFile::Header::operator[](SEGY_FIELD field) const {
+  std::int32_t value = 0;
+  segy_get_field(bytes.data(), field, &value);
+  return value;
+}
+
+SegyFile::SegyFile(std::string path)
+    : path_(std::move(path)), file_(segy_open(path_.c_str(), "rb"), segy_close) {
+  require(file_ != nullptr, "is missing or cannot be read; check the path on every node");
+  std::array<char, SEGY_BINARY_HEADER_SIZE> binary{};
+  require(segy_binheader(file_.get(), binary.data()) == SEGY_OK,
+          "is truncated, or is neither HDF5 nor SEG-Y");
+  format_ = segy_format(binary.data());
+  samples_ = segy_samples(binary.data());
+  first_trace_offset_ = segy_trace0(binary.data());
+  require((format_ == SEGY_IBM_FLOAT_4_BYTE || format_ == SEGY_IEEE_FLOAT_4_BYTE) && samples_ > 0,
+          "is neither HDF5 nor big-endian SEG-Y with floating-point samples");
+  trace_bytes_ = segy_trsize(format_, samples_);
+  require(segy_traces(file_.get(), &traces_, first_trace_offset_, trace_bytes_) == SEGY_OK &&
+              traces_ > 0,
+          "is truncated: it does not end with a whole trace");
+}
+
+double SegyFile::interval_s() const {
+  const std::lock_guard lock(mutex_);
+  float microseconds = 0;
+  require(segy_sample_interval(file_.get(), 0, &microseconds) == SEGY_OK, "cannot be read");
+  return microseconds * 1e-6;
+}
+
+SegyFile::Header SegyFile::header(Index trace) const {
+  const std::lock_guard lock(mutex_);
+  Header result{};
+  require(segy_traceheader(file_.get(), static_cast<int>(trace), result.bytes.data(),
+                           first_trace_offset_, trace_bytes_) == SEGY_OK,
+          "cannot be read");
+  return result;
+}
+
+std::vector<float> SegyFile::read(Index trace, Index first, Index last) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<float> values(last - first);
+  require(segy_readsubtr(file_.get(), static_cast<int>(trace), static_cast<int>(first),
+                         static_cast<int>(last), 1, values.data(), nullptr, first_trace_offset_,
+                         trace_bytes_) == SEGY_OK,
+          "cannot be read");
+  segy_to_native(format_, last - first, values.data());
+  return values;
+}
+
+void SegyFile::require(bool condition, const char* complaint) const {
+  if (!condition) throw std::runtime_error(path_ + " " + complaint);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,103 @@
+#include "shot_file.hpp"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <stdexcept>
+
+#include "hdf5_file.hpp"
+#include "segy_file.hpp"
+
+namespace kestrel {
+namespace {
+
+/// The datasets `traces` (trace, sample), `source` and `receiver` (trace, 3), and `interval`.
+class Hdf5Shots : public ShotFile {
+ public:
+  explicit Hdf5Shots(const std::string& path) : file_(path), shape_(file_.shape("traces", 2)) {
+    file_.shape("interval", 0);
+    if (shape_[0] == 0) throw std::runtime_error(path + " holds no traces");
+    for (const char* dataset : {"source", "receiver"}) {
+      if (file_.shape(dataset, 2) != Hdf5File::Indices{shape_[0], 3}) {
+        throw std::runtime_error(fmt::format("'{}' in {} must have shape ({}, 3), a row a trace",
+                                             dataset, path, shape_[0]));
+      }
+    }
+  }
+
+  Index samples() const override { return shape_[1]; }
+  double interval_s() const override { return file_.read<double>("interval", {}, {})[0]; }
+
+  std::vector<Geometry> geometry() const override {
+    const auto source = file_.read<double>("source", {0, 0}, {shape_[0], 3});
+    const auto receiver = file_.read<double>("receiver", {0, 0}, {shape_[0], 3});
+    std::vector<Geometry> result;
+    for (std::size_t n = 0; n < source.size(); n += 3) {
+      result.push_back({{source[n], source[n + 1], source[n + 2]},
+                        {receiver[n], receiver[n + 1], receiver[n + 2]}});
+    }
+    return result;
+  }
+
+  std::vector<float> read(Index trace) const override {
+    return file_.read<float>("traces", {trace, 0}, {1, samples()});
+  }
+
+ private:
+  Hdf5File file_;
+  Hdf5File::Indices shape_;
+};
+
+/// SEG-Y keeps whole numbers, and beside them a multiplier, or a divisor written as a negative.
+double scaled(double value, std::int32_t scalar) {
+  return scalar > 0 ? value * scalar : scalar < 0 ? value / -scalar : value;
+}
+
+/// Depth counts down from an elevation of zero.
+class SegyShots : public ShotFile {
+ public:
+  explicit SegyShots(const std::string& path) : file_(path) {}
+
+  Index samples() const override { return file_.samples(); }
+  double interval_s() const override { return file_.interval_s(); }
+
+  std::vector<Geometry> geometry() const override {
+    std::vector<Geometry> result;
+    for (Index trace = 0; trace < file_.traces(); ++trace) {
+      const SegyFile::Header header = file_.header(trace);
+      const auto across = [&](SEGY_FIELD field) {
+        return scaled(header[field], header[SEGY_TR_SOURCE_GROUP_SCALAR]);
+      };
+      const auto vertical = [&](SEGY_FIELD field) {
+        return scaled(header[field], header[SEGY_TR_ELEV_SCALAR]);
+      };
+      const double depth = vertical(SEGY_TR_SOURCE_DEPTH) - vertical(SEGY_TR_SOURCE_SURF_ELEV);
+      result.push_back(
+          {{across(SEGY_TR_SOURCE_X), across(SEGY_TR_SOURCE_Y), depth},
+           {across(SEGY_TR_GROUP_X), across(SEGY_TR_GROUP_Y), -vertical(SEGY_TR_RECV_GROUP_ELEV)}});
+    }
+    return result;
+  }
+
+  std::vector<float> read(Index trace) const override { return file_.read(trace, 0, samples()); }
+
+ private:
+  SegyFile file_;
+};
+
+}  // namespace
+
+std::unique_ptr<ShotFile> open_shots(const std::string& path) {
+  std::unique_ptr<ShotFile> file;
+  if (Hdf5File::recognises(path)) {
+    file = std::make_unique<Hdf5Shots>(path);
+  } else {
+    file = std::make_unique<SegyShots>(path);
+  }
+  if (!std::isfinite(file->duration_s()) || file->duration_s() <= 0) {
+    throw std::runtime_error(path + " needs samples, and a positive interval between them");
+  }
+  return file;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "survey.hpp"
+
+namespace kestrel {
+
+/// A made-up earth: velocity rises with depth, and a fast, round anomaly is buried in it.
+class SyntheticEarth {
+ public:
+  explicit SyntheticEarth(const Scheme& scheme);
+
+  /// The earth without its anomaly, which is where an inversion starts.
+  float background(Index k) const { return background_[k]; }
+
+  float velocity(Index i, Index j, Index k) const {
+    return background_[k] + contrast_ * bump_[0][i] * bump_[1][j] * bump_[2][k];
+  }
+
+  /// One line, from which plot.py draws the true and the starting model.
+  const std::string& description() const { return description_; }
+
+ private:
+  float contrast_;
+  std::vector<float> background_;
+  std::array<std::vector<float>, 3> bump_;
+  std::string description_;
+};
+
+/// Receivers cover the surface and four walls of wells, just inside the sponge. The shots go round
+/// the walls, each deeper than the last.
+class SyntheticSurvey : public Survey {
+ public:
+  SyntheticSurvey(const Scheme& scheme, int shots);
+
+  const std::vector<Triple>& sources() const override { return sources_; }
+  std::vector<Trace> traces_in(const Box& box) const override;
+  bool is_synthetic() const override { return true; }
+
+ private:
+  std::vector<Triple> sources_;
+  std::array<std::vector<Index>, 3> lattice_;  ///< Receivers stand on the outside of this.
+};
+
+}  // namespace kestrel
