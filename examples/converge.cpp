@@ -1,0 +1,91 @@
+// Solves a screened Poisson equation in a periodic channel by Jacobi sweeps. Now and then it
+// measures the residual, which decides how many sweeps come next, and when to stop.
+// Usage: converge [SIZE [MAX_STEPS [TOLERANCE]]]
+
+#include <algorithm>
+#include <bellows/bellows.hpp>
+#include <cmath>
+#include <cstdlib>
+#include <string>
+
+using bellows::Index;
+
+namespace {
+
+constexpr double kDiagonal = 6.1;
+
+struct Globals {
+  std::int64_t sweeps_left = 0;
+  double residual = 0;
+};
+
+double around(bellows::View<const double> u, Index i, Index j, Index k) {
+  return u(i - 1, j, k) + u(i + 1, j, k) + u(i, j - 1, k) + u(i, j + 1, k) + u(i, j, k - 1) +
+         u(i, j, k + 1);
+}
+
+/// Two slabs of opposite charge.
+double charge_at(Index i, Index j, Index size) {
+  if (j < size / 4 || j >= size - size / 4) return 0.0;
+  return i < size / 3 ? 1.0 : i >= size - size / 5 ? -1.0 : 0.0;
+}
+
+auto sweep_kernel(bellows::Field<double> u, bellows::Field<double> charge) {
+  return [=](bellows::Tile<Globals>& tile) {
+    const auto in = tile.read(u);
+    const auto source = tile.read(charge);
+    const auto out = tile.write(u);
+    tile.for_each([&](Index i, Index j, Index k) {
+      out(i, j, k) = (around(in, i, j, k) + source(i, j, k)) / kDiagonal;
+    });
+  };
+}
+
+auto measure_kernel(bellows::Field<double> u, bellows::Field<double> charge,
+                    bellows::Reduction<double> worst) {
+  return [=](bellows::Tile<Globals>& tile) {
+    const auto in = tile.read(u);
+    const auto source = tile.read(charge);
+    double largest = 0;
+    tile.for_each([&](Index i, Index j, Index k) {
+      const double residual = around(in, i, j, k) + source(i, j, k) - kDiagonal * in(i, j, k);
+      largest = std::max(largest, std::fabs(residual));
+    });
+    tile.reduce(worst, largest);
+  };
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const Index size = argc > 1 ? std::atol(argv[1]) : 48;
+  const std::uint64_t max_steps = argc > 2 ? std::atol(argv[2]) : 10'000;
+  const double tolerance = argc > 3 ? std::atof(argv[3]) : 1e-4;
+
+  bellows::Program<Globals> program({.extent = {size, size, size}, .periodic = {true}});
+  const auto u = program.field<double>("u");
+  const auto charge = program.field<double>("charge");
+  const auto worst = program.max<double>();
+
+  program.start([=](auto& tile) {
+    const auto out = tile.write(charge);
+    tile.for_each([&](Index i, Index j, Index k) { out(i, j, k) = charge_at(i, j, size); });
+  });
+
+  const auto measure = program.phase("measure").reads(u, {.depth = 1}).reads(charge).reduces(worst).kernel(measure_kernel(u, charge, worst));
+  const auto sweep = program.phase("sweep").reads(u, {.depth = 1}).reads(charge).overwrites(u).kernel(sweep_kernel(u, charge));
+
+  program.between([=](auto& step) {
+    Globals& globals = step.globals();
+    if (step.phase() == measure) {
+      globals.residual = step.result(worst);
+      const double excess = globals.residual / tolerance;
+      step.emit("step " + std::to_string(step.number()) + ": residual " + std::to_string(globals.residual));
+      if (excess <= 1) return bellows::stop;
+      globals.sweeps_left = excess > 100 ? 40 : excess > 2 ? 10 : 3;
+    }
+    if (step.number() >= max_steps) return bellows::stop;
+    return globals.sweeps_left-- > 0 ? sweep : measure;
+  });
+  return program.run();
+}
