@@ -13,8 +13,12 @@ foreach(layer base wire grid plan store protocol net ledger node cli)
   endif()
 endforeach()
 
+add_subdirectory(examples)
+
 if(BELLOWS_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
+  add_subdirectory(tests/programs)
+  add_subdirectory(tests/reference)
   add_subdirectory(tests/unit)
 endif()

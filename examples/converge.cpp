@@ -72,15 +72,24 @@ int main(int argc, char** argv) {
     tile.for_each([&](Index i, Index j, Index k) { out(i, j, k) = charge_at(i, j, size); });
   });
 
-  const auto measure = program.phase("measure").reads(u, {.depth = 1}).reads(charge).reduces(worst).kernel(measure_kernel(u, charge, worst));
-  const auto sweep = program.phase("sweep").reads(u, {.depth = 1}).reads(charge).overwrites(u).kernel(sweep_kernel(u, charge));
+  const auto measure = program.phase("measure")
+                           .reads(u, {.depth = 1})
+                           .reads(charge)
+                           .reduces(worst)
+                           .kernel(measure_kernel(u, charge, worst));
+  const auto sweep = program.phase("sweep")
+                         .reads(u, {.depth = 1})
+                         .reads(charge)
+                         .overwrites(u)
+                         .kernel(sweep_kernel(u, charge));
 
   program.between([=](auto& step) {
     Globals& globals = step.globals();
     if (step.phase() == measure) {
       globals.residual = step.result(worst);
       const double excess = globals.residual / tolerance;
-      step.emit("step " + std::to_string(step.number()) + ": residual " + std::to_string(globals.residual));
+      step.emit("step " + std::to_string(step.number()) + ": residual " +
+                std::to_string(globals.residual));
       if (excess <= 1) return bellows::stop;
       globals.sweeps_left = excess > 100 ? 40 : excess > 2 ? 10 : 3;
     }

@@ -93,7 +93,8 @@ void mix_kernel(const State& state, Tile& tile) {
       value = stir(value, in(i, j + r * state.has(1), k));
       value = stir(value, in(i, j, k + r * state.has(2)));
     }
-    state.around().for_each([&](Index x, Index y, Index z) { value = stir(value, rock(i + x, j + y, k + z)); });
+    state.around().for_each(
+        [&](Index x, Index y, Index z) { value = stir(value, rock(i + x, j + y, k + z)); });
     out(i, j, k) = value;
     checksum += static_cast<std::int64_t>(value >> 44);
   });
@@ -110,7 +111,8 @@ void wave_kernel(const State& state, Tile& tile) {
   tile.for_each([&](Index i, Index j, Index k) {
     double sum = noise;
     state.around().for_each([&](Index x, Index y, Index z) { sum += wave(i + x, j + y, k + z); });
-    next(i, j, k) = sum / neighbours - 0.5 * next(i, j, k) + static_cast<double>(mix(i, j, k) % 64) / 64;
+    next(i, j, k) =
+        sum / neighbours - 0.5 * next(i, j, k) + static_cast<double>(mix(i, j, k) % 64) / 64;
     energy += next(i, j, k) * next(i, j, k);
     tile.reduce(state.lowest, next(i, j, k));
   });
@@ -129,7 +131,8 @@ void survey_kernel(const State& state, Tile& tile) {
   tile.for_each([&](Index i, Index j, Index k) {
     const std::uint64_t value = stir(mix(i - 1, j, k), mix(i + 1, j, k));
     const Marker old = markers(i, j, k);
-    markers(i, j, k) = {static_cast<std::uint8_t>(old.visits + 1), old.level / 2 + wave(i - 1, j, k)};
+    markers(i, j, k) = {static_cast<std::uint8_t>(old.visits + 1),
+                        old.level / 2 + wave(i - 1, j, k)};
     const std::size_t bin = value % kBins;
     ++counts[bin];
     levels[bin] += old.level;
@@ -172,19 +175,37 @@ bellows::Program<Globals> make_program(const Options& options) {
   program.start([=](Tile& tile) { start_kernel(state, tile); });
 
   const bellows::Halo all_around{.depth = 1, .corners = true};
-  const auto mix = program.phase("mix").reads(state.mix, {.depth = options.depth}).reads(state.rock, all_around).overwrites(state.mix).reduces(state.checksum).kernel(kernel_of(state, mix_kernel));
-  const auto wave = program.phase("wave").reads(state.wave, all_around).reads(state.mix).updates(state.before).swaps(state.wave, state.before).reduces(state.energy, state.lowest).kernel(kernel_of(state, wave_kernel));
-  const auto survey = program.phase("survey").reads(state.mix, {.depth = 1}).reads(state.wave, {.depth = 1}).updates(state.markers, state.hits).reduces(state.counts, state.levels, state.peaks).kernel(kernel_of(state, survey_kernel));
+  const auto mix = program.phase("mix")
+                       .reads(state.mix, {.depth = options.depth})
+                       .reads(state.rock, all_around)
+                       .overwrites(state.mix)
+                       .reduces(state.checksum)
+                       .kernel(kernel_of(state, mix_kernel));
+  const auto wave = program.phase("wave")
+                        .reads(state.wave, all_around)
+                        .reads(state.mix)
+                        .updates(state.before)
+                        .swaps(state.wave, state.before)
+                        .reduces(state.energy, state.lowest)
+                        .kernel(kernel_of(state, wave_kernel));
+  const auto survey = program.phase("survey")
+                          .reads(state.mix, {.depth = 1})
+                          .reads(state.wave, {.depth = 1})
+                          .updates(state.markers, state.hits)
+                          .reduces(state.counts, state.levels, state.peaks)
+                          .kernel(kernel_of(state, survey_kernel));
 
   program.between([=](bellows::Superstep<Globals>& step) {
     Globals& globals = step.globals();
     globals.last_phase = static_cast<std::uint8_t>(step.phase().id);
     globals.salt = stir(globals.salt, step.number());
     if (step.phase() == mix) globals.salt = stir(globals.salt, step.result(state.checksum));
-    if (step.phase() == wave) globals.energy += step.result(state.energy) + step.result(state.lowest);
+    if (step.phase() == wave)
+      globals.energy += step.result(state.energy) + step.result(state.lowest);
     for (std::size_t bin = 0; step.phase() == survey && bin < kBins; ++bin) {
       globals.salt = stir(globals.salt, step.result(state.counts)[bin]);
-      globals.energy += step.result(state.levels)[bin] + std::max(step.result(state.peaks)[bin], 0.0);
+      globals.energy +=
+          step.result(state.levels)[bin] + std::max(step.result(state.peaks)[bin], 0.0);
     }
     step.emit(fmt::format("step {}: salt {:016x}", step.number(), globals.salt));
     if (step.number() >= options.steps) return bellows::stop;

@@ -1,0 +1,7 @@
+bellows_layer(node bellows_grid)
+
+# What a program links. Contraction into fused multiply-adds would tie results to the processor.
+add_library(bellows_program INTERFACE)
+add_library(Bellows::bellows ALIAS bellows_program)
+target_link_libraries(bellows_program INTERFACE bellows_node)
+target_compile_options(bellows_program INTERFACE -O3 -ffp-contract=off)
