@@ -1,0 +1,124 @@
+"""Drives a job through the `bellows` command alone, as a scheduler would."""
+
+import json
+import re
+import time
+
+from .job import Job
+from .processes import Process, RunFailed, follow_lines, output_of
+
+
+class BellowsJob(Job):
+    def __init__(self, scenario, site, folder, programs, method):
+        super().__init__(scenario, site, folder, programs)
+        self._method = method
+        self._processes = {}
+        self._killed = set()
+
+    def start(self, slots):
+        how = ["--save-every", "0"] if self._method == "unsaved" else ["--move-by", self._method]
+        output_of(self._command(
+            "create", "--nodes", len(slots), *how, *self.scenario.create_options,
+            *self.scenario.tiling_options(), "--", self.programs["program"],
+            *self.scenario.answer_arguments(), *self.scenario.cost_arguments()))
+        (self.folder / "scratch").mkdir()
+        Process(self._command("ledger", "--listen", self.site.driver_address),
+                self.folder / "ledger.log")
+        for slot in slots:
+            self._start_node(slot)
+        follow_lines(self._command("events", "--follow"), self._on_event)
+
+    def grant(self, request, slots):
+        for slot in slots:
+            request.granted.append(self._start_node(slot).name)
+
+    def release(self, request, count, within_s):
+        said = output_of(self._command("release", "--any", count, "--within", within_s))
+        if estimate := re.search(r"about ([0-9.]+) s", said):
+            request.estimate_s = float(estimate[1])
+
+        def asked():
+            return [e["node"] for e in self.events_of("release_requested", since=request.t)]
+
+        self.wait_until("the leavers were named", lambda: len(asked()) >= count)
+        request.released = asked()
+
+    def crash(self, request, draw):
+        """Kills a node that worked before the request, and is to work after it."""
+        moving = {*request.granted, *request.released}
+        victim = draw.choice([node for node in self.present() if node.name not in moving])
+        self._killed.add(victim.name)
+        request.crashed_at = time.time()
+        self._processes[victim.name].kill()
+
+    def settled(self, request):
+        """Whether the request is met, and a superstep has ended with no resize under way."""
+        layout = self.steps[-1]["layout"]
+        first_layouts = [self.nodes[name].first_layout for name in request.granted]
+        if any(first is None or first > layout for first in first_layouts):
+            return False
+        if any(self.nodes[name].left is None for name in request.released):
+            return False
+        if request.crashed_at and not self.events_of("rollback", since=request.crashed_at):
+            return False
+        closed = self.events_of("resize_commit", "resize_abort")
+        still_open = {e["resize"] for e in self.events_of("resize_begin", since=request.t)}
+        still_open -= {e["resize"] for e in closed}
+        return not still_open and all(e.get("layout", 0) <= layout for e in closed)
+
+    def count_copies(self, request):
+        staying = {node.name for node in self.present()}
+        holders = self._layout()["holders"]
+        request.least_copies = min((len(staying.intersection(h)) for h in holders), default=0)
+
+    def check(self):
+        """Notes the nodes that have exited. Returns whether the job is over."""
+        for node in self.present():
+            process = self._processes[node.name]
+            if process.ended is None:
+                continue
+            node.left = process.ended
+            if self.site.runs_nodes_here:
+                node.peak_rss_mib = process.usage.ru_maxrss / 1024
+                node.cpu_s = process.usage.ru_utime + process.usage.ru_stime
+            if process.exit_code != 0 and node.name not in self._killed:
+                raise RunFailed(f"node {node.name} exited with {process.exit_code}")
+        return not self.present()
+
+    def finish(self):
+        self.wait_until("every node had exited", lambda: not self.present())
+        self.events = [json.loads(line) for line in output_of(self._command("events")).splitlines()]
+
+    def _command(self, verb, *arguments):
+        return [self.programs["bellows"], verb, str(self.folder / "job"), *map(str, arguments)]
+
+    def _layout(self):
+        return json.loads(output_of(self._command("layout", "--json")))
+
+    def _start_node(self, slot):
+        scenario, host, node = self.scenario, self.site.hosts[slot], self.add_node(slot)
+        command = self._command(
+            "node", "--name", node.name, "--listen", host.address, "--host-id", host.name,
+            "--threads", scenario.threads, "--memory", f"{scenario.memory_mib()}M",
+            *(["--scratch", self.folder / "scratch"] if self.site.runs_nodes_here else []),
+            *(["--rack", host.rack] if host.rack else []),
+            *(["--link-mbit", scenario.link_mbit] if scenario.hint else []))
+        self._processes[node.name] = Process(
+            host.launcher + command, self.folder / f"{node.name}.log",
+            {"WAVE_SLOWDOWN": str(scenario.slowdown_of(slot))})
+        return node
+
+    def _on_event(self, line):
+        event = json.loads(line)
+        if event["event"] == "resize_commit":
+            self._note_owners()
+        self.note(event)
+
+    def _note_owners(self):
+        try:
+            layout = self._layout()
+        except RunFailed:
+            return  # The job is ending. A newcomer that is never seen to own tiles fails the run.
+        for name in set(layout["owners"]):
+            if self.nodes[name].first_layout is None:
+                self.nodes[name].first_layout = layout["layout"]

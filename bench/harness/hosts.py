@@ -1,0 +1,28 @@
+"""Where nodes run. A site is a list of hosts and the address at which they reach the driver."""
+
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str
+    address: str
+    launcher: list[str]  # Put before a command, runs it on this host.
+    rack: str | None = None
+
+
+class GivenSite:
+    """Hosts that exist already, from a file. Their links are as their owner made them."""
+
+    runs_nodes_here = False
+
+    def __init__(self, path, count):
+        given = tomllib.loads(Path(path).read_text())
+        self.driver_address = given["driver_address"]
+        hosts = [Host(**host) for host in given["host"]]
+        self.hosts = [hosts[slot % len(hosts)] for slot in range(count)]
+
+    def measurements(self):
+        return {}

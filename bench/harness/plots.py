@@ -1,0 +1,45 @@
+"""Superstep time through each scenario, with one panel for each way of resizing."""
+
+from matplotlib.figure import Figure
+
+STYLES = {
+    "shadows": ("Bellows", "#1b6ca8"),
+    "unsaved": ("Bellows, saves off", "#5fa8d3"),
+    "handover": ("Handover, a few tiles at a time", "#2a9d8f"),
+    "storm": ("All at once, unpaced", "#c0392b"),
+    "stopping": ("Stop, copy, resume", "#e08e0b"),
+    "mpi": ("MPI, checkpoint and relaunch", "#7d5ba6"),
+}
+MOST_LABELS = 6
+
+
+def _draw(axes, series):
+    title, colour = STYLES[series.method]
+    edges = series.boundaries()
+    nodes, seconds = zip(*series.supersteps)
+    axes.bar(edges[:-1], seconds, width=seconds, align="edge", color=colour, edgecolor="white",
+             linewidth=0.6 if len(seconds) < 150 else 0)
+    axes.set_title(f"{title}: longest {max(seconds):.2f} s", loc="left", fontsize=10)
+    axes.set_ylabel("Superstep (s)")
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.grid(axis="y", alpha=0.25)
+    if series.start < 0:
+        axes.axvline(0, color="black", linestyle=":", linewidth=1)
+    changes = [i for i in range(len(nodes)) if i == 0 or nodes[i] != nodes[i - 1]]
+    for i in changes if len(changes) <= MOST_LABELS else (changes[0], changes[-1]):
+        axes.annotate(f"{nodes[i]} nodes", (edges[i], seconds[i]), xytext=(1, 2),
+                      textcoords="offset points", fontsize=8)
+
+
+def write_plots(all_series, folder):
+    for scenario in {series.scenario for series in all_series}:
+        some = sorted((series for series in all_series if series.scenario == scenario),
+                      key=lambda series: list(STYLES).index(series.method))
+        figure = Figure(figsize=(8, 0.9 + 1.6 * len(some)), layout="constrained")
+        panels = figure.subplots(len(some), sharex=True, sharey=True, squeeze=False)[:, 0]
+        for axes, series in zip(panels, some):
+            _draw(axes, series)
+        panels[0].set_ylim(0, 1.2 * max(s for series in some for _, s in series.supersteps))
+        panels[-1].set_xlabel("Seconds from the request" if some[0].start < 0 else "Seconds")
+        figure.suptitle(f"{scenario}: each bar is one superstep", fontsize=11)
+        figure.savefig(folder / f"{scenario}.png", dpi=130)

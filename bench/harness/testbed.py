@@ -1,0 +1,128 @@
+"""A cluster on one machine: each node in a network namespace, behind capped links.
+
+    node --link-- rack switch --uplink-- core, where the driver, the ledger and storage are
+
+Switches route rather than bridge, as those of most clusters do. A bridge would flood each
+address lookup to a thousand ports, which costs more than the job's own traffic.
+"""
+
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .cross_traffic import CrossTraffic
+from .hosts import Host
+from .namespace import Namespace
+
+QUEUE_S = 0.020
+LEAST_QUEUE_BYTES = 32 * 1514
+SAMPLE_EVERY_S = 0.25
+
+
+def _batch_bytes(mbit):
+    """What may pass as one piece. Frame by frame, the kernel would need cores that we lack."""
+    return int(min(max(mbit * 125_000 * 0.002, 4 * 1514), 65536))
+
+
+def _cap(device, mbit, batch_bytes):
+    rate = mbit * 125_000
+    burst = int(max(2 * batch_bytes, rate * 0.001))
+    limit = int(max(rate * QUEUE_S, LEAST_QUEUE_BYTES))
+    return f"qdisc add dev {device} root tbf rate {int(rate * 8)}bit burst {burst} limit {limit}"
+
+
+def _switch_address(rack):
+    return f"10.{rack + 1}.0.1"
+
+
+class Testbed:
+    """Builds itself around the caller's namespace, which must be a fresh one."""
+
+    runs_nodes_here = True
+    driver_address = "10.0.0.1"
+
+    def __init__(self, scenario):
+        self._scenario = scenario
+        self._batch_bytes = _batch_bytes(scenario.link_mbit)
+        self._core = Namespace.current()
+        self._core.set("ipv4/ip_forward", 1)
+        self._core.batch("ip", ["link set lo up", "link add driver up type bridge",
+                                f"addr add {self.driver_address}/32 dev driver"])
+        self._switches = []
+        self._samples = []
+        self._cross = []
+        self.hosts = []
+        slots = scenario.slots()
+        per_rack = scenario.rack_nodes if scenario.oversubscription else slots
+        for first in range(0, slots, per_rack):
+            self._add_rack(range(first, min(first + per_rack, slots)))
+        if scenario.oversubscription:
+            threading.Thread(target=self._sample_uplinks, daemon=True).start()
+
+    def measurements(self):
+        """Packets that the switches dropped, and each uplink's byte counts over time."""
+        shown = [switch.batch("tc -s -j", ["qdisc show"]) for switch in self._switches]
+        shown.append(self._core.batch("tc -s -j", ["qdisc show"]))
+        drops = sum(queue["drops"] for text in shown for queue in json.loads(text))
+        return {"drops": drops, "uplinks": list(self._samples)}
+
+    def _namespace(self):
+        made = Namespace.create()
+        made.set("ipv6/conf/default/disable_ipv6", 1)
+        return made
+
+    def _cable(self, near, far, namespace):
+        size = f"mtu 1500 gso_max_size {self._batch_bytes}"
+        return f"link add {near} {size} up type veth peer name {far} {size} netns {namespace.path}"
+
+    def _route(self, to, via, device):
+        return f"route add {to} via {via} dev {device} onlink congctl {self._scenario.tcp}"
+
+    def _add_rack(self, slots):
+        rack = len(self._switches)
+        switch = self._add_switch(rack)
+        nodes = [self._namespace() for _ in slots]
+        addresses = [f"10.{rack + 1}.{1 + i // 250}.{1 + i % 250}" for i in range(len(slots))]
+        switch.batch("ip", [self._cable(f"port{i}", "eth0", node) for i, node in enumerate(nodes)]
+                     + [f"route add {to}/32 dev port{i}" for i, to in enumerate(addresses)])
+        switch.batch("tc", [_cap(f"port{i}", self._scenario.link_mbit, self._batch_bytes)
+                            for i in range(len(slots))])
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(self._connect_node, nodes, addresses, [rack] * len(slots)))
+        name = f"rack{rack}" if self._scenario.oversubscription else None
+        for slot, node, address in zip(slots, nodes, addresses):
+            self.hosts.append(Host(f"host{slot}", address, ["nsenter", f"--net={node.path}"], name))
+
+    def _add_switch(self, rack):
+        switch = self._namespace()
+        self._switches.append(switch)
+        address, port = _switch_address(rack), f"rack{rack}"
+        switch.set("ipv4/ip_forward", 1)
+        self._core.batch("ip", [self._cable(port, "uplink", switch),
+                                self._route(f"10.{rack + 1}.0.0/16", address, port)])
+        switch.batch("ip", ["link set lo up", "link set uplink up", f"addr add {address}/32 dev lo",
+                            self._route("default", self.driver_address, "uplink")])
+        if mbit := self._scenario.uplink_mbit():
+            self._core.batch("tc", [_cap(port, mbit, self._batch_bytes)])
+            switch.batch("tc", [_cap("uplink", mbit, self._batch_bytes)])
+            if share := self._scenario.cross_traffic:
+                self._cross.append(CrossTraffic(self.driver_address, switch, mbit * share))
+        return switch
+
+    def _connect_node(self, node, address, rack):
+        node.batch("ip", ["link set lo up", "link set eth0 up", f"addr add {address}/32 dev eth0",
+                          self._route("default", _switch_address(rack), "eth0")])
+        node.batch("tc", [_cap("eth0", self._scenario.link_mbit, self._batch_bytes)])
+
+    def _sample_uplinks(self):
+        while True:
+            rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+            sent = {row[0]: int(row[9]) for row in rows}
+            self._samples.append({
+                "t": time.time(),
+                "into_rack": [sent[f"rack{rack}:"] for rack in range(len(self._switches))],
+                "cross": [flow.bytes_into_rack for flow in self._cross],
+            })
+            time.sleep(SAMPLE_EVERY_S)
