@@ -1,0 +1,15 @@
+find_package(CLI11 REQUIRED)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(bellows-sim ${sources})
+target_include_directories(bellows-sim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(bellows-sim bellows_protocol CLI11::CLI11)
+
+# A sanitizer makes each seed about ten times as slow.
+if(BELLOWS_SANITIZE)
+  set(last_seed 500)
+else()
+  set(last_seed 10000)
+endif()
+add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage)
+add_test(NAME sim_regressions
+         COMMAND bellows-sim --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)

@@ -1,0 +1,186 @@
+#include "sim/actors/faults.hpp"
+
+#include <algorithm>
+
+namespace bellows::sim {
+namespace {
+
+using enum FaultKind;
+
+/// As often shorter than the failure timeout as longer, and sometimes very near it.
+Seconds draw_duration(Cluster& cluster) {
+  Random& random = cluster.random();
+  const Seconds timeout = cluster.scenario().settings.failure_timeout_s();
+  return timeout * (random.chance(0.2) ? random.uniform(0.8, 1.3) : random.spread(0.15, 6));
+}
+
+std::vector<Machine*> machines_where(Cluster& cluster, const auto& wanted) {
+  std::vector<Machine*> found;
+  for (Machine& machine : cluster.machines()) {
+    if (wanted(machine)) found.push_back(&machine);
+  }
+  return found;
+}
+
+bool kill(Cluster& cluster, Fault& fault) {
+  const std::uint32_t host = fault.machines[0]->spec.host;
+  if (fault.kind == kHostPowerCut || fault.kind == kBlackout) {
+    fault.machines = machines_where(cluster, [&](const Machine& machine) {
+      return machine.process != nullptr && (fault.kind == kBlackout || machine.spec.host == host);
+    });
+  }
+  Random& random = cluster.random();
+  for (Machine* machine : fault.machines) {
+    fault.kind == kCrash ? machine->process->crash() : machine->process->cut_power();
+    if (random.chance(0.7)) continue;
+    cluster.timeline().after(random.spread(0.1, 20),
+                             [&cluster, machine] { cluster.start(*machine); });
+  }
+  if (fault.kind == kBlackout) cluster.job_volume()->cut_server_power(random);
+  fault.lasts = 0;
+  return true;
+}
+
+/// Cuts both ways, or only one, between every machine of one side and every one of the other.
+void sever(Cluster& cluster, const std::vector<Machine*>& near, const std::vector<Machine*>& far,
+           Seconds lasts) {
+  const int ways = cluster.random().one_of({1, 2, 3, 3});
+  cluster.note("cut {}", ways == 3 ? "both ways" : ways == 1 ? "outward" : "inward");
+  const auto cut = [&](Port from, Port to) {
+    cluster.network().cut(from, to);
+    cluster.timeline().after(lasts, [&cluster, from, to] { cluster.network().mend(from, to); });
+  };
+  for (const Machine* a : near) {
+    for (const Machine* b : far) {
+      if ((ways & 1) != 0) cut(a->port, b->port);
+      if ((ways & 2) != 0) cut(b->port, a->port);
+    }
+  }
+}
+
+bool cut_link(Cluster& cluster, Fault& fault) {
+  auto others = machines_where(cluster, [&](const Machine& machine) {
+    return machine.process != nullptr && &machine != fault.machines[0];
+  });
+  if (others.empty()) return false;
+  fault.machines.push_back(cluster.random().pick(others));
+  if (cluster.random().chance(0.3)) fault.lasts *= 4;
+  sever(cluster, {fault.machines[0]}, {fault.machines[1]}, fault.lasts);
+  return true;
+}
+
+bool partition(Cluster& cluster, Fault& fault) {
+  std::vector<Machine*> near;
+  std::vector<Machine*> far;
+  int near_lead = 0;
+  for (Machine& machine : cluster.machines()) {
+    const bool is_near =
+        &machine == fault.machines[0] || (fault.kind == kPartition && cluster.random().chance(0.4));
+    (is_near ? near : far).push_back(&machine);
+    const auto* member =
+        machine.process != nullptr ? cluster.member(machine.process->id()) : nullptr;
+    if (member != nullptr && member->working()) near_lead += is_near ? 1 : -1;
+  }
+  sever(cluster, near, far, fault.lasts);
+  fault.machines = near_lead > 0 ? far : near;
+  if (cluster.random().chance(0.5)) return true;
+  for (Machine* machine : fault.machines) {
+    ++machine->ledger_cuts;
+    cluster.timeline().after(fault.lasts, [machine] { --machine->ledger_cuts; });
+  }
+  return true;
+}
+
+bool slow_down(Cluster& cluster, Fault& fault) {
+  Machine& machine = *fault.machines[0];
+  if (fault.kind == kPause) {
+    machine.process->pause(fault.lasts);
+  } else if (fault.kind == kLongKernel) {
+    machine.next_kernel_delay = fault.lasts;
+  } else {
+    machine.slowdown = cluster.random().spread(3, 50);
+    cluster.timeline().after(fault.lasts, [&machine] { machine.slowdown = 1; });
+  }
+  return true;
+}
+
+bool upset_ledger(Cluster& cluster, Fault& fault) {
+  Ledger& ledger = cluster.ledger();
+  if (fault.kind == kLedgerRestored) ledger.restore_old_copy();
+  if (fault.kind == kLedgerWiped) ledger.wipe();
+  if (fault.kind != kLedgerAway && fault.kind != kLedgerFailing) fault.lasts /= 10;
+  ledger.set_health(fault.kind == kLedgerFailing ? Ledger::Health::kFailing
+                                                 : Ledger::Health::kAway);
+  cluster.timeline().after(fault.lasts, [&ledger] { ledger.set_health(Ledger::Health::kWell); });
+  return true;
+}
+
+bool harm_disk(Cluster& cluster, Fault& fault) {
+  Volume& shared = *cluster.job_volume();
+  if (fault.kind == kDiskFull) {
+    shared.set_full(true);
+    cluster.timeline().after(fault.lasts, [&shared] { shared.set_full(false); });
+    return true;
+  }
+  const auto file = fault.kind == kSpillDamage
+                        ? fault.machines[0]->process->scratch().damage("", cluster.random())
+                        : shared.damage("checkpoints/", cluster.random());
+  fault.file = file.value_or("");
+  fault.lasts = 0;
+  return file.has_value();
+}
+
+bool apply(Cluster& cluster, Fault& fault) {
+  switch (fault.kind) {
+    case kCrash:
+    case kPowerCut:
+    case kHostPowerCut:
+    case kBlackout:
+      return kill(cluster, fault);
+    case kPause:
+    case kCrawl:
+    case kLongKernel:
+      return slow_down(cluster, fault);
+    case kCutLink:
+      return cut_link(cluster, fault);
+    case kIsolation:
+    case kPartition:
+      return partition(cluster, fault);
+    case kReset:
+      fault.lasts = 0;
+      return cluster.network().reset_one(fault.machines[0]->process->id()) != 0;
+    case kBitFlip:
+      fault.lasts = 0;
+      cluster.network().corrupt_chunks(cluster.random().between(1, 3));
+      return true;
+    case kLedgerAway:
+    case kLedgerFailing:
+    case kLedgerRestored:
+    case kLedgerWiped:
+      return upset_ledger(cluster, fault);
+    case kDiskFull:
+    case kCheckpointDamage:
+    case kSpillDamage:
+      return harm_disk(cluster, fault);
+    case kClockJump:
+      fault.lasts = 0;
+      fault.machines[0]->clock_skew += cluster.random().uniform(-4000, 4000);
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<Fault> inflict(Cluster& cluster, FaultKind kind, Process& victim) {
+  Fault fault{kind, {&victim.machine()}, draw_duration(cluster)};
+  if (!apply(cluster, fault)) return std::nullopt;
+  std::string names;
+  for (const Machine* machine : fault.machines) names += ' ' + machine->name;
+  cluster.note("FAULT {}:{} for {:.2f} s {}", kFaultNames.at(static_cast<int>(kind)), names,
+               fault.lasts, fault.file);
+  cluster.tell(&Watcher::on_fault, fault);
+  return fault;
+}
+
+}  // namespace bellows::sim

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "sim/scenario.hpp"
+
+namespace bellows::sim {
+
+struct Campaign {
+  std::vector<std::uint64_t> seeds;
+  Overrides overrides;
+  unsigned jobs = 1;
+  std::uint64_t most_failures = 0;  ///< It stops after about so many.
+  bool print_coverage = false;
+};
+
+/// Runs the seeds in worker processes, so that a broken invariant costs one seed and not the rest.
+/// Prints a line for each that fails. True if none did.
+bool run_campaign(const Campaign& campaign);
+
+}  // namespace bellows::sim

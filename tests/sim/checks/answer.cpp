@@ -1,0 +1,48 @@
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+class AnswerCheck : public Watcher {
+ public:
+  explicit AnswerCheck(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_event(const wire::Event& event) override {
+    if (event.event() == "failed") cluster_.fail("answer: the job failed: {}", event.why());
+    // The kernels are pure, so a shadow that differs from its owner was fed wrongly.
+    if (event.event() == "resize_abort" && event.why().find("impure") != std::string::npos) {
+      cluster_.fail("answer: {}", event.why());
+    }
+  }
+
+  void on_end(const std::vector<wire::Event>& history) override {
+    const Answer expected = cluster_.scenario().workload.run_serially();
+    std::vector<std::string> output;
+    int endings = 0;
+    for (const wire::Event& event : history) {
+      if (event.event() == "output") output.push_back(event.text());
+      if (event.event() != "finished") continue;
+      ++endings;
+      if (event.digest() != expected.digest || event.step() != expected.steps) {
+        cluster_.fail("answer: digest {} at step {}, not {} at step {}", event.digest(),
+                      event.step(), expected.digest, expected.steps);
+      }
+    }
+    if (endings != 1) cluster_.fail("answer: the job finished {} times", endings);
+    if (output != expected.output) {
+      cluster_.fail("answer: {} lines of output that differ from a serial run's {}", output.size(),
+                    expected.output.size());
+    }
+  }
+
+ private:
+  Cluster& cluster_;
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_answer(Cluster& cluster) {
+  return std::make_unique<AnswerCheck>(cluster);
+}
+
+}  // namespace bellows::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "sim/world/cluster.hpp"
+
+// One checker for each promise. Each calls Cluster::fail() with a line that starts with its name.
+namespace bellows::sim {
+
+/// The digest and the output are a serial run's, and each is reported once.
+std::unique_ptr<Watcher> check_answer(Cluster& cluster);
+
+/// A reported save survives any one loss, and any release.
+std::unique_ptr<Watcher> check_saves(Cluster& cluster);
+
+/// Whatever is lost, the job never goes back beyond a reported checkpoint that is undamaged.
+std::unique_ptr<Watcher> check_checkpoints(Cluster& cluster);
+
+/// Observers see only whole, committed layouts, in order, and each resize commits or aborts.
+std::unique_ptr<Watcher> check_layouts(Cluster& cluster);
+
+/// A node leaves only when asked and when it owns nothing, and in calm weather by its deadline.
+std::unique_ptr<Watcher> check_releases(Cluster& cluster);
+
+/// Neither a resize nor a newcomer's failure rolls the job back, or stalls a superstep for 2 s.
+std::unique_ptr<Watcher> check_stalls(Cluster& cluster);
+
+/// A node is counted as lost only if something was wrong with it.
+std::unique_ptr<Watcher> check_evictions(Cluster& cluster);
+
+/// Once `quiet` says that requests and faults are over, leavers leave, joiners get tiles and saves
+/// go on. It then lets the job end, and every node must exit.
+std::unique_ptr<Watcher> check_progress(Cluster& cluster, std::function<bool()> quiet);
+
+}  // namespace bellows::sim

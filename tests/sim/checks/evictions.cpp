@@ -1,0 +1,69 @@
+#include <algorithm>
+#include <map>
+
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+class EvictionCheck : public Watcher {
+ public:
+  explicit EvictionCheck(Cluster& cluster) : cluster_(cluster) {}
+
+  /// Slow kernels, full links, broken connections and a ledger in trouble make nobody suspect.
+  void on_fault(const Fault& fault) override {
+    using enum FaultKind;
+    if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
+        fault.kind != kPartition) {
+      return;
+    }
+    // What was seen during the fault may be acted on a little after it.
+    const Seconds timeout = cluster_.scenario().settings.failure_timeout_s();
+    for (const Machine* machine : fault.machines) {
+      Seconds& until = suspect_until_[machine];
+      until = std::max(until, cluster_.now() + fault.lasts + 2 * timeout);
+    }
+  }
+
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) return;
+    int healthy_lead = 0;
+    for (const wire::Member& member : before.members()) {
+      if (member.working()) healthy_lead += healthy(member.info().id()) ? 1 : -1;
+    }
+    // Unless most are healthy, nobody can tell which side of a fault is the wrong one.
+    if (healthy_lead <= 0) return;
+    for (const wire::Departure& departure : written.departures()) {
+      const auto was = std::ranges::find(before.members(), departure.id(),
+                                         [](auto& member) { return member.info().id(); });
+      if (departure.why() == wire::Departure::RELEASED || was == before.members().end()) continue;
+      if (healthy(departure.id())) cluster_.fail("evictions: {} was healthy", was->info().name());
+    }
+  }
+
+  void on_exit(const Process& process, const protocol::Outcome& outcome) override {
+    if (outcome.kind == protocol::Outcome::Kind::kFailed &&
+        !suspect_until_.contains(&process.machine())) {
+      cluster_.fail("evictions: {} was healthy, and failed: {}", process.machine().name,
+                    outcome.why);
+    }
+  }
+
+ private:
+  bool healthy(NodeId id) {
+    const Process& process = cluster_.process(id);
+    const auto suspect = suspect_until_.find(&process.machine());
+    return process.alive() && (suspect == suspect_until_.end() || suspect->second < cluster_.now());
+  }
+
+  Cluster& cluster_;
+  std::map<const Machine*, Seconds> suspect_until_;
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_evictions(Cluster& cluster) {
+  return std::make_unique<EvictionCheck>(cluster);
+}
+
+}  // namespace bellows::sim

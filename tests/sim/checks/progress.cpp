@@ -1,0 +1,84 @@
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+class ProgressCheck : public Watcher {
+ public:
+  ProgressCheck(Cluster& cluster, std::function<bool()> quiet)
+      : cluster_(cluster), quiet_(std::move(quiet)) {
+    cluster.timeline().at(cluster.scenario().busy_s, [this] { keep_looking(); });
+  }
+
+  void on_sigterm(const Process& process, Seconds /*within*/) override {
+    leavers_.insert(process.id());
+  }
+
+  void on_reply(const wire::Request& /*asked*/, const wire::Reply& reply, Seconds) override {
+    leavers_.insert(reply.ids().begin(), reply.ids().end());
+  }
+
+  void on_event(const wire::Event& event) override {
+    if (event.event() == "step") stepped_ = quiet_since_.has_value();
+    if (event.event() == "saved") saved_ = quiet_since_.has_value();
+  }
+
+ private:
+  void keep_looking() {
+    cluster_.timeline().after(1, [this] { keep_looking(); });
+    const Scenario& scenario = cluster_.scenario();
+    const Seconds patience = 240 + 30 * scenario.slowest_step_s;
+    if (!quiet_since_ && quiet_()) quiet_since_ = cluster_.now();
+    const std::string waiting_for = unsettled();
+    if (waiting_for.empty()) {
+      cluster_.note("all is settled, so the job may end");
+      cluster_.scenario().workload.end_soon();
+    }
+    // No fault lasts half as long as this.
+    if (cluster_.now() > quiet_since_.value_or(scenario.busy_s + 500) + patience) {
+      cluster_.fail("progress: still waiting for {}", waiting_for);
+    }
+  }
+
+  std::string unsettled() {
+    const wire::Record& record = cluster_.record();
+    if (cluster_.finished()) return "the nodes to exit";
+    if (cluster_.scenario().workload.has_end()) return "the end";
+    if (!quiet_since_) return "an answer to a request";
+    if (record.state() != wire::RUNNING || record.suspending()) return "the job to run";
+    if (!stepped_) return "a superstep";
+    if (!record.resizes().empty()) return "a resize to end";
+    const auto alive = cluster_.alive();
+    if (std::ssize(alive) < record.members_size()) return "a loss to be noticed";
+    std::size_t working = 0;
+    for (const Process* process : alive) {
+      const wire::Member* member = cluster_.member(process->id());
+      if (member == nullptr) return "a node to join";
+      if (member->has_deadline() || leavers_.contains(process->id())) return "a release";
+      working += process->gauges().tiles > 0 ? 1 : 0;
+    }
+    if (working < std::min(alive.size(), cluster_.scenario().kernel_s.size())) return "a grow";
+    const wire::Settings& settings = cluster_.scenario().settings;
+    const bool saves = working > 1 && (!settings.has_save_every() || settings.save_every() > 0);
+    return saves && !saved_ ? "a save" : "";
+  }
+
+  Cluster& cluster_;
+  std::function<bool()> quiet_;
+  std::optional<Seconds> quiet_since_;
+  std::set<NodeId> leavers_;
+  bool stepped_ = false;
+  bool saved_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_progress(Cluster& cluster, std::function<bool()> quiet) {
+  return std::make_unique<ProgressCheck>(cluster, std::move(quiet));
+}
+
+}  // namespace bellows::sim

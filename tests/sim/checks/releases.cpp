@@ -1,0 +1,86 @@
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+/// Shorter deadlines may be out of reach of the wire. Every scenario can meet this one.
+constexpr Seconds kPromised = 120;
+
+/// Whether a released node held a sole copy shows in the check of saves.
+class ReleaseCheck : public Watcher {
+ public:
+  explicit ReleaseCheck(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_sigterm(const Process& process, Seconds within) override {
+    on_demand(process.id(), cluster_.now(), within);
+  }
+
+  void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds asked_at) override {
+    if (!asked.has_release() || !reply.error().empty()) return;
+    const auto& release = asked.release();
+    const std::vector<NodeId> ids(reply.ids().begin(), reply.ids().end());
+    if (ids.size() != release.any() + release.names_size()) {
+      cluster_.fail("releases: {} nodes for {}", ids.size(), release.ShortDebugString());
+    }
+    if (granted_.try_emplace(asked.id(), ids).first->second != ids) {
+      cluster_.fail("releases: a repeated request was granted again");
+    }
+    for (const NodeId id : ids) on_demand(id, asked_at, release.within_s());
+  }
+
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    for (const wire::Member& member : written.members()) {
+      if (member.has_deadline()) leavers_.insert(member.info().id());
+    }
+    if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) {
+      last_stop_ = cluster_.now();
+    }
+    if (written.state() != wire::RUNNING || before.state() != wire::RUNNING) return;
+    for (const auto owner : written.layout().owners()) {
+      if (cluster_.member(written.layout().nodes(static_cast<int>(owner))) != nullptr) continue;
+      return cluster_.fail("releases: layout {} has tiles on a node that has gone",
+                           written.layout().number());
+    }
+  }
+
+  void on_exit(const Process& process, const protocol::Outcome& outcome) override {
+    using enum protocol::Outcome::Kind;
+    const std::string& name = process.machine().name;
+    const wire::JobState state = cluster_.record().state();
+    if (outcome.kind != kDone || state == wire::FINISHED || state == wire::SUSPENDED) return;
+    if (process.gauges().tiles > 0 && cluster_.member(process.id()) != nullptr) {
+      cluster_.fail("releases: {} left with tiles", name);
+    }
+    if (!leavers_.contains(process.id()) && process.started_at() > last_stop_) {
+      cluster_.fail("releases: {} left, and nobody had asked", name);
+    }
+  }
+
+ private:
+  void on_demand(NodeId id, Seconds asked_at, Seconds within) {
+    leavers_.insert(id);
+    if (cluster_.scenario().weather != Weather::kCalm) return;
+    cluster_.timeline().at(asked_at + std::max(within, kPromised), [this, id] {
+      const Process& process = cluster_.process(id);
+      if (process.alive())
+        cluster_.fail("releases: {} missed its deadline", process.machine().name);
+    });
+  }
+
+  Cluster& cluster_;
+  std::map<std::uint64_t, std::vector<NodeId>> granted_;
+  std::set<NodeId> leavers_;
+  Seconds last_stop_ = -1;  ///< Nodes from before the job last stood still may leave late.
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_releases(Cluster& cluster) {
+  return std::make_unique<ReleaseCheck>(cluster);
+}
+
+}  // namespace bellows::sim

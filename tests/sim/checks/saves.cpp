@@ -1,0 +1,93 @@
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+/// It takes nobody's word for where the copies are. Nodes are killed the moment that a save or a
+/// release is reported, a released node's data is gone at once, and the next rollback tells.
+class SaveCheck : public Watcher {
+ public:
+  explicit SaveCheck(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    for (const wire::Member& member : before.members()) {
+      if (member.working() || cluster_.member(member.info().id()) != nullptr) continue;
+      harmless_.emplace(member.info().name(), written.version());
+    }
+    std::set<std::uint32_t> hosts;
+    for (const auto owner : written.layout().owners()) {
+      hosts.insert(
+          cluster_.process(written.layout().nodes(static_cast<int>(owner))).machine().spec.host);
+    }
+    if (hosts.size() == 1) on_one_host_.insert(written.layout().number());
+  }
+
+  void on_fault(const Fault& fault) override {
+    if (fault.kind == FaultKind::kSpillDamage) damaged_.insert(fault.machines[0]->process);
+  }
+
+  void on_event(const wire::Event& event) override {
+    const std::string& kind = event.event();
+    if (event.has_layout()) layouts_since_save_.insert(event.layout());
+    if (kind == "step") layout_of_step_[event.step()] = event.layout();
+    if (kind == "saved") on_saved(event.step());
+    if (kind == "lost" && !harmless_.contains({event.node(), event.version()})) on_lost(event);
+    if (kind == "exposed") saved_.reset();
+    if (kind == "suspended") saved_.reset();
+    if (kind == "rollback") on_rollback(event);
+  }
+
+ private:
+  void on_saved(Step step) {
+    saved_ = step;
+    losses_.clear();
+    layouts_since_save_.erase(layouts_since_save_.begin(),
+                              layouts_since_save_.lower_bound(layout_of_step_[step]));
+    std::erase_if(damaged_, [](const Process* process) { return !process->alive(); });
+  }
+
+  void on_lost(const wire::Event& event) {
+    losses_.push_back(&*std::ranges::find(cluster_.machines(), event.node(), &Machine::name));
+  }
+
+  /// A whole host counts as one loss, unless the job had no other to put the copies on.
+  bool one_loss_at_most() const {
+    if (losses_.size() + damaged_.size() <= 1) return true;
+    const auto on_one_host = [&](std::uint64_t layout) { return on_one_host_.contains(layout); };
+    return damaged_.empty() && std::ranges::none_of(layouts_since_save_, on_one_host) &&
+           std::ranges::all_of(losses_, [&](const Machine* machine) {
+             return machine->spec.host == losses_[0]->spec.host;
+           });
+  }
+
+  void on_rollback(const wire::Event& event) {
+    const bool survived = saved_ && event.step() >= *saved_;
+    if (saved_ && one_loss_at_most() && !(survived && event.source() == "memory")) {
+      cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
+                    *saved_, losses_.size(), event.step(), event.source());
+    }
+    if (!survived || event.source() != "memory") saved_.reset();
+  }
+
+  Cluster& cluster_;
+  std::optional<Step> saved_;
+  std::vector<const Machine*> losses_;                        ///< Since that save was reported.
+  std::set<const Process*> damaged_;                          ///< Whose spilled copies may be bad.
+  std::set<std::pair<std::string, std::uint64_t>> harmless_;  ///< Newcomers, by when they went.
+  std::set<std::uint64_t> on_one_host_;
+  std::set<std::uint64_t> layouts_since_save_;
+  std::map<Step, std::uint64_t> layout_of_step_;
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_saves(Cluster& cluster) {
+  return std::make_unique<SaveCheck>(cluster);
+}
+
+}  // namespace bellows::sim

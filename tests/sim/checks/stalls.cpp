@@ -1,0 +1,112 @@
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+constexpr Seconds kLongestStall = 2;
+
+/// Applies only while no working node has been struck.
+class StallCheck : public Watcher {
+ public:
+  explicit StallCheck(Cluster& cluster)
+      : cluster_(cluster),
+        excused_(cluster.scenario().weather != Weather::kCalm &&
+                 cluster.scenario().weather != Weather::kNewcomers) {}
+
+  void on_fault(const Fault& fault) override {
+    const Machine* machine = fault.machines[0];
+    struck_[machine] = {cluster_.now(), cluster_.now() + fault.lasts};
+  }
+
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (written.state() != wire::RUNNING) last_end_.reset();
+    if (excused_) return;
+    times_[written.layout().number()] = undisturbed(written.layout());
+    for (const wire::Resize& resize : written.resizes()) {
+      if (resize.has_target()) times_[resize.target().number()] = undisturbed(resize.target());
+    }
+    for (const wire::Member& member : written.members()) {
+      const auto id = member.info().id();
+      const auto was =
+          std::ranges::find(before.members(), id, [](auto& m) { return m.info().id(); });
+      if (member.working() && (was == before.members().end() || !was->working())) {
+        on_put_to_work(cluster_.process(id), before.state() == wire::RUNNING);
+      }
+    }
+  }
+
+  void on_event(const wire::Event& event) override {
+    if (excused_) return;
+    if (event.event() == "suspended") resuming_ = true;
+    if (event.event() == "rollback" && !resuming_) {
+      cluster_.fail("stalls: a rollback to step {}, though no working node failed", event.step());
+    }
+    if (event.event() != "step") return;
+    resuming_ = false;
+    times_.erase(times_.begin(), times_.lower_bound(std::exchange(last_layout_, event.layout())));
+  }
+
+  void on_superstep(Step ended) override {
+    const auto last_end = std::exchange(last_end_, cluster_.now());
+    if (excused_ || !last_end) return;
+    const Seconds stall = cluster_.now() - *last_end - baseline();
+    if (stall > kLongestStall) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
+  }
+
+ private:
+  struct Span {
+    Seconds from = 0;
+    Seconds until = 0;
+  };
+
+  /// A newcomer that was well until it had shown itself ready is a working node like any other, and
+  /// so is one that a job starts on. Showing itself takes a superstep, and saying so a moment.
+  void on_put_to_work(const Process& process, bool by_resize) {
+    const auto struck = struck_.find(&process.machine());
+    if (struck == struck_.end()) return;
+    if (process.alive() && struck->second.until < cluster_.now()) return;
+    if (!by_resize || cluster_.now() - struck->second.from < 2 * baseline() + 2) excused_ = true;
+  }
+
+  /// Of the layouts in force and being moved to, whichever is slower.
+  Seconds baseline() const {
+    Seconds slowest = 0;
+    for (const auto& [layout, time] : times_) slowest = std::max(slowest, time);
+    return slowest;
+  }
+
+  /// Each tile goes to the thread that is free first, in the order of their numbers.
+  Seconds undisturbed(const wire::Layout& layout) {
+    std::vector<std::vector<Seconds>> threads(layout.nodes_size());
+    Seconds slowest = 0;
+    for (int tile = 0; tile < layout.owners_size(); ++tile) {
+      const auto owner = static_cast<int>(layout.owners(tile));
+      const MachineSpec& spec = cluster_.process(layout.nodes(owner)).machine().spec;
+      threads[owner].resize(spec.threads);
+      Seconds& busy = *std::ranges::min_element(threads[owner]);
+      busy += cluster_.scenario().kernel_s[tile] / spec.speed;
+      slowest = std::max(slowest, busy);
+    }
+    return slowest;
+  }
+
+  Cluster& cluster_;
+  bool excused_;
+  bool resuming_ = false;
+  std::map<const Machine*, Span> struck_;
+  std::map<std::uint64_t, Seconds> times_;  ///< By layout.
+  std::uint64_t last_layout_ = 0;
+  std::optional<Seconds> last_end_;
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_stalls(Cluster& cluster) {
+  return std::make_unique<StallCheck>(cluster);
+}
+
+}  // namespace bellows::sim

@@ -1,0 +1,86 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cinttypes>
+#include <cstdio>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "base/check.hpp"
+#include "sim/campaign.hpp"
+#include "sim/run.hpp"
+
+namespace bellows::sim {
+namespace {
+
+void add_range(const std::string& range, std::vector<std::uint64_t>& seeds) {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  if (std::sscanf(range.c_str(), "%" SCNu64 "..%" SCNu64, &first, &last) != 2) {
+    throw CLI::ValidationError("--seeds", "expected FIRST..LAST");
+  }
+  for (auto seed = first; seed <= last; ++seed) seeds.push_back(seed);
+}
+
+void add_file(const std::string& path, std::vector<std::uint64_t>& seeds) {
+  std::ifstream file(path);
+  for (std::string word; file >> word;) {
+    if (word.starts_with('#')) {
+      std::getline(file, word);
+    } else {
+      seeds.push_back(std::stoull(word));
+    }
+  }
+}
+
+void add_overrides(CLI::App& app, Overrides& overrides) {
+  const std::map<std::string, Weather> weathers{{"calm", Weather::kCalm},
+                                                {"newcomers", Weather::kNewcomers},
+                                                {"rough", Weather::kRough},
+                                                {"storm", Weather::kStorm}};
+  app.add_option("--nodes", overrides.nodes, "This many machines, whatever the seed")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--chunk-scale", overrides.chunk_scale, "Bytes on the wire for each of a tile's");
+  app.add_option_function<std::string>(
+         "--weather", [&, weathers](const auto& name) { overrides.weather = weathers.at(name); },
+         "These faults, whatever the seed")
+      ->check(CLI::IsMember(weathers));
+}
+
+int simulate(int argc, char** argv) {
+  CLI::App app("Runs the protocol in a simulated cluster, and checks it against each promise.");
+  Campaign campaign{.jobs = std::thread::hardware_concurrency(), .most_failures = 100};
+  std::optional<std::uint64_t> seed;
+  int verbose = 0;
+  auto* which = app.add_option_group("Which seeds")->require_option(1);
+  which->add_option("--seed", seed, "One, in this process");
+  which->add_option_function<std::string>(
+      "--seeds", [&](const auto& range) { add_range(range, campaign.seeds); }, "FIRST..LAST");
+  which
+      ->add_option_function<std::string>(
+          "--seeds-from", [&](const auto& path) { add_file(path, campaign.seeds); },
+          "A file of them")
+      ->check(CLI::ExistingFile);
+  app.add_flag("-v,--verbose", verbose, "Tell one seed's story; twice, with every message");
+  app.add_option("--jobs", campaign.jobs, "Worker processes")->check(CLI::PositiveNumber);
+  app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
+  app.add_flag("--coverage", campaign.print_coverage, "Print how often each fault met each phase");
+  add_overrides(app, campaign.overrides);
+  CLI11_PARSE(app, argc, argv);
+
+  if (!seed) return run_campaign(campaign) ? 0 : 1;
+  const Verdict verdict =
+      run_seed(*seed, campaign.overrides, static_cast<Verbosity>(std::min(verbose, 2)));
+  fmt::print("seed {}: {} after {:.1f} s, fingerprint {:016x}\n", *seed,
+             verdict.failure.empty() ? "passed" : verdict.failure, verdict.simulated_s,
+             verdict.fingerprint);
+  return verdict.failure.empty() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace bellows::sim
+
+int main(int argc, char** argv) {
+  return bellows::sim::simulate(argc, argv);
+}

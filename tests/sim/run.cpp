@@ -1,0 +1,30 @@
+#include "sim/run.hpp"
+
+#include <array>
+
+#include "sim/actors/client.hpp"
+#include "sim/actors/scheduler.hpp"
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+
+Verdict run_seed(std::uint64_t seed, const Overrides& overrides, Verbosity verbosity) {
+  Cluster cluster(seed, overrides, verbosity);
+  Client client(cluster);
+  const Scheduler scheduler(cluster, client);
+  Nemesis nemesis(cluster);
+  const auto quiet = [&] { return cluster.now() > nemesis.quiet_from() && !client.waiting(); };
+  const std::array checks{check_answer(cluster),      check_saves(cluster),
+                          check_checkpoints(cluster), check_layouts(cluster),
+                          check_releases(cluster),    check_stalls(cluster),
+                          check_evictions(cluster),   check_progress(cluster, quiet)};
+  for (const auto& check : checks) cluster.add(*check);
+
+  Timeline& timeline = cluster.timeline();
+  const auto over = [&] { return cluster.finished() && cluster.alive().empty(); };
+  while (cluster.failure().empty() && !over()) timeline.step();
+  if (cluster.failure().empty()) cluster.tell(&Watcher::on_end, cluster.whole_history());
+  return {cluster.failure(), timeline.fingerprint(), cluster.now(), nemesis.coverage()};
+}
+
+}  // namespace bellows::sim

@@ -1,0 +1,128 @@
+#include "sim/scenario.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace bellows::sim {
+namespace {
+
+constexpr std::uint64_t kPlenty = std::uint64_t{1} << 32;
+
+int draw_machine_count(Random& random) {
+  const double size = random.unit();
+  if (size < 0.25) return random.between(2, 4);
+  if (size < 0.85) return random.between(5, 9);
+  return size < 0.97 ? random.between(10, 15) : random.between(16, 25);
+}
+
+std::vector<MachineSpec> draw_machines(Random& random, int count) {
+  const auto per_host = random.one_of<std::uint32_t>({1, 1, 1, 2, 2, 3, 100});
+  const auto hosts_per_rack = random.one_of<std::uint32_t>({2, 4, 10000, 10000});
+  const auto threads = random.one_of<std::uint32_t>({1, 1, 2, 4});
+  const bool uneven = random.chance(0.25);
+  const double preemptible = random.one_of({0.0, 0.0, 0.6});
+  std::vector<MachineSpec> machines;
+  for (std::uint32_t index = 0; std::ssize(machines) < count; ++index) {
+    const std::uint32_t host = index / per_host;
+    machines.push_back({host, host / hosts_per_rack, threads, uneven ? random.uniform(1, 2) : 1,
+                        random.chance(preemptible)});
+  }
+  return machines;
+}
+
+wire::Settings draw_settings(Random& random, int machines) {
+  wire::Settings settings;
+  settings.set_job_id("simulated");
+  settings.set_binary_hash(1);
+  settings.set_nodes(random.between(1, machines));
+  if (random.chance(0.6)) settings.set_save_every(random.one_of({0, 1, 1, 2, 2, 3, 8}));
+  settings.set_checkpoint_every_s(random.one_of({0.0, 8.0, 25.0, 600.0}));
+  settings.set_failure_timeout_s(random.one_of({4.0, 10.0, 10.0}));
+  settings.set_no_balancing(random.chance(0.1));
+  settings.set_max_waves(random.one_of({0, 0, 0, 1, 2}));
+  return settings;
+}
+
+/// Prices the tiles so that a superstep on all the machines takes about `step_s`.
+std::vector<Seconds> draw_kernel_times(Random& random, const Scenario& scenario, Seconds step_s) {
+  const auto tiles = scenario.workload.engine().tiling().tile_count();
+  const double costly = random.one_of({0.0, 0.0, 0.15});
+  std::vector<Seconds> times(tiles);
+  for (auto& time : times) time = random.chance(costly) ? random.uniform(2, 8) : 1;
+  const auto lanes = std::min<double>(
+      tiles, static_cast<double>(scenario.machines.size()) * scenario.machines[0].threads);
+  const double scale = step_s * lanes / std::accumulate(times.begin(), times.end(), 0.0);
+  for (auto& time : times) time *= scale;
+  return times;
+}
+
+Fabric draw_fabric(Random& random, const Scenario& scenario) {
+  const grid::Engine& engine = scenario.workload.engine();
+  const double state_bytes =
+      static_cast<double>(engine.packed_bytes(0)) * engine.tiling().tile_count();
+  Fabric fabric;
+  fabric.latency = random.spread(5e-5, 2e-2);
+  fabric.queue = random.uniform(0.01, 0.1);
+  fabric.timeout = scenario.settings.failure_timeout_s();
+  // Tiles are tiny, so that seeds run fast. Their bytes are made dear, so that moves take time.
+  const Seconds whole_state_s = random.spread(0.2, 20);
+  fabric.chunk_scale = whole_state_s * fabric.link_bytes_per_s / state_bytes;
+  fabric.uplink_bytes_per_s = fabric.link_bytes_per_s * random.uniform(1, 3);
+  return fabric;
+}
+
+void draw_memory(Random& random, Scenario& scenario) {
+  const grid::Engine& engine = scenario.workload.engine();
+  const std::uint64_t tiles = engine.tiling().tile_count();
+  std::uint64_t largest = 0;
+  for (TileId tile = 0; tile < tiles; ++tile) largest = std::max(largest, engine.live_bytes(tile));
+  const std::uint64_t first_share = largest * (tiles / scenario.settings.nodes() + 1);
+  scenario.memory_bytes = random.chance(0.15) ? first_share * random.between(3, 5) : kPlenty;
+  scenario.shelf_bytes = random.chance(0.15) ? random.below(first_share) : scenario.memory_bytes;
+}
+
+}  // namespace
+
+Scenario draw_scenario(Random& random, const Overrides& overrides) {
+  using enum Weather;
+  const Weather weather = random.one_of(
+      {kCalm, kCalm, kNewcomers, kRough, kRough, kRough, kRough, kStorm, kStorm, kStorm});
+  const int machines = overrides.nodes.value_or(draw_machine_count(random));
+  Scenario scenario{overrides.weather.value_or(weather), Workload(random, machines)};
+  scenario.machines = draw_machines(random, machines);
+  scenario.settings = draw_settings(random, machines);
+  *scenario.settings.mutable_schema() = scenario.workload.schema();
+
+  const Seconds step_s = random.spread(0.5, 3) / std::max(1.0, std::min(machines, 25) / 6.0);
+  scenario.kernel_s = draw_kernel_times(random, scenario, step_s);
+  scenario.slowest_step_s =
+      std::accumulate(scenario.kernel_s.begin(), scenario.kernel_s.end(), 0.0);
+  scenario.fabric = draw_fabric(random, scenario);
+  scenario.fabric.chunk_scale = overrides.chunk_scale.value_or(scenario.fabric.chunk_scale);
+  draw_memory(random, scenario);
+  scenario.link_rate_known = random.chance(0.5);
+  scenario.ledger_latency = random.spread(1e-3, 0.1);
+  scenario.disk_latency = random.spread(1e-3, 0.1);
+  scenario.busy_s = step_s * random.uniform(15, 40) + 10;
+  scenario.request_gap_s = scenario.busy_s / random.between(2, 10);
+  // Otherwise the job ends only once all is quiet, and no fault would ever meet its end.
+  if (random.chance(0.1)) scenario.workload.end_at(random.between(1, 15));
+  return scenario;
+}
+
+std::string describe(const Scenario& scenario) {
+  constexpr std::array kWeathers{"calm", "faulty newcomers", "rough", "storm"};
+  return fmt::format(
+      "{}; {}; {} machines on {} hosts, {} threads; {:.2f} s of work a superstep; chunk scale "
+      "{:.0f}; latency {:.4f} s; memory {}, shelf {}; busy for {:.0f} s; {}",
+      kWeathers.at(static_cast<std::size_t>(scenario.weather)), scenario.workload.name(),
+      scenario.machines.size(), scenario.machines.back().host + 1, scenario.machines[0].threads,
+      scenario.slowest_step_s, scenario.fabric.chunk_scale, scenario.fabric.latency,
+      scenario.memory_bytes, scenario.shelf_bytes, scenario.busy_s,
+      scenario.settings.ShortDebugString());
+}
+
+}  // namespace bellows::sim

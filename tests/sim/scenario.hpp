@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/workload.hpp"
+#include "sim/world/network.hpp"
+#include "sim/world/random.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::sim {
+
+enum class Weather : std::uint8_t {
+  kCalm,       ///< Requests, and no faults: the promises about time must hold.
+  kNewcomers,  ///< Faults only on nodes that do not work yet: they must still hold.
+  kRough,      ///< A few faults, mostly one at a time.
+  kStorm,      ///< Many, on top of each other.
+};
+
+/// What the command line fixes in place of the seed.
+struct Overrides {
+  std::optional<int> nodes;  ///< How many machines there are.
+  std::optional<Weather> weather;
+  std::optional<double> chunk_scale;  ///< See Fabric.
+};
+
+struct MachineSpec {
+  std::uint32_t host = 0;
+  std::uint32_t rack = 0;
+  std::uint32_t threads = 1;
+  double speed = 1;  ///< Of one thread.
+  bool preemptible = false;
+};
+
+/// All that is fixed for one run.
+struct Scenario {
+  Weather weather = Weather::kCalm;
+  Workload workload;
+  wire::Settings settings;
+  Fabric fabric;
+  std::vector<MachineSpec> machines;
+  std::vector<Seconds> kernel_s;  ///< For each tile, on a thread of speed 1.
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t shelf_bytes = 0;
+  bool link_rate_known = false;
+  Seconds ledger_latency = 0;
+  Seconds disk_latency = 0;
+  Seconds busy_s = 0;          ///< Requests and faults come for this long.
+  Seconds request_gap_s = 0;   ///< The mean time between two requests.
+  Seconds slowest_step_s = 0;  ///< With everything on the weakest machine.
+};
+
+Scenario draw_scenario(Random& random, const Overrides& overrides);
+std::string describe(const Scenario& scenario);
+
+}  // namespace bellows::sim

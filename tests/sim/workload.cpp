@@ -1,0 +1,182 @@
+#include "sim/workload.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+
+#include "base/hash.hpp"
+#include "bellows/bellows.hpp"
+#include "grid/program.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using Cell = std::uint32_t;
+
+struct Globals {
+  std::uint64_t salt = 1;
+};
+
+/// Cells along each side of a whole tile.
+constexpr Index kTileSide = 2;
+
+Cell mix(std::uint64_t a, std::uint64_t b) {
+  return static_cast<Cell>(((std::rotl(a, 17) ^ b) + 1) * 0x9e3779b97f4a7c15 >> 32);
+}
+
+/// Of a cell and every one around it that the halo gives.
+Cell mix_around(View<const Cell> cells, const Triple& at, int dimensions, bool corners) {
+  const Box around{{-1, dimensions > 1 ? -1 : 0, dimensions > 2 ? -1 : 0},
+                   {2, dimensions > 1 ? 2 : 1, dimensions > 2 ? 2 : 1}};
+  Cell mixed = 0;
+  around.for_each([&](Index i, Index j, Index k) {
+    if (corners || i * i + j * j + k * k <= 1) {
+      mixed = mix(mixed, cells(at[0] + i, at[1] + j, at[2] + k));
+    }
+  });
+  return mixed;
+}
+
+struct Shape {
+  Grid grid;
+  bool corners = false;
+  bool phased = false;  ///< Whether a second phase sometimes changes what is otherwise static.
+  int dimensions() const { return static_cast<int>(grid.extent.size()); }
+};
+
+Shape draw_shape(Random& random, int nodes) {
+  const int dimensions = random.one_of({1, 1, 2, 2, 3});
+  const double tiles =
+      nodes * (random.chance(0.15) ? random.uniform(0.4, 1) : random.uniform(1.5, 3));
+  Shape shape{.corners = dimensions == 2 ? random.chance(0.4) : random.chance(0.1),
+              .phased = random.chance(0.6)};
+  double left = tiles;
+  for (int d = 0; d < dimensions; ++d) {
+    const auto count = std::max<Index>(1, std::llround(std::pow(left, 1.0 / (dimensions - d))));
+    left /= static_cast<double>(count);
+    shape.grid.extent.push_back(count * kTileSide - (random.chance(0.2) ? 1 : 0));
+    shape.grid.periodic.at(d) = random.chance(0.4);
+  }
+  return shape;
+}
+
+/// `wave` changes in most supersteps. `rock` is read through a halo but changes rarely or never, so
+/// that seeds must bring rims and saves can leave it out. `notes` changes its length.
+struct State {
+  Field<Cell> wave, rock;
+  TileList<Cell> notes;
+  Reduction<std::int64_t> total;
+};
+
+Phase declare_flow(Program<Globals>& program, const Shape& shape, const State& state) {
+  const Halo halo{1, shape.corners};
+  return program.phase("flow")
+      .reads(state.wave, halo)
+      .reads(state.rock, halo)
+      .overwrites(state.wave)
+      .reduces(state.total)
+      .kernel([=, dimensions = shape.dimensions()](Tile<Globals>& tile) {
+        const auto wave = tile.read(state.wave);
+        const auto rock = tile.read(state.rock);
+        const auto next = tile.write(state.wave);
+        tile.for_each([&](Index i, Index j, Index k) {
+          const Cell around = mix(mix_around(wave, {i, j, k}, dimensions, halo.corners),
+                                  mix_around(rock, {i, j, k}, dimensions, halo.corners));
+          next(i, j, k) = mix(around, tile.globals().salt + tile.step());
+          tile.reduce(state.total, next(i, j, k));
+        });
+      });
+}
+
+Phase declare_erosion(Program<Globals>& program, const State& state) {
+  return program.phase("erode")
+      .reads(state.wave)
+      .updates(state.rock, state.notes)
+      .reduces(state.total)
+      .kernel([=](Tile<Globals>& tile) {
+        const auto wave = tile.read(state.wave);
+        const auto rock = tile.write(state.rock);
+        const auto notes = tile.write(state.notes);
+        Cell note = 0;
+        for (const Cell old : notes) note = mix(note, old);
+        tile.for_each([&](Index i, Index j, Index k) {
+          note = rock(i, j, k) = mix(mix(rock(i, j, k), wave(i, j, k)), note);
+        });
+        notes.resize(note % 3);
+        if (note % 2 == 0) notes.push_back(note);
+        if (note % 16 == 0) tile.emit(fmt::format("note {}", note));
+        tile.reduce(state.total, note);
+      });
+}
+
+std::shared_ptr<const grid::Definition> define(const Shape& shape,
+                                               const std::shared_ptr<Workload::Plot>& plot) {
+  Program<Globals> program(shape.grid);
+  const State state{program.field<Cell>("wave"), program.field<Cell>("rock", {.outside = 7}),
+                    program.tile_list<Cell>("notes"), program.sum<std::int64_t>()};
+  program.start([=](Tile<Globals>& tile) {
+    tile.for_each(
+        [&](Index i, Index j, Index k) { tile.write(state.rock)(i, j, k) = mix(mix(i, j), k); });
+  });
+  const Phase flow = declare_flow(program, shape, state);
+  const Phase erode = shape.phased ? declare_erosion(program, state) : flow;
+  program.between([=](Superstep<Globals>& superstep) {
+    const Cell salt = mix(superstep.globals().salt, superstep.result(state.total));
+    superstep.globals().salt = salt;
+    if (salt % 2 == 0) superstep.emit(fmt::format("{} at {}", salt, superstep.number()));
+    plot->furthest = std::max(plot->furthest, superstep.number());
+    if (plot->on_superstep) plot->on_superstep(superstep.number());
+    if (superstep.number() == plot->end) return stop;
+    return salt % 3 == 0 ? erode : flow;
+  });
+  return program.definition();
+}
+
+std::string digest_of(const grid::Engine& engine,
+                      const std::vector<std::unique_ptr<grid::Tile>>& tiles,
+                      std::string_view globals) {
+  std::uint64_t sum = 0;
+  for (TileId tile = 0; tile < tiles.size(); ++tile) {
+    for (std::uint32_t field = 0; field < engine.field_count(); ++field) {
+      sum += grid::digest_term(tile, field, hash_bytes(tiles[tile]->pack(field)));
+    }
+  }
+  return grid::digest_text(sum, globals);
+}
+
+}  // namespace
+
+Workload::Workload(Random& random, int nodes) {
+  const Shape shape = draw_shape(random, nodes);
+  const auto definition = define(shape, plot_);
+  schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
+  engine_ = grid::make_engine(definition, schema_);
+  name_ = fmt::format("{} tiles{}{}", fmt::join(schema_.tiles(), "x"),
+                      shape.corners ? ", corners" : "", shape.phased ? ", two phases" : "");
+}
+
+Answer Workload::run_serially() const {
+  plot_->on_superstep = nullptr;
+  std::vector<std::unique_ptr<grid::Tile>> tiles;
+  for (TileId tile = 0; tile < engine_->tiling().tile_count(); ++tile) {
+    tiles.push_back(engine_->start(tile));
+  }
+  Answer answer;
+  grid::Decision decision = engine_->first_decision();
+  while (decision.phase) {
+    for (const auto& tile : tiles) {
+      for (const grid::Face& face : tile->faces()) tiles[face.tile]->absorb(face);
+    }
+    grid::Partial total;
+    for (const auto& tile : tiles) total.merge(tile->compute(*decision.phase, decision.globals));
+    decision = engine_->decide(++answer.steps, *decision.phase, decision.globals, total);
+    answer.output.insert(answer.output.end(), decision.output.begin(), decision.output.end());
+  }
+  answer.digest = digest_of(*engine_, tiles, decision.globals);
+  return answer;
+}
+
+}  // namespace bellows::sim

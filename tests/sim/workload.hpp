@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "grid/engine.hpp"
+#include "sim/world/random.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::sim {
+
+struct Answer {
+  Step steps = 0;
+  std::string digest;
+  std::vector<std::string> output;
+};
+
+/// A tiny program in which any wrong, stale or missing cell changes everything after it.
+class Workload {
+ public:
+  /// Shared with the program's decision, and the one thing that it is not a pure function of. No
+  /// node can tell, because the end is only ever put beyond every superstep decided so far.
+  struct Plot {
+    std::optional<Step> end;
+    Step furthest = 0;
+    std::function<void(Step)> on_superstep;
+  };
+
+  /// Draws one with about enough tiles for so many nodes.
+  Workload(Random& random, int nodes);
+
+  const std::string& name() const { return name_; }
+  const wire::Schema& schema() const { return schema_; }
+  const grid::Engine& engine() const { return *engine_; }
+  std::shared_ptr<const grid::Engine> shared_engine() const { return engine_; }
+
+  void end_at(Step step) { plot_->end = step; }
+  bool has_end() const { return plot_->end.has_value(); }
+  void end_soon() { plot_->end = plot_->end.value_or(plot_->furthest + 1); }
+  void watch_supersteps(std::function<void(Step)> watcher) {
+    plot_->on_superstep = std::move(watcher);
+  }
+
+  /// Runs it to its end in a plain loop that shares nothing with the protocol.
+  Answer run_serially() const;
+
+ private:
+  std::shared_ptr<Plot> plot_ = std::make_shared<Plot>();
+  std::string name_;
+  wire::Schema schema_;
+  std::shared_ptr<const grid::Engine> engine_;
+};
+
+}  // namespace bellows::sim

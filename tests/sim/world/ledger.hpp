@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/world.hpp"
+#include "sim/world/random.hpp"
+#include "sim/world/timeline.hpp"
+
+namespace bellows::sim {
+
+/// One value with compare-and-swap, and the ways in which etcd lets its clients down.
+class Ledger {
+ public:
+  enum class Health : std::uint8_t {
+    kWell,
+    kAway,     ///< Nothing is answered.
+    kFailing,  ///< Some calls are answered. A swap that is not may land, even much later.
+  };
+  using Watcher = std::function<void(const Bytes&)>;
+
+  /// `watcher` sees each value that a swap writes.
+  Ledger(Timeline& timeline, Random& random, Seconds latency, Watcher watcher);
+
+  void read(bool reachable, protocol::LedgerCallback callback);
+  void swap(bool reachable, std::string expected, protocol::LedgerEntry next,
+            protocol::LedgerCallback callback);
+
+  void set_health(Health health) { health_ = health; }
+  void restore_old_copy();
+  void wipe() { entry_ = {}; }
+
+ private:
+  void call(bool reachable, Action effect, protocol::LedgerCallback callback);
+
+  Timeline& timeline_;
+  Random& random_;
+  Seconds latency_;
+  Watcher watcher_;
+  Health health_ = Health::kWell;
+  protocol::LedgerEntry entry_;
+  std::vector<protocol::LedgerEntry> old_entries_;
+};
+
+}  // namespace bellows::sim

@@ -1,0 +1,190 @@
+#include "sim/world/network.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::sim {
+namespace {
+
+constexpr double kHeaderBytes = 80;
+
+}  // namespace
+
+Port Network::add_port(std::uint32_t rack) {
+  ports_.push_back({.rack = rack});
+  return static_cast<Port>(ports_.size() - 1);
+}
+
+void Network::attach(const wire::Peer& peer, Port port, Endpoint& endpoint) {
+  stations_[peer.id] = {peer, port, &endpoint};
+}
+
+void Network::close(NodeId node, bool crashed) {
+  Station& station = stations_.at(node);
+  station.state = Station::State::kClosed;
+  for (auto& [key, connection] : connections_) {
+    if (connection.from == &station && crashed && random_.chance(0.5)) drop(connection);
+    if (connection.to != &station || !connection.open || is_cut(station, *connection.from))
+      continue;
+    fail(connection, wire::Suspicion::GONE);
+  }
+}
+
+void Network::silence(NodeId node) {
+  Station& station = stations_.at(node);
+  station.state = Station::State::kSilent;
+  for (auto& [key, connection] : connections_) {
+    if (connection.from == &station) drop(connection);
+  }
+}
+
+void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message message) {
+  Connection& connection = this->connection(from, to, lane);
+  if (message.has_chunk() && chunks_to_corrupt_ > 0 && !message.chunk().data().empty()) {
+    --chunks_to_corrupt_;
+    char& byte = random_.pick(*message.mutable_chunk()->mutable_data());
+    byte = static_cast<char>(byte ^ (1 << random_.below(8)));
+  }
+  const double bytes = wire_bytes(message);
+  connection.open = true;
+  connection.queue.push_back(std::move(message));
+  Socket& source = ports_[connection.from->port];
+  const Seconds start = cross(source.out, fabric_.link_bytes_per_s, bytes, lane, timeline_.now());
+  if (lane != wire::Lane::kBulk) return enter(connection, bytes, start - timeline_.now());
+  // A receiver's link is booked only when the bytes get there, or a backlog at one sender would
+  // hold up all the others.
+  timeline_.at(start, [this, &connection, bytes, generation = connection.generation] {
+    if (connection.generation == generation) enter(connection, bytes, 0);
+  });
+}
+
+void Network::connect(NodeId from, NodeId to, wire::Lane lane) {
+  Connection& connection = this->connection(from, to, lane);
+  connection.open = true;
+  deliver(connection);
+}
+
+void Network::disconnect(NodeId from, NodeId to) {
+  for (const auto lane : {wire::Lane::kControl, wire::Lane::kHalo, wire::Lane::kBulk}) {
+    const auto found = connections_.find({from, to, lane});
+    if (found != connections_.end()) drop(found->second);
+  }
+}
+
+void Network::mend(Port from, Port to) {
+  cuts_.erase(cuts_.find({from, to}));
+  for (auto& [key, connection] : connections_) {
+    if (!connection.stuck || connection.from->port != from || connection.to->port != to) continue;
+    timeline_.after(random_.uniform(0, 0.2), [this, &connection] { deliver(connection); });
+  }
+}
+
+NodeId Network::reset_one(NodeId node) {
+  std::vector<Connection*> idle;
+  std::vector<Connection*> busy;
+  for (auto& [key, connection] : connections_) {
+    if (std::get<0>(key) != node || !connection.open || connection.to->peer.address.empty())
+      continue;
+    (connection.queue.empty() ? idle : busy).push_back(&connection);
+  }
+  if (idle.empty() && busy.empty()) return 0;
+  Connection& victim = *random_.pick(busy.empty() ? idle : busy);
+  fail(victim, wire::Suspicion::RESET);
+  return victim.to->peer.id;
+}
+
+Network::Connection& Network::connection(NodeId from, NodeId to, wire::Lane lane) {
+  const auto [found, fresh] = connections_.try_emplace({from, to, lane});
+  if (fresh) {
+    found->second.from = &stations_.at(from);
+    found->second.to = &stations_.at(to);
+    found->second.lane = lane;
+  }
+  return found->second;
+}
+
+double Network::wire_bytes(const wire::Message& message) const {
+  double bytes = kHeaderBytes + static_cast<double>(message.ByteSizeLong());
+  bytes += (fabric_.chunk_scale - 1) * static_cast<double>(message.chunk().data().size());
+  for (const auto& face : message.inputs().faces()) {
+    bytes += (fabric_.face_scale - 1) * static_cast<double>(face.cells().size());
+  }
+  return bytes;
+}
+
+/// Gives the time at which the first byte crosses. A backlog of bulk data waits in its senders'
+/// buffers, so the other lanes meet only as much of it as the link's own queue holds.
+Seconds Network::cross(Link& link, double bytes_per_s, double bytes, wire::Lane lane,
+                       Seconds start) const {
+  const Seconds turn = std::max(link.free_at, start);
+  link.free_at = turn + bytes / bytes_per_s;
+  return lane == wire::Lane::kBulk ? turn : std::min(turn, start + fabric_.queue);
+}
+
+void Network::enter(Connection& connection, double bytes, Seconds waited_to_leave) {
+  Socket& source = ports_[connection.from->port];
+  Socket& target = ports_[connection.to->port];
+  const wire::Lane lane = connection.lane;
+  Seconds time = timeline_.now();
+  if (source.rack != target.rack) {
+    time = cross(racks_[source.rack].out, fabric_.uplink_bytes_per_s, bytes, lane, time);
+    time = cross(racks_[target.rack].in, fabric_.uplink_bytes_per_s, bytes, lane, time);
+  }
+  time = cross(target.in, fabric_.link_bytes_per_s, bytes, lane, time);
+  time += waited_to_leave + bytes / fabric_.link_bytes_per_s;
+  time += fabric_.latency * random_.uniform(0.5, 1.5);
+  connection.last_arrival = std::max(connection.last_arrival, time);
+  timeline_.at(connection.last_arrival, [this, &connection, generation = connection.generation] {
+    if (connection.generation != generation) return;
+    ++connection.arrived;
+    deliver(connection);
+  });
+}
+
+void Network::deliver(Connection& connection) {
+  if (!connection.open) return;
+  const Station& from = *connection.from;
+  const Station& to = *connection.to;
+  const bool closed = to.state == Station::State::kClosed;
+  if (to.state == Station::State::kSilent || is_cut(from, to) || (closed && is_cut(to, from))) {
+    return get_stuck(connection);
+  }
+  if (closed) return fail(connection, wire::Suspicion::GONE);
+  connection.stuck = false;
+  while (connection.arrived > 0) {
+    --connection.arrived;
+    wire::Message message = std::move(connection.queue.front());
+    connection.queue.pop_front();
+    to.endpoint->receive(from.peer, std::move(message));
+  }
+}
+
+void Network::get_stuck(Connection& connection) {
+  if (std::exchange(connection.stuck, true)) return;
+  timeline_.after(fabric_.timeout, [this, &connection, count = ++connection.stuck_count] {
+    if (!connection.stuck || connection.stuck_count != count) return;
+    fail(connection, wire::Suspicion::UNREACHABLE);
+  });
+}
+
+void Network::drop(Connection& connection) {
+  ++connection.generation;
+  connection.open = connection.stuck = false;
+  connection.arrived = 0;
+  connection.last_arrival = 0;
+  connection.queue.clear();
+}
+
+void Network::fail(Connection& connection, wire::Suspicion::Sign sign) {
+  drop(connection);
+  timeline_.after(fabric_.latency * random_.uniform(1, 3), [&connection, sign] {
+    if (connection.from->state != Station::State::kUp) return;
+    connection.from->endpoint->link_failed(connection.to->peer.id, sign);
+  });
+}
+
+bool Network::is_cut(const Station& from, const Station& to) const {
+  return !cuts_.empty() && cuts_.contains({from.port, to.port});
+}
+
+}  // namespace bellows::sim

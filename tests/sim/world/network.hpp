@@ -1,0 +1,119 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <limits>
+#include <map>
+#include <set>
+#include <tuple>
+#include <unordered_map>
+#include <vector>
+
+#include "sim/world/random.hpp"
+#include "sim/world/timeline.hpp"
+#include "wire/message.pb.h"
+#include "wire/peer.hpp"
+
+namespace bellows::sim {
+
+/// Where a node is plugged in. It outlasts the node's incarnations, and so do its bad cables.
+using Port = std::uint32_t;
+
+struct Fabric {
+  Seconds latency = 1e-4;
+  double link_bytes_per_s = 9e6;
+  double uplink_bytes_per_s = std::numeric_limits<double>::infinity();  ///< Of each rack.
+  Seconds queue = 0.05;  ///< The longest that bulk traffic can hold up the other lanes at one link.
+  double chunk_scale = 1;  ///< Each byte of a Chunk's data costs this many on the wire.
+  double face_scale = 1;   ///< The same for the cells of a Face.
+  Seconds timeout = 10;    ///< A connection that makes no headway for this long fails.
+};
+
+/// A node or a client, as the network sees it.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+  virtual void receive(const wire::Peer& from, wire::Message message) = 0;
+  virtual void link_failed(NodeId node, wire::Suspicion::Sign sign) = 0;
+};
+
+/// Connections that keep order, over links with a rate and a queue, and the ways they fail.
+class Network {
+ public:
+  Network(Timeline& timeline, Random& random, Fabric fabric)
+      : timeline_(timeline), random_(random), fabric_(fabric) {}
+
+  Port add_port(std::uint32_t rack);
+  void attach(const wire::Peer& peer, Port port, Endpoint& endpoint);
+
+  /// The process exits. What it had sent still arrives, unless it `crashed`.
+  void close(NodeId node, bool crashed);
+  /// The machine loses power: nothing comes back, not even a refusal.
+  void silence(NodeId node);
+
+  void send(NodeId from, NodeId to, wire::Lane lane, wire::Message message);
+  void connect(NodeId from, NodeId to, wire::Lane lane);
+  void disconnect(NodeId from, NodeId to);
+
+  /// Cuts nest, and are one-way.
+  void cut(Port from, Port to) { cuts_.insert({from, to}); }
+  void mend(Port from, Port to);
+
+  /// Breaks one of a node's connections, losing what is in it. Gives the other end, or zero.
+  NodeId reset_one(NodeId node);
+
+  /// So many of the next chunks arrive with a bit flipped.
+  void corrupt_chunks(int count) { chunks_to_corrupt_ = count; }
+
+ private:
+  /// One direction of a cable. Everything that crosses it queues up, in order.
+  struct Link {
+    Seconds free_at = 0;
+  };
+  struct Socket {
+    std::uint32_t rack = 0;
+    Link out, in;
+  };
+  struct Station {
+    enum class State : std::uint8_t { kUp, kClosed, kSilent };
+    wire::Peer peer;
+    Port port = 0;
+    Endpoint* endpoint = nullptr;
+    State state = State::kUp;
+  };
+  struct Connection {
+    Station* from = nullptr;
+    Station* to = nullptr;
+    wire::Lane lane = wire::Lane::kControl;
+    bool open = false;
+    bool stuck = false;
+    std::uint64_t generation = 0;  ///< Counts breaks, which void all that was scheduled before.
+    std::uint64_t stuck_count = 0;
+    Seconds last_arrival = 0;
+    std::size_t arrived = 0;  ///< How many at the front of the queue wait only for a cut to mend.
+    std::deque<wire::Message> queue;
+  };
+
+  Connection& connection(NodeId from, NodeId to, wire::Lane lane);
+  double wire_bytes(const wire::Message& message) const;
+  Seconds cross(Link& link, double bytes_per_s, double bytes, wire::Lane lane, Seconds start) const;
+  void enter(Connection& connection, double bytes, Seconds waited_to_leave);
+  void deliver(Connection& connection);
+  void get_stuck(Connection& connection);
+  void drop(Connection& connection);
+  void fail(Connection& connection, wire::Suspicion::Sign sign);
+  bool is_cut(const Station& from, const Station& to) const;
+
+  Timeline& timeline_;
+  Random& random_;
+  Fabric fabric_;
+  std::deque<Socket> ports_;
+  std::map<std::uint32_t, Socket> racks_;
+  std::unordered_map<NodeId, Station> stations_;
+  std::map<std::tuple<NodeId, NodeId, wire::Lane>, Connection> connections_;
+  std::multiset<std::pair<Port, Port>> cuts_;
+  int chunks_to_corrupt_ = 0;
+};
+
+}  // namespace bellows::sim

@@ -1,0 +1,248 @@
+#include "sim/world/process.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "sim/world/cluster.hpp"
+
+namespace bellows::sim {
+namespace {
+
+constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
+constexpr Seconds kUnixOrigin = 1.8e9;
+
+/// Callbacks that come this close together are followed by one advance(), as on a busy thread.
+constexpr Seconds kBatch = 2e-4;
+
+}  // namespace
+
+Process::Process(Cluster& cluster, Machine& machine, NodeId id)
+    : cluster_(cluster),
+      machine_(machine),
+      id_(id),
+      started_at_(cluster.now()),
+      clock_origin_(cluster.random().uniform(0, 1e6)),
+      clock_rate_(cluster.random().uniform(0.9999, 1.0001)),
+      due_(kNever),
+      alarm_(kNever),
+      job_disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), id)) {
+  pools_[static_cast<int>(protocol::Pool::kCompute)].threads = machine.spec.threads;
+  pools_[static_cast<int>(protocol::Pool::kCopy)].threads = 2;
+  cluster.network().attach({id, machine.name}, machine.port, *this);
+  node_ = std::make_unique<protocol::Node>(*this, make_config());
+  enter([] {});
+}
+
+protocol::NodeConfig Process::make_config() {
+  const Scenario& scenario = cluster_.scenario();
+  wire::NodeInfo info;
+  info.set_id(id_);
+  info.set_name(machine_.name);
+  info.set_address(machine_.name);
+  info.set_host("host" + std::to_string(machine_.spec.host));
+  info.set_rack("rack" + std::to_string(machine_.spec.rack));
+  info.set_threads(machine_.spec.threads);
+  info.set_memory_bytes(scenario.memory_bytes);
+  info.set_preemptible(machine_.spec.preemptible);
+  if (scenario.link_rate_known) {
+    info.set_link_bytes_per_s(scenario.fabric.link_bytes_per_s / scenario.fabric.chunk_scale);
+  }
+  return {.settings = scenario.settings,
+          .info = info,
+          .binary_hash = scenario.settings.binary_hash(),
+          .engine = scenario.workload.shared_engine(),
+          .job_disk = job_disk_,
+          .shelf = std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id_),
+                                                  scenario.shelf_bytes)};
+}
+
+template <class Call>
+void Process::enter(Call call) {
+  if (!alive_) return;
+  if (cluster_.now() < paused_until_ || !held_.empty()) return held_.push_back(std::move(call));
+  call();
+  if (std::exchange(batching_, true)) return;
+  cluster_.timeline().after(kBatch, [this] { advance(); });
+}
+
+void Process::advance() {
+  batching_ = false;
+  if (!alive_ || cluster_.now() < paused_until_) return;
+  advance_by((node_->advance() - clock_origin_) / clock_rate_);
+}
+
+/// The node is never woken before the time it asked for, which would hide a forgotten timer.
+void Process::advance_by(Seconds time) {
+  due_ = time;
+  if (due_ >= alarm_) return;
+  alarm_ = due_;
+  cluster_.timeline().at(alarm_, [this, set_for = alarm_] {
+    if (set_for != alarm_) return;
+    alarm_ = kNever;
+    if (cluster_.now() < due_) return advance_by(due_);
+    enter([] {});
+  });
+}
+
+void Process::demand_release(Seconds within) {
+  cluster_.note("SIGTERM to {}, within {:.0f} s", machine_.name, within);
+  cluster_.tell(&Watcher::on_sigterm, *this, within);
+  enter([this, within] { node_->demand_release(within); });
+}
+
+void Process::pause(Seconds duration) {
+  paused_until_ = std::max(paused_until_, cluster_.now() + duration);
+  cluster_.timeline().at(paused_until_, [this] {
+    if (cluster_.now() < paused_until_) return;
+    auto held = std::exchange(held_, {});
+    // Its timers have run out, and it may act on them before it reads what has come meanwhile.
+    if (cluster_.random().chance(0.5)) advance();
+    for (Action& call : held) enter(std::move(call));
+    enter([] {});
+  });
+}
+
+void Process::crash() {
+  die_in_mid_task();
+  cluster_.network().close(id_, true);
+  end();
+}
+
+void Process::cut_power() {
+  die_in_mid_task();
+  cluster_.job_volume()->cut_power(id_, cluster_.random());
+  cluster_.network().silence(id_);
+  end();
+}
+
+void Process::die_in_mid_task() {
+  for (const auto kind : {protocol::Pool::kCheckpoint, protocol::Pool::kHistory}) {
+    for (protocol::Task& task : pools_[static_cast<int>(kind)].running) {
+      job_disk_->die_after(cluster_.random().below(cluster_.random().one_of({4, 24})));
+      task.work();
+    }
+  }
+  cluster_.timeline().after(0, [this] { cluster_.read_history(); });
+}
+
+void Process::stop(protocol::Outcome outcome) {
+  if (!alive_) return;
+  log("stops: " + outcome.why);
+  cluster_.network().close(id_, false);
+  end();
+  cluster_.tell(&Watcher::on_exit, *this, outcome);
+  if (outcome.kind != protocol::Outcome::Kind::kFenced) return;
+  cluster_.timeline().after(0.05, [this] { cluster_.start(machine_); });
+}
+
+/// Nothing that the node held outlives it, on its disk or in memory.
+void Process::end() {
+  alive_ = false;
+  machine_.process = nullptr;
+  cluster_.timeline().after(0, [this] {
+    held_.clear();
+    pools_ = {};
+    node_.reset();
+  });
+}
+
+Seconds Process::now() const {
+  return clock_origin_ + cluster_.now() * clock_rate_;
+}
+
+Seconds Process::unix_time() const {
+  return kUnixOrigin + cluster_.now() + machine_.clock_skew;
+}
+
+void Process::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
+  if (!alive_) return;
+  cluster_.tell(&Watcher::on_message, message);
+  cluster_.network().send(id_, to.id, lane, std::move(message));
+}
+
+void Process::connect(const wire::Peer& to, wire::Lane lane) {
+  if (alive_) cluster_.network().connect(id_, to.id, lane);
+}
+
+void Process::disconnect(NodeId node) {
+  if (alive_) cluster_.network().disconnect(id_, node);
+}
+
+void Process::receive(const wire::Peer& from, wire::Message message) {
+  enter([this, &from, message = std::move(message)]() mutable {
+    cluster_.trace(from.address, machine_.name, message);
+    node_->receive(from, std::move(message));
+  });
+}
+
+void Process::link_failed(NodeId node, wire::Suspicion::Sign sign) {
+  enter([this, node, sign] { node_->link_failed(node, sign); });
+}
+
+void Process::run(protocol::Task task) {
+  if (!alive_) return;
+  Pool& pool = pools_.at(static_cast<int>(task.pool));
+  pool.waiting.push_back(std::move(task));
+  start_tasks(pool);
+}
+
+void Process::start_tasks(Pool& pool) {
+  while (pool.running.size() < pool.threads && !pool.waiting.empty()) {
+    const auto running = pool.running.insert(pool.running.end(), std::move(pool.waiting.front()));
+    pool.waiting.pop_front();
+    const Seconds took = price(*running);
+    const auto finish = [this, &pool, running, took] {
+      const protocol::Task task = std::move(*running);
+      pool.running.erase(running);
+      task.work();
+      if (task.pool == protocol::Pool::kHistory) cluster_.read_history();
+      start_tasks(pool);
+      if (task.done) task.done(took);
+    };
+    cluster_.timeline().after(took, [this, finish] { enter(finish); });
+  }
+}
+
+Seconds Process::price(const protocol::Task& task) {
+  const Scenario& scenario = cluster_.scenario();
+  Random& random = cluster_.random();
+  if (task.tile && std::string_view(task.name) == "compute") {
+    return scenario.kernel_s.at(*task.tile) / machine_.spec.speed * machine_.slowdown *
+               random.uniform(0.98, 1.02) +
+           std::exchange(machine_.next_kernel_delay, 0);
+  }
+  switch (task.pool) {
+    case protocol::Pool::kPlan:
+      return random.spread(1e-3, 0.5);
+    case protocol::Pool::kCheckpoint:
+      return scenario.disk_latency * random.uniform(2, 20);
+    case protocol::Pool::kHistory:
+      return scenario.disk_latency * random.uniform(0.2, 2);
+    default:
+      return random.uniform(1e-4, 3e-3) * machine_.slowdown;
+  }
+}
+
+protocol::LedgerCallback Process::entering(protocol::LedgerCallback callback) {
+  return [this, callback = std::move(callback)](std::optional<protocol::LedgerEntry> entry) {
+    enter([callback, entry = std::move(entry)] { callback(entry); });
+  };
+}
+
+void Process::read_ledger(protocol::LedgerCallback callback) {
+  cluster_.ledger().read(machine_.ledger_cuts == 0, entering(std::move(callback)));
+}
+
+void Process::swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
+                          protocol::LedgerCallback callback) {
+  if (!alive_) return;
+  cluster_.ledger().swap(machine_.ledger_cuts == 0, std::move(expected_stamp), std::move(next),
+                         entering(std::move(callback)));
+}
+
+void Process::log(const std::string& line) {
+  cluster_.note("{}: {}", machine_.name, line);
+}
+
+}  // namespace bellows::sim

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/node.hpp"
+#include "sim/scenario.hpp"
+#include "sim/world/network.hpp"
+#include "sim/world/volume.hpp"
+
+namespace bellows::sim {
+
+class Cluster;
+class Process;
+
+/// A place for one node at a time, and what is wrong with it.
+struct Machine {
+  MachineSpec spec;
+  std::string name;
+  Port port = 0;
+  Process* process = nullptr;  ///< Null while it is free.
+  double slowdown = 1;
+  Seconds next_kernel_delay = 0;
+  Seconds clock_skew = 0;
+  int ledger_cuts = 0;
+};
+
+/// One incarnation of a node, and the world as it sees it.
+class Process : public protocol::World, public Endpoint {
+ public:
+  Process(Cluster& cluster, Machine& machine, NodeId id);
+
+  NodeId id() const { return id_; }
+  Machine& machine() const { return machine_; }
+  bool alive() const { return alive_; }
+  Seconds started_at() const { return started_at_; }
+  protocol::NodeGauges gauges() const { return node_->gauges(); }
+  Volume& scratch() { return *scratch_; }
+
+  void demand_release(Seconds within);
+  void pause(Seconds duration);
+  void crash();
+  void cut_power();
+
+  Seconds now() const override;
+  Seconds unix_time() const override;
+  void send(const wire::Peer& to, wire::Lane lane, wire::Message message) override;
+  void connect(const wire::Peer& to, wire::Lane lane) override;
+  void disconnect(NodeId node) override;
+  void run(protocol::Task task) override;
+  void read_ledger(protocol::LedgerCallback callback) override;
+  void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
+                   protocol::LedgerCallback callback) override;
+  void log(const std::string& line) override;
+  void stop(protocol::Outcome outcome) override;
+
+  void receive(const wire::Peer& from, wire::Message message) override;
+  void link_failed(NodeId node, wire::Suspicion::Sign sign) override;
+
+ private:
+  struct Pool {
+    std::uint32_t threads = 1;
+    std::deque<protocol::Task> waiting;
+    std::list<protocol::Task> running;
+  };
+
+  protocol::NodeConfig make_config();
+
+  /// Calls into the node now, or when it is no longer paused, or never if it is dead.
+  template <class Call>
+  void enter(Call call);
+  void advance_by(Seconds time);
+  void advance();
+  protocol::LedgerCallback entering(protocol::LedgerCallback callback);
+
+  void start_tasks(Pool& pool);
+  Seconds price(const protocol::Task& task);
+  void die_in_mid_task();
+  void end();
+
+  Cluster& cluster_;
+  Machine& machine_;
+  NodeId id_;
+  Seconds started_at_;
+  Seconds clock_origin_;
+  double clock_rate_;
+  bool alive_ = true;
+  Seconds paused_until_ = 0;
+  std::deque<Action> held_;
+  Seconds due_;
+  Seconds alarm_;
+  bool batching_ = false;
+  std::shared_ptr<Volume> scratch_ = std::make_shared<Volume>();
+  std::shared_ptr<Volume::Mount> job_disk_;
+  std::unique_ptr<protocol::Node> node_;
+  std::array<Pool, 5> pools_;
+};
+
+}  // namespace bellows::sim

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/world/random.hpp"
+#include "store/disk.hpp"
+
+namespace bellows::sim {
+
+/// Storage that several nodes may share. As on a cluster's file system, what a node writes stays in
+/// its own cache until it syncs or another node reads it, and then in the server's until it syncs.
+class Volume {
+ public:
+  /// One node's way in.
+  class Mount;
+
+  /// Loses an arbitrary end of what is in this node's cache.
+  void cut_power(NodeId node, Random& random);
+
+  /// Loses any part of what was not synced, names included.
+  void cut_server_power(Random& random);
+
+  void set_full(bool full) { full_ = full; }
+
+  /// Flips a bit in, or truncates, one of the files under `folder`. Gives its path, if there is
+  /// one.
+  std::optional<std::string> damage(const std::string& folder, Random& random);
+
+ private:
+  struct File {
+    Bytes bytes;
+    std::size_t on_server = 0;
+    std::size_t synced = 0;
+    NodeId writer = 0;
+  };
+  /// A name that a power cut may take back. `before` is where it came from, if it was renamed.
+  struct FreshName {
+    std::string path;
+    std::string before;
+  };
+  using Entries = std::map<std::string, std::shared_ptr<File>>;  ///< Null for a folder.
+
+  Entries extract(const std::string& path);
+  void move(const std::string& from, const std::string& to);
+
+  Entries entries_;
+  std::vector<FreshName> fresh_names_;
+  bool full_ = false;
+};
+
+class Volume::Mount : public store::Disk {
+ public:
+  /// Node zero only watches: its reads flush nobody's cache.
+  Mount(std::shared_ptr<Volume> volume, NodeId node) : volume_(std::move(volume)), node_(node) {}
+
+  /// The node dies in the middle of a task: after so many more calls, none has any effect.
+  void die_after(std::uint64_t calls) { calls_left_ = calls; }
+
+  std::unique_ptr<Writer> create(const std::string& path) override;
+  Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override;
+  std::optional<std::uint64_t> size(const std::string& path) override;
+  std::vector<std::string> list(const std::string& folder) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& path) override;
+  void sync_folder(const std::string& folder) override;
+
+ private:
+  class FileWriter;
+
+  void spend_call();
+  File* find(const std::string& path);
+
+  std::shared_ptr<Volume> volume_;
+  NodeId node_;
+  std::uint64_t calls_left_ = std::numeric_limits<std::uint64_t>::max();
+};
+
+}  // namespace bellows::sim

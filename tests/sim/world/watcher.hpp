@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/world.hpp"
+#include "wire/message.pb.h"
+
+namespace bellows::sim {
+
+struct Machine;
+class Process;
+
+enum class FaultKind : std::uint8_t {
+  kCrash,
+  kPowerCut,
+  kHostPowerCut,
+  kBlackout,  ///< Every node and the shared disk.
+  kPause,
+  kCrawl,
+  kLongKernel,
+  kCutLink,
+  kIsolation,
+  kPartition,
+  kReset,
+  kBitFlip,
+  kLedgerAway,
+  kLedgerFailing,
+  kLedgerRestored,
+  kLedgerWiped,
+  kDiskFull,
+  kCheckpointDamage,
+  kSpillDamage,
+  kClockJump,
+};
+inline constexpr std::array kFaultNames{
+    "crash",        "power cut",   "host power cut",    "blackout",       "pause",
+    "crawl",        "long kernel", "cut link",          "isolation",      "partition",
+    "reset",        "bit flip",    "ledger away",       "ledger failing", "ledger restored",
+    "ledger wiped", "disk full",   "checkpoint damage", "spill damage",   "clock jump"};
+
+struct Fault {
+  FaultKind kind = FaultKind::kCrash;
+  std::vector<Machine*> machines;  ///< Those it strikes. For a partition, the smaller side.
+  Seconds lasts = 0;
+  std::string file;  ///< The one that was damaged.
+};
+
+/// Sees what happens in a run. It may be called from inside a node, so it acts only later.
+class Watcher {
+ public:
+  virtual ~Watcher() = default;
+
+  virtual void on_message(const wire::Message& /*sent*/) {}
+  virtual void on_superstep(Step /*ended*/) {}
+  virtual void on_record(const wire::Record& /*before*/, const wire::Record& /*written*/) {}
+  virtual void on_event(const wire::Event& /*readable*/) {}
+  virtual void on_reply(const wire::Request& /*asked*/, const wire::Reply& /*reply*/,
+                        Seconds /*asked_at*/) {}
+  virtual void on_sigterm(const Process& /*process*/, Seconds /*within*/) {}
+  virtual void on_exit(const Process& /*process*/, const protocol::Outcome& /*outcome*/) {}
+  virtual void on_fault(const Fault& /*fault*/) {}
+
+  /// Every node has gone. This is the history as it is read afterwards.
+  virtual void on_end(const std::vector<wire::Event>& /*history*/) {}
+};
+
+}  // namespace bellows::sim
