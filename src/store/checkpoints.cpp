@@ -161,8 +161,10 @@ void Checkpoints::publish(const wire::Manifest& manifest) const {
   }
   // abandon() leaves its mark and then looks for a manifest; we do the reverse. So either it spares
   // the checkpoint, or we learn that it may not.
-  if (job_->size(file_of(name, kAbandoned)) || find_gap(*job_, manifest)) {
-    throw Error("{} was abandoned while it was being published", folder_of(name));
+  if (job_->size(file_of(name, kAbandoned))) throw Error("{} was abandoned", folder_of(name));
+  if (const auto gap = find_gap(*job_, manifest)) {
+    erase(*job_, name);
+    throw Error("{}", *gap);
   }
   try {
     prune(*job_, name);

@@ -40,7 +40,7 @@ std::optional<Bytes> read_file(Disk& disk, const std::string& path) {
 
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,
                   const std::function<void(Disk::Writer&)>& fill) {
-  const std::string draft = fmt::format("{}.{}.tmp", path, tag);
+  const std::string draft = draft_path(path, tag);
   try {
     auto file = disk.create(draft);
     if (!file) {
@@ -62,6 +62,10 @@ void replace_file(Disk& disk, const std::string& path, std::string_view tag,
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,
                   std::string_view bytes) {
   replace_file(disk, path, tag, [&](Disk::Writer& file) { file.append(bytes); });
+}
+
+std::string draft_path(std::string_view path, std::string_view tag) {
+  return fmt::format("{}.{}.tmp", path, tag);
 }
 
 void sync_path(Disk& disk, std::string path) {

@@ -29,6 +29,9 @@ void replace_file(Disk& disk, const std::string& path, std::string_view tag,
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,
                   std::string_view bytes);
 
+/// Where replace_file() keeps a file until it is whole.
+std::string draft_path(std::string_view path, std::string_view tag);
+
 /// Makes the name of a file durable, and those of the folders above it.
 void sync_path(Disk& disk, std::string path);
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <hdf5.h>
+
+#include <utility>
+
+namespace bellows::hdf5 {
+
+/// Throws Error with the innermost reason on HDF5's error stack.
+[[noreturn]] void throw_last_error();
+
+/// Passes on the result of an HDF5 call, unless it failed.
+template <class Result>
+Result checked(Result result) {
+  if (result < 0) throw_last_error();
+  return result;
+}
+
+/// Owns an HDF5 object of any kind.
+class Handle {
+ public:
+  explicit Handle(hid_t id) : id_(checked(id)) {}
+  Handle(Handle&& other) noexcept : id_(std::exchange(other.id_, H5I_INVALID_HID)) {}
+  Handle& operator=(Handle&&) = delete;
+  ~Handle() {
+    if (id_ != H5I_INVALID_HID) H5Idec_ref(id_);
+  }
+
+  hid_t operator*() const { return id_; }
+
+  /// Unlike the destructor, reports a failure to write what HDF5 had held back.
+  void close() { checked(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID))); }
+
+ private:
+  hid_t id_;
+};
+
+}  // namespace bellows::hdf5

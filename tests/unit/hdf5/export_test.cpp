@@ -1,0 +1,170 @@
+#include "hdf5/export.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <numeric>
+
+#include "hdf5/handle.hpp"
+#include "store/files.hpp"
+#include "store/posix_disk.hpp"
+#include "store/settings.hpp"
+#include "support/temp_folder.hpp"
+
+namespace bellows::hdf5 {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+template <class T>
+grid::PackedField pack(const std::vector<T>& values) {
+  return {0, share(Bytes(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)))};
+}
+
+/// Each cell holds its own index, as a double and as three bytes. Tile i lists i % 3 copies of i.
+class Numbered final : public store::CheckpointReader {
+ public:
+  explicit Numbered(const std::vector<std::int64_t>& extent) {
+    auto& schema = *manifest_.mutable_schema();
+    for (const std::int64_t cells : extent) {
+      schema.add_extent(cells);
+      schema.add_periodic(false);
+      schema.add_tiles(2);
+    }
+    add_field("index", "f64", 8, false);
+    add_field("rgb", "opaque", 3, false);
+    add_field("marks", "i32", 4, true);
+    manifest_.mutable_cursor()->set_step(42);
+    manifest_.mutable_cursor()->set_globals(Bytes(extent.size() == 1 ? 0 : 70'000, 'g'));
+  }
+
+  std::optional<TileId> damaged;
+
+  const wire::Manifest& manifest() const override { return manifest_; }
+
+  std::vector<grid::PackedField> read(TileId tile) override {
+    if (tile == damaged) throw Error("part-1 is damaged");
+    const auto tiling = store::tiling_of(manifest_.schema());
+    std::vector<double> indices;
+    std::vector<std::uint8_t> bytes;
+    const auto from = tiling.lower(tile);
+    const auto to = tiling.upper(tile);
+    for (auto z = from[2]; z < to[2]; ++z) {
+      for (auto y = from[1]; y < to[1]; ++y) {
+        for (auto x = from[0]; x < to[0]; ++x) {
+          const auto index = x + tiling.extent()[0] * (y + tiling.extent()[1] * z);
+          indices.push_back(static_cast<double>(index));
+          for (int i = 0; i < 3; ++i) bytes.push_back(3 * index + i);
+        }
+      }
+    }
+    return {pack(indices), pack(bytes), pack(std::vector<TileId>(tile % 3, tile))};
+  }
+
+ private:
+  void add_field(const char* name, const char* type, int bytes, bool per_tile) {
+    auto& field = *manifest_.mutable_schema()->add_fields();
+    field.set_name(name);
+    field.set_type(type);
+    field.set_element_bytes(bytes);
+    field.set_per_tile(per_tile);
+  }
+
+  wire::Manifest manifest_;
+};
+
+struct Dataset {
+  std::vector<hsize_t> shape;
+  std::vector<int> values;
+};
+
+class Export : public ::testing::Test {
+ protected:
+  Dataset read(const char* name) const {
+    const Handle file(H5Fopen(path_.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+    const Handle dataset(H5Dopen2(*file, name, H5P_DEFAULT));
+    const Handle space(H5Dget_space(*dataset));
+    Dataset result{std::vector<hsize_t>(H5Sget_simple_extent_ndims(*space)),
+                   std::vector<int>(H5Sget_simple_extent_npoints(*space))};
+    H5Sget_simple_extent_dims(*space, result.shape.data(), nullptr);
+    checked(H5Dread(*dataset, H5T_NATIVE_INT, H5S_ALL, H5S_ALL, H5P_DEFAULT, result.values.data()));
+    return result;
+  }
+
+  static std::vector<int> up_to(int count) {
+    std::vector<int> values(count);
+    std::iota(values.begin(), values.end(), 0);
+    return values;
+  }
+
+  testing::TempFolder folder_;
+  std::filesystem::path path_ = folder_.path() / "out.h5";
+  std::shared_ptr<store::Disk> disk_ = store::posix_disk(folder_.path());
+};
+
+TEST_F(Export, PutsUnevenTilesInTheirPlaces) {
+  Numbered checkpoint({7, 4, 3});
+  export_checkpoint(checkpoint, path_);
+  EXPECT_THAT(read("index").shape, ElementsAre(3, 4, 7));
+  EXPECT_EQ(read("index").values, up_to(84));
+  EXPECT_THAT(read("rgb").shape, ElementsAre(3, 4, 7, 3));
+  EXPECT_EQ(read("rgb").values, up_to(252));
+  EXPECT_THAT(read("per_tile/marks/values").values, ElementsAre(1, 2, 2, 4, 5, 5, 7));
+  EXPECT_THAT(read("per_tile/marks/offsets").values, ElementsAre(0, 0, 1, 3, 3, 4, 6, 6, 7));
+  EXPECT_THAT(*store::read_file(*disk_, "out.xdmf"), HasSubstr(R"("3 4 7">out.h5:/index<)"));
+}
+
+TEST_F(Export, HasOneIndexForEachDimension) {
+  Numbered line({9});
+  export_checkpoint(line, path_);
+  EXPECT_THAT(read("index").shape, ElementsAre(9));
+  Numbered plane({5, 3});
+  export_checkpoint(plane, path_);
+  EXPECT_THAT(read("index").shape, ElementsAre(3, 5));
+  EXPECT_EQ(read("index").values, up_to(15));
+}
+
+TEST_F(Export, RecordsStepAndGlobals) {
+  Numbered checkpoint({4, 4});
+  export_checkpoint(checkpoint, path_);
+  const Handle file(H5Fopen(path_.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  int step = 0;
+  Bytes globals(70'000, ' ');
+  H5Aread(*Handle(H5Aopen(*file, "step", H5P_DEFAULT)), H5T_NATIVE_INT, &step);
+  H5Aread(*Handle(H5Aopen(*file, "globals", H5P_DEFAULT)), H5T_NATIVE_UINT8, globals.data());
+  EXPECT_EQ(step, 42);
+  EXPECT_EQ(globals, checkpoint.manifest().cursor().globals());
+}
+
+TEST_F(Export, LeavesTheOldFileIfTheCheckpointIsDamaged) {
+  Numbered good({9});
+  export_checkpoint(good, path_);
+  Numbered bad({5, 3});
+  bad.damaged = 2;
+  EXPECT_THAT([&] { export_checkpoint(bad, path_); }, ThrowsMessage<Error>(HasSubstr("part-1")));
+  EXPECT_EQ(read("index").values, up_to(9));
+  EXPECT_THAT(disk_->list(""), ElementsAre("out.h5", "out.xdmf"));
+}
+
+TEST_F(Export, SaysSoIfTheFileCannotGrow) {
+  const auto export_under_limit = [&] {
+    const rlimit limit{200'000, 200'000};
+    std::signal(SIGXFSZ, SIG_IGN);
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    Numbered checkpoint({50, 50, 50});
+    try {
+      export_checkpoint(checkpoint, path_);
+    } catch (const Error& error) {
+      fmt::print(stderr, "{}\n", error.what());
+      std::exit(1);
+    }
+  };
+  EXPECT_EXIT(export_under_limit(), ::testing::ExitedWithCode(1), "out.h5: File too large");
+  EXPECT_THAT(disk_->list(""), ElementsAre());
+}
+
+}  // namespace
+}  // namespace bellows::hdf5

@@ -1,0 +1,234 @@
+#include "store/checkpoints.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/hash.hpp"
+#include "support/fake_disk.hpp"
+
+namespace bellows::store {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using testing::EveryPoint;
+using testing::FakeDisk;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+using DiskPtr = std::shared_ptr<FakeDisk>;
+
+constexpr TileId kTiles = 4;
+
+Bytes field_bytes(Step step, TileId tile, int field) {
+  return field == 0 ? fmt::format("tile {} at {}", tile, step) : Bytes(tile, 'x');
+}
+
+/// Two nodes write every other tile each.
+wire::Manifest write_parts(const DiskPtr& disk, Step step, int term = 1, int serial = 0) {
+  wire::Manifest manifest;
+  manifest.set_name(checkpoint_name(step, term, serial == 0 ? step : serial));
+  manifest.mutable_cursor()->set_step(step);
+  Shelf shelf(disk, 1 << 20);
+  std::vector<Copy> copies[2];
+  for (TileId tile = 0; tile < kTiles; ++tile) {
+    manifest.add_writer_of_tile(tile % 2);
+    Copy& copy = copies[tile % 2].emplace_back(Copy{tile, step});
+    for (int field = 0; field < 2; ++field) {
+      const Bytes bytes = field_bytes(step, tile, field);
+      copy.fields.push_back({step - field, shelf.put(share(bytes), hash_bytes(bytes))});
+    }
+  }
+  for (int writer = 0; writer < 2; ++writer) {
+    manifest.add_writers(100 + writer);
+    Checkpoints(disk).write_part(manifest.name(), 100 + writer, copies[writer]);
+  }
+  return manifest;
+}
+
+std::string make(const DiskPtr& disk, Step step, int term = 1, int serial = 0) {
+  const auto manifest = write_parts(disk, step, term, serial);
+  Checkpoints(disk).publish(manifest);
+  return manifest.name();
+}
+
+Step verify(const DiskPtr& disk, const std::string& name) {
+  const auto reader = Checkpoints(disk).open(name);
+  const Step step = reader->manifest().cursor().step();
+  for (TileId tile = 0; tile < kTiles; ++tile) {
+    const auto fields = reader->read(tile);
+    for (int field = 0; field < 2; ++field) {
+      EXPECT_EQ(*fields.at(field).bytes, field_bytes(step, tile, field));
+      EXPECT_EQ(fields.at(field).version, step - field);
+    }
+  }
+  return step;
+}
+
+/// The steps of the listed checkpoints, all of which must verify.
+std::vector<Step> listed(const DiskPtr& disk) {
+  const auto listing = Checkpoints(disk).list();
+  EXPECT_THAT(listing.damage, ElementsAre());
+  std::vector<Step> steps;
+  for (const auto& manifest : listing.manifests) steps.push_back(verify(disk, manifest.name()));
+  return steps;
+}
+
+bool succeeds(const std::function<void()>& action) {
+  try {
+    action();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+TEST(Checkpoints, KeepsTheTwoNewestAndNoLeftovers) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 10);
+  make(disk, 20);
+  write_parts(disk, 25);
+  make(disk, 30);
+  EXPECT_THAT(listed(disk), ElementsAre(30, 20));
+  EXPECT_EQ(disk->list("checkpoints").size(), 2);
+}
+
+TEST(Checkpoints, APowerCutAtAnyPointLeavesTwoThatVerify) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 10);
+  make(disk, 20);
+  Step reported = 20;
+  const auto check = [&] {
+    for (unsigned seed = 0; seed < 32; ++seed) {
+      const auto steps = listed(disk->after_power_cut(seed));
+      ASSERT_GE(steps.size(), 2);
+      ASSERT_GE(steps[0], reported);
+      ASSERT_EQ(steps[1], steps[0] - 10);
+    }
+  };
+  disk->on_call = check;
+  for (const Step step : {30, 40}) {
+    make(disk, step);
+    reported = step;
+    check();
+  }
+}
+
+TEST(Checkpoints, AFailureAtAnyPointCostsAtMostThatAttempt) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    make(disk, 10);
+    make(disk, 20);
+    point.fail_once();
+    const bool made = succeeds([&] { make(disk, 30); });
+    point.stop();
+    Checkpoints(disk).abandon(checkpoint_name(30, 1, 30));
+    EXPECT_THAT(listed(disk), Contains(made ? 30 : 20));
+    make(disk, 40);
+    EXPECT_EQ(listed(disk).size(), 2);
+    EXPECT_EQ(disk->list("checkpoints").size(), 2);
+  });
+}
+
+TEST(Checkpoints, NamesTheFileForEveryFlippedBitAndEveryTruncation) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const std::string name = make(disk, 10);
+  for (const std::string& file : disk->list("checkpoints/" + name)) {
+    const std::string path = fmt::format("checkpoints/{}/{}", name, file);
+    const Bytes original = disk->contents(path);
+    const auto expect_named = [&](Bytes damaged) {
+      disk->contents(path) = std::move(damaged);
+      EXPECT_THAT([&] { verify(disk, name); }, ThrowsMessage<Error>(HasSubstr(path)));
+    };
+    for (std::size_t bit = 0; bit < 8 * original.size(); ++bit) {
+      Bytes flipped = original;
+      flipped[bit / 8] = static_cast<char>(flipped[bit / 8] ^ (1 << bit % 8));
+      expect_named(flipped);
+      if (bit % 8 == 0) expect_named(original.substr(0, bit / 8));
+    }
+    disk->contents(path) = original;
+  }
+}
+
+TEST(Checkpoints, RefusesAPartOfAnotherAttempt) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const std::string first = make(disk, 10, 1);
+  const std::string second = make(disk, 10, 2);
+  const std::string part = "/" + disk->list("checkpoints/" + first).back();
+  disk->contents("checkpoints/" + second + part) = disk->contents("checkpoints/" + first + part);
+  EXPECT_THROW(verify(disk, second), Error);
+}
+
+TEST(Checkpoints, DamagedAndCondemnedOnesDoNotCountAsKept) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 10);
+  Checkpoints(disk).condemn(make(disk, 20));
+  const std::string damaged = make(disk, 30);
+  disk->contents("checkpoints/" + damaged + "/manifest").pop_back();
+  EXPECT_THAT(Checkpoints(disk).list().damage, ElementsAre(HasSubstr(damaged)));
+  make(disk, 40);
+  EXPECT_THAT(listed(disk), ElementsAre(40, 10));
+}
+
+TEST(Checkpoints, ThoseMadeAfterARollbackAreNewerThoughTheirStepsAreLower) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 100, 1, 1);
+  make(disk, 200, 1, 2);
+  write_parts(disk, 300, 1, 3);
+  make(disk, 10, 1, 4);
+  EXPECT_THAT(listed(disk), ElementsAre(10, 200));
+  make(disk, 20, 2, 1);
+  EXPECT_THAT(listed(disk), ElementsAre(20, 10));
+  EXPECT_EQ(disk->list("checkpoints").size(), 2);
+}
+
+/// Runs the whole of one action at every point within the other, and then the other way round.
+void race(const std::function<void(const DiskPtr&)>& prepare,
+          const std::function<void(const DiskPtr&)>& first,
+          const std::function<void(const DiskPtr&)>& second,
+          const std::function<void(const DiskPtr&)>& check) {
+  for (const bool swapped : {false, true}) {
+    EveryPoint::play([&](const DiskPtr& disk, EveryPoint& point) {
+      const auto inner = [&] { (swapped ? first : second)(disk); };
+      prepare(disk);
+      point.once(inner);
+      (swapped ? second : first)(disk);
+      if (!point.stop()) inner();
+      check(disk);
+    });
+  }
+}
+
+TEST(Checkpoints, ALatePublishLeavesTheSuccessorsAndOneMore) {
+  wire::Manifest late;
+  const auto prepare = [&](const DiskPtr& disk) {
+    make(disk, 10);
+    make(disk, 20);
+    late = write_parts(disk, 30);
+  };
+  race(
+      prepare, [&](auto& disk) { succeeds([&] { Checkpoints(disk).publish(late); }); },
+      [](auto& disk) { make(disk, 25, 2); },
+      [](auto& disk) {
+        const auto steps = listed(disk);
+        ASSERT_GE(steps.size(), 2);
+        EXPECT_EQ(steps[0], 25);
+      });
+}
+
+TEST(Checkpoints, ALateAbandonNeverTakesOneThatWasReportedPublished) {
+  wire::Manifest contested;
+  bool published = false;
+  const auto prepare = [&](const DiskPtr& disk) {
+    make(disk, 10);
+    make(disk, 20);
+    contested = write_parts(disk, 30);
+  };
+  race(
+      prepare, [&](auto& disk) { Checkpoints(disk).abandon(contested.name()); },
+      [&](auto& disk) { published = succeeds([&] { Checkpoints(disk).publish(contested); }); },
+      [&](auto& disk) {
+        EXPECT_THAT(listed(disk), Contains(20));
+        EXPECT_THAT(listed(disk), Contains(published ? 30 : 10));
+      });
+}
+
+}  // namespace
+}  // namespace bellows::store

@@ -1,0 +1,302 @@
+#include "store/history.hpp"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "store/history_reader.hpp"
+#include "store/segment.hpp"
+#include "support/fake_disk.hpp"
+
+namespace bellows::store {
+namespace {
+
+using ::testing::AnyOf;
+using ::testing::ElementsAre;
+using testing::EveryPoint;
+using testing::FakeDisk;
+using DiskPtr = std::shared_ptr<FakeDisk>;
+using Steps = std::vector<Step>;
+
+wire::Event event(const char* kind, Step step) {
+  wire::Event result;
+  result.set_event(kind);
+  result.set_step(step);
+  return result;
+}
+
+/// Each superstep is an `output` and a `step`, which must stay together.
+std::vector<wire::Event> supersteps(const Steps& steps) {
+  std::vector<wire::Event> events;
+  for (const Step step : steps) {
+    events.push_back(event("output", step));
+    events.push_back(event("step", step));
+  }
+  return events;
+}
+
+std::unique_ptr<HistoryWriter> open(const DiskPtr& disk, std::uint64_t term, NodeId id = 7) {
+  return open_history(disk, {term, {id, "host:1"}});
+}
+
+/// A coordinator that logs the superstep after the last one that it inherits.
+void take_over(const DiskPtr& disk, std::uint64_t term) {
+  if (const auto writer = open(disk, term, term)) {
+    writer->append(supersteps({writer->inherited().last_step.value_or(0) + 1}), true);
+  }
+}
+
+class Follower {
+ public:
+  explicit Follower(DiskPtr disk) : disk_(std::move(disk)), reader_(*disk_) {}
+
+  const Steps& read() {
+    std::optional<Step> output;
+    reader_.read_new([&](std::string_view line) {
+      const wire::Event parsed = parse_event(line).value();
+      EXPECT_EQ(output, parsed.event() == "step" ? std::optional(parsed.step()) : std::nullopt);
+      if (parsed.event() == "step") steps_.push_back(parsed.step());
+      output = parsed.event() == "output" ? std::optional(parsed.step()) : std::nullopt;
+    });
+    EXPECT_EQ(output, std::nullopt);
+    return steps_;
+  }
+
+ private:
+  DiskPtr disk_;
+  HistoryReader reader_;
+  Steps steps_;
+};
+
+Steps read(const DiskPtr& disk) {
+  return Follower(disk).read();
+}
+
+Steps one_to(std::size_t last) {
+  Steps steps(last);
+  std::iota(steps.begin(), steps.end(), 1);
+  return steps;
+}
+
+TEST(History, CarriesTheSummaryAcrossGapsInTerms) {
+  const auto disk = std::make_shared<FakeDisk>();
+  EXPECT_EQ(read_head(*disk), std::nullopt);
+  auto commit = event("resize_commit", 3);
+  commit.set_version(9);
+  commit.set_layout(2);
+  commit.set_resize(4);
+  open(disk, 1)->append(std::array{commit, event("step", 8), event("step", 6), event("saved", 5),
+                                   event("checkpoint", 4), event("rollback", 5)},
+                        false);
+  open(disk, 4);
+  const auto writer = open(disk, 11, 99);
+  EXPECT_EQ(writer->inherited(), (Summary{9, 2, 4, 8, 5, 4}));
+  writer->append(std::array{event("rollback", 4)}, false);
+  EXPECT_EQ(summarise(*disk), (Summary{9, 2, 4, 8, std::nullopt, 4}));
+  const Head head = read_head(*disk).value();
+  EXPECT_EQ(std::tie(head.term, head.coordinator.id, head.coordinator.address),
+            std::tuple(11, 99, "host:1"));
+}
+
+TEST(History, RefusesEarlierTermsAndRivalsWithoutSilencingTheWriter) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 5);
+  EXPECT_EQ(open(disk, 4), nullptr);
+  EXPECT_EQ(open(disk, 5, 8), nullptr);
+  writer->append(supersteps({1}), false);
+  EXPECT_THAT(read(disk), ElementsAre(1));
+}
+
+TEST(History, OfTwoRivalsInOneTermAtMostOneWrites) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    std::unique_ptr<HistoryWriter> rival;
+    point.once([&] { rival = open(disk, 1, 8); });
+    const auto writer = open(disk, 1, 7);
+    point.stop();
+    ASSERT_NE(writer == nullptr, rival == nullptr);
+    (writer ? writer : rival)->append(supersteps({1}), false);
+    EXPECT_THAT(read(disk), ElementsAre(1));
+  });
+}
+
+TEST(History, ReadersNeverSeeWhatASlowSuccessorCutsOff) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    const auto deposed = open(disk, 1);
+    deposed->append(supersteps({1}), false);
+    Follower follower(disk);
+    point.once([&] {
+      deposed->append(supersteps({2, 3}), false);
+      follower.read();
+      deposed->append(supersteps({4, 5}), false);
+      follower.read();
+    });
+    take_over(disk, 2);
+    point.stop();
+    EXPECT_EQ(follower.read(), read(disk));
+    EXPECT_THAT(read(disk), AnyOf(one_to(2), one_to(6)));
+  });
+}
+
+TEST(History, ReadersHoldBackABatchThatASuccessorMayHaveMissed) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    const auto deposed = open(disk, 1);
+    deposed->append(supersteps({1}), false);
+    // The successor has read the predecessor, and stalls before it writes its header.
+    std::unique_ptr<Disk::Writer> successor;
+    Bytes header;
+    point.once([&] {
+      successor = disk->create(Segment{2, 0, 8}.path());
+      const std::string sealed = Segment{1, 0, 7}.path();
+      const Batch last = last_batch(*disk, whole(*disk, sealed)).value();
+      header = close_batch(header_line({"", {sealed, last.end}}), last.summary);
+    });
+    deposed->append(supersteps({2}), false);
+    if (!point.stop()) return;
+    deposed->append(supersteps({3}), false);
+    Follower follower(disk);
+    follower.read();
+    successor->append(header);
+    EXPECT_EQ(follower.read(), read(disk));
+  });
+}
+
+TEST(History, OpenersMayOvertakeEachOtherAtAnyPoint) {
+  for (const auto& terms : {std::pair(2, 3), std::pair(3, 2)}) {
+    EveryPoint::play([&](const DiskPtr& disk, EveryPoint& point) {
+      take_over(disk, 1);
+      Follower follower(disk);
+      point.once([&] {
+        follower.read();
+        take_over(disk, terms.second);
+        follower.read();
+      });
+      take_over(disk, terms.first);
+      point.stop();
+      EXPECT_EQ(follower.read(), read(disk));
+      EXPECT_THAT(read(disk), AnyOf(one_to(2), one_to(3)));
+    });
+  }
+}
+
+TEST(History, TakeoversMayHappenAtAnyPointOfARead) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    take_over(disk, 1);
+    take_over(disk, 2);
+    Follower follower(disk);
+    point.once([&] { take_over(disk, 3); });
+    follower.read();
+    const bool taken_over = point.stop();
+    EXPECT_EQ(follower.read(), one_to(taken_over ? 3 : 2));
+  });
+}
+
+TEST(History, APowerCutAtAnyPointKeepsWhatWasSynced) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Step synced = 0;
+  const auto check = [&] {
+    for (unsigned seed = 0; seed < 16; ++seed) {
+      const auto after = disk->after_power_cut(seed);
+      take_over(after, 9);
+      const Steps steps = read(after);
+      ASSERT_GT(steps.size(), synced);
+      ASSERT_EQ(steps, one_to(steps.size()));
+    }
+  };
+  disk->on_call = check;
+  for (const int term : {1, 2, 3}) {
+    const auto writer = open(disk, term);
+    writer->append(supersteps({synced + 1}), false);
+    writer->append(supersteps({synced + 2}), true);
+    synced += 2;
+    check();
+  }
+}
+
+TEST(History, AFailedOpenCanBeRepeated) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    take_over(disk, 1);
+    point.fail_once();
+    try {
+      open(disk, 2, 2);
+    } catch (const Error&) {
+      EXPECT_TRUE(point.stop());
+    }
+    point.stop();
+    take_over(disk, 2);
+    EXPECT_EQ(read(disk), one_to(2));
+  });
+}
+
+TEST(History, EventsAppendedAgainAfterAFailureAppearOnce) {
+  for (const Step step : {9, 10}) {  // The fake disk tears odd and even lengths differently.
+    EveryPoint::play([&](const DiskPtr& disk, EveryPoint& point) {
+      const auto writer = open(disk, 1);
+      Follower follower(disk);
+      point.fail_once();
+      try {
+        writer->append(supersteps({step}), true);
+        return;
+      } catch (const Error&) {
+        follower.read();
+      }
+      writer->append(supersteps({step, 11}), true);
+      EXPECT_THAT(follower.read(), ElementsAre(step, 11));
+      EXPECT_THAT(read(disk), ElementsAre(step, 11));
+    });
+  }
+}
+
+TEST(History, AFlippedBitLosesOneBatchAtMost) {
+  const auto disk = std::make_shared<FakeDisk>();
+  for (const int term : {1, 2, 3}) take_over(disk, term);
+  for (const Segment& segment : list_segments(*disk)) {
+    for (char& byte : disk->contents(segment.path())) {
+      byte ^= 1;
+      EXPECT_GE(read(disk).size(), 2);
+      byte ^= 1;
+    }
+  }
+}
+
+TEST(History, ATakeoverReadsOnlyTheEnd) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  for (Step step = 1; step <= 20'000; ++step) writer->append(supersteps({step}), false);
+  int calls = 0;
+  disk->on_call = [&] { ++calls; };
+  EXPECT_EQ(open(disk, 2)->inherited().last_step, 20'000);
+  EXPECT_LE(calls, 12);
+  EXPECT_EQ(read(disk), one_to(20'000));
+}
+
+TEST(History, AFinalStatusHoldsUntilTheNextTermBegins) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  writer->append(supersteps({1}), false);
+  wire::JobStatus status;
+  status.set_state(wire::SUSPENDED);
+  writer->write_final_status(status);
+  EXPECT_EQ(read_final_status(*disk->after_power_cut(0)).value().state(), wire::SUSPENDED);
+
+  disk->create(Segment{2, 0, 8}.path());
+  EXPECT_EQ(read_final_status(*disk), std::nullopt);
+  EXPECT_EQ(read_head(*disk).value().term, 2);
+  EXPECT_THAT(read(disk), ElementsAre(1));
+}
+
+TEST(History, KeepsLayoutsWithTheirNames) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  wire::Record record;
+  record.add_members()->mutable_info()->set_name("n0");
+  for (const int number : {10, 9, 10}) {
+    record.mutable_layout()->set_number(number);
+    writer->keep_layout(record);
+  }
+  EXPECT_THAT(list_layouts(*disk), ElementsAre(9, 10));
+  EXPECT_EQ(read_layout(*disk, 9).members(0).info().name(), "n0");
+  EXPECT_THROW(read_layout(*disk, 8), Error);
+}
+
+}  // namespace
+}  // namespace bellows::store

@@ -1,0 +1,125 @@
+#include "store/shelf.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <thread>
+
+#include "base/hash.hpp"
+#include "store/posix_disk.hpp"
+#include "support/fake_disk.hpp"
+#include "support/temp_folder.hpp"
+
+namespace bellows::store {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::EveryPoint;
+using testing::FakeDisk;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+std::shared_ptr<const Blob> put(Shelf& shelf, char letter) {
+  const Bytes bytes(100, letter);
+  return shelf.put(share(bytes), hash_bytes(bytes));
+}
+
+TEST(Shelf, SpillsTheOldestAndLetsGoOfItsMemory) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Shelf shelf(disk, 250);
+  auto oldest = put(shelf, 'a');
+  const std::weak_ptr<const Bytes> memory = oldest->fetch();
+  const std::array newer{put(shelf, 'b'), put(shelf, 'c')};
+  EXPECT_TRUE(memory.expired());
+  EXPECT_EQ(shelf.bytes_in_memory(), 200);
+  EXPECT_EQ(shelf.bytes_on_disk(), 100);
+  EXPECT_EQ(*oldest->fetch(), Bytes(100, 'a'));
+
+  disk->on_call = [] { ADD_FAILURE() << "dropping a blob must not touch the disk"; };
+  oldest.reset();
+  disk->on_call = nullptr;
+  shelf.sweep();
+  EXPECT_EQ(shelf.bytes_on_disk(), 0);
+  EXPECT_THAT(disk->list("spill"), ElementsAre());
+}
+
+TEST(Shelf, MakesRoomForLiveTiles) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 250);
+  const std::array blobs{put(shelf, 'a'), put(shelf, 'b')};
+  shelf.reserve(100);
+  EXPECT_EQ(shelf.bytes_in_memory(), 100);
+  shelf.reserve(1000);
+  EXPECT_EQ(shelf.bytes_in_memory(), 0);
+}
+
+TEST(Shelf, NamesADamagedFile) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Shelf shelf(disk, 0);
+  const auto blob = put(shelf, 'a');
+  const std::string path = "spill/" + disk->list("spill").at(0);
+  disk->contents(path)[5] = 'b';
+  EXPECT_THAT([&] { blob->fetch(); }, ThrowsMessage<Error>(HasSubstr(path)));
+}
+
+TEST(Shelf, BlobsOutliveItBesideAnotherShelf) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto old = put(*std::make_unique<Shelf>(disk, 0), 'a');
+  Shelf shelf(disk, 0);
+  EXPECT_EQ(*put(shelf, 'b')->fetch(), Bytes(100, 'b'));
+  EXPECT_EQ(*old->fetch(), Bytes(100, 'a'));
+}
+
+TEST(Shelf, AFailingDiskLosesNothingAndKeepsTheBudget) {
+  EveryPoint::play([](const std::shared_ptr<FakeDisk>& disk, EveryPoint& point) {
+    Shelf shelf(disk, 100);
+    auto held = put(shelf, 'a');
+    point.fail_once();
+    try {
+      put(shelf, 'b');
+    } catch (const Error&) {
+      EXPECT_EQ(shelf.bytes_in_memory(), 100);
+    }
+    point.stop();
+    EXPECT_EQ(*held->fetch(), Bytes(100, 'a'));
+    held.reset();
+    shelf.sweep();
+    EXPECT_EQ(shelf.bytes_in_memory() + shelf.bytes_on_disk(), 0);
+    EXPECT_THAT(disk->list("spill"), ElementsAre());
+  });
+}
+
+TEST(Shelf, ABlobCanBeFetchedAndDroppedWhileItSpills) {
+  EveryPoint::play([](const std::shared_ptr<FakeDisk>& disk, EveryPoint& point) {
+    Shelf shelf(disk, 100);
+    auto spilling = put(shelf, 'a');
+    point.once([&] { EXPECT_EQ(*std::exchange(spilling, nullptr)->fetch(), Bytes(100, 'a')); });
+    const auto kept = put(shelf, 'b');
+    point.stop();
+    spilling.reset();
+    shelf.sweep();
+    EXPECT_EQ(shelf.bytes_in_memory(), 100);
+    EXPECT_THAT(disk->list("spill"), ElementsAre());
+  });
+}
+
+TEST(Shelf, ServesManyThreads) {
+  const testing::TempFolder scratch;
+  Shelf shelf(posix_disk(scratch.path()), 1000);
+  std::vector<std::jthread> threads;
+  for (const char letter : {'a', 'b', 'c', 'd'}) {
+    threads.emplace_back([&shelf, letter] {
+      std::deque<std::shared_ptr<const Blob>> held;
+      for (int i = 0; i < 300; ++i) {
+        held.push_back(put(shelf, letter));
+        EXPECT_EQ(*held.front()->fetch(), Bytes(100, letter));
+        if (held.size() > 8) held.pop_front();
+      }
+    });
+  }
+  threads.clear();
+  shelf.sweep();
+  EXPECT_EQ(shelf.bytes_in_memory() + shelf.bytes_on_disk(), 0);
+}
+
+}  // namespace
+}  // namespace bellows::store
