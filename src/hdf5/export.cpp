@@ -7,11 +7,11 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "grid/program.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/xdmf.hpp"
 #include "store/files.hpp"
 #include "store/posix_disk.hpp"
-#include "store/settings.hpp"
 
 namespace bellows::hdf5 {
 namespace {
@@ -50,7 +50,7 @@ class FieldWriter {
  public:
   FieldWriter(hid_t file, const wire::Schema& schema, const wire::FieldSchema& field)
       : file_(file),
-        tiling_(store::tiling_of(schema)),
+        tiling_(grid::tiling_of(schema)),
         dimensions_(schema.extent_size()),
         field_(field),
         type_(type_of(field)),
@@ -144,7 +144,7 @@ class FieldWriter {
 
 void write_file(store::CheckpointReader& checkpoint, const std::filesystem::path& path) {
   const wire::Schema& schema = checkpoint.manifest().schema();
-  const grid::Tiling tiling = store::tiling_of(schema);
+  const grid::Tiling tiling = grid::tiling_of(schema);
   const Handle access(H5Pcreate(H5P_FILE_ACCESS));
   // The oldest format allows no attribute over 64 KiB, and globals can be larger.
   checked(H5Pset_libver_bounds(*access, H5F_LIBVER_V18, H5F_LIBVER_V18));

@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "store/settings.hpp"
+#include "grid/program.hpp"
 
 namespace bellows::hdf5 {
 namespace {
@@ -47,7 +47,7 @@ std::string_view number_type(const wire::FieldSchema& field) {
 }  // namespace
 
 std::string xdmf_index(const wire::Manifest& manifest, const std::string& file_name) {
-  const auto extent = store::tiling_of(manifest.schema()).extent();
+  const auto extent = grid::tiling_of(manifest.schema()).extent();
   const std::string shape = fmt::format("{} {} {}", extent[2], extent[1], extent[0]);
   std::string attributes;
   for (const wire::FieldSchema& field : manifest.schema().fields()) {

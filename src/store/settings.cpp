@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "grid/program.hpp"
 #include "store/files.hpp"
 
 namespace bellows::store {
@@ -16,9 +16,6 @@ namespace {
 namespace json = google::protobuf::util;
 
 constexpr const char* kFile = "settings.json";
-
-// Small enough that cells times tiles, as a tiling computes it, cannot overflow.
-constexpr double kMaxProduct = 0x1p62;
 
 void require(bool holds, std::string_view what) {
   if (!holds) throw Error("{}", what);
@@ -37,29 +34,6 @@ wire::Settings parse(const std::string& text) {
 
 }  // namespace
 
-grid::Tiling tiling_of(const wire::Schema& schema) {
-  const int dimensions = schema.extent_size();
-  require(dimensions >= 1 && dimensions <= 3, "the grid must have 1 to 3 dimensions");
-  require(schema.tiles_size() == dimensions && schema.periodic_size() == dimensions,
-          "extent, periodic and tiles must each have one entry for each dimension");
-  grid::Tiling::Triple extent{1, 1, 1};
-  grid::Tiling::Triple counts{1, 1, 1};
-  std::array<bool, 3> periodic{};
-  double cells = 1;
-  double tiles = 1;
-  for (int d = 0; d < dimensions; ++d) {
-    extent[d] = schema.extent(d);
-    counts[d] = schema.tiles(d);
-    periodic[d] = schema.periodic(d);
-    require(counts[d] >= 1 && counts[d] <= extent[d], "every tile must have at least one cell");
-    require(static_cast<double>(extent[d]) * schema.tiles(d) < kMaxProduct, "the grid is too long");
-    cells *= static_cast<double>(extent[d]);
-    tiles *= schema.tiles(d);
-  }
-  require(cells < kMaxProduct && tiles <= std::numeric_limits<int>::max(), "the grid is too large");
-  return {extent, periodic, counts};
-}
-
 void check_settings(const wire::Settings& settings) {
   require(!settings.job_id().empty(), "job_id is missing");
   require(!settings.command().empty() && !settings.command(0).empty(), "the program is missing");
@@ -69,7 +43,7 @@ void check_settings(const wire::Settings& settings) {
   require(std::isfinite(settings.failure_timeout_s()) && settings.failure_timeout_s() > 0,
           "the failure timeout must be more than zero seconds");
   require(wire::MoveBy_IsValid(settings.move_by()), "move_by is unknown");
-  tiling_of(settings.schema());
+  grid::tiling_of(settings.schema());
   require(std::ranges::all_of(settings.schema().fields(),
                               [](auto& f) { return !f.name().empty() && f.element_bytes() > 0; }),
           "every field must have a name and a size");

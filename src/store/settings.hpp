@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "grid/tiling.hpp"
 #include "store/disk.hpp"
 #include "wire/job.pb.h"
 
@@ -17,8 +16,5 @@ std::optional<wire::Settings> read_settings(Disk& job);
 void write_settings(Disk& job, const wire::Settings& settings);
 
 void check_settings(const wire::Settings& settings);
-
-/// Throws Error unless the schema describes a grid that can exist.
-grid::Tiling tiling_of(const wire::Schema& schema);
 
 }  // namespace bellows::store

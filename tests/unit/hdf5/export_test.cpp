@@ -6,10 +6,10 @@
 #include <csignal>
 #include <numeric>
 
+#include "grid/program.hpp"
 #include "hdf5/handle.hpp"
 #include "store/files.hpp"
 #include "store/posix_disk.hpp"
-#include "store/settings.hpp"
 #include "support/temp_folder.hpp"
 
 namespace bellows::hdf5 {
@@ -47,7 +47,7 @@ class Numbered final : public store::CheckpointReader {
 
   std::vector<grid::PackedField> read(TileId tile) override {
     if (tile == damaged) throw Error("part-1 is damaged");
-    const auto tiling = store::tiling_of(manifest_.schema());
+    const auto tiling = grid::tiling_of(manifest_.schema());
     std::vector<double> indices;
     std::vector<std::uint8_t> bytes;
     const auto from = tiling.lower(tile);
