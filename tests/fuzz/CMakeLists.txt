@@ -1,0 +1,18 @@
+# Each NAME_fuzz.cpp becomes the program fuzz_NAME. tools/fuzz.py runs them.
+add_custom_target(fuzzers)
+add_library(fuzz_entry OBJECT entry.cpp)
+target_include_directories(fuzz_entry PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fuzz_entry PUBLIC bellows_store)
+
+file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
+foreach(source ${sources})
+  string(REGEX REPLACE ".*/(.*)_fuzz\\.cpp" "fuzz_\\1" target ${source})
+  add_executable(${target} ${source})
+  target_link_libraries(${target} fuzz_entry)
+  target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${target})
+endforeach()
+target_link_libraries(fuzz_frames bellows_net)
+foreach(target fuzz_face fuzz_partial fuzz_tile)
+  target_link_libraries(${target} gauntlet_program)
+endforeach()
