@@ -1,5 +1,6 @@
 // The history's segments. In the input, NUL starts the next segment, and \1 closes a batch with a
-// true checksum. Whatever is there, a successor can seal it, and readers see the same before the seal.
+// true checksum. Whatever is there, a successor can seal it, and readers see the same before the
+// seal.
 
 #include "fuzz/target.hpp"
 #include "store/history_reader.hpp"

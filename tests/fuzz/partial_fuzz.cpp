@@ -1,8 +1,8 @@
 // A subtree's reductions and output: whatever is accepted can be merged, rounded and sent on.
 
+#include "fuzz/small_job.hpp"
 #include "fuzz/target.hpp"
 #include "grid/partial.hpp"
-#include "fuzz/small_job.hpp"
 
 namespace bellows::fuzz {
 
