@@ -49,8 +49,11 @@ void decode(std::string_view input) {
     BELLOWS_CHECK(!event || store::parse_event(store::event_json(*event)));
   }
   const store::Summary summary = store::summarise(*disk);
-  BELLOWS_CHECK(store::open_history(disk, {term, {1}})->inherited() == summary);
-  BELLOWS_CHECK(read_lines(*disk) == lines);
+  const auto successor = store::open_history(disk, {term, {1}});
+  BELLOWS_CHECK(successor->inherited() == store::summarise(*disk));
+  // While the newest segment has no header, readers hold back the batch before it.
+  if (!store::last_batch(*disk, store::whole(*disk, store::Segment{term - 1, 0, 1}.path()))) return;
+  BELLOWS_CHECK(successor->inherited() == summary && read_lines(*disk) == lines);
 }
 
 }  // namespace bellows::fuzz
