@@ -6,4 +6,5 @@ function(bellows_layer name)
   target_include_directories(bellows_${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   target_link_libraries(bellows_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY BELLOWS_LAYER_TARGETS bellows_${name})
 endfunction()

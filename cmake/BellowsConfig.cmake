@@ -1,0 +1,16 @@
+# find_package(Bellows) gives the target Bellows::bellows. Its libraries are static, so a program
+# also links what they use.
+include(CMakeFindDependencyMacro)
+
+enable_language(C)  # CMake finds HDF5 by compiling C.
+find_dependency(HDF5 COMPONENTS C)
+find_dependency(CURL)
+find_dependency(OpenSSL 3)
+find_dependency(Protobuf)
+find_dependency(Threads)
+find_dependency(fmt)
+find_dependency(nlohmann_json)
+find_dependency(prometheus-cpp)
+find_dependency(spdlog)
+
+include(${CMAKE_CURRENT_LIST_DIR}/BellowsTargets.cmake)
