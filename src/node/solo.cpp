@@ -8,6 +8,7 @@
 #include <optional>
 #include <string_view>
 
+#include "grid/check_mode.hpp"
 #include "grid/program.hpp"
 #include "grid/serial_run.hpp"
 
@@ -23,6 +24,7 @@ void run_to_end(std::shared_ptr<const grid::Definition> definition) {
   const std::string_view tile = environment("BELLOWS_TILE");
   const wire::Schema schema = grid::describe(
       *definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
+  if (environment("BELLOWS_CHECK") == "1") definition = grid::with_checks(std::move(definition));
 
   grid::SerialRun run(grid::make_engine(std::move(definition), schema));
   while (!run.finished()) {

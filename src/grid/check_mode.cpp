@@ -1,0 +1,102 @@
+#include "grid/check_mode.hpp"
+
+#include <algorithm>
+#include <array>
+#include <exception>
+#include <string>
+#include <utility>
+
+#include "base/check.hpp"
+#include "grid/blueprint.hpp"
+#include "grid/rehearsal.hpp"
+
+namespace bellows::grid {
+namespace {
+
+// As floating-point numbers these are a NaN, which survives any arithmetic, and a large number,
+// which survives a comparison.
+constexpr std::array kPoisonBytes{std::byte{0xff}, std::byte{0x47}};
+
+void check_kernel(const Definition& definition, const PhaseSpec& phase, KernelContext& real) {
+  const Rehearsal::Outcome expected = Rehearsal(definition, phase, real, std::nullopt).run();
+  const Rehearsal::Outcome again = Rehearsal(definition, phase, real, std::nullopt).run();
+  if (const auto differs = std::ranges::mismatch(expected, again).in1; differs != expected.end()) {
+    throw Error("it is impure: two runs on the same input differed in {}", differs->first);
+  }
+
+  const auto notices = [&](std::uint32_t field, Poison::Place place) {
+    return std::ranges::any_of(kPoisonBytes, [&](std::byte byte) {
+      try {
+        return Rehearsal(definition, phase, real, Poison{field, place, byte}).run() != expected;
+      } catch (const std::exception&) {
+        return true;
+      }
+    });
+  };
+  const std::vector<Access> access = access_of(definition, phase);
+  for (std::uint32_t field = 0; field < access.size(); ++field) {
+    const FieldSpec& spec = definition.fields[field];
+    if (access[field] == Access::kNone || spec.per_tile) continue;
+    if (notices(field, Poison::Place::kBeyondHalo)) {
+      const Halo halo = halos_of(definition, {&phase, 1})[field];
+      throw Error("it read '{}' outside its declared halo (depth {}, {} corners)", spec.name,
+                  halo.depth, halo.corners ? "with" : "no");
+    }
+    if (access[field] == Access::kOverwrite && notices(field, Poison::Place::kUnwrittenCells)) {
+      throw Error("it left cells of '{}' unwritten, or read them first: use writes() or updates()",
+                  spec.name);
+    }
+  }
+}
+
+Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec phase) {
+  return [definition = std::move(definition), phase = std::move(phase)](KernelContext& real) {
+    check_kernel(*definition, phase, real);
+    phase.kernel(real);
+  };
+}
+
+PhaseSpec as_phase(const Definition& definition, Kernel start) {
+  PhaseSpec phase{.kernel = std::move(start)};
+  for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
+    phase.uses.push_back({field, Access::kUpdate});
+  }
+  return phase;
+}
+
+class DecisionRehearsal final : public DecisionContext {
+ public:
+  explicit DecisionRehearsal(DecisionContext& real) : DecisionContext(real), real_(real) {}
+
+  const std::byte* result(std::uint32_t reduction) override { return real_.result(reduction); }
+  void emit(std::string_view) override {}
+
+ private:
+  DecisionContext& real_;
+};
+
+Phase checked_decision(const Definition& definition, DecisionContext& real) {
+  DecisionRehearsal rehearsal(real);
+  const Phase expected = definition.between(rehearsal);
+  const Phase next = definition.between(real);
+  if (next != expected || real.globals != rehearsal.globals) {
+    throw Error("it is impure: two runs on the same input decided differently");
+  }
+  return next;
+}
+
+}  // namespace
+
+std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> definition) {
+  auto checked = std::make_shared<Definition>(*definition);
+  for (Kernel& start : checked->starts) {
+    start = checked_kernel(definition, as_phase(*definition, start));
+  }
+  for (PhaseSpec& phase : checked->phases) phase.kernel = checked_kernel(definition, phase);
+  checked->between = [definition = std::move(definition)](DecisionContext& real) {
+    return checked_decision(*definition, real);
+  };
+  return checked;
+}
+
+}  // namespace bellows::grid

@@ -1,0 +1,156 @@
+#include "grid/rehearsal.hpp"
+
+#include <cstring>
+#include <utility>
+
+#include "base/check.hpp"
+#include "grid/blueprint.hpp"
+#include "grid/column.hpp"
+
+namespace bellows::grid {
+namespace {
+
+// How far beyond its declared halo a kernel can stray and still be caught.
+constexpr Index kGuardCells = 4;
+
+Bytes as_text(const std::vector<std::byte>& bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+void copy_box(const RawView& from, const RawView& to, const Box& box, Index element_bytes) {
+  const auto row = [&](const RawView& view, Index j, Index k) {
+    return view.first + (box.lower[0] + j * view.stride_j + k * view.stride_k) * element_bytes;
+  };
+  for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
+    for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
+      std::memcpy(row(to, j, k), row(from, j, k), box.size(0) * element_bytes);
+    }
+  }
+}
+
+}  // namespace
+
+Rehearsal::Rehearsal(const Definition& definition, const PhaseSpec& phase, KernelContext& real,
+                     std::optional<Poison> poison)
+    : KernelContext(real),
+      definition_(definition),
+      phase_(phase),
+      real_(real),
+      poison_(poison),
+      access_(access_of(definition, phase)),
+      halos_(halos_of(definition, {&phase, 1})) {
+  for (std::uint32_t field = 0; field < access_.size(); ++field) {
+    if (access_[field] != Access::kNone) copies_[field] = copy_of(field);
+  }
+}
+
+std::byte Rehearsal::filler(std::uint32_t field, Poison::Place place) const {
+  return poison_ && poison_->field == field && poison_->place == place ? poison_->byte
+                                                                       : std::byte{};
+}
+
+Rehearsal::Copy Rehearsal::copy_of(std::uint32_t field) const {
+  const FieldSpec& spec = definition_.fields[field];
+  if (spec.per_tile) return {.input = real_.read_list(field)};
+
+  const std::size_t dimensions = definition_.grid.extent.size();
+  const Halo& halo = halos_[field];
+  const Box own = own_cells(box);
+  Triple margin{};
+  for (std::size_t d = 0; d < dimensions; ++d) margin[d] = halo.depth + kGuardCells;
+  Copy copy{.shape = ArrayShape(spec.element_bytes, own.upper, margin)};
+  copy.input.assign(copy.shape.bytes(), filler(field, Poison::Place::kBeyondHalo));
+  if (access_[field] >= Access::kWrite) {
+    copy.output = copy.input;
+    const auto byte = static_cast<char>(filler(field, Poison::Place::kUnwrittenCells));
+    copy.shape.fill(copy.output.data(), own, Bytes(spec.element_bytes, byte));
+  }
+
+  const RawView from = real_.read(field);
+  const RawView to = copy.shape.view(copy.input.data());
+  const auto element_bytes = static_cast<Index>(spec.element_bytes);
+  copy_box(from, to, own, element_bytes);
+  for (const Offset& offset : offsets_of(dimensions, halo.corners)) {
+    if (!reaches(halo, offset)) continue;
+    copy_box(from, to, halo_box(own.upper, offset, halo.depth), element_bytes);
+  }
+  return copy;
+}
+
+Rehearsal::Array& Rehearsal::destination(std::uint32_t field, Copy& copy) const {
+  return access_[field] >= Access::kWrite ? copy.output : copy.input;
+}
+
+// Each of the next five asks the real context first, which throws if the phase did not declare it.
+
+RawView Rehearsal::read(std::uint32_t field) {
+  real_.read(field);
+  Copy& copy = copies_.at(field);
+  return copy.shape.view(copy.input.data());
+}
+
+RawView Rehearsal::write(std::uint32_t field) {
+  real_.write(field);
+  Copy& copy = copies_.at(field);
+  return copy.shape.view(destination(field, copy).data());
+}
+
+const std::vector<std::byte>& Rehearsal::read_list(std::uint32_t field) {
+  real_.read_list(field);
+  return copies_.at(field).input;
+}
+
+std::vector<std::byte>& Rehearsal::write_list(std::uint32_t field) {
+  real_.write_list(field);
+  return destination(field, copies_.at(field));
+}
+
+std::byte* Rehearsal::partial(std::uint32_t reduction) {
+  real_.partial(reduction);
+  Array& partial = partials_[reduction];
+  if (partial.empty()) partial = identity_of(definition_.reductions[reduction]);
+  return partial.data();
+}
+
+void Rehearsal::emit(std::string_view line) {
+  output_.append(line).push_back('\n');
+}
+
+/// What the kernel made of a field. With that undone, the copy must be as it began.
+Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) const {
+  const FieldSpec& spec = definition_.fields[field];
+  Copy original = copy_of(field);
+  Array& array = destination(field, copy);
+  Array result;
+  if (access_[field] > Access::kRead && spec.per_tile) {
+    result = std::exchange(array, destination(field, original));
+  } else if (access_[field] > Access::kRead) {
+    const Box own = own_cells(box);
+    result.resize(copy.shape.bytes(own));
+    copy.shape.gather(array.data(), own, reinterpret_cast<char*>(result.data()));
+    copy_box(copy.shape.view(destination(field, original).data()), copy.shape.view(array.data()),
+             own, static_cast<Index>(spec.element_bytes));
+  }
+  if (copy.input != original.input || copy.output != original.output) {
+    throw Error("it wrote to '{}' outside the tile's own cells, or through read()", spec.name);
+  }
+  if (spec.clear_padding != nullptr) {
+    spec.clear_padding(result.data(), result.size() / spec.element_bytes);
+  }
+  return as_text(result);
+}
+
+Rehearsal::Outcome Rehearsal::run() {
+  phase_.kernel(*this);
+  Outcome outcome{{"its output", output_}};
+  for (auto& [field, copy] : copies_) {
+    outcome[fmt::format("'{}'", definition_.fields[field].name)] = take_result(field, copy);
+  }
+  for (const std::uint32_t reduction : phase_.reductions) {
+    partial(reduction);
+    outcome["its reductions"] += as_text(partials_[reduction]);
+  }
+  return outcome;
+}
+
+}  // namespace bellows::grid

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/types.hpp"
+#include "bellows/detail/definition.hpp"
+#include "grid/array_shape.hpp"
+
+namespace bellows::grid {
+
+/// A byte to put where a correct kernel cannot notice it. All other such places hold zeros.
+struct Poison {
+  enum class Place { kBeyondHalo, kUnwrittenCells };
+
+  std::uint32_t field = 0;
+  Place place = Place::kBeyondHalo;
+  std::byte byte{};
+};
+
+/// A run of a kernel on private copies of a tile, which leaves the tile as it was.
+class Rehearsal final : public KernelContext {
+ public:
+  /// Everything that the kernel produced, by a name fit for a message.
+  using Outcome = std::map<std::string, Bytes>;
+
+  Rehearsal(const Definition& definition, const PhaseSpec& phase, KernelContext& real,
+            std::optional<Poison> poison);
+
+  /// Throws what the kernel throws, and Error if it wrote where it may not.
+  Outcome run();
+
+  RawView read(std::uint32_t field) override;
+  RawView write(std::uint32_t field) override;
+  const std::vector<std::byte>& read_list(std::uint32_t field) override;
+  std::vector<std::byte>& write_list(std::uint32_t field) override;
+  std::byte* partial(std::uint32_t reduction) override;
+  void emit(std::string_view line) override;
+
+ private:
+  using Array = std::vector<std::byte>;
+
+  struct Copy {
+    ArrayShape shape;
+    Array input;
+    Array output;  ///< Unused if the field is updated in place.
+  };
+
+  Copy copy_of(std::uint32_t field) const;
+  std::byte filler(std::uint32_t field, Poison::Place place) const;
+  Array& destination(std::uint32_t field, Copy& copy) const;
+  Bytes take_result(std::uint32_t field, Copy& copy) const;
+
+  const Definition& definition_;
+  const PhaseSpec& phase_;
+  KernelContext& real_;
+  std::optional<Poison> poison_;
+  std::vector<Access> access_;
+  std::vector<Halo> halos_;
+  std::map<std::uint32_t, Copy> copies_;
+  std::map<std::uint32_t, Array> partials_;
+  Bytes output_;
+};
+
+}  // namespace bellows::grid

@@ -1,0 +1,100 @@
+#include "grid/partial.hpp"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <random>
+
+namespace bellows::grid {
+namespace {
+
+constexpr ReductionSpec kSum{Combine::kSum, false, 1};
+constexpr ReductionSpec kMin{Combine::kMin, false, 1};
+constexpr ReductionSpec kMax{Combine::kMax, false, 1};
+constexpr ReductionSpec kCount{Combine::kSum, true, 1};
+
+template <class T>
+Column column(const ReductionSpec& spec, T value) {
+  ReductionValues values(sizeof value);
+  std::memcpy(values.data(), &value, sizeof value);
+  return {spec, values};
+}
+
+template <class T>
+T combined(const ReductionSpec& spec, T first, T second) {
+  Column total = column(spec, first);
+  total.merge(column(spec, second));
+  T result{};
+  std::memcpy(&result, total.result(spec).data(), sizeof result);
+  return result;
+}
+
+Partial random_partial(TileId tile, std::size_t max_line, std::mt19937_64& random) {
+  const double value = std::ldexp(static_cast<double>(random()) - 0x1p63, random() % 200);
+  return {tile,
+          {column(kSum, value), column(kMin, value), column(kMax, value), column(kCount, random())},
+          std::vector(random() % 3, std::string(random() % max_line, 'x'))};
+}
+
+RC_GTEST_PROP(Partial, AnyTreeGivesTheSameTotal, (std::uint64_t seed, bool too_much_output)) {
+  std::mt19937_64 random(seed);
+  std::vector<Partial> parts(3);
+  Partial in_order;
+  for (TileId tile = 0; tile < 100; ++tile) {
+    parts.push_back(random_partial(tile, too_much_output ? 16'000 : 20, random));
+    in_order.merge(parts.back());
+  }
+  for (; parts.size() > 1; parts.pop_back()) {
+    std::ranges::shuffle(parts, random);
+    parts.front().merge(Partial::decode(parts.back().encode()).value());
+  }
+  RC_ASSERT(parts.front().encode() == in_order.encode());
+  RC_ASSERT(in_order.encode().size() < Partial::kMaxOutputBytes + 4096);
+  RC_ASSERT(in_order.lines().back().starts_with("(output dropped") == too_much_output);
+}
+
+TEST(Partial, OutputComesInTileOrder) {
+  Partial total(7, {}, {"c"});
+  total.merge({2, {}, {"b", "a"}});
+  EXPECT_THAT(total.lines(), testing::ElementsAre("b", "a", "c"));
+}
+
+TEST(Partial, MinimaAndMaximaOrderZerosAndKeepNan) {
+  EXPECT_EQ(combined(kMin, -2.0, -3.0), -3.0);
+  EXPECT_EQ(combined(kMax, -2.0, -3.0), -2.0);
+  EXPECT_TRUE(std::signbit(combined(kMin, 0.0, -0.0)));
+  EXPECT_FALSE(std::signbit(combined(kMax, -0.0, 0.0)));
+  EXPECT_TRUE(std::isnan(combined(kMin, 1.0, std::nan(""))));
+  EXPECT_TRUE(std::isnan(combined(kMax, -std::nan(""), 1.0)));
+  EXPECT_EQ(combined<std::int64_t>({Combine::kMin, true, 1}, INT64_MIN, 5), INT64_MIN);
+  EXPECT_EQ(combined<std::int64_t>(kCount, INT64_MAX, 1), INT64_MIN);
+}
+
+TEST(Partial, RemembersAMergeOfUnlikePhases) {
+  Partial total(0, {column(kSum, 1.0)}, {});
+  total.merge({1, {column(kMin, 1.0)}, {}});
+  EXPECT_TRUE(Partial::decode(total.encode())->mismatched());
+}
+
+// Under the sanitizers this also shows that whatever is accepted is safe to use.
+TEST(Partial, DamagedBytesAreRefusedOrHarmless) {
+  std::mt19937_64 random(1);
+  int refused = 0;
+  for (int i = 0; i < 50'000; ++i) {
+    Partial total = random_partial(1, 4, random);
+    Bytes bytes = random_partial(2, 4, random).encode();
+    bytes[random() % bytes.size()] = static_cast<char>(random());
+    const std::optional<Partial> damaged = Partial::decode(bytes);
+    refused += damaged ? 0 : 1;
+    if (damaged) total.merge(*damaged);
+    ASSERT_TRUE(Partial::decode(total.encode()));
+    total.columns().front().result(kSum);
+  }
+  EXPECT_GT(refused, 5000);
+}
+
+}  // namespace
+}  // namespace bellows::grid
