@@ -16,3 +16,7 @@ if(MPI_C_FOUND)
   target_compile_definitions(wave-mpi PRIVATE OMPI_SKIP_MPICXX)
   target_link_libraries(wave-mpi PRIVATE wave_kernel MPI::MPI_C)
 endif()
+
+add_executable(grid-bench grid/grid_bench.cpp)
+target_link_libraries(grid-bench bellows_grid)
+target_compile_options(grid-bench PRIVATE -O3)
