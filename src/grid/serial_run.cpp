@@ -8,33 +8,30 @@
 namespace bellows::grid {
 
 SerialRun::SerialRun(std::shared_ptr<const Engine> engine)
-    : engine_(std::move(engine)),
-      waiting_(engine_->tiling().tile_count()),
-      decision_(engine_->first_decision()) {
-  for (TileId id = 0; id < waiting_.size(); ++id) tiles_.push_back(engine_->start(id));
-  for (const auto& tile : tiles_) exchange(tile->faces());
+    : engine_(std::move(engine)), decision_(engine_->first_decision()) {
+  for (auto& inboxes : inboxes_) inboxes.resize(engine_->tiling().tile_count());
+  for (TileId id = 0; id < engine_->tiling().tile_count(); ++id) {
+    tiles_.push_back(engine_->start(id));
+    post(tiles_.back()->faces());
+  }
 }
 
 void SerialRun::advance() {
   BELLOWS_CHECK(!finished());
   Partial total;
   for (TileId id = 0; id < tiles_.size(); ++id) {
+    // Absorbing touches every row, so do it just before the kernel wants them in the cache anyway.
+    std::vector<Face>& inbox = inboxes_[step_ % 2][id];
+    for (const Face& face : inbox) tiles_[id]->absorb(face);
+    inbox.clear();
     total.merge(tiles_[id]->compute(*decision_.phase, decision_.globals));
-    for (const Face& face : waiting_[id]) tiles_[id]->absorb(face);
-    waiting_[id].clear();
-    exchange(tiles_[id]->faces());
+    post(tiles_[id]->faces());
   }
   decision_ = engine_->decide(++step_, *decision_.phase, decision_.globals, total);
 }
 
-void SerialRun::exchange(const std::vector<Face>& faces) {
-  for (const Face& face : faces) {
-    if (tiles_[face.tile]->step() == face.step) {
-      tiles_[face.tile]->absorb(face);
-    } else {
-      waiting_[face.tile].push_back(face);
-    }
-  }
+void SerialRun::post(std::vector<Face> faces) {
+  for (Face& face : faces) inboxes_[face.step % 2][face.tile].push_back(std::move(face));
 }
 
 std::string SerialRun::digest() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,7 +20,6 @@ class SerialRun {
   /// The last one made, with the output of the last superstep.
   const Decision& decision() const { return decision_; }
 
-  /// Each has absorbed the faces of step().
   const Tile& tile(TileId id) const { return *tiles_.at(id); }
 
   /// Runs one superstep. Throws Error if the program does.
@@ -28,11 +28,11 @@ class SerialRun {
   std::string digest() const;
 
  private:
-  void exchange(const std::vector<Face>& faces);
+  void post(std::vector<Face> faces);
 
   std::shared_ptr<const Engine> engine_;
   std::vector<std::unique_ptr<Tile>> tiles_;
-  std::vector<std::vector<Face>> waiting_;  ///< By tile: faces that came before it had computed.
+  std::array<std::vector<std::vector<Face>>, 2> inboxes_;  ///< By parity of step, then by tile.
   Decision decision_;
   Step step_ = 0;
 };
