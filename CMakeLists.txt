@@ -13,6 +13,7 @@ foreach(layer base wire grid plan store hdf5 protocol net ledger node cli)
   endif()
 endforeach()
 
+add_subdirectory(apps/kestrel)
 add_subdirectory(examples)
 
 if(BELLOWS_TESTS)
