@@ -6,161 +6,127 @@
 namespace kestrel {
 namespace {
 
-static_assert(kFrequencies == 3,
-              "the loops over a row name each frequency, so that they vectorise");
-
-using SpectrumWeights = std::array<float, Fields::kSpectrumFields>;
+using bellows::View;
 
 // The stencil runs ahead of the wave with ever smaller values, and arithmetic on denormal numbers
 // is many times slower. Dropping them here needs no processor flag.
 constexpr float kFaintest = 1e-18F;
 
-/// One row of a tile, and the rows around it.
-struct Row {
-  Index cells;
-  const float* velocity;
-  const float* pressure;
-  Index stride_j;
-  Index stride_k;
-  float* previous;
-  const float* damping_x;
-  float damping_yz;
+/// What a time step needs of a tile. Passed by value, so that no store to a field can alias it.
+struct Leapfrog {
+  Leapfrog(const Scheme& scheme, const Fields& fields, Tile& tile, View<const float> model)
+      : box(tile.box()),
+        velocity(model),
+        pressure(tile.read(fields.pressure)),
+        previous(tile.write(fields.previous)),
+        damping{scheme.damping(0), scheme.damping(1), scheme.damping(2)},
+        courant_per_velocity(scheme.courant_per_velocity()) {}
+
+  [[gnu::always_inline]] float courant_squared(Index i, Index j, Index k) const {
+    const float courant = velocity(i, j, k) * courant_per_velocity;
+    return courant * courant;
+  }
+
+  [[gnu::always_inline]] void step(Index i, Index j, Index k) const {
+    const auto& u = pressure;
+    const auto ring = [&](Index r) {
+      return (u(i - r, j, k) + u(i + r, j, k)) + (u(i, j - r, k) + u(i, j + r, k)) +
+             (u(i, j, k - r) + u(i, j, k + r));
+    };
+    const float laplacian = 3 * (-205.0F / 72) * u(i, j, k) + (8.0F / 5) * ring(1) -
+                            (1.0F / 5) * ring(2) + (8.0F / 315) * ring(3) - (1.0F / 560) * ring(4);
+    const float loss = damping[0][i] + (damping[1][j] + damping[2][k]);
+    const float next =
+        (2 * u(i, j, k) - (1 - loss) * previous(i, j, k) + courant_squared(i, j, k) * laplacian) /
+        (1 + loss);
+    previous(i, j, k) = std::abs(next) < kFaintest ? 0 : next;
+  }
+
+  Box box;
+  View<const float> velocity;
+  View<const float> pressure;
+  View<float> previous;
+  std::array<const float*, 3> damping;
   float courant_per_velocity;
 };
 
-[[gnu::always_inline]] inline float next_pressure(const Row& row, Index i) {
-  const float* u = row.pressure + i;
-  const auto ring = [&](Index r) {
-    return (u[-r] + u[r]) + (u[-r * row.stride_j] + u[r * row.stride_j]) +
-           (u[-r * row.stride_k] + u[r * row.stride_k]);
-  };
-  const float laplacian = 3 * (-205.0F / 72) * u[0] + (8.0F / 5) * ring(1) - (1.0F / 5) * ring(2) +
-                          (8.0F / 315) * ring(3) - (1.0F / 560) * ring(4);
-  const float courant = row.velocity[i] * row.courant_per_velocity;
-  const float damping = row.damping_x[i] + row.damping_yz;
-  const float next =
-      (2 * u[0] - (1 - damping) * row.previous[i] + courant * courant * laplacian) / (1 + damping);
-  return std::abs(next) < kFaintest ? 0 : next;
-}
-
-BELLOWS_VECTORISED void forward_row(const Row row, const SpectrumWeights phasors,
-                                    const std::array<float*, Fields::kSpectrumFields> spectrum) {
-  BELLOWS_INDEPENDENT
-  for (Index i = 0; i < row.cells; ++i) {
-    const float pressure = row.pressure[i];
-    row.previous[i] = next_pressure(row, i);
-    spectrum[0][i] += phasors[0] * pressure;
-    spectrum[1][i] += phasors[1] * pressure;
-    spectrum[2][i] += phasors[2] * pressure;
-    spectrum[3][i] += phasors[3] * pressure;
-    spectrum[4][i] += phasors[4] * pressure;
-    spectrum[5][i] += phasors[5] * pressure;
-  }
-}
-
-BELLOWS_VECTORISED void adjoint_row(
-    const Row row, const SpectrumWeights weights,
-    const std::array<const float*, Fields::kSpectrumFields> spectrum, float* gradient) {
-  BELLOWS_INDEPENDENT
-  for (Index i = 0; i < row.cells; ++i) {
-    const float acceleration = (weights[0] * spectrum[0][i] + weights[1] * spectrum[1][i]) +
-                               (weights[2] * spectrum[2][i] + weights[3] * spectrum[3][i]) +
-                               (weights[4] * spectrum[4][i] + weights[5] * spectrum[5][i]);
-    const float courant = row.velocity[i] * row.courant_per_velocity;
-    gradient[i] += 2 / (courant * courant * row.velocity[i]) * acceleration * row.pressure[i];
-    row.previous[i] = next_pressure(row, i);
-  }
-}
-
-/// Calls `visit(row, j, k)` for each row of the tile.
+/// As Box::for_each, for a stencil too wide for the compiler to prove free of overlaps.
 template <class Visit>
-void for_each_row(const Scheme& scheme, const Fields& fields, Tile& tile, Visit visit) {
-  const Box box = tile.box();
-  const Index i = box.lower[0];
-  const auto velocity = tile.read(fields.velocity);
-  const auto pressure = tile.read(fields.pressure);
-  const auto previous = tile.write(fields.previous);
+[[gnu::always_inline]] inline void sweep(const Box box, Visit visit) {
+  const Index end = box.upper[0];  // g++ drops the annotation if the condition holds a call.
   for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
     for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
-      visit(Row{.cells = box.size(0),
-                .velocity = velocity.at(i, j, k),
-                .pressure = pressure.at(i, j, k),
-                .stride_j = pressure.stride(1),
-                .stride_k = pressure.stride(2),
-                .previous = previous.at(i, j, k),
-                .damping_x = scheme.damping(0) + i,
-                .damping_yz = scheme.damping(1)[j] + scheme.damping(2)[k],
-                .courant_per_velocity = scheme.courant_per_velocity()},
-            j, k);
+      BELLOWS_INDEPENDENT
+      for (Index i = box.lower[0]; i < end; ++i) visit(i, j, k);
     }
   }
 }
 
-template <class T>
-std::array<T*, Fields::kSpectrumFields> rows_of(const std::vector<bellows::View<T>>& views, Index i,
-                                                Index j, Index k) {
-  std::array<T*, Fields::kSpectrumFields> rows{};
-  for (std::size_t n = 0; n < rows.size(); ++n) rows[n] = views[n].at(i, j, k);
-  return rows;
+BELLOWS_VECTORISED void step_all(const Leapfrog leapfrog) {
+  sweep(leapfrog.box,
+        [&](Index i, Index j, Index k) __attribute__((always_inline)) { leapfrog.step(i, j, k); });
 }
 
-SpectrumWeights interleaved(const Spectrum& values) {
-  SpectrumWeights result{};
-  for (std::size_t f = 0; f < values.size(); ++f) {
-    result[2 * f] = static_cast<float>(values[f].real());
-    result[2 * f + 1] = static_cast<float>(values[f].imag());
-  }
-  return result;
+BELLOWS_VECTORISED void add_to_spectrum(const Box box, const View<const float> pressure,
+                                        const View<float> real, const View<float> imaginary,
+                                        Complex phasor) {
+  const auto cosine = static_cast<float>(phasor.real());
+  const auto sine = static_cast<float>(phasor.imag());
+  sweep(box, [&](Index i, Index j, Index k) {
+    real(i, j, k) += cosine * pressure(i, j, k);
+    imaginary(i, j, k) += sine * pressure(i, j, k);
+  });
 }
 
-/// A forward step in which `adjust(row, j, k)` may first point each row at other velocities.
-template <class Adjust>
-void step_forward(const Scheme& scheme, const Fields& fields, Tile& tile, Adjust adjust) {
-  const auto phasors = interleaved(scheme.phasors(static_cast<double>(tile.globals().time)));
-  std::vector<bellows::View<float>> spectrum;
-  for (const Field field : fields.spectrum) spectrum.push_back(tile.write(field));
-  const Index i = tile.box().lower[0];
-  for_each_row(scheme, fields, tile, [&](Row row, Index j, Index k) {
-    adjust(row, j, k);
-    forward_row(row, phasors, rows_of(spectrum, i, j, k));
+BELLOWS_VECTORISED void add_to_gradient(const Leapfrog leapfrog, const View<const float> real,
+                                        const View<const float> imaginary, Complex factor,
+                                        const View<float> gradient) {
+  const auto cosine = static_cast<float>(2 * factor.real());
+  const auto sine = static_cast<float>(2 * factor.imag());
+  sweep(leapfrog.box, [&](Index i, Index j, Index k) {
+    const float acceleration = cosine * real(i, j, k) - sine * imaginary(i, j, k);
+    gradient(i, j, k) += acceleration * leapfrog.pressure(i, j, k) /
+                         (leapfrog.courant_squared(i, j, k) * leapfrog.velocity(i, j, k));
   });
 }
 
 }  // namespace
 
-void Wave::forward(Tile& tile, const Triple& source) const {
-  step_forward(scheme_, fields_, tile, [](Row&, Index, Index) {});
+void Wave::shoot(Tile& tile, const Triple& source, View<const float> velocity) const {
+  const Leapfrog leapfrog(scheme_, fields_, tile, velocity);
+  step_all(leapfrog);
+  const Index time = tile.globals().time;
+  const Spectrum phasors = scheme_.phasors(static_cast<double>(time));
+  for (std::size_t f = 0; f < phasors.size(); ++f) {
+    add_to_spectrum(tile.box(), leapfrog.pressure, tile.write(fields_.spectrum[2 * f]),
+                    tile.write(fields_.spectrum[2 * f + 1]), phasors[f]);
+  }
   const auto [i, j, k] = source;
-  if (!tile.box().contains(i, j, k)) return;
-  inject(tile, source, tile.read(fields_.velocity)(i, j, k), scheme_.wavelet(tile.globals().time));
+  if (tile.box().contains(i, j, k)) inject(tile, source, velocity(i, j, k), scheme_.wavelet(time));
+}
+
+void Wave::forward(Tile& tile, const Triple& source) const {
+  shoot(tile, source, tile.read(fields_.velocity));
 }
 
 void Wave::observe(Tile& tile, const Triple& source, const SyntheticEarth& earth) const {
   const Box box = tile.box();
-  std::vector<float> velocity(box.size(0));
-  step_forward(scheme_, fields_, tile, [&](Row& row, Index j, Index k) {
-    for (Index n = 0; n < row.cells; ++n) velocity[n] = earth.velocity(box.lower[0] + n, j, k);
-    row.velocity = velocity.data();
-  });
-  const auto [i, j, k] = source;
-  if (!box.contains(i, j, k)) return;
-  inject(tile, source, earth.velocity(i, j, k), scheme_.wavelet(tile.globals().time));
+  std::vector<float> cells(box.cells());
+  const View<float> velocity(cells.data(), box.lower, box.size(0), box.size(0) * box.size(1));
+  sweep(box, [&](Index i, Index j, Index k) { velocity(i, j, k) = earth.velocity(i, j, k); });
+  shoot(tile, source, velocity);
 }
 
 void Wave::adjoint(Tile& tile) const {
-  // Re(a * b) is the dot product of conj(a) with b, taken as pairs of reals.
-  Spectrum factors = scheme_.phasors(static_cast<double>(tile.globals().time));
+  const Leapfrog leapfrog(scheme_, fields_, tile, tile.read(fields_.velocity));
+  step_all(leapfrog);
+  const Spectrum phasors = scheme_.phasors(static_cast<double>(tile.globals().time));
   const Spectrum difference = scheme_.second_difference();
-  for (int f = 0; f < kFrequencies; ++f) factors[f] = std::conj(factors[f] * difference[f]);
-  const auto weights = interleaved(factors);
-
-  std::vector<bellows::View<const float>> spectrum;
-  for (const Field field : fields_.spectrum) spectrum.push_back(tile.read(field));
-  const auto gradient = tile.write(fields_.gradient);
-  const Index i = tile.box().lower[0];
-  for_each_row(scheme_, fields_, tile, [&](const Row& row, Index j, Index k) {
-    adjoint_row(row, weights, rows_of(spectrum, i, j, k), gradient.at(i, j, k));
-  });
+  for (std::size_t f = 0; f < phasors.size(); ++f) {
+    add_to_gradient(leapfrog, tile.read(fields_.spectrum[2 * f]),
+                    tile.read(fields_.spectrum[2 * f + 1]), phasors[f] * difference[f],
+                    tile.write(fields_.gradient));
+  }
 }
 
 void Wave::inject(Tile& tile, const Triple& cell, float velocity, double amplitude) const {

@@ -1,0 +1,120 @@
+"""Kestrel's files and options."""
+
+import os
+import re
+import subprocess
+import sys
+import time
+
+import h5py
+import numpy as np
+import pytest
+from harness.programs import ROOT, program
+from harness.seismic import write_model, write_uniform_shots
+
+SHAPE = (17, 20, 24)
+MODEL = np.random.default_rng(1).uniform(1900, 2100, SHAPE)
+WHOLE_ITERATION = "--grid", "16,16,32", "--shots", 1, "--steps", 900
+
+
+def kestrel(*args, **environment):
+    command = program("kestrel", *args)
+    return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
+
+
+def output(*args, **environment):
+    result = kestrel(*args, **environment)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def shots_in(path, receivers=((19, 4, 5), (18, 15, 12), (5, 16, 3))):
+    return write_uniform_shots(path, [(4, 5, 6), (12, 3, 13)], receivers, 2050, 20, 0.3)
+
+
+def test_segy_and_hdf5_give_the_same_inversion(tmp_path):
+    def invert(model, shots):
+        options = "--model", model, "--observed", shots, "--iterations", 1
+        return output(*options, BELLOWS_TILE="9,8,7")
+
+    model = write_model(tmp_path / "model.h5", MODEL)
+    expected = invert(model, shots_in(tmp_path / "shots.h5"))
+    assert "grid=24,20,17" in expected and "shots=2" in expected
+    shots = shots_in(tmp_path / "shots.sgy")
+    assert invert(write_model(tmp_path / "model.sgy", MODEL), shots) == expected
+
+    converter = ROOT / "apps" / "kestrel" / "models.py"
+    subprocess.run([sys.executable, converter, model, tmp_path / "converted.sgy"], check=True)
+    assert invert(tmp_path / "converted.sgy", shots) == expected
+
+
+def cut(path, count):
+    path.write_bytes(path.read_bytes()[:-count])
+    return path
+
+
+def reshaped(path, dataset, shape):
+    with h5py.File(path, "r+") as file:
+        del file[dataset]
+        file[dataset] = np.ones(shape)
+    return path
+
+
+def model_in(path):
+    return write_model(path, MODEL)
+
+
+BAD_FILES = {
+    "missing model": ("--model", ".h5", lambda path: path, "missing"),
+    "missing shots": ("--observed", ".sgy", lambda path: path, "missing"),
+    "short hdf5": ("--model", ".h5", lambda path: cut(model_in(path), 100), "truncated"),
+    "short trace": ("--model", ".sgy", lambda path: cut(model_in(path), 5), "truncated"),
+    "short line": ("--model", ".sgy", lambda path: cut(model_in(path), 240 + 4 * 17), "truncated"),
+    "short shots": ("--observed", ".sgy", lambda path: cut(shots_in(path), 5), "truncated"),
+    "flat": ("--model", ".h5", lambda path: write_model(path, MODEL[0]), "3 dimensions"),
+    "other grid": ("--model", ".h5", lambda path: write_model(path, MODEL[1:]), "24,20,16"),
+    "km/s": ("--model", ".h5", lambda path: write_model(path, MODEL / 1000), "--velocity-range"),
+    "few rows": ("--observed", ".h5", lambda p: reshaped(shots_in(p), "source", (2, 3)), "shape"),
+    "off the grid": ("--observed", ".h5", lambda path: shots_in(path, [(24, 0, 0)]), "240,0,0"),
+}
+
+
+@pytest.mark.parametrize("case", BAD_FILES)
+def test_a_bad_file_is_refused_before_there_is_a_job(job, tmp_path, case):
+    option, suffix, make, complaint = BAD_FILES[case]
+    files = {"--model": model_in(tmp_path / "good.h5"), option: make(tmp_path / f"bad{suffix}")}
+    options = [word for pair in files.items() for word in pair]
+    command = program("kestrel", "--grid", "24,20,17", *options)
+    assert complaint in job.refused("create", "--", *command, nodes=1)
+    assert not (job.path / "settings.json").exists()
+
+
+@pytest.mark.parametrize("noise", [(), ("--noise", 7)])
+def test_every_phase_is_pure_and_ignores_pace_and_skew(noise):
+    plain = output(*WHOLE_ITERATION, *noise, BELLOWS_CHECK="1")
+    assert np.isfinite(float(re.search(r"iteration 0 misfit (\S+)", plain)[1]))
+    assert output(*WHOLE_ITERATION, *noise, "--skew") == plain
+    paced = "--skew", "--pace", 0.0002
+    assert output(*WHOLE_ITERATION, *noise, *paced, KESTREL_SLOWDOWN="2") == plain
+
+
+def test_a_paced_superstep_takes_at_least_its_cost():
+    began = time.monotonic()
+    output("--grid", "32,32,32", "--steps", 5, "--pace", 0.1, "--skew", KESTREL_SLOWDOWN="2")
+    assert time.monotonic() - began >= 5 * 0.1 * 2
+
+
+def test_noise_fills_the_stated_size_and_changes_every_field(new_job):
+    def fields_after(steps):
+        job = new_job()
+        job.run(1, program("kestrel", "--state-mib", 4, "--noise", 1, "--steps", steps))
+        job.digest()
+        assert job.events.wait("finished")["step"] == steps
+        job.command("export", job.folder / "fields.h5")
+        with h5py.File(job.folder / "fields.h5") as file:
+            return [data[...] for data in file.values() if getattr(data, "ndim", 0) == 3]
+
+    before, after = fields_after(3), fields_after(4)
+    assert sum(field.nbytes for field in after) == pytest.approx(4 * 2**20, rel=0.02)
+    for old, new in zip(before, after):
+        assert np.mean(old != new) > 0.99 and len(np.unique(new)) > 0.98 * new.size
