@@ -19,6 +19,8 @@ namespace {
 using Shape = std::vector<hsize_t>;
 
 constexpr hsize_t kListChunkBytes = 64 << 10;
+constexpr std::size_t kCacheBytesPerField = 20 << 20;
+constexpr std::size_t kCacheSlots = 10007;
 
 /// The slowest dimension first, as HDF5 has it.
 Shape reversed(const grid::Tiling::Triple& triple, int dimensions) {
@@ -148,6 +150,8 @@ void write_file(store::CheckpointReader& checkpoint, const std::filesystem::path
   const Handle access(H5Pcreate(H5P_FILE_ACCESS));
   // The oldest format allows no attribute over 64 KiB, and globals can be larger.
   checked(H5Pset_libver_bounds(*access, H5F_LIBVER_V18, H5F_LIBVER_V18));
+  // Uneven tiles straddle chunks, and a chunk that does not fit the cache is written row by row.
+  checked(H5Pset_cache(*access, 0, kCacheSlots, kCacheBytesPerField, 0.75));
   Handle file(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, *access));
 
   const Step step = checkpoint.manifest().cursor().step();
