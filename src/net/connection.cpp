@@ -200,7 +200,7 @@ bool Connection::take_hello(std::string_view frame) {
 }
 
 bool Connection::take_message(std::string_view frame) {
-  Arrival arrival{peer_, {}};
+  Arrival arrival{peer_, lane_, {}};
   if (!parse(frame, arrival.message)) return false;
   station_.events.emplace_back(std::move(arrival));
   return true;

@@ -12,6 +12,7 @@ namespace bellows::net {
 
 struct Arrival {
   wire::Peer from;
+  wire::Lane lane = wire::Lane::kControl;
   wire::Message message;
 };
 

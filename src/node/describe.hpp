@@ -20,4 +20,9 @@ struct Description {
 Description describe_program(const std::vector<std::string>& command, const std::string& directory,
                              const std::vector<std::int64_t>& tile, std::uint32_t nodes);
 
+/// How describe_program() and the program talk. The variable holds the tile's extent as "X,Y,Z", or
+/// nothing. The answer is a wire::Settings with only a schema and a binary hash.
+inline constexpr const char* kDescribeVariable = "BELLOWS_DESCRIBE";
+inline constexpr int kDescriptionDescriptor = 3;
+
 }  // namespace bellows::node

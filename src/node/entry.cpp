@@ -1,13 +1,54 @@
 #include "node/entry.hpp"
 
+#include <cstdio>
+#include <cstdlib>
+#include <optional>
+#include <string>
 #include <utility>
 
+#include "base/check.hpp"
+#include "grid/program.hpp"
+#include "node/describe.hpp"
+#include "node/machine.hpp"
+#include "node/options.hpp"
+#include "node/process.hpp"
 #include "node/solo.hpp"
 
 namespace bellows::node {
+namespace {
 
-int run_program(std::shared_ptr<const grid::Definition> definition) {
+// The variable is removed, so that a program which this one starts does not take it for its own.
+std::optional<std::string> take_variable(const char* name) {
+  const char* value = std::getenv(name);
+  if (value == nullptr) return std::nullopt;
+  std::string taken = value;
+  unsetenv(name);
+  return taken;
+}
+
+// A complaint goes out bare, because describe_program() passes it on as its own.
+int describe_self(const grid::Definition& definition, const std::string& tile) try {
+  wire::Settings answer;
+  *answer.mutable_schema() = grid::describe(
+      definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
+  answer.set_binary_hash(binary_hash());
+  return answer.SerializeToFileDescriptor(kDescriptionDescriptor) ? EXIT_SUCCESS : EXIT_FAILURE;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+
+int run_program(std::shared_ptr<const grid::Definition> definition) try {
+  if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
+  if (const auto options = take_variable(kNodeVariable)) {
+    return run_node(std::move(definition), decode_options(*options));
+  }
   return run_solo(std::move(definition));
+} catch (const std::exception& error) {
+  fmt::print(stderr, "bellows: {}\n", error.what());
+  return EXIT_FAILURE;
 }
 
 }  // namespace bellows::node

@@ -1,0 +1,124 @@
+#include "node/describe.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <chrono>
+#include <csignal>
+#include <cstring>
+#include <optional>
+#include <thread>
+
+#include "base/check.hpp"
+#include "base/types.hpp"
+
+namespace bellows::node {
+namespace {
+
+// Long enough for a program to check its input files on a busy shared disk.
+constexpr std::chrono::seconds kTimeout{300};
+constexpr std::size_t kMaxAnswerBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxComplaintBytes = 500;
+
+/// A file in memory for the program to write to. Unlike a pipe, it never makes the program wait.
+class Capture {
+ public:
+  Capture() : file_(memfd_create("describe", MFD_CLOEXEC)) {
+    if (file_ < 0) throw Error("cannot make a file in memory: {}", std::strerror(errno));
+  }
+  ~Capture() { close(file_); }
+  Capture(const Capture&) = delete;
+  Capture& operator=(const Capture&) = delete;
+
+  int descriptor() const { return file_; }
+
+  Bytes read(std::size_t max_bytes) const {
+    Bytes bytes(max_bytes, '\0');
+    bytes.resize(std::max<ssize_t>(0, pread(file_, bytes.data(), bytes.size(), 0)));
+    return bytes;
+  }
+
+ private:
+  int file_;
+};
+
+std::vector<char*> c_strings(std::vector<std::string>& words) {
+  std::vector<char*> pointers;
+  for (std::string& word : words) pointers.push_back(word.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+pid_t spawn(std::vector<std::string> command, const std::string& directory, const std::string& tile,
+            const Capture& complaints, const Capture& answer) {
+  std::vector<std::string> environment = {fmt::format("{}={}", kDescribeVariable, tile)};
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, complaints.descriptor(), STDERR_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, answer.descriptor(), kDescriptionDescriptor);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  if (!directory.empty()) posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
+  pid_t child = 0;
+  const int error = posix_spawn(&child, command.front().c_str(), &actions, nullptr,
+                                c_strings(command).data(), c_strings(environment).data());
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw Error("cannot run {}: {}", command.front(), std::strerror(error));
+  return child;
+}
+
+// Gives the wait status, or nothing if the child had to be killed.
+std::optional<int> wait_for(pid_t child) {
+  const auto give_up = std::chrono::steady_clock::now() + kTimeout;
+  int status = 0;
+  while (waitpid(child, &status, WNOHANG) == 0) {
+    if (std::chrono::steady_clock::now() > give_up) {
+      kill(child, SIGKILL);
+      waitpid(child, &status, 0);
+      return std::nullopt;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return status;
+}
+
+std::string as_one_line(std::string text) {
+  std::ranges::replace(text, '\n', ' ');
+  text.erase(text.find_last_not_of(' ') + 1);
+  return text;
+}
+
+}  // namespace
+
+Description describe_program(const std::vector<std::string>& command, const std::string& directory,
+                             const std::vector<std::int64_t>& tile, std::uint32_t) {
+  BELLOWS_CHECK(!command.empty());
+  const std::string& program = command.front();
+  const Capture complaints;
+  const Capture answer;
+  const std::optional<int> status = wait_for(
+      spawn(command, directory, fmt::format("{}", fmt::join(tile, ",")), complaints, answer));
+  if (!status) throw Error("{} did not reach program.run() in {} s", program, kTimeout.count());
+
+  if (*status != 0) {
+    const std::string complaint = as_one_line(complaints.read(kMaxComplaintBytes));
+    if (!complaint.empty()) throw Error("{}", complaint);
+    if (WIFSIGNALED(*status)) throw Error("{} died: {}", program, strsignal(WTERMSIG(*status)));
+    throw Error("{} exited with status {}", program, WEXITSTATUS(*status));
+  }
+  wire::Settings settings;
+  if (!settings.ParseFromString(answer.read(kMaxAnswerBytes)) || !settings.has_schema()) {
+    throw Error("{} is not a Bellows program, or ended before it called program.run()", program);
+  }
+  return {settings.schema(), settings.binary_hash()};
+}
+
+}  // namespace bellows::node

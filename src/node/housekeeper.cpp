@@ -1,0 +1,46 @@
+#include "node/housekeeper.hpp"
+
+#include <chrono>
+#include <condition_variable>
+#include <mutex>
+
+namespace bellows::node {
+namespace {
+
+constexpr std::chrono::milliseconds kChoresEvery{500};
+
+}  // namespace
+
+Housekeeper::Housekeeper(const Options& options, const std::string& job_id)
+    : memory_(options.memory_bytes) {
+  if (!options.metrics.empty()) metrics_.emplace(options.metrics, job_id, options.name);
+  if (!options.trace.empty()) trace_.emplace(options.trace, options.name);
+  thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+}
+
+Housekeeper::~Housekeeper() {
+  finish();
+}
+
+void Housekeeper::finish() {
+  thread_ = {};
+  write_files();
+}
+
+void Housekeeper::work(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any alarm;
+  while (!alarm.wait_for(lock, stop, kChoresEvery, [&] { return stop.stop_requested(); })) {
+    memory_.check();
+    write_files();
+  }
+}
+
+// A job does not fail for want of its metrics, so errors after the start are passed over.
+void Housekeeper::write_files() {
+  if (metrics_) metrics_->flush();
+  if (trace_) trace_->flush();
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <thread>
+
+#include "node/memory.hpp"
+#include "node/metrics.hpp"
+#include "node/options.hpp"
+#include "node/trace.hpp"
+
+namespace bellows::node {
+
+/// A thread for the chores that may block, and that the protocol does not know of: giving memory
+/// back, and writing the metrics and the trace.
+class Housekeeper {
+ public:
+  /// Throws Error.
+  Housekeeper(const Options& options, const std::string& job_id);
+  ~Housekeeper();
+
+  /// Null unless the options ask for them.
+  Metrics* metrics() { return metrics_ ? &*metrics_ : nullptr; }
+  Trace* trace() { return trace_ ? &*trace_ : nullptr; }
+
+  /// Ends the thread, and writes the files a last time.
+  void finish();
+
+ private:
+  void work(const std::stop_token& stop);
+  void write_files();
+
+  MemoryGovernor memory_;
+  std::optional<Metrics> metrics_;
+  std::optional<Trace> trace_;
+  std::jthread thread_;
+};
+
+}  // namespace bellows::node

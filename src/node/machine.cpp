@@ -1,0 +1,112 @@
+#include "node/machine.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <climits>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+
+namespace bellows::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::uint32_t usable_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::max(1U, std::thread::hardware_concurrency());
+}
+
+// A scheduler often limits a group above the process's own, so each ancestor counts.
+std::uint64_t least_limit(const fs::path& root, fs::path group, const char* file,
+                          std::uint64_t least) {
+  for (;; group = group.parent_path()) {
+    std::uint64_t limit = 0;
+    if (std::ifstream(root / group / file) >> limit) least = std::min(least, limit);
+    if (group.empty()) return least;
+  }
+}
+
+std::uint64_t usable_memory() {
+  auto least = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    const fs::path group = line.substr(line.find('/') + 1);
+    if (line.starts_with("0::/")) {
+      least = least_limit("/sys/fs/cgroup", group, "memory.max", least);
+    } else if (line.find(":memory:/") != std::string::npos) {
+      least = least_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes", least);
+    }
+  }
+  return least;
+}
+
+template <class Clock>
+Seconds seconds_of() {
+  return std::chrono::duration<Seconds>(Clock::now().time_since_epoch()).count();
+}
+
+}  // namespace
+
+Seconds steady_seconds() {
+  return seconds_of<std::chrono::steady_clock>();
+}
+
+Seconds unix_seconds() {
+  return seconds_of<std::chrono::system_clock>();
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+Options with_defaults(Options options) {
+  if (options.name.empty()) options.name = fmt::format("{}-{}", host_name(), getpid());
+  if (options.host_id.empty()) options.host_id = host_name();
+  if (options.threads == 0) options.threads = usable_cores();
+  if (options.memory_bytes == 0) options.memory_bytes = usable_memory();
+  if (options.scratch.empty()) {
+    const char* temporary = std::getenv("TMPDIR");
+    options.scratch = temporary != nullptr && *temporary != '\0' ? temporary : "/tmp";
+  }
+  return options;
+}
+
+std::uint64_t binary_hash() {
+  std::ifstream file("/proc/self/exe", std::ios::binary);
+  Bytes block(std::size_t{64} << 10, '\0');
+  std::uint64_t hash = 0;
+  while (file.read(block.data(), std::ssize(block)).gcount() > 0) {
+    hash = hash_bytes({block.data(), static_cast<std::size_t>(file.gcount())}, hash);
+  }
+  if (!file.eof()) throw Error("cannot read the program's own file, to check it against the job's");
+  return hash;
+}
+
+std::uint64_t resident_bytes() {
+  std::uint64_t mapped_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
+void raise_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/types.hpp"
+#include "node/options.hpp"
+
+// What a process can learn of itself and its machine.
+
+namespace bellows::node {
+
+Seconds steady_seconds();
+Seconds unix_seconds();
+
+std::string host_name();
+
+/// Fills in the name, host, threads, memory and scratch, where they are not given.
+Options with_defaults(Options options);
+
+/// Of the running program's file. Throws Error.
+std::uint64_t binary_hash();
+
+std::uint64_t resident_bytes();
+
+/// Lifts the limit on open files as far as is allowed: a coordinator hears from every newcomer.
+void raise_file_limit();
+
+}  // namespace bellows::node

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.hpp"
+
+namespace bellows::node {
+
+/// How much of --memory is for tiles and saved copies. The rest is for the process itself.
+std::uint64_t tile_budget(std::uint64_t memory_bytes);
+
+/// Makes the process's size follow what it has allocated. While there is room to spare, malloc
+/// keeps freed tiles for reuse, which saves faulting their pages in again at every save. Near the
+/// limit they go back to the system at once.
+class MemoryGovernor {
+ public:
+  explicit MemoryGovernor(std::uint64_t memory_bytes);
+
+  /// To be called a few times a second, off the protocol's thread.
+  void check();
+
+ private:
+  bool is_tight() const;
+
+  const std::uint64_t memory_bytes_;
+  bool tight_;
+  Seconds trimmed_at_ = 0;
+};
+
+}  // namespace bellows::node

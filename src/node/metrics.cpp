@@ -1,0 +1,115 @@
+#include "node/metrics.hpp"
+
+#include <prometheus/collectable.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <fstream>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "base/check.hpp"
+
+namespace bellows::node {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+
+MetricFamily gauge(const std::string& name, const char* help, std::uint64_t value) {
+  ClientMetric metric;
+  metric.gauge.value = static_cast<double>(value);
+  return {"bellows_" + name, help, MetricType::Gauge, {metric}};
+}
+
+MetricFamily sent_bytes(const wire::Traffic& sent) {
+  MetricFamily family{"bellows_sent_bytes_total", "Grid data sent, by purpose.",
+                      MetricType::Counter};
+  for (const auto& [purpose, bytes] : {std::pair{"halo", sent.halo_bytes()},
+                                       {"follow", sent.follow_bytes()},
+                                       {"seed", sent.seed_bytes()},
+                                       {"save", sent.save_bytes()}}) {
+    ClientMetric& metric = family.metric.emplace_back();
+    metric.label = {{"purpose", purpose}};
+    metric.counter.value = static_cast<double>(bytes);
+  }
+  return family;
+}
+
+}  // namespace
+
+class Metrics::Latest final : public prometheus::Collectable {
+ public:
+  explicit Latest(std::vector<ClientMetric::Label> labels) : labels_(std::move(labels)) {}
+
+  void set(std::vector<MetricFamily> families) {
+    for (MetricFamily& family : families) {
+      for (ClientMetric& metric : family.metric) {
+        metric.label.insert(metric.label.begin(), labels_.begin(), labels_.end());
+      }
+    }
+    const std::lock_guard lock(mutex_);
+    families_ = std::move(families);
+  }
+
+  std::vector<MetricFamily> Collect() const override {
+    const std::lock_guard lock(mutex_);
+    return families_;
+  }
+
+ private:
+  const std::vector<ClientMetric::Label> labels_;
+  mutable std::mutex mutex_;
+  std::vector<MetricFamily> families_;
+};
+
+Metrics::Metrics(const std::string& target, const std::string& job_id, const std::string& node)
+    : latest_(std::make_shared<Latest>(
+          std::vector<ClientMetric::Label>{{"job_id", job_id}, {"node", node}})) {
+  if (target.find('/') != std::string::npos || target.find(':') == std::string::npos) {
+    file_ = target;
+    if (!flush()) throw Error("cannot write metrics to {}", target);
+    return;
+  }
+  try {
+    server_ = std::make_unique<prometheus::Exposer>(target, 1);
+  } catch (const std::exception&) {
+    throw Error("cannot serve metrics on {}: the port is taken, or the address is not ours",
+                target);
+  }
+  server_->RegisterCollectable(latest_);
+}
+
+Metrics::~Metrics() = default;
+
+void Metrics::update(const protocol::NodeGauges& gauges, const store::Shelf& shelf) {
+  latest_->set({
+      gauge("step", "Supersteps done, as far as this node knows.", gauges.step),
+      gauge("layout", "The number of the layout in force.", gauges.layout),
+      gauge("tiles", "Tiles that this node owns.", gauges.tiles),
+      gauge("shadows", "Tiles that this node follows as their future owner.", gauges.shadows),
+      gauge("transfers", "Copies under way on the bulk lane.", gauges.transfers),
+      gauge("window_bytes", "What the bulk lane may have in flight to here.", gauges.window_bytes),
+      gauge("coordinating", "One if this node is the coordinator.", gauges.coordinating ? 1 : 0),
+      gauge("saved_memory_bytes", "Saved copies held in memory.", shelf.bytes_in_memory()),
+      gauge("saved_disk_bytes", "Saved copies spilled to disk.", shelf.bytes_on_disk()),
+      sent_bytes(gauges.sent),
+  });
+}
+
+bool Metrics::flush() {
+  if (file_.empty()) return true;
+  const std::filesystem::path draft = file_.string() + ".draft";
+  if (!(std::ofstream(draft) << prometheus::TextSerializer().Serialize(latest_->Collect())
+                             << std::flush)) {
+    return false;
+  }
+  std::error_code error;
+  std::filesystem::rename(draft, file_, error);
+  return !error;
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,29 @@
+#include "node/options.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.hpp"
+
+namespace bellows::node {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Options, job, name, listen, bulk_listen, host_id,
+                                                rack, scratch, threads, memory_bytes, link_mbit,
+                                                preemptible, metrics, trace)
+
+std::string encode_options(const Options& options) {
+  try {
+    return nlohmann::json(options).dump();
+  } catch (const nlohmann::json::exception&) {
+    throw Error("a node's names and paths must be valid UTF-8");
+  }
+}
+
+Options decode_options(std::string_view text) {
+  try {
+    return nlohmann::json::parse(text).get<Options>();
+  } catch (const nlohmann::json::exception&) {
+    throw Error("{} is malformed; start nodes with `bellows node`", kNodeVariable);
+  }
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,190 @@
+#include "node/process.hpp"
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <utility>
+
+#include "base/check.hpp"
+#include "grid/program.hpp"
+#include "net/tcp.hpp"
+#include "node/housekeeper.hpp"
+#include "node/machine.hpp"
+#include "node/process_world.hpp"
+#include "node/scratch.hpp"
+#include "node/signals.hpp"
+#include "store/posix_disk.hpp"
+#include "store/settings.hpp"
+
+namespace bellows::node {
+namespace {
+
+using protocol::Outcome;
+
+constexpr Seconds kReleaseWithin = 120;
+constexpr Seconds kMetricsEvery = 0.5;
+constexpr Seconds kWaitForTasksAtExit = 0.05;
+
+// A fenced node lets its tasks end before it rejoins, so that it never holds two sets of tiles.
+constexpr Seconds kWaitForTasksToRejoin = 600;
+
+const char* const kInterrupted = "interrupted again, so this node left without being released";
+
+wire::Settings settings_for_this_binary(store::Disk& job_disk, const std::string& job) {
+  const std::optional<wire::Settings> settings = store::read_settings(job_disk);
+  if (!settings) throw Error("{} holds no job; make one with `bellows create`", job);
+  if (settings->binary_hash() != binary_hash()) {
+    throw Error(
+        "this is not the binary that the job was created with; all nodes must run that one");
+  }
+  return *settings;
+}
+
+// SPDLOG_LEVEL=debug adds each broken connection to the log.
+std::shared_ptr<spdlog::logger> make_log(const std::string& name) {
+  spdlog::cfg::load_env_levels();
+  auto log = spdlog::stderr_logger_mt(name);
+  log->set_pattern("%Y-%m-%d %H:%M:%S.%e %n: %v");
+  return log;
+}
+
+/// What a node keeps from one incarnation to the next.
+class Process {
+ public:
+  Process(std::shared_ptr<const grid::Definition> definition, const Options& options)
+      : doorbell_(catch_signals()),
+        options_(with_defaults(options)),
+        credentials_(net::load_credentials(options.job)),
+        job_disk_(store::posix_disk(options.job)),
+        settings_(settings_for_this_binary(*job_disk_, options.job)),
+        engine_(grid::make_engine(std::move(definition), settings_.schema())),
+        log_(make_log(options_.name)),
+        scratch_(options_.scratch),
+        housekeeper_(options_, settings_.job_id()) {}
+
+  int run() {
+    while (true) {
+      if (const std::optional<int> code = live_once()) return *code;
+    }
+  }
+
+ private:
+  /// One incarnation. Gives an exit code, unless there is to be another.
+  std::optional<int> live_once() {
+    net::TcpOptions tcp = net::tcp_options(credentials_, settings_);
+    tcp.listen = options_.listen;
+    tcp.bulk_listen = options_.bulk_listen;
+    tcp.doorbell = &doorbell_;
+    std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
+    const auto shelf = std::make_shared<store::Shelf>(store::posix_disk(scratch_.path()),
+                                                      tile_budget(options_.memory_bytes));
+    protocol::NodeConfig config{settings_,
+                                introduce(tcp.id, transport->address()),
+                                settings_.binary_hash(),
+                                engine_,
+                                job_disk_,
+                                shelf};
+    ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads},
+                       std::move(transport),
+                       std::make_unique<ledger::Etcd>(options_.job, settings_));
+    protocol::Node node(world, std::move(config));
+
+    Outcome outcome = drive(world, node, *shelf);
+    world.shut_down();
+    if (outcome.kind == Outcome::Kind::kFenced) {
+      log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
+      const std::optional<std::string> obstacle = wait_to_rejoin(world);
+      if (!obstacle) return std::nullopt;
+      outcome = {Outcome::Kind::kFailed, *obstacle};
+    }
+    return leave(world, outcome);
+  }
+
+  wire::NodeInfo introduce(NodeId id, const std::string& address) const {
+    wire::NodeInfo info;
+    info.set_id(id);
+    info.set_name(options_.name);
+    info.set_address(address);
+    info.set_host(options_.host_id);
+    info.set_rack(options_.rack);
+    info.set_pid(getpid());
+    info.set_threads(options_.threads);
+    info.set_memory_bytes(tile_budget(options_.memory_bytes));
+    info.set_link_bytes_per_s(options_.link_mbit * 1e6 / 8);
+    info.set_preemptible(options_.preemptible);
+    return info;
+  }
+
+  Outcome drive(ProcessWorld& world, protocol::Node& node, const store::Shelf& shelf) try {
+    Metrics* const metrics = housekeeper_.metrics();
+    Seconds metrics_due = 0;
+    bool demanded = false;
+    while (!world.outcome()) {
+      if (interrupted_twice()) return {Outcome::Kind::kFailed, kInterrupted};
+      if (const auto at = release_demanded_at(); at && !std::exchange(demanded, true)) {
+        node.demand_release(std::max(Seconds{0}, *at + kReleaseWithin - world.now()));
+        continue;
+      }
+      const Seconds deadline = node.advance();
+      if (metrics != nullptr && (world.now() >= metrics_due || world.outcome())) {
+        metrics->update(node.gauges(), shelf);
+        metrics_due = world.now() + kMetricsEvery;
+      }
+      if (!world.outcome()) world.deliver(node, deadline);
+    }
+    return *world.outcome();
+  } catch (const std::exception& error) {
+    return {Outcome::Kind::kFailed, error.what()};
+  }
+
+  /// Gives the reason not to, if there is one.
+  static std::optional<std::string> wait_to_rejoin(ProcessWorld& world) {
+    const Seconds give_up = world.now() + kWaitForTasksToRejoin;
+    while (!world.wait_for_tasks(kWaitForTasksAtExit)) {
+      if (interrupted_twice()) return kInterrupted;
+      if (world.now() > give_up)
+        return "fenced off, and a kernel or a disk hangs; restart the node";
+    }
+    return std::nullopt;
+  }
+
+  int leave(ProcessWorld& world, const Outcome& outcome) {
+    const bool done = outcome.kind == Outcome::Kind::kDone;
+    const int code = done ? EXIT_SUCCESS : EXIT_FAILURE;
+    const bool idle = world.wait_for_tasks(kWaitForTasksAtExit);
+    if (done) {
+      log_->info(outcome.why);
+    } else {
+      fmt::print(stderr, "bellows: {}\n", outcome.why);
+    }
+    if (idle) return code;
+    housekeeper_.finish();
+    scratch_.remove();
+    std::fflush(nullptr);
+    std::_Exit(code);
+  }
+
+  const net::Doorbell& doorbell_;
+  const Options options_;
+  const net::Credentials credentials_;
+  const std::shared_ptr<store::Disk> job_disk_;
+  const wire::Settings settings_;
+  const std::shared_ptr<const grid::Engine> engine_;
+  const std::shared_ptr<spdlog::logger> log_;
+  const ScratchFolder scratch_;
+  Housekeeper housekeeper_;
+};
+
+}  // namespace
+
+int run_node(std::shared_ptr<const grid::Definition> definition, const Options& options) {
+  raise_file_limit();
+  return Process(std::move(definition), options).run();
+}
+
+}  // namespace bellows::node

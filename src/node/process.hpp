@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "bellows/detail/definition.hpp"
+#include "node/options.hpp"
+
+namespace bellows::node {
+
+/// Runs this process as a node of a job, one incarnation after another, until it is released or
+/// the job ends. Gives the exit code; but if a task is still running then, it exits the process
+/// itself, since the task may use what the caller is about to destroy. Throws Error if the node
+/// cannot start.
+int run_node(std::shared_ptr<const grid::Definition> definition, const Options& options);
+
+}  // namespace bellows::node

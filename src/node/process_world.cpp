@@ -1,0 +1,160 @@
+#include "node/process_world.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "node/machine.hpp"
+
+namespace bellows::node {
+namespace {
+
+// Kernels fill every core. A face that arrives must still be read, and a heartbeat sent, at once.
+constexpr int kBackgroundNiceness = 5;
+
+constexpr std::uint32_t kThreadsPerCopier = 4;
+constexpr std::uint32_t kMaxCopiers = 4;
+constexpr Seconds kDrainTimeout = 1;
+
+// A call that has queued for this long behind others that hang fails without being made.
+constexpr Seconds kStaleLedgerCall = 3;
+
+}  // namespace
+
+ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transport> transport,
+                           std::unique_ptr<ledger::Etcd> etcd)
+    : process_(process),
+      transport_(std::move(transport)),
+      etcd_(std::move(etcd)),
+      pools_{{{"compute", process.threads, kBackgroundNiceness},
+              {"copy", std::min(1 + process.threads / kThreadsPerCopier, kMaxCopiers), 0},
+              {"plan", 1, 0},
+              {"checkpoint", 1, kBackgroundNiceness},
+              {"history", 1, 0},
+              {"ledger", 1, 0}}} {}
+
+// ---- The loop
+
+void ProcessWorld::deliver(protocol::Node& node, Seconds deadline) {
+  for (net::Event& event : transport_->poll(deadline - now())) {
+    if (!outcome_) tell(node, event);
+  }
+  std::vector<std::function<void()>> completions;
+  {
+    const std::lock_guard lock(mutex_);
+    completions.swap(completions_);
+  }
+  for (std::function<void()>& completion : completions) {
+    if (!outcome_) std::exchange(completion, nullptr)();
+  }
+}
+
+void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
+  if (auto* arrival = std::get_if<net::Arrival>(&event)) {
+    if (process_.trace != nullptr) {
+      process_.trace->message(arrival->lane, Trace::Direction::kIn, arrival->message.ByteSizeLong(),
+                              now());
+    }
+    return node.receive(arrival->from, std::move(arrival->message));
+  }
+  const auto& failure = std::get<net::LinkFailure>(event);
+  if (std::exchange(last_link_failure_, failure.why) != failure.why) {
+    process_.log.debug("link to {}", failure.why);
+  }
+  node.link_failed(failure.node, failure.sign);
+}
+
+void ProcessWorld::complete(std::function<void()> completion) {
+  std::unique_lock lock(mutex_);
+  const bool first = completions_.empty();
+  completions_.push_back(std::move(completion));
+  lock.unlock();
+  if (first) process_.doorbell.ring();
+}
+
+void ProcessWorld::stop(protocol::Outcome outcome) {
+  if (!outcome_) outcome_ = std::move(outcome);
+}
+
+void ProcessWorld::shut_down() {
+  for (ThreadPool& pool : pools_) pool.cancel();
+  transport_->drain(kDrainTimeout);
+  transport_.reset();
+}
+
+bool ProcessWorld::wait_for_tasks(Seconds timeout) {
+  const Seconds deadline = now() + timeout;
+  return std::ranges::all_of(
+      pools_, [&](ThreadPool& pool) { return pool.wait_until_idle(deadline - now()); });
+}
+
+// ---- What the protocol asks for
+
+Seconds ProcessWorld::now() const {
+  return steady_seconds();
+}
+
+Seconds ProcessWorld::unix_time() const {
+  return unix_seconds();
+}
+
+void ProcessWorld::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
+  if (process_.trace != nullptr) {
+    process_.trace->message(lane, Trace::Direction::kOut, message.ByteSizeLong(), now());
+  }
+  transport_->send(to, lane, message);
+}
+
+void ProcessWorld::connect(const wire::Peer& to, wire::Lane lane) {
+  transport_->connect(to, lane);
+}
+
+void ProcessWorld::disconnect(NodeId node) {
+  transport_->disconnect(node);
+}
+
+void ProcessWorld::run(protocol::Task task) {
+  ThreadPool& pool = pools_[static_cast<std::size_t>(task.pool)];
+  pool.post([this, task = std::move(task)](const std::string& thread) mutable {
+    const Seconds start = now();
+    if (task.work) std::exchange(task.work, nullptr)();
+    const Seconds end = now();
+    if (process_.trace != nullptr) process_.trace->task(thread, task.name, task.tile, start, end);
+    complete([done = std::move(task.done), took = end - start] {
+      if (done) done(took);
+    });
+  });
+}
+
+void ProcessWorld::read_ledger(protocol::LedgerCallback callback) {
+  call_ledger([this] { return etcd_->read(); }, std::move(callback));
+}
+
+void ProcessWorld::swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
+                               protocol::LedgerCallback callback) {
+  call_ledger([this, expected = std::move(expected_stamp),
+               next = std::move(next)] { return etcd_->swap(expected, next); },
+              std::move(callback));
+}
+
+void ProcessWorld::call_ledger(std::function<std::optional<ledger::Entry>()> call,
+                               protocol::LedgerCallback callback) {
+  pools_.back().post([this, call = std::move(call), callback = std::move(callback),
+                      stale_at = now() + kStaleLedgerCall](const std::string&) mutable {
+    std::optional<ledger::Entry> entry;
+    if (now() < stale_at) {
+      entry = call();
+      if (std::exchange(ledger_away_, !entry) != !entry) {
+        log(entry ? "the ledger answers again" : "the ledger does not answer: " + etcd_->error());
+      }
+    }
+    complete([callback = std::move(callback), entry = std::move(entry)]() mutable {
+      callback(std::move(entry));
+    });
+  });
+}
+
+void ProcessWorld::log(const std::string& line) {
+  process_.log.info(line);
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ledger/etcd.hpp"
+#include "net/doorbell.hpp"
+#include "net/transport.hpp"
+#include "node/thread_pool.hpp"
+#include "node/trace.hpp"
+#include "protocol/node.hpp"
+#include "protocol/world.hpp"
+
+namespace bellows::node {
+
+/// The real World, for one incarnation. The thread that makes it is the protocol's.
+class ProcessWorld final : public protocol::World {
+ public:
+  /// What outlives an incarnation.
+  struct Process {
+    const net::Doorbell& doorbell;  ///< The one that the transport listens for.
+    spdlog::logger& log;
+    Trace* trace;  ///< May be null.
+    std::uint32_t threads;
+  };
+
+  ProcessWorld(const Process& process, std::unique_ptr<net::Transport> transport,
+               std::unique_ptr<ledger::Etcd> etcd);
+
+  /// Waits until something happens or `deadline` comes, and tells the node of it.
+  void deliver(protocol::Node& node, Seconds deadline);
+
+  /// Set once stop() has been called.
+  const std::optional<protocol::Outcome>& outcome() const { return outcome_; }
+
+  /// Drops the tasks that have not begun, sends what is queued, and closes the connections.
+  void shut_down();
+
+  /// Whether the tasks that were running have ended. The destructor would wait for them.
+  bool wait_for_tasks(Seconds timeout);
+
+  Seconds now() const override;
+  Seconds unix_time() const override;
+  void send(const wire::Peer& to, wire::Lane lane, wire::Message message) override;
+  void connect(const wire::Peer& to, wire::Lane lane) override;
+  void disconnect(NodeId node) override;
+  void run(protocol::Task task) override;
+  void read_ledger(protocol::LedgerCallback callback) override;
+  void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
+                   protocol::LedgerCallback callback) override;
+  void log(const std::string& line) override;
+  void stop(protocol::Outcome outcome) override;
+
+ private:
+  void tell(protocol::Node& node, net::Event& event);
+  void call_ledger(std::function<std::optional<ledger::Entry>()> call,
+                   protocol::LedgerCallback callback);
+
+  /// From any thread: has the protocol's thread call `completion`.
+  void complete(std::function<void()> completion);
+
+  const Process process_;
+  std::unique_ptr<net::Transport> transport_;
+  std::optional<protocol::Outcome> outcome_;
+  std::string last_link_failure_;
+
+  // For the ledger's thread alone.
+  const std::unique_ptr<ledger::Etcd> etcd_;
+  bool ledger_away_ = false;
+
+  std::mutex mutex_;
+  std::vector<std::function<void()>> completions_;
+
+  // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
+  std::array<ThreadPool, 6> pools_;
+};
+
+}  // namespace bellows::node

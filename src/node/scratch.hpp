@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+
+namespace bellows::node {
+
+/// A folder of this process's own, which goes when it does. A node that is killed cannot remove
+/// its folder, so the next one to start on that machine does.
+class ScratchFolder {
+ public:
+  /// Throws Error.
+  explicit ScratchFolder(const std::filesystem::path& parent);
+  ~ScratchFolder();
+  ScratchFolder(const ScratchFolder&) = delete;
+  ScratchFolder& operator=(const ScratchFolder&) = delete;
+
+  const std::filesystem::path& path() const { return path_; }
+
+  /// For a process that exits without running destructors.
+  void remove() const;
+
+ private:
+  std::filesystem::path path_;
+  int lock_ = -1;
+};
+
+}  // namespace bellows::node

@@ -1,0 +1,55 @@
+#include "node/signals.hpp"
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+
+#include "node/machine.hpp"
+
+namespace bellows::node {
+namespace {
+
+// A signal handler can reach nothing but globals.
+std::atomic<const net::Doorbell*> doorbell{nullptr};
+std::atomic<Seconds> demanded_at{0};
+std::atomic<int> interrupts{0};
+
+void on_signal(int number) {
+  const int saved_errno = errno;
+  Seconds never = 0;
+  demanded_at.compare_exchange_strong(never, steady_seconds());
+  if (number == SIGINT) ++interrupts;
+  doorbell.load()->ring();
+  errno = saved_errno;
+}
+
+}  // namespace
+
+const net::Doorbell& catch_signals() {
+  if (doorbell != nullptr) return *doorbell;
+  doorbell = new net::Doorbell;  // Never freed, since a signal can come during exit.
+
+  struct sigaction action{};
+  action.sa_handler = on_signal;
+  action.sa_flags = SA_RESTART;
+  sigset_t caught;
+  sigemptyset(&caught);
+  for (const int number : {SIGTERM, SIGINT}) {
+    sigaction(number, &action, nullptr);
+    sigaddset(&caught, number);
+  }
+  pthread_sigmask(SIG_UNBLOCK, &caught, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  return *doorbell;
+}
+
+std::optional<Seconds> release_demanded_at() {
+  const Seconds at = demanded_at;
+  return at > 0 ? std::optional(at) : std::nullopt;
+}
+
+bool interrupted_twice() {
+  return interrupts >= 2;
+}
+
+}  // namespace bellows::node

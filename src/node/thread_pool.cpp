@@ -1,0 +1,72 @@
+#include "node/thread_pool.hpp"
+
+#include <fmt/core.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <utility>
+
+namespace bellows::node {
+
+ThreadPool::ThreadPool(std::string name, std::size_t max_threads, int niceness)
+    : name_(std::move(name)), max_threads_(max_threads), niceness_(niceness) {}
+
+ThreadPool::~ThreadPool() {
+  cancel();
+}
+
+void ThreadPool::post(Job job) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (cancelled_) return;
+    jobs_.push_back(std::move(job));
+    if (running_ + jobs_.size() > threads_.size() && threads_.size() < max_threads_) {
+      threads_.emplace_back(&ThreadPool::work, this, fmt::format("{} {}", name_, threads_.size()));
+    }
+  }
+  posted_.notify_one();
+}
+
+void ThreadPool::cancel() {
+  std::deque<Job> dropped;
+  const std::lock_guard lock(mutex_);
+  cancelled_ = true;
+  dropped.swap(jobs_);
+  posted_.notify_all();
+}
+
+bool ThreadPool::wait_until_idle(Seconds timeout) {
+  std::unique_lock lock(mutex_);
+  return finished_.wait_for(lock, std::chrono::duration<Seconds>(timeout),
+                            [this] { return running_ == 0 && jobs_.empty(); });
+}
+
+void ThreadPool::work(const std::string& thread) {
+  pthread_setname_np(pthread_self(), thread.c_str());
+  const auto self = static_cast<id_t>(gettid());
+  setpriority(PRIO_PROCESS, self, getpriority(PRIO_PROCESS, self) + niceness_);
+  // A demand for release must not cut short a system call in someone's kernel.
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  sigaddset(&blocked, SIGTERM);
+  sigaddset(&blocked, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
+
+  std::unique_lock lock(mutex_);
+  while (true) {
+    posted_.wait(lock, [this] { return cancelled_ || !jobs_.empty(); });
+    if (cancelled_) return;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    ++running_;
+    lock.unlock();
+    std::exchange(job, nullptr)(thread);
+    lock.lock();
+    if (--running_ == 0) finished_.notify_all();
+  }
+}
+
+}  // namespace bellows::node

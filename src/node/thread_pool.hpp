@@ -1,0 +1,53 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/types.hpp"
+
+namespace bellows::node {
+
+/// Starts jobs in the order given, on threads that are made only when needed. The queue is as long
+/// as the protocol makes it, which is at most a few tasks for each tile.
+class ThreadPool {
+ public:
+  /// Is told the name of the thread that runs it.
+  using Job = std::function<void(const std::string& thread)>;
+
+  /// `niceness` is added to that of the threads.
+  ThreadPool(std::string name, std::size_t max_threads, int niceness);
+
+  /// Cancels, and waits for the jobs that are running.
+  ~ThreadPool();
+
+  void post(Job job);
+
+  /// Drops the jobs that have not begun, and any that are posted later.
+  void cancel();
+
+  /// Whether no job is running any longer, after at most `timeout`.
+  bool wait_until_idle(Seconds timeout);
+
+ private:
+  void work(const std::string& thread);
+
+  const std::string name_;
+  const std::size_t max_threads_;
+  const int niceness_;
+
+  std::mutex mutex_;
+  std::condition_variable posted_;
+  std::condition_variable finished_;
+  std::deque<Job> jobs_;
+  std::size_t running_ = 0;
+  bool cancelled_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace bellows::node
