@@ -20,3 +20,6 @@ endif()
 add_executable(grid-bench grid/grid_bench.cpp)
 target_link_libraries(grid-bench bellows_grid)
 target_compile_options(grid-bench PRIVATE -O3)
+
+add_executable(transport-cost transport/main.cpp)
+target_link_libraries(transport-cost PRIVATE bellows_net)

@@ -1,0 +1,170 @@
+#include "ledger/etcd.hpp"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <chrono>
+#include <future>
+#include <thread>
+
+#include "base/check.hpp"
+#include "ledger/gateway.hpp"
+#include "support/temp_folder.hpp"
+#include "unit/ledger/running_member.hpp"
+
+namespace bellows::ledger {
+namespace {
+
+using nlohmann::json;
+
+// Repeats a call until etcd answers, as the protocol does.
+template <class Call>
+auto insist(Call call) {
+  const auto give_up = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+  while (std::chrono::steady_clock::now() < give_up) {
+    if (auto answer = call()) return *answer;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  throw Error("etcd never answered");
+}
+
+Entry read(Etcd& etcd) {
+  return insist([&] { return etcd.read(); });
+}
+
+Entry swap(Etcd& etcd, const std::string& expected, const Entry& next) {
+  return insist([&] { return etcd.swap(expected, next); });
+}
+
+wire::Settings job_named(const std::string& id) {
+  wire::Settings settings;
+  settings.set_job_id(id);
+  return settings;
+}
+
+class EtcdTest : public ::testing::Test {
+ protected:
+  std::unique_ptr<RunningMember> start(const std::string& name,
+                                       const std::string& listen = "127.0.0.1") {
+    auto member = std::make_unique<RunningMember>(MemberOptions{job_.path(), name, listen});
+    wait_until_healthy(job_.path(), 60);
+    return member;
+  }
+
+  json id_of(const RunningMember& member) {
+    Access access = private_access(job_.path());
+    access.endpoints = [&] { return std::vector{member.endpoint()}; };
+    Gateway gateway(access);
+    return insist([&] {
+      return gateway.call("/v3/kv/range", {{"key", to_base64("any")}});
+    })["header"]["member_id"];
+  }
+
+  const testing::TempFolder job_;
+  const net::Credentials credentials_ = net::create_credentials(job_.path());
+  Etcd etcd_{job_.path(), job_named("one")};
+};
+
+RC_GTEST_PROP(Base64, RoundTrips, (const std::vector<char>& bytes)) {
+  const Bytes plain(bytes.begin(), bytes.end());
+  RC_ASSERT(from_base64(to_base64(plain)).value() == plain);
+}
+
+TEST_F(EtcdTest, SwapsOnlyFromTheExpectedStamp) {
+  EXPECT_FALSE(etcd_.read());
+  EXPECT_THAT(etcd_.error(), ::testing::HasSubstr("bellows ledger"));
+  const auto member = start("a");
+  const Bytes large = Bytes("\0\xff", 2) + Bytes(1'000'000, 'x');
+  EXPECT_EQ(read(etcd_).stamp, "");
+  EXPECT_EQ(swap(etcd_, "never", {"0", "no"}).stamp, "");
+  EXPECT_EQ(swap(etcd_, "", {"1", large}).stamp, "1");
+  EXPECT_TRUE(swap(etcd_, "", {"2", "late"}).value == large);
+  EXPECT_EQ(swap(etcd_, "1", {"3", ""}).stamp, "3");
+  EXPECT_EQ(swap(etcd_, "1", {"4", "stale"}).stamp, "3");
+  EXPECT_EQ(read(etcd_).value, "");
+  Etcd other(job_.path(), job_named("on"));
+  EXPECT_EQ(read(other).stamp, "");
+  EXPECT_THROW(prepare_member({job_.path(), "a"}), Error);
+}
+
+TEST_F(EtcdTest, OneOfManyRivalsWins) {
+  const auto member = start("a");
+  std::vector<std::future<Entry>> rivals;
+  for (int n = 0; n < 8; ++n) {
+    rivals.push_back(std::async(std::launch::async, [this, n] {
+      Etcd own(job_.path(), job_named("one"));
+      return swap(own, "", {std::to_string(n), "value"});
+    }));
+  }
+  std::vector<std::string> seen;
+  for (auto& rival : rivals) seen.push_back(rival.get().stamp);
+  EXPECT_THAT(seen, ::testing::Each(read(etcd_).stamp));
+}
+
+TEST_F(EtcdTest, AMemberRestartsFromItsDataEvenElsewhere) {
+  auto member = start("a");
+  const std::string endpoint = member->endpoint();
+  swap(etcd_, "", {"1", "kept"});
+  member.reset();
+  EXPECT_FALSE(etcd_.read());
+  member = start("a");
+  EXPECT_EQ(member->endpoint(), endpoint);
+  member.reset();
+  member = start("a", "127.0.0.3");
+  EXPECT_EQ(read(etcd_).value, "kept");
+  const auto second = start("b");
+  id_of(*second);
+  EXPECT_EQ(swap(etcd_, "1", {"2", ""}).stamp, "2");
+}
+
+TEST_F(EtcdTest, OnlyTheJobsCredentialsAreLetIn) {
+  const auto member = start("a");
+  const testing::TempFolder other_job;
+  net::Credentials foreign = net::create_credentials(other_job.path());
+  foreign.authority = credentials_.authority;
+  const auto gets_in = [&](const net::Credentials& files) {
+    Gateway gateway({[&] { return std::vector{member->endpoint()}; }, files, true});
+    return gateway.call("/v3/kv/range", {{"key", to_base64("any")}}).has_value();
+  };
+  EXPECT_TRUE(gets_in(credentials_));
+  EXPECT_FALSE(gets_in(foreign));
+  EXPECT_FALSE(gets_in({credentials_.authority, "", ""}));
+}
+
+TEST_F(EtcdTest, ASitesEtcdIsReachedPastDeadEndpointsAndProxies) {
+  const auto member = start("a");
+  wire::Settings settings = job_named("site");
+  settings.add_etcd("http://127.0.0.1:1");
+  settings.add_etcd(member->endpoint() + "/");
+  setenv("ETCDCTL_CACERT", credentials_.authority.c_str(), 1);
+  setenv("ETCDCTL_CERT", credentials_.certificate.c_str(), 1);
+  setenv("ETCDCTL_KEY", credentials_.key.c_str(), 1);
+  setenv("https_proxy", "http://127.0.0.1:1", 1);
+  setenv("no_proxy", "nowhere", 1);
+  Etcd site(job_.path() / "no credentials here", settings);
+  EXPECT_EQ(swap(site, "", {"1", "value"}).stamp, "1");
+}
+
+TEST_F(EtcdTest, ThreeMembersOutliveAHangAndALostDisk) {
+  auto a = start("a");
+  const auto b = start("b", "127.0.0.2");
+  auto c = start("c", "127.0.0.3");
+  const json old_self = id_of(*a);
+  id_of(*c);
+  swap(etcd_, "", {"1", "first"});
+
+  a->signal(SIGSTOP);
+  EXPECT_EQ(swap(etcd_, "1", {"2", "second"}).stamp, "2");
+
+  a.reset();
+  std::filesystem::remove_all(job_.path() / "ledger" / "a");
+  a = start("a");
+  EXPECT_NE(id_of(*a), old_self);
+
+  c.reset();  // Now nothing can be agreed without the new member.
+  EXPECT_EQ(read(etcd_).value, "second");
+  EXPECT_EQ(swap(etcd_, "2", {"3", "third"}).stamp, "3");
+}
+
+}  // namespace
+}  // namespace bellows::ledger

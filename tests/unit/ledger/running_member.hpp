@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <string>
+#include <vector>
+
+#include "ledger/private_etcd.hpp"
+
+namespace bellows::ledger {
+
+/// A real etcd, which is killed when this goes.
+class RunningMember {
+ public:
+  explicit RunningMember(const MemberOptions& options) : launch_(prepare_member(options)) {
+    const std::vector<char*> command = c_strings(launch_.command);
+    const std::vector<char*> environment = c_strings(launch_.environment);
+    pid_ = fork();
+    if (pid_ != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    execve(command[0], command.data(), environment.data());
+    _exit(127);
+  }
+  ~RunningMember() {
+    signal(SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+  RunningMember(const RunningMember&) = delete;
+  RunningMember& operator=(const RunningMember&) = delete;
+
+  void signal(int number) const {
+    if (pid_ > 0) kill(pid_, number);
+  }
+  const std::string& endpoint() const { return launch_.endpoint; }
+
+ private:
+  static std::vector<char*> c_strings(std::vector<std::string>& words) {
+    std::vector<char*> pointers;
+    for (std::string& word : words) pointers.push_back(word.data());
+    pointers.push_back(nullptr);
+    return pointers;
+  }
+
+  MemberLaunch launch_;
+  pid_t pid_ = 0;
+};
+
+}  // namespace bellows::ledger
