@@ -107,6 +107,13 @@ void Connection::end(Ending ending, const std::string& why) {
   if (owner != nullptr) owner->ended(*this, ending, why);
 }
 
+// The last words, a TLS alert or our hello, tell a dialler that trying again will not help.
+void Connection::turn_away(const std::string& why) {
+  asio::error_code ignored;
+  socket_.write_some(asio::buffer(unsent_), ignored);
+  end(Ending::kStranger, why);
+}
+
 // ---- Taking turns
 
 void Connection::schedule() {
@@ -150,7 +157,9 @@ void Connection::take(std::string_view received) {
   }
   if (tls_) {
     const auto plain = tls_->open(received, station_.scratch->opened, unsent_);
-    if (!plain) return end(greeted_ ? Ending::kBroken : Ending::kStranger, take_openssl_error());
+    if (!plain)
+      return greeted_ ? end(Ending::kBroken, take_openssl_error())
+                      : turn_away(take_openssl_error());
     received = *plain;
     if (!said_hello_ && tls_->established() && !say_hello()) {
       return end(Ending::kBroken, take_openssl_error());
@@ -185,8 +194,7 @@ bool Connection::take_hello(std::string_view frame) {
   const NodeId wanted = role_ == Role::kDialler ? peer_.id : hello.expected();
   const NodeId found = role_ == Role::kDialler ? hello.id() : station_.options.id;
   if (wanted != 0 && wanted != found) {
-    write();  // Our own hello tells a dialler what happened.
-    end(Ending::kStranger, "another node listens there");
+    turn_away("another node listens there");
     return false;
   }
   if (role_ == Role::kAcceptor) {

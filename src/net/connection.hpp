@@ -72,6 +72,7 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   std::size_t write_some(std::string_view bytes);
 
   void fail(const asio::error_code& error);
+  void turn_away(const std::string& why);
   void end(Ending ending, const std::string& why);
 
   Station& station_;
