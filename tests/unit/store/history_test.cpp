@@ -160,6 +160,18 @@ TEST(History, ReadersHoldBackABatchThatASuccessorMayHaveMissed) {
   });
 }
 
+TEST(History, ALateBatchMayLandAtAnyPointOfARead) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    const auto deposed = disk->create(Segment{1, 0, 7}.path());
+    deposed->append(close_batch(header_line({}), {}));
+    point.once([&] {
+      open(disk, 2);
+      deposed->append(close_batch(event_json(event("step", 1)) + '\n', {}));
+    });
+    EXPECT_THAT(read(disk), ElementsAre());
+  });
+}
+
 TEST(History, OpenersMayOvertakeEachOtherAtAnyPoint) {
   for (const auto& terms : {std::pair(2, 3), std::pair(3, 2)}) {
     EveryPoint::play([&](const DiskPtr& disk, EveryPoint& point) {

@@ -1,0 +1,58 @@
+# Checkpoints, the shelf and export
+
+## Which two checkpoints are the newest?
+
+Names sort by step. But after a rollback to an old checkpoint or the start, steps go down. By step, each
+new checkpoint would be deleted at once in favour of two that the job could not use. So age goes by term
+and serial. A publisher deletes only what is older than its own, and keeps the newest of those that has a
+sound manifest and all its parts.
+
+## A deposed coordinator
+
+Its `publish` or `abandon` can run at any moment of its successor's. `abandon` leaves a mark and then
+looks for a manifest. `publish` writes the manifest and then looks for the mark. One of them must see the
+other.
+
+The tests run each action at every disk call of the other. They failed on the first version, in both
+races: a publisher that lost the race reported it, but left a manifest with no parts in the listing. It
+now takes its manifest back.
+
+We then removed five safeguards one at a time. Four were caught: the file's fsync, the folders' fsync,
+deleting the manifest durably first, and the mark. The fifth stops a late publisher from pruning at all.
+It matters only if two deposed coordinators publish at once, and no test covers that.
+
+## The shelf: one file for each blob
+
+Spilling 512 MiB and deleting it again, in MiB/s. Two runs on a busy VM, with no fsync:
+
+| Blob | A file each | Appended to eight files |
+|---|---|---|
+| 32 KiB | 421, 200 | 2238, 773 |
+| 256 KiB | 1916, 1186 | 2720, 1569 |
+| 4 MiB | 332, 488 | 318, 1947 |
+
+Few files are faster, up to five times for small blobs. We kept a file each all the same. Blobs die at
+different times: a field that never changes outlives thousands of saves, and would pin its whole file
+unless we compacted. Small blobs come with small states and slow links: the scaled testbed brings in
+9 MB/s. This is worth another look if a site has fast links and tiny tiles.
+
+With a budget of 32 MiB the process peaked at 47 to 56 MiB. Reading the history, the same program needs 14.
+
+## Export
+
+Datasets are chunked by the size of the largest tile. Uneven tiles then straddle chunks. With HDF5's
+default cache of 1 MiB that was slow, so each field gets 20 MiB:
+
+| Grid, one float field, 512 tiles | Default cache | 20 MiB |
+|---|---|---|
+| 512³ | 1.5 s, 19 MiB of memory | 1.4 s, 38 MiB |
+| 515³ | 6.7 to 9.2 s, 18 MiB | 0.8 s, 46 MiB |
+
+Uneven tiles of over 20 MiB a field would be slow again.
+
+When a file cannot grow, HDF5 1.10 fails to close it and then crashes in its exit handler. The export
+turns that handler off. Without that, the test of a full disk ends in a segmentation fault.
+
+ParaView 5.11 read the XDMF index with its XDMF 2 and its XDMF 3 reader. We compared every value, for 1, 2
+and 3 dimensions and all ten numeric types. That was done once, by hand: ParaView is too large a package
+for the test suite.

@@ -1,0 +1,57 @@
+# The history: one story from many coordinators
+
+## The problem
+
+`bellows events` must tell one story, and a program's output must appear in it once. The writer changes
+whenever the coordinator does. A deposed coordinator may not know it yet, and keeps writing. A shared
+file system gives us no lock that survives a paused process. A follower cannot take back a line.
+
+## The choice
+
+Each coordinator writes its own segment. Its header seals the predecessor at a length. Events go in
+batches, each closed by a line with a checksum. So a `step` and its `output` count together or not at all.
+
+**What may a reader show?** The hard case is a newest segment with no header. Its coordinator may be
+dead, or about to seal the predecessor at a length that it read long ago. The reader cannot tell.
+
+| Option | Why not |
+|---|---|
+| show all of the predecessor | the seal may then cut off a line that was shown |
+| show none of it until the header comes | a job that died at that moment loses a whole term |
+| let the reader write the seal | readers would need write access, and a disk with room |
+
+We chose a rule for the writer: before each batch it lists the folder, and if a later segment exists it
+never writes again. So a batch with any byte after it was whole before any successor looked. The reader
+holds back only the very last batch, and only while a later segment has no header. The final status adds
+a blank line, so that `finished` is never the one held back.
+
+**The summary is in every closing line,** not only in the header. A successor then reads the end of one
+file, where it would otherwise have read all of it.
+
+**A failed open starts a new file,** with the next attempt number. Writing the header again in the same
+file was not safe: the first may have been whole, and read, before its fsync failed.
+
+## Numbers
+
+One million `step` events on a local disk of a shared 32-core VM, one run:
+
+| | |
+|---|---|
+| an append, with the listing and without fsync | 11 µs |
+| a takeover | 3 ms |
+| reading it all | 1.8 s, in 14 MiB of memory |
+| size | 181 MiB; over half is closing lines |
+
+## Evidence
+
+The unit tests use a disk that can fail, lose power or let another node act at every single call. We
+removed six safeguards of the history one at a time. Five were caught. The sixth was the reader's second
+listing, and it got a test of its own, which catches it.
+
+## Limits
+
+- It relies on a listing showing a file that another machine has just created. It has not been run on NFS
+  or Lustre.
+- A successor can seal bytes that their writer never synced. If the file server then loses power, those
+  events are gone, and are not logged again.
+- A flipped bit loses its batch, without a word.
