@@ -198,4 +198,9 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
   return status;
 }
 
+void clear_final_status(Disk& job) {
+  const auto segments = list_segments(job);
+  if (!segments.empty()) job.remove(final_status_path(segments.back().term));
+}
+
 }  // namespace bellows::store

@@ -1,0 +1,232 @@
+#include "cli/command_line.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "cli/arguments.hpp"
+#include "cli/process.hpp"
+#include "cli/text.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr int kUsageExit = 2;
+constexpr int kSignalExit = 128;
+
+constexpr const char* kOverview =
+    R"(JOB is a folder on storage that all nodes share. Whoever can read it controls the job.
+
+Example:
+  bellows run quake --nodes 4 -- kestrel --grid 128,128,128 --steps 2000 &
+  bellows add quake --nodes 5
+  bellows release quake --any 6 --wait
+  bellows status quake --watch
+
+`bellows COMMAND --help` tells more.)";
+
+CLI::App& add_command(CLI::App& app, Arguments& args, const char* name, const char* summary,
+                      const char* footer) {
+  CLI::App& command = *app.add_subcommand(name, summary)->footer(footer)->group("Commands");
+  command.add_option("JOB", args.folder, "The job's folder")->required()->option_text(" ");
+  return command;
+}
+
+void add_node_count(CLI::App& command, Arguments& args, const char* help) {
+  command.add_option("--nodes", args.nodes, help)
+      ->required()
+      ->check(between(1, 100'000))
+      ->option_text("N");
+}
+
+void add_json_flag(CLI::App& command, bool& json) {
+  command.add_flag("--json", json, "Print JSON, for scripts");
+}
+
+void refuse_job_options_on_resume(const CLI::App& run) {
+  for (const CLI::Option* option : run.get_options()) {
+    if (option->get_group() == kJobOptions && option->count() > 0) {
+      throw Error("{} is for a new job: leave it out to resume, or add `-- PROGRAM ARGS...`",
+                  option->get_name());
+    }
+  }
+}
+
+void add_local_commands(CLI::App& app, Arguments& args) {
+  CLI::App& run =
+      add_command(app, args, "run", "Start or resume a job on this machine",
+                  R"(Ctrl-C stops every node; the job can then be resumed from its last checkpoint.
+
+Examples:
+  bellows run quake --nodes 4 -- kestrel --grid 128,128,128 --steps 2000
+  bellows run quake --nodes 7        resumes it, on any number of nodes)");
+  add_node_count(run, args, "How many nodes to start");
+  add_job_options(run, args.job);
+  add_node_options(run, args.node);
+  run.callback([&args, &run] {
+    if (args.job.settings.command().empty()) refuse_job_options_on_resume(run);
+    args.job.settings.set_nodes(args.nodes);
+    run_job(args.folder, args.job, args.node);
+  });
+
+  CLI::App& add = add_command(
+      app, args, "add", "Start more nodes on this machine",
+      R"(Returns once they are started. They are like the job's other nodes here, unless told otherwise.
+
+Example:
+  bellows add quake --nodes 5)");
+  add_node_count(add, args, "How many nodes to start");
+  add_json_flag(add, args.json);
+  add_node_options(add, args.node);
+  add.callback([&args] { add_nodes(Job::open(args.folder), args.nodes, args.node, args.json); });
+}
+
+void add_cluster_commands(CLI::App& app, Arguments& args) {
+  CLI::App& create = add_command(app, args, "create", "Create a job, and start nothing",
+                                 R"(Example:
+  bellows create quake --nodes 256 --etcd http://etcd1:2379 -- ./kestrel --state-mib 6000000)");
+  add_node_count(create, args, "The job starts when this many have joined");
+  add_job_options(create, args.job);
+  create.callback([&args] {
+    args.job.settings.set_nodes(args.nodes);
+    create_job(args.folder, args.job);
+  });
+
+  CLI::App& ledger = add_command(
+      app, args, "ledger", "Serve a private etcd, in the foreground",
+      R"(Not needed for a job created with --etcd. Run it again to restart a member from its data.
+
+Examples:
+  bellows ledger quake --listen login1
+  bellows ledger quake --listen login2 --name second        adds a member)");
+  ledger.add_option("--listen", args.member.listen, "Where nodes reach it (default: loopback)")
+      ->option_text("HOST");
+  ledger.add_option("--name", args.member.name, "Which member this is (default: first)")
+      ->option_text("NAME");
+  ledger.callback([&args] { serve_ledger(Job::open(args.folder), args.member); });
+
+  CLI::App& node = add_command(
+      app, args, "node", "Be one node, in the foreground",
+      R"(Starting a node is the grant. SIGTERM demands it back within 120 s. It exits with 0 when it is
+released or the job is done.
+
+Example:
+  bellows node quake --listen ib0 --rack r12 --scratch /local/tmp)");
+  add_single_node_options(node, args.node);
+  add_node_options(node, args.node);
+  node.callback([&args] { become_node(Job::open(args.folder), args.node); });
+}
+
+void add_release_command(CLI::App& app, Arguments& args) {
+  ReleaseOptions& options = args.release;
+  CLI::App& release = add_command(app, args, "release", "Take nodes back while the job runs on",
+                                  R"(Prints the names and an estimate at once.
+
+Examples:
+  bellows release quake --any 200 --wait
+  bellows release quake --names n3,n7 --within 60)");
+  CLI::Option* any = release.add_option("--any", options.any, "Whichever are cheapest to drain")
+                         ->check(between(1, 1e9))
+                         ->option_text("N");
+  release.add_option("--names", options.names, "These nodes")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(any)
+      ->option_text("A,B,...");
+  release.add_option("--within", options.within_s, "The deadline (default: 120)")
+      ->check(between(0, 1e9))
+      ->option_text("SECONDS");
+  release.add_flag("--wait", options.wait, "Return only when all are released");
+  add_json_flag(release, options.json);
+  release.callback([&args] { release_nodes(Job::open(args.folder), args.release); });
+}
+
+void add_steering_commands(CLI::App& app, Arguments& args) {
+  add_command(app, args, "checkpoint", "Write a checkpoint now",
+              "Returns when it is durable. The job keeps computing.")
+      .callback([&args] { checkpoint_job(Job::open(args.folder)); });
+  add_command(app, args, "suspend", "Write a checkpoint, and give back every node",
+              "`bellows run JOB --nodes N` resumes the job.")
+      .callback([&args] { suspend_job(Job::open(args.folder)); });
+  add_command(app, args, "cancel", "End the job for good",
+              "Its history and checkpoints stay, for `events` and `export`.")
+      .callback([&args] { cancel_job(Job::open(args.folder)); });
+}
+
+void add_looking_commands(CLI::App& app, Arguments& args) {
+  CLI::App& status = add_command(app, args, "status", "Show progress, resizes and nodes",
+                                 "Leavers come first in the list, and then the slowest nodes.");
+  add_json_flag(status, args.json);
+  status.add_flag("--watch", args.keep_watching, "Keep it up to date until the job ends");
+  status.callback([&args] { show_status(Job::open(args.folder), args.json, args.keep_watching); });
+
+  CLI::App& layout = add_command(app, args, "layout", "Show who owns and who holds each tile",
+                                 "It is always a whole, committed layout, and never goes back.");
+  add_json_flag(layout, args.json);
+  layout.callback([&args] { show_layout(Job::open(args.folder), args.json); });
+
+  CLI::App& events = add_command(app, args, "events", "Print the history, as lines of JSON",
+                                 R"(Example:
+  bellows events quake --follow | jq -r 'select(.event == "released") | .node')");
+  events.add_flag("--follow", args.keep_watching, "Keep printing until the job ends");
+  events.callback([&args] { show_events(Job::open(args.folder), args.keep_watching); });
+
+  CLI::App& out = add_command(app, args, "export", "Write the fields as HDF5, with an XDMF index",
+                              R"(A running job is asked for a checkpoint first.
+
+Example:
+  bellows export quake fields.h5 && paraview fields.xdmf)");
+  out.add_option("OUT.h5", args.out, "The file to write")->required()->option_text(" ");
+  out.callback([&args] { export_job(Job::open(args.folder), args.out); });
+}
+
+void add_commands(CLI::App& app, Arguments& args) {
+  add_local_commands(app, args);
+  add_cluster_commands(app, args);
+  add_release_command(app, args);
+  add_steering_commands(app, args);
+  add_looking_commands(app, args);
+  app.add_subcommand("completion", "Print the script for completion in bash")
+      ->footer("Example:\n  source <(bellows completion)")
+      ->group("Commands")
+      ->callback([&app] { print_line(bash_completion(app)); });
+}
+
+int fail(std::string why, int exit_code) {
+  std::ranges::replace(why, '\n', ' ');
+  fmt::print(stderr, "bellows: {}\n", why);
+  return exit_code;
+}
+
+int fail_usage(const CLI::App& app, const CLI::ParseError& error) {
+  const auto commands = app.get_subcommands();
+  if (commands.empty()) return fail("give one of the commands in `bellows --help`", kUsageExit);
+  return fail(fmt::format("{}; see `bellows {} --help`", error.what(), commands[0]->get_name()),
+              kUsageExit);
+}
+
+}  // namespace
+
+int run_command_line(int argc, char** argv) {
+  Arguments args;
+  // The program's own arguments never meet the parser, which would read meanings into them.
+  char** const end = argv + argc;
+  char** const dashes = std::find(argv, end, std::string_view("--"));
+  if (dashes != end) args.job.settings.mutable_command()->Add(dashes + 1, end);
+
+  CLI::App app("Runs a grid program on nodes that come and go while it computes.", "bellows");
+  app.require_subcommand(1)->set_version_flag("--version", "bellows " BELLOWS_VERSION);
+  add_commands(app, args);
+  app.footer(kOverview);
+  try {
+    app.parse(static_cast<int>(dashes - argv), argv);
+    return 0;
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return fail_usage(app, error);
+  } catch (const std::exception& error) {
+    return fail(error.what(), stop_signal() == 0 ? 1 : kSignalExit + stop_signal());
+  }
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "store/disk.hpp"
+#include "wire/client.pb.h"
+#include "wire/job.pb.h"
+
+namespace bellows::cli {
+
+/// A folder that holds a job.
+struct Job {
+  /// Throws Error if there is no job there, or the caller may not read it.
+  static Job open(const std::string& folder);
+
+  /// The status that the job left, if it has ended or is suspended.
+  std::optional<wire::JobStatus> final_status() const;
+
+  /// Why a job with that status cannot be given work, and what to do instead.
+  std::string explain_end(const wire::JobStatus& status) const;
+
+  /// The command that resumes it, quoted.
+  std::string resume_command() const;
+
+  std::uint64_t tile_count() const;
+
+  std::string name;            ///< As the user wrote it, for messages.
+  std::filesystem::path path;  ///< Absolute.
+  std::shared_ptr<store::Disk> disk;
+  wire::Settings settings;
+};
+
+/// Suspended counts too.
+bool has_ended(const wire::JobStatus& status);
+
+}  // namespace bellows::cli

@@ -1,0 +1,101 @@
+#include "cli/local_nodes.hpp"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.hpp"
+#include "cli/text.hpp"
+#include "store/history_reader.hpp"
+
+namespace bellows::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxNameLength = 128;
+
+std::string log_file(const std::string& name) {
+  return fmt::format("{}/{}.log", kLogFolder, name);
+}
+
+std::set<std::string> names_in_history(const Job& job) {
+  std::set<std::string> names;
+  store::HistoryReader(*job.disk).read_new([&names](std::string_view line) {
+    // Nearly all lines are about supersteps, and not worth parsing.
+    if (line.find("joined") == std::string_view::npos) return;
+    if (const auto event = store::parse_event(line)) names.insert(event->node());
+  });
+  return names;
+}
+
+std::uint32_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
+                                                         : sysconf(_SC_NPROCESSORS_ONLN);
+}
+
+std::uint64_t physical_memory() {
+  return static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+}
+
+void make_absolute(std::string& path) {
+  if (!path.empty()) path = fs::absolute(path);
+}
+
+}  // namespace
+
+fs::path log_path(const Job& job, const std::string& name) {
+  return job.path / log_file(name);
+}
+
+// A name belongs to whoever creates its log.
+std::vector<std::string> reserve_names(const Job& job, std::uint32_t count) {
+  const std::set<std::string> used = names_in_history(job);
+  std::vector<std::string> names;
+  for (std::uint64_t number = 1; names.size() < count; ++number) {
+    std::string name = fmt::format("n{}", number);
+    if (!used.contains(name) && job.disk->create(log_file(name))) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+void share_machine(node::Options& node, std::uint32_t nodes) {
+  if (node.threads == 0) node.threads = std::max(1U, usable_cores() / nodes);
+  if (node.memory_bytes == 0) node.memory_bytes = physical_memory() / nodes;
+}
+
+void check_node_options(const node::Options& node) {
+  const auto unfit = [](unsigned char letter) { return letter <= ' ' || letter == ','; };
+  if (node.name.size() > kMaxNameLength || std::ranges::any_of(node.name, unfit)) {
+    throw Error("a node's name has at most {} characters, and no space or comma", kMaxNameLength);
+  }
+  if (node.scratch.empty()) return;
+  std::error_code ignored;
+  fs::create_directories(node.scratch, ignored);
+  if (!fs::is_directory(node.scratch, ignored) || access(node.scratch.c_str(), W_OK) != 0) {
+    throw Error("--scratch {} is not a folder that you can write in", node.scratch);
+  }
+}
+
+Launch node_launch(const Job& job, node::Options node) {
+  node.job = job.path;
+  make_absolute(node.scratch);
+  make_absolute(node.trace);
+  const bool metrics_are_served = node.metrics.find(':') != std::string::npos;
+  if (!metrics_are_served) make_absolute(node.metrics);
+  return {{job.settings.command().begin(), job.settings.command().end()},
+          environment_with(node::kNodeVariable, node::encode_options(node)),
+          job.settings.directory()};
+}
+
+std::optional<std::string> spares_note(const Job& job, std::uint64_t nodes) {
+  if (nodes <= job.tile_count()) return std::nullopt;
+  return fmt::format("{} for {} leaves {}; a smaller --tile at creation would use them all",
+                     counted(nodes, "node"), counted(job.tile_count(), "tile"),
+                     counted(nodes - job.tile_count(), "spare"));
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+
+namespace bellows::cli {
+
+struct Launch {
+  std::vector<std::string> command;      ///< The first word is an absolute path.
+  std::vector<std::string> environment;  ///< NAME=VALUE.
+  std::filesystem::path directory;       ///< Empty to stay in this one.
+};
+
+/// This process's environment, with one variable set.
+std::vector<std::string> environment_with(const std::string& name, const std::string& value);
+
+/// The program that a shell would run for `name`, by absolute path; failing that, one of that name
+/// beside this program. Throws Error.
+std::filesystem::path find_program(const std::string& name);
+
+/// Replaces this process, which keeps its id. Throws Error.
+[[noreturn]] void become(const Launch& launch);
+
+/// Starts a process in a session of its own, so that a Ctrl-C does not reach it. It shares no
+/// descriptor with this one, and appends its output to `log`. `prepare` runs in the new process.
+pid_t spawn(const Launch& launch, const std::filesystem::path& log,
+            const std::function<void()>& prepare);
+
+/// A process that dies with this object, or with this process however that ends.
+class Child {
+ public:
+  Child(const Launch& launch, std::filesystem::path log);
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child();
+
+  pid_t pid() const { return pid_; }
+  bool running();
+  void kill();
+
+  /// Whether it has exited with an error, as opposed to succeeding or being killed.
+  bool gave_up();
+
+  /// Why it is no longer running: the signal, or else the last line of its log.
+  std::string last_words() const;
+
+ private:
+  std::filesystem::path log_;
+  pid_t pid_;
+  std::optional<int> wait_status_;
+};
+
+/// From now on SIGINT, SIGTERM and SIGHUP only set what stop_signal() gives.
+void catch_stop_signals();
+int stop_signal();
+
+Seconds monotonic_now();
+void sleep_for(Seconds duration);
+
+}  // namespace bellows::cli

@@ -1,0 +1,137 @@
+// The commands that ask something of the coordinator: release, checkpoint, suspend and cancel.
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <set>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+#include "cli/coordinator.hpp"
+#include "cli/json.hpp"
+#include "cli/process.hpp"
+#include "cli/text.hpp"
+#include "store/history_reader.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kPollGap = 0.02;
+constexpr Seconds kPulseGap = 1;
+
+/// Waits for as long as the job shows signs of life.
+void wait_until(Coordinator& coordinator, const std::function<bool()>& done) {
+  Seconds heard_at = monotonic_now();
+  Seconds asked_at = heard_at;
+  for (; !done(); sleep_for(kPollGap)) {
+    if (monotonic_now() < asked_at + kPulseGap) continue;
+    if (coordinator.glance()) heard_at = monotonic_now();
+    coordinator.give_up_if_hopeless(heard_at);
+    asked_at = monotonic_now();
+  }
+}
+
+wire::JobStatus wait_for_end(const Job& job, Coordinator& coordinator) {
+  std::optional<wire::JobStatus> last;
+  wait_until(coordinator, [&] { return (last = job.final_status()).has_value(); });
+  return *last;
+}
+
+/// Gives the final status once the request has had its effect, or the job has ended anyway.
+wire::JobStatus request_end(const Job& job, const wire::Request& request) {
+  Coordinator coordinator(job);
+  coordinator.request(request);
+  return wait_for_end(job, coordinator);
+}
+
+void print_release(const wire::Reply& reply, bool json) {
+  const std::vector<std::string> names(reply.names().begin(), reply.names().end());
+  if (json) {
+    print_json({{"names", names},
+                {"estimate_s", reply.estimate_s()},
+                {"warning", reply.warning().empty() ? Json() : Json(reply.warning())}});
+    return;
+  }
+  print_line(
+      fmt::format("releasing {}: estimate {:.1f} s", fmt::join(names, ","), reply.estimate_s()));
+  if (!reply.warning().empty()) print_line("warning: " + reply.warning());
+}
+
+void wait_for_leavers(const Job& job, Coordinator& coordinator, store::HistoryReader& history,
+                      std::set<std::string> leavers) {
+  std::vector<std::string> lost;
+  const auto note = [&](std::string_view line) {
+    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+    if (event.event() == "released") leavers.erase(event.node());
+    if (event.event() == "lost" && leavers.erase(event.node()) > 0) lost.push_back(event.node());
+  };
+  std::optional<wire::JobStatus> last;
+  wait_until(coordinator, [&] {
+    last = job.final_status();
+    history.read_new(note);
+    return leavers.empty() || last;
+  });
+  // A job that finishes or suspends lets go of all its nodes.
+  if (!leavers.empty() && last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
+  if (!lost.empty()) {
+    throw Error("lost before the release: {}; the job recovers by itself", fmt::join(lost, ","));
+  }
+}
+
+}  // namespace
+
+void release_nodes(const Job& job, const ReleaseOptions& options) {
+  if (options.any == 0 && options.names.empty()) {
+    throw Error("say which nodes to release, with --any N or --names A,B,...");
+  }
+  wire::Request request;
+  request.mutable_release()->set_any(options.any);
+  request.mutable_release()->mutable_names()->Assign(options.names.begin(), options.names.end());
+  request.mutable_release()->set_within_s(options.within_s);
+
+  // Earlier nodes may have had the same names.
+  store::HistoryReader history(*job.disk);
+  if (options.wait) history.read_new([](std::string_view) {});
+
+  const Seconds began = monotonic_now();
+  Coordinator coordinator(job);
+  const auto reply = coordinator.request(request);
+  if (!reply)
+    throw Error("no nodes to release: {}", job.explain_end(wait_for_end(job, coordinator)));
+  print_release(*reply, options.json);
+  if (!options.wait) return;
+  wait_for_leavers(job, coordinator, history, {reply->names().begin(), reply->names().end()});
+  if (!options.json) print_line(fmt::format("released after {:.1f} s", monotonic_now() - began));
+}
+
+void checkpoint_job(const Job& job) {
+  wire::Request request;
+  request.mutable_checkpoint();
+  Coordinator coordinator(job);
+  if (const auto reply = coordinator.request(request)) {
+    print_line(fmt::format("checkpoint at step {}", reply->step()));
+    return;
+  }
+  const wire::JobStatus last = wait_for_end(job, coordinator);
+  if (last.state() == wire::FAILED) throw Error("{}", job.explain_end(last));
+  print_line(fmt::format("checkpoint at step {}; the job is {}", last.checkpoint_step(),
+                         state_name(last.state())));
+}
+
+void suspend_job(const Job& job) {
+  wire::Request request;
+  request.mutable_suspend();
+  const wire::JobStatus last = request_end(job, request);
+  if (last.state() != wire::SUSPENDED) throw Error("{}", job.explain_end(last));
+  print_line(job.explain_end(last));
+}
+
+void cancel_job(const Job& job) {
+  wire::Request request;
+  request.mutable_cancel();
+  const wire::JobStatus last = request_end(job, request);
+  if (last.state() != wire::FAILED) throw Error("nothing to cancel: {}", job.explain_end(last));
+  print_line(fmt::format("the job has ended at step {}: {}", last.step(), last.outcome()));
+}
+
+}  // namespace bellows::cli
