@@ -42,13 +42,14 @@ Coordinator::Coordinator(const Job& job)
 
 std::optional<wire::Reply> Coordinator::request(wire::Request request) {
   request.set_id(new_request_id());
+  // A checkpoint is answered only when it is durable, however long that takes.
+  const Seconds timeout = request.has_checkpoint() ? recovery_patience() : 3 * kAskTimeout;
   Seconds heard_at = monotonic_now();
   while (!job_.final_status()) {
-    if (auto reply = find_and_ask(request)) {
+    if (auto reply = find_and_ask(request, timeout)) {
       if (!reply->error().empty()) throw Error("{}", reply->error());
       return reply;
     }
-    // A checkpoint is answered only when it is durable, however long that takes.
     if (request.has_checkpoint() && glance()) heard_at = monotonic_now();
     give_up_if_hopeless(heard_at);
     sleep_for(kRetryGap);
@@ -58,9 +59,10 @@ std::optional<wire::Reply> Coordinator::request(wire::Request request) {
 
 std::optional<wire::JobStatus> Coordinator::status(Seconds patience, bool with_layout) {
   const Seconds deadline = monotonic_now() + patience;
+  const Seconds timeout = with_layout ? 3 * kAskTimeout : kAskTimeout;
   while (true) {
     if (auto last = job_.final_status()) return last;
-    if (auto reply = find_and_ask(status_request(with_layout))) return reply->status();
+    if (auto reply = find_and_ask(status_request(with_layout), timeout)) return reply->status();
     if (monotonic_now() >= deadline) return job_.final_status();
     sleep_for(kRetryGap);
   }
@@ -68,7 +70,7 @@ std::optional<wire::JobStatus> Coordinator::status(Seconds patience, bool with_l
 
 std::optional<wire::JobStatus> Coordinator::glance() {
   follow_history();
-  const auto reply = ask_once(status_request(false));
+  const auto reply = ask_once(status_request(false), kAskTimeout);
   return reply ? std::optional(reply->status()) : std::nullopt;
 }
 
@@ -117,16 +119,17 @@ void Coordinator::follow(std::uint64_t term, wire::Peer coordinator) {
   if (!coordinator.address.empty()) peer_ = std::move(coordinator);
 }
 
-std::optional<wire::Reply> Coordinator::ask_once(const wire::Request& request) {
+std::optional<wire::Reply> Coordinator::ask_once(const wire::Request& request, Seconds timeout) {
   if (!peer_) return std::nullopt;
-  auto reply = client_.ask(*peer_, request, kAskTimeout);
+  auto reply = client_.ask(*peer_, request, timeout);
   return reply && !reply->retry() ? reply : std::nullopt;
 }
 
 // The history comes first, because it answers while the ledger is away.
-std::optional<wire::Reply> Coordinator::find_and_ask(const wire::Request& request) {
+std::optional<wire::Reply> Coordinator::find_and_ask(const wire::Request& request,
+                                                     Seconds timeout) {
   follow_history();
-  if (auto reply = ask_once(request)) return reply;
+  if (auto reply = ask_once(request, timeout)) return reply;
   const std::uint64_t asked_term = term_;
   follow_history();
   if (term_ == asked_term) {
@@ -135,7 +138,7 @@ std::optional<wire::Reply> Coordinator::find_and_ask(const wire::Request& reques
       if (member.info().id() == record.coordinator()) follow(record.term(), peer_of(member));
     }
   }
-  return term_ > asked_term ? ask_once(request) : std::nullopt;
+  return term_ > asked_term ? ask_once(request, timeout) : std::nullopt;
 }
 
 }  // namespace bellows::cli

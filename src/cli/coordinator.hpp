@@ -46,8 +46,8 @@ class Coordinator {
  private:
   void follow_history();
   void follow(std::uint64_t term, wire::Peer coordinator);
-  std::optional<wire::Reply> ask_once(const wire::Request& request);
-  std::optional<wire::Reply> find_and_ask(const wire::Request& request);
+  std::optional<wire::Reply> ask_once(const wire::Request& request, Seconds timeout);
+  std::optional<wire::Reply> find_and_ask(const wire::Request& request, Seconds timeout);
 
   const Job& job_;
   net::Client client_;

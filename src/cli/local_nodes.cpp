@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <set>
 
 #include "base/check.hpp"
@@ -88,7 +89,8 @@ Launch node_launch(const Job& job, node::Options node) {
   if (!metrics_are_served) make_absolute(node.metrics);
   return {{job.settings.command().begin(), job.settings.command().end()},
           environment_with(node::kNodeVariable, node::encode_options(node)),
-          job.settings.directory()};
+          job.settings.directory(),
+          {SIGTERM, SIGINT}};
 }
 
 std::optional<std::string> spares_note(const Job& job, std::uint64_t nodes) {

@@ -75,6 +75,10 @@ fs::path find_program(const std::string& name) {
 }
 
 void become(const Launch& launch) {
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  for (const int number : launch.blocked_signals) sigaddset(&blocked, number);
+  sigprocmask(SIG_SETMASK, &blocked, nullptr);
   if (!launch.directory.empty() && chdir(launch.directory.c_str()) != 0) {
     throw Error("cannot enter {}: {}; every node needs the folder that the job was created from",
                 launch.directory.string(), std::strerror(errno));

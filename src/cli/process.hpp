@@ -16,6 +16,7 @@ struct Launch {
   std::vector<std::string> command;      ///< The first word is an absolute path.
   std::vector<std::string> environment;  ///< NAME=VALUE.
   std::filesystem::path directory;       ///< Empty to stay in this one.
+  std::vector<int> blocked_signals;      ///< They wait until the program is ready for them.
 };
 
 /// This process's environment, with one variable set.
