@@ -4,7 +4,7 @@ import contextlib
 import itertools
 
 import pytest
-from harness import Job
+from harness import GAUNTLET, Job, bring_to_an_end
 
 
 @pytest.fixture
@@ -34,3 +34,26 @@ def reference(tmp_path_factory):
         return digests[key]
 
     return digest
+
+
+@pytest.fixture
+def assert_exact(reference):
+    """Ends an endless job, and checks its digest against an undisturbed run's."""
+
+    def check(job, workload=GAUNTLET):
+        command = bring_to_an_end(job, workload)
+        assert job.digest() == reference(command)
+
+    return check
+
+
+@pytest.fixture
+def running(job):
+    """Starts the job as an endless gauntlet, and returns it once it is under way."""
+
+    def start(nodes, pace=0.1, **options):
+        job.run(nodes, GAUNTLET.command(pace=pace), **options)
+        job.events.wait("step")
+        return job
+
+    return start

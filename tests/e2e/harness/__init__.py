@@ -2,7 +2,23 @@
 
 from .events import History
 from .job import Job
-from .processes import Process, is_alive, wait_until
+from .processes import Process, children_of, is_alive, wait_until
 from .programs import BIN, program
+from .workloads import CONVERGE, GAUNTLET, HEAT, KESTREL, Workload, bring_to_an_end
 
-__all__ = ["BIN", "History", "Job", "Process", "is_alive", "program", "wait_until"]
+__all__ = [
+    "BIN",
+    "CONVERGE",
+    "GAUNTLET",
+    "HEAT",
+    "KESTREL",
+    "History",
+    "Job",
+    "Process",
+    "Workload",
+    "bring_to_an_end",
+    "children_of",
+    "is_alive",
+    "program",
+    "wait_until",
+]

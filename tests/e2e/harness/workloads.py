@@ -1,0 +1,40 @@
+"""Programs that run for as long as a test needs them, so that no test races a job to its end."""
+
+import json
+from dataclasses import dataclass
+
+from .programs import program
+
+ENDLESS = 10**9
+
+
+@dataclass(frozen=True)
+class Workload:
+    """A program and its arguments, one of which is `{steps}`."""
+
+    line: str
+
+    def command(self, steps=ENDLESS, *, pace=0):
+        """`pace` is in node-seconds a superstep, for kestrel and gauntlet. It changes no result."""
+        return program(*self.line.format(steps=steps).split(), *(["--pace", pace] if pace else []))
+
+
+KESTREL = Workload("kestrel --grid 48,40,36 --noise 7 --steps {steps}")
+HEAT = Workload("heat 250 {steps}")
+CONVERGE = Workload("converge 30 {steps} 0")
+GAUNTLET = Workload("gauntlet --steps {steps}")
+
+
+def bring_to_an_end(job, workload, nodes=2):
+    """Suspends an endless job, and resumes it with its end near. Returns the command it then ran.
+
+    The job's digest must be that of an undisturbed run of that command.
+    """
+    job.command("suspend")
+    if job.runner:
+        assert job.runner.wait() == 0, job.runner.stderr
+    command = workload.command(job.status()["checkpoint_step"] + 5)
+    path = job.path / "settings.json"
+    path.write_text(json.dumps({**json.loads(path.read_text()), "command": command}))
+    job.run(nodes)
+    return command

@@ -1,0 +1,181 @@
+"""How resizes look from outside, alone and overlapping."""
+
+import collections
+import concurrent.futures
+import signal
+import threading
+
+import pytest
+from harness import GAUNTLET, Workload, is_alive, wait_until
+
+# Enough state that a move takes several supersteps on a link said to be slow.
+BULKY = Workload("gauntlet --grid 64,64,64 --steps {steps}")
+
+
+def names_of(status):
+    return {node["name"] for node in status["nodes"]}
+
+
+@pytest.mark.parametrize("direction", ["grow", "shrink"])
+def test_supersteps_end_while_tiles_are_in_flight(job, direction):
+    job.run(3, BULKY.command(pace=0.15), link_mbit=10, save_every=0, no_balancing=True)
+    job.events.wait("step")
+    job.add(1) if direction == "grow" else job.release(any=1)
+    begin = job.events.wait("resize_begin")
+    commit = job.events.wait("resize_commit")
+    switch = job.events.wait("step", layout=commit["layout"])
+    job.events.wait("step", step=switch["step"] + 5)
+
+    steps = job.events.all("step")
+    assert [event["step"] for event in steps] == list(range(1, len(steps) + 1))
+    in_flight = [event for event in steps if event.get("seed_bytes")]
+    assert len(in_flight) >= 3
+    assert all(event["layout"] < commit["layout"] for event in in_flight)
+    assert sum(event["seed_bytes"] for event in in_flight) >= begin["bytes"] / 2
+    # A superstep reports what was sent since the one before, so the one that spans the commit may
+    # still count bytes from before it. Every later one, up to and past the switch, must count none.
+    assert max(event["step"] for event in in_flight) <= commit["step"] + 1
+    assert not any(event.get("save_bytes") for event in steps if event["t"] > commit["t"])
+
+
+def observe_layouts(job, stop):
+    seen = []
+    while not stop.is_set():
+        seen.append(job.layout())
+    return [*seen, job.layout()]
+
+
+@pytest.mark.sanitize
+def test_an_observer_sees_only_whole_committed_layouts_in_order(running):
+    job = running(3)
+    stop = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        observers = [pool.submit(observe_layouts, job, stop) for _ in range(2)]
+        try:
+            for grow_by in (3, 1, 2):
+                job.add(grow_by)
+                job.wait_steady(3 + grow_by)
+                job.release(job.status()["coordinator"])
+                if grow_by > 1:
+                    job.release(any=grow_by - 1)
+                job.wait_steady(3)
+        finally:
+            stop.set()
+
+    steps = job.events.all("step")
+    committed = {steps[0]["layout"]} | {e["layout"] for e in job.events.all("resize_commit")}
+    size_of = {event["layout"]: event["nodes"] for event in steps}
+    owners_of = {}
+    for seen in (observer.result() for observer in observers):
+        numbers = [layout["layout"] for layout in seen]
+        assert numbers == sorted(numbers)
+        assert set(numbers) <= committed
+        for layout in seen:
+            number, owners = layout["layout"], layout["owners"]
+            assert owners == owners_of.setdefault(number, owners)
+            assert len(owners) == len(layout["holders"]) == len(seen[0]["owners"])
+            assert number not in size_of or len(set(owners)) == size_of[number]
+    assert len(owners_of) >= 4
+
+
+def test_a_grow_moves_little_and_leaves_an_even_load(running):
+    job = running(4, no_balancing=True)
+    before = job.layout()["owners"]
+    job.add(1)
+    job.wait_steady(5)
+    after = job.layout()["owners"]
+    moved = sum(old != new for old, new in zip(before, after))
+    assert moved <= 1.25 * len(before) / 5 + 1  # Counted in tiles, which differ in size.
+    assert max(collections.Counter(after).values()) <= 1.25 * len(after) / 5 + 1
+
+
+@pytest.mark.sanitize
+def test_every_first_node_and_coordinator_can_be_released(job, assert_exact):
+    job.start(["a", "b"], GAUNTLET.command(pace=0.1))
+    job.events.wait("step")
+    for newcomer in "cde":
+        job.node(newcomer)
+        leaver = job.wait_steady(3)["coordinator"]
+        assert job.release(leaver)["names"] == [leaver]
+        assert job.nodes[leaver].wait() == 0
+        assert leaver not in names_of(job.status())
+    assert not job.events.all("rollback")
+    assert_exact(job)
+
+
+def test_a_released_node_leaves_two_copies_on_those_that_stay(running):
+    job = running(6)
+    job.events.wait("saved")
+    leavers = set(job.release(any=4)["names"])
+    layout = job.layout()
+    assert len(leavers) == 4 and leavers.isdisjoint(layout["owners"])
+    assert all(len(set(holders) - leavers) == 2 for holders in layout["holders"])
+
+
+@pytest.mark.sanitize
+def test_sigterm_is_a_demand_for_release(job, assert_exact):
+    job.start(["a", "b", "c"], GAUNTLET.command(pace=0.1))
+    job.events.wait("step")
+    assert job.pid_of("b") == job.nodes["b"].pid
+    job.nodes["b"].signal(signal.SIGTERM)
+    assert job.nodes["b"].wait() == 0
+    job.events.wait("released", node="b")
+    assert job.events.all("release_requested", node="b")
+    assert not job.events.all("rollback")
+    assert_exact(job)
+
+
+def test_a_reclaim_during_a_grow(job, assert_exact):
+    job.run(4, BULKY.command(pace=0.3), link_mbit=10)
+    job.events.wait("step")
+    added = job.add(2)
+    job.events.wait("resize_begin")
+    job.release("n2", "n3")
+    assert names_of(job.wait_steady(4)) == {"n1", "n4", *added}
+    assert not job.events.all("rollback")
+    assert_exact(job, BULKY)
+
+
+def test_two_reclaims_at_once(running, assert_exact):
+    job = running(7)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        answers = list(pool.map(lambda count: job.release(any=count), [2, 3]))
+    leavers = answers[0]["names"] + answers[1]["names"]
+    assert len(set(leavers)) == 5
+    assert names_of(job.wait_steady(2)).isdisjoint(leavers)
+    assert not job.events.all("rollback")
+    assert_exact(job)
+
+
+def test_a_node_reclaimed_before_it_owns_anything(job, assert_exact):
+    job.run(2, BULKY.command(pace=0.2), link_mbit=2, no_balancing=True, save_every=0)
+    job.events.wait("step")
+    before = job.layout()
+    (newcomer,) = job.add(1)
+    job.events.wait("joined", node=newcomer)
+    pid = job.pid_of(newcomer)
+    job.release(newcomer)
+    wait_until(lambda: not is_alive(pid), "the newcomer to exit")
+    job.wait_steady(2)
+    assert job.layout()["owners"] == before["owners"]
+    assert not job.events.all("resize_commit")
+    assert_exact(job, BULKY)
+
+
+def test_the_same_release_twice_is_one_release(job, assert_exact):
+    job.run(3, BULKY.command(pace=0.3), link_mbit=10)
+    job.events.wait("step")
+    assert job.release("n2", wait=False)["names"] == ["n2"]
+    assert job.release("n2")["names"] == ["n2"]
+    assert names_of(job.wait_steady(2)) == {"n1", "n3"}
+    assert len(job.events.all("release_requested")) == len(job.events.all("released")) == 1
+    assert_exact(job, BULKY)
+
+
+def test_concurrent_adds_get_distinct_names_that_are_never_reused(running):
+    job = running(2)
+    job.release("n2")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        names = [name for added in pool.map(job.add, [2, 2, 2]) for name in added]
+    assert sorted(names) == [f"n{number}" for number in range(3, 9)]
+    job.wait_steady(7)
