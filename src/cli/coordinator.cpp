@@ -44,13 +44,13 @@ std::optional<wire::Reply> Coordinator::request(wire::Request request) {
   request.set_id(new_request_id());
   // A checkpoint is answered only when it is durable, however long that takes.
   const Seconds timeout = request.has_checkpoint() ? recovery_patience() : 3 * kAskTimeout;
-  Seconds heard_at = monotonic_now();
+  Seconds heard_at = steady_seconds();
   while (!job_.final_status()) {
     if (auto reply = find_and_ask(request, timeout)) {
       if (!reply->error().empty()) throw Error("{}", reply->error());
       return reply;
     }
-    if (request.has_checkpoint() && glance()) heard_at = monotonic_now();
+    if (request.has_checkpoint() && glance()) heard_at = steady_seconds();
     give_up_if_hopeless(heard_at);
     sleep_for(kRetryGap);
   }
@@ -58,12 +58,12 @@ std::optional<wire::Reply> Coordinator::request(wire::Request request) {
 }
 
 std::optional<wire::JobStatus> Coordinator::status(Seconds patience, bool with_layout) {
-  const Seconds deadline = monotonic_now() + patience;
+  const Seconds deadline = steady_seconds() + patience;
   const Seconds timeout = with_layout ? 3 * kAskTimeout : kAskTimeout;
   while (true) {
     if (auto last = job_.final_status()) return last;
     if (auto reply = find_and_ask(status_request(with_layout), timeout)) return reply->status();
-    if (monotonic_now() >= deadline) return job_.final_status();
+    if (steady_seconds() >= deadline) return job_.final_status();
     sleep_for(kRetryGap);
   }
 }
@@ -95,7 +95,7 @@ Seconds Coordinator::recovery_patience() const {
 }
 
 void Coordinator::give_up_if_hopeless(Seconds heard_at) {
-  const Seconds silence = monotonic_now() - heard_at;
+  const Seconds silence = steady_seconds() - heard_at;
   if (silence > recovery_patience()) {
     throw Error("no coordinator has answered for {:.0f} s; see `bellows status {}`", silence,
                 job_.name);

@@ -23,7 +23,7 @@ LocalLedger::LocalLedger(ledger::MemberOptions options) : options_(std::move(opt
 }
 
 std::optional<std::string> LocalLedger::revive() {
-  if (process_->running() || monotonic_now() < started_at_ + kRestartGap) return std::nullopt;
+  if (process_->running() || steady_seconds() < started_at_ + kRestartGap) return std::nullopt;
   const std::string why = process_->last_words();
   try {
     start();
@@ -34,7 +34,7 @@ std::optional<std::string> LocalLedger::revive() {
 }
 
 void LocalLedger::start() {
-  started_at_ = monotonic_now();
+  started_at_ = steady_seconds();
   const ledger::MemberLaunch member = ledger::prepare_member(options_);
   endpoint_ = member.endpoint;
   process_.emplace(Launch{member.command, member.environment},

@@ -1,6 +1,5 @@
 #include "cli/local_nodes.hpp"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "cli/text.hpp"
+#include "node/machine.hpp"
 #include "store/history_reader.hpp"
 
 namespace bellows::cli {
@@ -30,16 +30,6 @@ std::set<std::string> names_in_history(const Job& job) {
     if (const auto event = store::parse_event(line)) names.insert(event->node());
   });
   return names;
-}
-
-std::uint32_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
-                                                         : sysconf(_SC_NPROCESSORS_ONLN);
-}
-
-std::uint64_t physical_memory() {
-  return static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
 }
 
 void make_absolute(std::string& path) {
@@ -64,8 +54,9 @@ std::vector<std::string> reserve_names(const Job& job, std::uint32_t count) {
 }
 
 void share_machine(node::Options& node, std::uint32_t nodes) {
-  if (node.threads == 0) node.threads = std::max(1U, usable_cores() / nodes);
-  if (node.memory_bytes == 0) node.memory_bytes = physical_memory() / nodes;
+  const node::Options whole = node::with_defaults({});
+  if (node.threads == 0) node.threads = std::max(1U, whole.threads / nodes);
+  if (node.memory_bytes == 0) node.memory_bytes = whole.memory_bytes / nodes;
 }
 
 void check_node_options(const node::Options& node) {

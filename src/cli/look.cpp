@@ -43,13 +43,13 @@ void print_status_page(const Sighting& sighting, bool redraw) {
 // rather than piece a layout together.
 wire::JobStatus wait_for_layout(const Job& job) {
   Coordinator coordinator(job);
-  const Seconds began = monotonic_now();
+  const Seconds began = steady_seconds();
   const std::uint64_t logged = store::summarise(*job.disk).layout;
   while (true) {
     const auto status = coordinator.status(0, true);
     if (status && !status->owners().empty() && status->layout() >= logged) return *status;
     if (status && has_ended(*status)) throw Error("no layout: {}", job.explain_end(*status));
-    if (logged == 0 && monotonic_now() > began + kFirstLayoutPatience) {
+    if (logged == 0 && steady_seconds() > began + kFirstLayoutPatience) {
       throw Error("no layout yet: the job starts when it has {}",
                   counted(job.settings.nodes(), "node"));
     }

@@ -159,11 +159,6 @@ int stop_signal() {
   return caught_signal;
 }
 
-Seconds monotonic_now() {
-  return std::chrono::duration<Seconds>(std::chrono::steady_clock::now().time_since_epoch())
-      .count();
-}
-
 void sleep_for(Seconds duration) {
   std::this_thread::sleep_for(std::chrono::duration<Seconds>(duration));
 }

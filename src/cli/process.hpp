@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "node/machine.hpp"
 
 namespace bellows::cli {
 
@@ -62,7 +63,7 @@ class Child {
 void catch_stop_signals();
 int stop_signal();
 
-Seconds monotonic_now();
+using node::steady_seconds;
 void sleep_for(Seconds duration);
 
 }  // namespace bellows::cli

@@ -1,4 +1,4 @@
-#include <sys/resource.h>
+#include <algorithm>
 
 #include "base/check.hpp"
 #include "cli/commands.hpp"
@@ -8,6 +8,7 @@
 #include "cli/local_nodes.hpp"
 #include "cli/screen.hpp"
 #include "cli/text.hpp"
+#include "node/machine.hpp"
 #include "store/history_reader.hpp"
 #include "store/settings.hpp"
 
@@ -86,8 +87,8 @@ wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const nod
     give_up_if_deserted();
   }
   tell_events();
-  const Seconds deadline = monotonic_now() + kExitPatience;
-  for (; !crew_.empty() && monotonic_now() < deadline && stop_signal() == 0; sleep_for(kPollGap)) {
+  const Seconds deadline = steady_seconds() + kExitPatience;
+  for (; !crew_.empty() && steady_seconds() < deadline && stop_signal() == 0; sleep_for(kPollGap)) {
     crew_.take_roll();
   }
   return *last;
@@ -102,9 +103,9 @@ void Supervisor::tell_events() {
 }
 
 void Supervisor::tell_progress() {
-  if (monotonic_now() < asked_at_ + kProgressGap) return;
+  if (steady_seconds() < asked_at_ + kProgressGap) return;
   const auto status = coordinator_.glance();
-  asked_at_ = monotonic_now();
+  asked_at_ = steady_seconds();
   if (!status) return;
   alive_at_ = asked_at_;
   has_other_nodes_ = std::ranges::any_of(status->nodes(), [this](const wire::NodeStatus& node) {
@@ -127,26 +128,18 @@ void Supervisor::look_after_processes() {
 }
 
 void Supervisor::give_up_if_deserted() {
-  if (!crew_.empty()) alive_at_ = monotonic_now();
+  if (!crew_.empty()) alive_at_ = steady_seconds();
   const Seconds patience = has_other_nodes_ ? coordinator_.recovery_patience() : kDesertedPatience;
-  if (monotonic_now() > alive_at_ + patience) {
+  if (steady_seconds() > alive_at_ + patience) {
     throw Error("no node is left{}; resume from the last checkpoint with {}", last_complaint_,
                 job_.resume_command());
   }
 }
 
-// Each node from `add` costs a descriptor here.
-void allow_many_descriptors() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 // `suspend` returns a moment before the `run` that it ends has exited.
 void wait_for_earlier_run(const Job& job) {
-  const Seconds deadline = monotonic_now() + 2 * kExitPatience;
-  while (job.final_status() && tether_is_held(job.path) && monotonic_now() < deadline) {
+  const Seconds deadline = steady_seconds() + 2 * kExitPatience;
+  while (job.final_status() && tether_is_held(job.path) && steady_seconds() < deadline) {
     sleep_for(kPollGap);
   }
 }
@@ -161,7 +154,7 @@ void prepare_resume(Job& job, std::uint32_t nodes) {
 
 wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Options node) {
   wait_for_earlier_run(job);
-  allow_many_descriptors();
+  node::raise_file_limit();  // Each node from `add` costs a descriptor here.
   catch_stop_signals();
   share_machine(node, nodes);
   Supervisor supervisor(job);

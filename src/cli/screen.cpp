@@ -43,7 +43,7 @@ void Screen::show_progress(const wire::JobStatus& status) {
     draw_bar();
     return;
   }
-  const Seconds now = monotonic_now();
+  const Seconds now = steady_seconds();
   if (now < next_plain_at_) return;
   if (!first_plain_at_) first_plain_at_ = now;
   // Ever rarer, so that the log of a three-day job stays short.

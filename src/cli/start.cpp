@@ -1,8 +1,6 @@
 // The commands that start one part of a job: add, node and ledger.
 
-#include <unistd.h>
-
-#include <climits>
+#include <algorithm>
 
 #include "base/check.hpp"
 #include "cli/commands.hpp"
@@ -13,6 +11,8 @@
 #include "cli/tether.hpp"
 #include "cli/text.hpp"
 #include "net/credentials.hpp"
+#include "node/machine.hpp"
+#include "node/memory.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -20,27 +20,21 @@ namespace {
 constexpr Seconds kLedgerPatience = 5;
 constexpr Seconds kPollGap = 0.05;
 
-std::string host_name() {
-  char name[HOST_NAME_MAX + 1] = {};
-  gethostname(name, HOST_NAME_MAX);
-  return name;
-}
-
 // Equal nodes get equal shares of the grid, which is what a user who adds some expects.
 void imitate_local_node(const wire::JobStatus& status, node::Options& node) {
-  const std::string host = node.host_id.empty() ? host_name() : node.host_id;
+  const std::string host = node.host_id.empty() ? node::host_name() : node.host_id;
   const auto peer = std::ranges::find(status.nodes(), host,
                                       [](const auto& other) { return other.info().host(); });
   if (peer == status.nodes().end()) return;
   if (node.threads == 0) node.threads = peer->info().threads();
-  if (node.memory_bytes == 0) node.memory_bytes = peer->info().memory_bytes();
+  if (node.memory_bytes == 0) node.memory_bytes = node::memory_for(peer->info().memory_bytes());
   if (node.link_mbit == 0) node.link_mbit = peer->info().link_bytes_per_s() * 8 / 1e6;
 }
 
 /// Throws Error if new nodes would only wait in the background for a job that is not there.
 wire::JobStatus status_for_joining(const Job& job) {
   Coordinator coordinator(job);
-  const Seconds deadline = monotonic_now() + kLedgerPatience;
+  const Seconds deadline = steady_seconds() + kLedgerPatience;
   while (true) {
     const Sighting sighting = look_at(job, coordinator);
     const wire::JobStatus& status = sighting.status;
@@ -50,7 +44,7 @@ wire::JobStatus status_for_joining(const Job& job) {
       throw Error("{}", job.explain_end(status));
     }
     if (sighting.nodes_answer || !status.ledger_away() || tether_is_held(job.path)) return status;
-    if (monotonic_now() > deadline) throw Error("{}", sighting.note);
+    if (steady_seconds() > deadline) throw Error("{}", sighting.note);
   }
 }
 

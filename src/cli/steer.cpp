@@ -21,13 +21,13 @@ constexpr Seconds kPulseGap = 1;
 
 /// Waits for as long as the job shows signs of life.
 void wait_until(Coordinator& coordinator, const std::function<bool()>& done) {
-  Seconds heard_at = monotonic_now();
+  Seconds heard_at = steady_seconds();
   Seconds asked_at = heard_at;
   for (; !done(); sleep_for(kPollGap)) {
-    if (monotonic_now() < asked_at + kPulseGap) continue;
-    if (coordinator.glance()) heard_at = monotonic_now();
+    if (steady_seconds() < asked_at + kPulseGap) continue;
+    if (coordinator.glance()) heard_at = steady_seconds();
     coordinator.give_up_if_hopeless(heard_at);
-    asked_at = monotonic_now();
+    asked_at = steady_seconds();
   }
 }
 
@@ -93,7 +93,7 @@ void release_nodes(const Job& job, const ReleaseOptions& options) {
   store::HistoryReader history(*job.disk);
   if (options.wait) history.read_new([](std::string_view) {});
 
-  const Seconds began = monotonic_now();
+  const Seconds began = steady_seconds();
   Coordinator coordinator(job);
   const auto reply = coordinator.request(request);
   if (!reply)
@@ -101,7 +101,7 @@ void release_nodes(const Job& job, const ReleaseOptions& options) {
   print_release(*reply, options.json);
   if (!options.wait) return;
   wait_for_leavers(job, coordinator, history, {reply->names().begin(), reply->names().end()});
-  if (!options.json) print_line(fmt::format("released after {:.1f} s", monotonic_now() - began));
+  if (!options.json) print_line(fmt::format("released after {:.1f} s", steady_seconds() - began));
 }
 
 void checkpoint_job(const Job& job) {

@@ -33,6 +33,10 @@ std::uint64_t tile_budget(std::uint64_t memory_bytes) {
   return memory_bytes - std::min(kProcessBytes, memory_bytes / 2);
 }
 
+std::uint64_t memory_for(std::uint64_t budget_bytes) {
+  return budget_bytes + std::min(kProcessBytes, budget_bytes);
+}
+
 MemoryGovernor::MemoryGovernor(std::uint64_t memory_bytes)
     : memory_bytes_(memory_bytes), tight_(is_tight()) {
   mallopt(M_ARENA_MAX, kArenas);

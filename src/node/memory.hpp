@@ -9,6 +9,9 @@ namespace bellows::node {
 /// How much of --memory is for tiles and saved copies. The rest is for the process itself.
 std::uint64_t tile_budget(std::uint64_t memory_bytes);
 
+/// The --memory that gives such a budget.
+std::uint64_t memory_for(std::uint64_t budget_bytes);
+
 /// Makes the process's size follow what it has allocated. While there is room to spare, malloc
 /// keeps freed tiles for reuse, which saves faulting their pages in again at every save. Near the
 /// limit they go back to the system at once.
