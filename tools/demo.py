@@ -112,7 +112,9 @@ def summarise(job):
 def play(job):
     say("$ bellows run JOB --nodes 4 -- " + " ".join(KESTREL.command(STEPS, pace=PACE)))
     job.run(4, KESTREL.command(STEPS, pace=PACE))
-    narrator = threading.Thread(target=narrate, args=[job.spawn("events", follow=True)], daemon=True)
+    narrator = threading.Thread(
+        target=narrate, args=[job.spawn("events", follow=True)], daemon=True
+    )
     narrator.start()
     job.events.wait("step", step=6)
     grow_in_dribs(job)
@@ -134,7 +136,9 @@ def main():
         with Job(Path(folder) / "fixed") as fixed:
             fixed.run(2, KESTREL.command(STEPS))
             reference = fixed.digest()
-    say(f"  grown, shrunk and crashed: digest {digest}\n  fixed size:                digest {reference}")
+    say(
+        f"  grown, shrunk and crashed: digest {digest}\n  fixed size:                digest {reference}"
+    )
     if digest != reference:
         sys.exit("The digests differ.")
     say("The digests are equal.")

@@ -24,6 +24,20 @@ Example:
 
 `bellows COMMAND --help` tells more.)";
 
+/// Adds to the usage line what the parser never sees.
+class UsageEndingIn : public CLI::Formatter {
+ public:
+  explicit UsageEndingIn(std::string ending) : ending_(std::move(ending)) {}
+
+  std::string make_usage(const CLI::App* command, std::string name) const override {
+    std::string line = CLI::Formatter::make_usage(command, std::move(name));
+    return line.insert(line.size() - 1, " " + ending_);
+  }
+
+ private:
+  std::string ending_;
+};
+
 CLI::App& add_command(CLI::App& app, Arguments& args, const char* name, const char* summary,
                       const char* footer) {
   CLI::App& command = *app.add_subcommand(name, summary)->footer(footer)->group("Commands");
@@ -60,6 +74,7 @@ Examples:
   bellows run quake --nodes 4 -- kestrel --grid 128,128,128 --steps 2000
   bellows run quake --nodes 7        resumes it, on any number of nodes)");
   add_node_count(run, args, "How many nodes to start");
+  run.formatter(std::make_shared<UsageEndingIn>("[-- PROGRAM ARGS...]"));
   add_job_options(run, args.job);
   add_node_options(run, args.node);
   run.callback([&args, &run] {
@@ -85,6 +100,7 @@ void add_cluster_commands(CLI::App& app, Arguments& args) {
                                  R"(Example:
   bellows create quake --nodes 256 --etcd http://etcd1:2379 -- ./kestrel --state-mib 6000000)");
   add_node_count(create, args, "The job starts when this many have joined");
+  create.formatter(std::make_shared<UsageEndingIn>("-- PROGRAM ARGS..."));
   add_job_options(create, args.job);
   create.callback([&args] {
     args.job.settings.set_nodes(args.nodes);

@@ -24,7 +24,8 @@ sockaddr_un address_of(const std::filesystem::path& job) {
     throw Error("cannot read {}: {}", job.string(), std::strerror(errno));
   }
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path + 1, "bellows-run-{}-{}", folder.st_dev, folder.st_ino);
+  const std::string name = fmt::format("bellows-run-{}-{}", folder.st_dev, folder.st_ino);
+  name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
   return address;
 }
 
