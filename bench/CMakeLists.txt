@@ -23,3 +23,4 @@ target_compile_options(grid-bench PRIVATE -O3)
 
 add_executable(transport-cost transport/main.cpp)
 target_link_libraries(transport-cost PRIVATE bellows_net)
+add_subdirectory(planner)

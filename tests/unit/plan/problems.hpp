@@ -43,6 +43,7 @@ inline void adopt(Problem& problem, const Assignment& owners) {
   for (NodeIndex& node : problem.owners) node = index[node];
   for (NodeIndex& node : problem.keepers) node = index[node];
   std::erase_if(problem.nodes, [](const Node& node) { return node.leaving; });
+  for (Node& node : problem.nodes) node.may_receive = true;
 }
 
 inline Problem settled(Problem problem) {
@@ -50,8 +51,9 @@ inline Problem settled(Problem problem) {
   return problem;
 }
 
-/// Adds nodes, or marks random ones as leaving, so that `size` will be left.
+/// Adds a wave of nodes, or marks random ones as leaving, so that `size` will be left.
 inline void resize_to(Problem& problem, std::size_t size, std::mt19937& random) {
+  for (Node& node : problem.nodes) node.may_receive = size <= problem.nodes.size();
   if (size >= problem.nodes.size()) return add_nodes(problem, size - problem.nodes.size());
   for (std::size_t left = problem.nodes.size(); left > size;) {
     Node& node = problem.nodes[random() % problem.nodes.size()];

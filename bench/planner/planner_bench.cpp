@@ -1,0 +1,220 @@
+// Prints the planner's figures: bytes moved, halo surface, balance, keepers, time and size.
+#include <fmt/core.h>
+
+#include <chrono>
+#include <functional>
+#include <string>
+
+#include "base/compress.hpp"
+#include "plan/geometry.hpp"
+#include "unit/plan/problems.hpp"
+
+namespace bellows::plan::testing {
+namespace {
+
+constexpr int kSeeds = 5;
+
+double milliseconds(const std::function<void()>& run) {
+  const auto start = std::chrono::steady_clock::now();
+  run();
+  return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start)
+      .count();
+}
+
+/// That of recursive bisection, whatever the planner itself makes of a fresh problem.
+double fresh_surface(const Problem& problem) {
+  std::vector<TileId> tiles(problem.work.size());
+  std::iota(tiles.begin(), tiles.end(), 0);
+  std::vector<Geometry::Part> parts;
+  for (NodeIndex node = 0; node < problem.nodes.size(); ++node) parts.push_back({node, 1});
+  Assignment owners(tiles.size());
+  Geometry(problem.tiling).bisect(tiles, problem.work, parts, owners);
+  return halo_surface(problem.tiling, owners);
+}
+
+/// 100 resizes, each to a size within `reach` of the last and from `low` to `high`.
+void random_resizes(const grid::Tiling& tiling, int low, int high, int reach) {
+  double most_moved = 0;
+  double sum = 0;
+  double worst_end = 0;
+  double worst = 0;
+  double peak_kept = 0;
+  std::size_t most_keepers = 0;
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    std::mt19937 random(seed);
+    Problem problem = settled(even_problem(tiling, (low + high) / 2));
+    for (int resize = 1; resize <= 100; ++resize) {
+      const int size = problem.nodes.size();
+      const int from = std::max(low, size - reach);
+      int to = from + random() % (std::min(high, size + reach) - from);
+      resize_to(problem, to + (to >= size), random);
+      const Assignment owners = choose_owners(problem).value();
+      const double least = least_bytes(problem);
+      if (least > 0) most_moved = std::max(most_moved, moved_bytes(problem, owners) / least);
+      adopt(problem, owners);
+      peak_kept = std::max(
+          peak_kept, peak_bytes(problem, problem.keepers) / peak_bytes(problem, problem.owners));
+      most_keepers = std::max(
+          most_keepers, std::ranges::max(keeper_counts(problem, problem.owners, problem.keepers)));
+      if (resize <= 50) continue;
+      const double surface = halo_surface(tiling, problem.owners) / fresh_surface(problem);
+      sum += surface;
+      worst = std::max(worst, surface);
+      if (resize == 100) worst_end = std::max(worst_end, surface);
+    }
+  }
+  const auto& n = tiling.counts();
+  fmt::print("| {}x{}x{} | {}-{} | {} | {:.3f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {} |\n", n[0],
+             n[1], n[2], low, high, reach, most_moved, sum / kSeeds / 50, worst_end, worst,
+             peak_kept, most_keepers);
+}
+
+void compactness() {
+  fmt::print(
+      "\nEven load, 100 random resizes, {} seeds. Surface is over a fresh layout's.\n\n"
+      "| Tiles | Nodes | Largest step | Moved / least | Surface: mean of last 50 | worst at 100 "
+      "| worst of last 50 | Peak kept / peak owned | Most keepers "
+      "|\n|---|---|---|---|---|---|---|---|---|\n",
+      kSeeds);
+  for (const int reach : {128, 16, 2}) random_resizes(cubes(16, 16, 16), 16, 128, reach);
+  for (const int reach : {128, 16}) random_resizes(cubes(16, 16, 8), 32, 128, reach);
+  for (const int reach : {16, 2}) random_resizes(cubes(8, 8, 8), 2, 16, reach);
+  random_resizes(cubes(16, 16, 16), 4, 32, 32);
+  random_resizes(cubes(64, 64, 1), 16, 128, 128);
+  random_resizes(cubes(6, 6, 6), 32, 128, 128);
+}
+
+/// One resize of a fresh layout, in racks of 16 that hold both old nodes and newcomers.
+void single_resize(int from, int to) {
+  std::mt19937 random(1);
+  Problem problem = even_problem(cubes(16, 16, 16), from);
+  const auto place = [&] {
+    for (Node& node : problem.nodes) node.rack = node.host % (std::max(from, to) / 16);
+  };
+  place();
+  problem = settled(problem);
+  resize_to(problem, to, random);
+  place();
+  const Assignment owners = choose_owners(problem).value();
+  std::vector<double> sent(problem.nodes.size());
+  std::vector<double> received(problem.nodes.size());
+  double across = 0;
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    const NodeIndex giver = problem.owners[tile];
+    if (giver == owners[tile]) continue;
+    ++sent[giver];
+    ++received[owners[tile]];
+    across += problem.nodes[giver].rack != problem.nodes[owners[tile]].rack;
+  }
+  const double moved = std::accumulate(sent.begin(), sent.end(), 0.0);
+  adopt(problem, owners);
+  fmt::print("| {} to {} | {} | {} | {} | {:.0f}% | {:.2f} |\n", from, to, moved,
+             std::ranges::max(sent), std::ranges::max(received), 100 * across / moved,
+             halo_surface(problem.tiling, problem.owners) / fresh_surface(problem));
+}
+
+void links() {
+  fmt::print(
+      "\nOne resize of 4,096 tiles.\n\n"
+      "| Nodes | Tiles moved | Most sent | Most received | Across racks | Surface / fresh |\n"
+      "|---|---|---|---|---|---|\n");
+  for (const int to : {65, 80, 117, 128, 14}) single_resize(64, to);
+  single_resize(128, 78);
+  single_resize(4, 64);
+}
+
+/// The load becomes uneven under an even layout. Then the job doubles, and shrinks to a fifth.
+void uneven(const char* name, const grid::Tiling& tiling, int nodes, int regions, double radius,
+            bool slow_nodes) {
+  double over_greedy = 0;
+  double peak = 0;
+  double surface = 0;
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    std::mt19937 random(seed);
+    Problem problem = settled(even_problem(tiling, nodes));
+    for (int i = 0; i < regions; ++i) add_hot_region(problem, radius, 10 + random() % 31, random);
+    for (const int size : {nodes, 2 * nodes, nodes, std::max(2, nodes / 5)}) {
+      resize_to(problem, size, random);
+      for (std::size_t i = 0; slow_nodes && i < problem.nodes.size(); ++i) {
+        problem.nodes[i].speed = problem.nodes[i].host % 3 == 0 ? 0.5 : 1;
+      }
+      const Assignment owners = choose_owners(problem).value();
+      over_greedy = std::max(over_greedy, step_time(problem, owners) / greedy_step_time(problem));
+      peak = std::max(peak, peak_bytes(problem, owners));
+      adopt(problem, owners);
+      surface += halo_surface(tiling, problem.owners) / fresh_surface(even_problem(tiling, size));
+    }
+  }
+  fmt::print("| {} | {} | {} | {:.3f} | {:.2f} | {:.2f} |\n", name, tiling.tile_count(), nodes,
+             over_greedy, peak, surface / kSeeds / 4);
+}
+
+void balance() {
+  fmt::print(
+      "\nUneven load, worst of {} seeds of four resizes.\n\n"
+      "| Load | Tiles | Nodes | Step time / greedy's | Peak bytes / mean | Mean surface / even "
+      "fresh |\n"
+      "|---|---|---|---|---|---|\n",
+      kSeeds);
+  uneven("3 small regions", cubes(16, 16, 16), 64, 3, 1.5, false);
+  uneven("4 large regions", cubes(16, 16, 16), 64, 4, 3, false);
+  uneven("3 regions", cubes(8, 8, 8), 16, 3, 1.5, false);
+  uneven("a third at half speed", cubes(16, 16, 16), 64, 0, 0, true);
+  uneven("both", cubes(16, 16, 16), 64, 4, 2.5, true);
+  uneven("both", cubes(6, 6, 6), 16, 2, 1.5, true);
+}
+
+/// As the ledger's record holds them: varints, compressed.
+std::size_t packed_size(const Assignment& owners, const Assignment& keepers) {
+  std::string plain;
+  for (const Assignment* nodes : {&owners, &keepers}) {
+    for (NodeIndex node : *nodes) {
+      for (; node >= 128; node >>= 7) plain.push_back(static_cast<char>(node | 128));
+      plain.push_back(static_cast<char>(node));
+    }
+  }
+  return compress(plain).size();
+}
+
+void timed(const grid::Tiling& tiling, int nodes, bool skewed) {
+  std::mt19937 random(1);
+  Problem problem = even_problem(tiling, nodes);
+  for (int i = 0; skewed && i < 4; ++i) {
+    add_hot_region(problem, tiling.counts()[0] / 7.0, 10 * (i + 1), random);
+  }
+  for (const int size : {nodes, nodes / 2, nodes, nodes * 4 / 5, nodes, nodes / 5, nodes}) {
+    const std::size_t from = problem.owners.empty() ? 0 : problem.nodes.size();
+    resize_to(problem, size, random);
+    for (Node& node : problem.nodes) node.rack = node.host % nodes / 16;
+    Assignment owners;
+    Assignment keepers;
+    const double owners_ms = milliseconds([&] { owners = choose_owners(problem).value(); });
+    const double keepers_ms = milliseconds([&] { keepers = choose_keepers(problem, owners); });
+    fmt::print("| {} | {} | {} to {} | {:.3g} | {:.3g} | {} | {:.2f} |\n", tiling.tile_count(),
+               skewed ? "skewed" : "even", from, size, owners_ms, keepers_ms,
+               packed_size(owners, keepers), peak_bytes(problem, keepers));
+    adopt(problem, owners);
+  }
+}
+
+void scale() {
+  fmt::print(
+      "\nOne plan after another, in racks of 16.\n\n"
+      "| Tiles | Load | Nodes | Owners, ms | Keepers, ms | Compressed bytes | Peak kept / mean |\n"
+      "|---|---|---|---|---|---|---|\n");
+  timed(cubes(4, 3, 2), 6, false);
+  timed(cubes(16, 16, 16), 128, false);
+  for (const bool skewed : {false, true}) timed(cubes(63, 63, 63), 2400, skewed);
+}
+
+}  // namespace
+}  // namespace bellows::plan::testing
+
+int main(int argc, char** argv) {
+  namespace bench = bellows::plan::testing;
+  const std::string only = argc > 1 ? argv[1] : "";
+  if (only.empty() || only == "compactness") bench::compactness();
+  if (only.empty() || only == "links") bench::links();
+  if (only.empty() || only == "balance") bench::balance();
+  if (only.empty() || only == "scale") bench::scale();
+}
