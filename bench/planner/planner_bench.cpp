@@ -7,7 +7,7 @@
 
 #include "base/compress.hpp"
 #include "plan/geometry.hpp"
-#include "unit/plan/problems.hpp"
+#include "unit/plan/closed_loop.hpp"
 
 namespace bellows::plan::testing {
 namespace {
@@ -84,6 +84,44 @@ void compactness() {
   random_resizes(cubes(6, 6, 6), 32, 128, 128);
 }
 
+/// An even load on tiles that differ in size, against bounds that pretend tiles can be cut.
+void unequal_tiles(std::int64_t side, std::int64_t count, int most_nodes) {
+  std::mt19937 random(1);
+  Problem problem = settled(even_problem({{side, side, side}, {}, {count, count, count}}, 2));
+  const double total = std::accumulate(problem.bytes.begin(), problem.bytes.end(), 0.0);
+  double most_moved = 0;
+  double over_greedy = 0;
+  int restless = 0;
+  for (int resize = 0; resize < 100; ++resize) {
+    const std::size_t drawn = 2 + random() % (most_nodes - 2);
+    const std::size_t size = drawn + (drawn >= problem.nodes.size());
+    resize_to(problem, size, random);
+    double least = 0;
+    const auto bytes = bytes_on(problem, problem.owners);
+    for (NodeIndex node = 0; node < bytes.size(); ++node) {
+      least += std::max(0.0, bytes[node] - (problem.nodes[node].leaving ? 0 : total / size));
+    }
+    const Assignment owners = choose_owners(problem).value();
+    most_moved = std::max(most_moved, moved_bytes(problem, owners) / least);
+    over_greedy = std::max(over_greedy, step_time(problem, owners) / greedy_step_time(problem));
+    adopt(problem, owners);
+    restless += choose_owners(problem) != problem.owners;
+  }
+  fmt::print("| {}^3 | {}^3 | 2-{} | {:.3f} | {:.3f} | {} |\n", side, count, most_nodes, most_moved,
+             over_greedy, restless);
+}
+
+void unequal() {
+  fmt::print(
+      "\nTiles of unequal size, worst of 100 resizes.\n\n"
+      "| Cells | Tiles | Nodes | Moved / least | Step time / greedy's | Would move again |\n"
+      "|---|---|---|---|---|---|\n");
+  unequal_tiles(250, 12, 64);
+  unequal_tiles(100, 8, 16);
+  unequal_tiles(100, 6, 64);
+  unequal_tiles(50, 4, 16);
+}
+
 /// One resize of a fresh layout, in racks of 16 that hold both old nodes and newcomers.
 void single_resize(int from, int to) {
   std::mt19937 random(1);
@@ -127,6 +165,7 @@ void links() {
 void uneven(const char* name, const grid::Tiling& tiling, int nodes, int regions, double radius,
             bool slow_nodes) {
   double over_greedy = 0;
+  double rebalanced = 0;
   double peak = 0;
   double surface = 0;
   for (int seed = 0; seed < kSeeds; ++seed) {
@@ -142,19 +181,24 @@ void uneven(const char* name, const grid::Tiling& tiling, int nodes, int regions
       over_greedy = std::max(over_greedy, step_time(problem, owners) / greedy_step_time(problem));
       peak = std::max(peak, peak_bytes(problem, owners));
       adopt(problem, owners);
+      // A wave gives old nodes nothing, so it can leave something to gain.
+      problem = settled(problem);
+      rebalanced =
+          std::max(rebalanced, step_time(problem, problem.owners) / greedy_step_time(problem));
       surface += halo_surface(tiling, problem.owners) / fresh_surface(even_problem(tiling, size));
     }
   }
-  fmt::print("| {} | {} | {} | {:.3f} | {:.2f} | {:.2f} |\n", name, tiling.tile_count(), nodes,
-             over_greedy, peak, surface / kSeeds / 4);
+  fmt::print("| {} | {} | {} | {:.3f} | {:.3f} | {:.2f} | {:.2f} |\n", name, tiling.tile_count(),
+             nodes, over_greedy, rebalanced, peak, surface / kSeeds / 4);
 }
 
 void balance() {
   fmt::print(
       "\nUneven load, worst of {} seeds of four resizes.\n\n"
-      "| Load | Tiles | Nodes | Step time / greedy's | Peak bytes / mean | Mean surface / even "
+      "| Load | Tiles | Nodes | Step time / greedy's | after a rebalance | Peak bytes / mean | "
+      "Mean surface / even "
       "fresh |\n"
-      "|---|---|---|---|---|---|\n",
+      "|---|---|---|---|---|---|---|\n",
       kSeeds);
   uneven("3 small regions", cubes(16, 16, 16), 64, 3, 1.5, false);
   uneven("4 large regions", cubes(16, 16, 16), 64, 4, 3, false);
@@ -162,6 +206,52 @@ void balance() {
   uneven("a third at half speed", cubes(16, 16, 16), 64, 0, 0, true);
   uneven("both", cubes(16, 16, 16), 64, 4, 2.5, true);
   uneven("both", cubes(6, 6, 6), 16, 2, 1.5, true);
+}
+
+void closed_loop(const char* name, const grid::Tiling& tiling, int nodes, int regions,
+                 double slow_speed) {
+  constexpr int kRuns = 20;
+  for (const Noise& noise : {kPaced, kSharedCores}) {
+    double after_one = 0;
+    double after_three = 0;
+    double at_end = 0;
+    int early = 0;
+    int late = 0;
+    for (int seed = 0; seed < kRuns; ++seed) {
+      std::mt19937 random(seed);
+      Problem truth = settled(even_problem(tiling, nodes));
+      for (int i = 0; i < regions; ++i) {
+        add_hot_region(truth, tiling.counts()[0] / 5.5, 10 + random() % 31, random);
+      }
+      for (int node = 0; node < nodes; node += 3) truth.nodes[node].speed = slow_speed;
+      ClosedLoop loop(truth, noise, seed);
+      early += loop.rounds(1);
+      after_one = std::max(after_one, loop.over_greedy());
+      early += loop.rounds(2);
+      after_three = std::max(after_three, loop.over_greedy());
+      late += loop.rounds(17);
+      at_end = std::max(at_end, loop.over_greedy());
+    }
+    fmt::print("| {} | {} on {} | {:.0f}% | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} |\n", name,
+               tiling.tile_count(), nodes, 100 * noise.tile, after_one, after_three, at_end,
+               1.0 * early / kRuns, 1.0 * late / kRuns);
+  }
+}
+
+void costs() {
+  fmt::print(
+      "\nTwenty rounds of census and plan. True step time over greedy's, worst of 20 runs.\n\n"
+      "| Load | Tiles on nodes | Noise | After 1 | After 3 | After 20 | Mean resizes in the first "
+      "3 "
+      "| in the other 17 |\n|---|---|---|---|---|---|---|---|\n");
+  for (const auto& [side, nodes] : {std::pair(16, 64), std::pair(6, 4)}) {
+    const grid::Tiling tiling = cubes(side, side, side);
+    closed_loop("even", tiling, nodes, 0, 1);
+    closed_loop("3 regions", tiling, nodes, 3, 1);
+    closed_loop("slow nodes", tiling, nodes, 0, 0.5);
+    closed_loop("both", tiling, nodes, 3, 0.5);
+  }
+  closed_loop("a third crawl", cubes(8, 8, 8), 16, 0, 0.1);
 }
 
 /// As the ledger's record holds them: varints, compressed.
@@ -214,7 +304,9 @@ int main(int argc, char** argv) {
   namespace bench = bellows::plan::testing;
   const std::string only = argc > 1 ? argv[1] : "";
   if (only.empty() || only == "compactness") bench::compactness();
+  if (only.empty() || only == "unequal") bench::unequal();
   if (only.empty() || only == "links") bench::links();
   if (only.empty() || only == "balance") bench::balance();
+  if (only.empty() || only == "costs") bench::costs();
   if (only.empty() || only == "scale") bench::scale();
 }

@@ -12,7 +12,7 @@ namespace bellows::plan {
 
 /// Tells costly tiles from slow nodes. A measurement shows only their product, until a tile has
 /// been seen on two nodes. Differences that are within the noise are flattened away, so that an
-/// even load is planned as one.
+/// even load is planned as one. Not safe to share between threads, even for questions.
 class CostModel {
  public:
   explicit CostModel(const grid::Tiling& tiling);
@@ -28,8 +28,48 @@ class CostModel {
   double speed(NodeId node) const;
 
  private:
+  /// A mean of recent samples.
+  struct Estimate {
+    float mean = 0;
+    int samples = 0;
+    float shown = 0;  ///< What plans are made with: steadier, and zero if it may well be.
+
+    void add(float sample);
+  };
+  // Costs and slownesses are logarithms, relative to the typical, so that they add up.
+  struct TileCost {
+    Estimate cost;         ///< Of one cell.
+    float doubt = 0;       ///< A surprise that is not believed yet,
+    int repeats = 0;       ///< and how many times in a row it has come.
+    NodeId seen_on = 0;    ///< Last time.
+    bool trusted = false;  ///< No node's slowness can be hiding in `cost`.
+  };
+  struct Reading {
+    TileId tile;
+    float time;  ///< For one cell.
+  };
+  using Census = std::map<NodeId, std::vector<Reading>>;
+
+  /// Takes in the measurements that have gathered. A node's mean nothing until they can be set
+  /// beside the others', so this waits for the next question.
+  void digest() const;
+  void learn_level() const;
+  void learn_noise() const;
+  void learn_node(NodeId node, const std::vector<Reading>& readings) const;
+  void learn_tiles() const;
+  bool believes(TileId tile, bool moved, const std::vector<float>& surprises) const;
+  void recentre() const;
+  void show_nodes() const;
+  void show_tiles() const;
+  float surprise(NodeId node, const Reading& reading) const;
+
   grid::Tiling tiling_;
-  std::map<TileId, float> seconds_;
+  mutable Census census_;
+  mutable std::vector<TileCost> tiles_;  ///< Empty until something is measured.
+  mutable std::map<NodeId, Estimate> slowness_;
+  mutable float level_ = 0;       ///< A typical cell's time on a typical thread.
+  mutable float tile_noise_ = 0;  ///< The standard deviation of one reading.
+  mutable float node_noise_ = 0;  ///< The same, of all of a node's readings together.
 };
 
 }  // namespace bellows::plan

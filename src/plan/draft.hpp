@@ -48,6 +48,10 @@ class Draft {
   NodeIndex old_owner(TileId tile) const {
     return problem_.owners.empty() ? kNobody : problem_.owners[tile];
   }
+  bool crosses_racks(TileId tile, NodeIndex node) const {
+    const NodeIndex source = old_owner(tile);
+    return source != kNobody && problem_.nodes[source].rack != problem_.nodes[node].rack;
+  }
   /// How many more bytes would cross if `tile` went to `node` instead.
   double extra_bytes(TileId tile, NodeIndex node) const;
   double moved_bytes() const { return moved_bytes_; }

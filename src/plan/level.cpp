@@ -10,10 +10,10 @@ namespace {
 constexpr double kCloseEnough = 1.02;
 /// An exchange must shorten the slowest node's time by this part.
 constexpr double kLeastGain = 0.002;
-/// How many of the quickest nodes are tried as partners.
+/// How many of the quickest nodes are tried as partners, before all are.
 constexpr int kPartners = 24;
 /// Bounds the exchanges that are weighed, and so the time that a plan takes.
-constexpr std::int64_t kMaxTrials = 10'000'000;
+constexpr std::int64_t kMaxTrials = 5'000'000;
 constexpr TileId kNoTile = ~TileId{0};
 
 class Leveller {
@@ -29,8 +29,9 @@ class Leveller {
     while (trials_ < kMaxTrials) {
       const auto [time, slowest] = *by_time_.rbegin();
       if (time <= draft_.least_time() * kCloseEnough) return;
-      auto exchange = best_exchange(slowest, /*swap=*/false);
-      if (!exchange) exchange = best_exchange(slowest, /*swap=*/true);
+      auto exchange = best_exchange(slowest, /*swap=*/false, kPartners);
+      if (!exchange) exchange = best_exchange(slowest, /*swap=*/true, kPartners);
+      if (!exchange) exchange = best_exchange(slowest, /*swap=*/true, draft_.node_count());
       if (!exchange) return;
       draft_.assign(exchange->given, exchange->partner);
       if (exchange->taken != kNoTile) draft_.assign(exchange->taken, slowest);
@@ -88,17 +89,16 @@ class Leveller {
            (it.taken == kNoTile ? 0 : of(it.taken, it.partner, slowest));
   }
 
-  std::optional<Exchange> best_exchange(NodeIndex slowest, bool swap) {
+  std::optional<Exchange> best_exchange(NodeIndex slowest, bool swap, int partners) {
     static const std::vector<TileId> kNothing = {kNoTile};
     const auto [first, second] = costliest(slowest);
     const Seconds now = times_[slowest];
     std::optional<Exchange> best;
     double best_score = 0;
-    int partners = 0;
     for (const auto& [partner_time, partner] : by_time_) {
-      if (partner == slowest || partners == kPartners) break;
+      if (partner == slowest || partners == 0 || trials_ >= kMaxTrials) break;
       if (!draft_.receives(partner) || !draft_.has_room(partner, swap ? 0 : 1)) continue;
-      ++partners;
+      --partners;
       for (const TileId given : draft_.movable(slowest)) {
         const double out = draft_.work()[given];
         for (const TileId taken : swap ? draft_.movable(partner) : kNothing) {

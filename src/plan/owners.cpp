@@ -10,9 +10,11 @@ namespace bellows::plan {
 namespace {
 
 /// A plan for an even load may move this many times the least possible bytes.
-constexpr double kAllowance = 1.1;
+constexpr double kAllowance = 1.09;
+/// The part of that which is spent on shape. The rest is for balance.
+constexpr double kShapeAllowance = 1.075;
 /// With no node to drain or to bring in, a resize must shorten the superstep by this part.
-constexpr double kWorthwhileGain = 0.03;
+constexpr double kWorthwhileGain = 0.04;
 constexpr std::size_t kMaxBands = 8;
 
 /// Whether every cell costs the same, and every node that stays is as fast.
@@ -81,7 +83,9 @@ std::optional<Assignment> balance(const Problem& problem) {
   for (const auto& band : bands_by_cost(draft, even)) {
     draft.admit(band);
     if (!meet_quotas(draft, band, choose_quotas(draft, band))) return std::nullopt;
-    level(draft, even ? kAllowance * draft.moved_bytes() : std::numeric_limits<double>::max());
+    const double needed_bytes = draft.moved_bytes();
+    if (needed_bytes > 0) smooth(draft, band, kShapeAllowance);
+    level(draft, even ? kAllowance * needed_bytes : std::numeric_limits<double>::max());
   }
   if (!fits_memory(problem, draft.owners())) return std::nullopt;
   return draft.owners();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <limits>
 #include <queue>
+#include <tuple>
 
 #include "plan/stages.hpp"
 
@@ -28,6 +29,7 @@ class Dealer {
     }
     work_ /= tiles.size();
     live_bytes_ /= tiles.size();
+    if (!is_wave_) ceiling_ = ceiling(tiles);
     for (NodeIndex node = 0; node < draft.node_count(); ++node) {
       offer(node);
       ask(node);
@@ -37,13 +39,15 @@ class Dealer {
   std::vector<double> quotas() {
     for (; homeless_ > 0 && !takers_.empty(); --homeless_) take();
     while (!givers_.empty() && !takers_.empty()) {
-      const auto [slowest, giver] = givers_.top();
-      const auto [soonest, taker] = takers_.top();
+      const auto [slowest, most_bytes, giver] = givers_.top();
+      const auto [soonest, fewest_bytes, taker] = takers_.top();
+      const bool quicker = soonest + kLeastGain * work_ / node(taker).speed < slowest;
+      const bool free = soonest == ceiling_;
       if (gained_[giver] > 0) {
         givers_.pop();
       } else if (gained_[taker] < 0 || taker == giver || (slowest < kNever && has_share(taker))) {
         takers_.pop();
-      } else if (soonest + kLeastGain * work_ / node(taker).speed < slowest) {
+      } else if (quicker || (free && fewest_bytes + kLeastGain * live_bytes_ < most_bytes)) {
         give();
         take();
       } else {
@@ -56,14 +60,30 @@ class Dealer {
   }
 
  private:
-  using Entry = std::pair<Seconds, NodeIndex>;
+  using Entry = std::tuple<Seconds, double, NodeIndex>;
+
+  /// How long the superstep will take anyway, because of costlier tiles, if that is more than the
+  /// fair time. Below it, time is free, and it is the bytes that are levelled.
+  Seconds ceiling(std::span<const TileId> tiles) const {
+    std::vector<double> own(draft_.node_count());
+    for (const TileId tile : tiles) {
+      if (draft_.owners()[tile] != kNobody) own[draft_.owners()[tile]] += draft_.work()[tile];
+    }
+    Seconds most = draft_.least_time();
+    for (NodeIndex index = 0; index < own.size(); ++index) {
+      most = std::max(most, (draft_.load(index) - own[index]) / node(index).speed);
+    }
+    return most > draft_.fair_time() * 1.01 ? static_cast<float>(most) : 0;
+  }
 
   const Node& node(NodeIndex index) const { return draft_.problem().nodes[index]; }
   double load(NodeIndex index) const { return draft_.load(index) + gained_[index] * work_; }
 
+  double bytes(NodeIndex index, int more) const {
+    return draft_.live_bytes(index) + (gained_[index] + more) * live_bytes_;
+  }
   bool overflows(NodeIndex index, int more) const {
-    return draft_.live_bytes(index) + (gained_[index] + more) * live_bytes_ >
-           static_cast<double>(node(index).capacity_bytes);
+    return bytes(index, more) > static_cast<double>(node(index).capacity_bytes);
   }
 
   /// In a wave, those who may not receive can be far behind. Newcomers must not make up for it.
@@ -73,24 +93,26 @@ class Dealer {
 
   // Rounded, so that ties between nodes are not broken by the order in which loads were summed.
   Seconds time(NodeIndex index, int more) const {
-    return static_cast<float>(draft_.time(index, load(index) + more * work_, work_));
+    const float exact = draft_.time(index, load(index) + more * work_, work_);
+    return std::max<Seconds>(exact, ceiling_);
   }
 
   void offer(NodeIndex index) {
     if (held_[index] + gained_[index] <= 0) return;
-    givers_.emplace(overflows(index, 0) ? kNever : time(index, 0), index);
+    givers_.emplace(overflows(index, 0) ? kNever : time(index, 0), bytes(index, 0), index);
   }
   void ask(NodeIndex index) {
-    if (draft_.receives(index) && !overflows(index, 1)) takers_.emplace(time(index, 1), index);
+    if (draft_.receives(index) && !overflows(index, 1))
+      takers_.emplace(time(index, 1), bytes(index, 1), index);
   }
   void give() {
-    const NodeIndex index = givers_.top().second;
+    const NodeIndex index = std::get<NodeIndex>(givers_.top());
     givers_.pop();
     --gained_[index];
     offer(index);
   }
   void take() {
-    const NodeIndex index = takers_.top().second;
+    const NodeIndex index = std::get<NodeIndex>(takers_.top());
     takers_.pop();
     ++gained_[index];
     ask(index);
@@ -101,6 +123,7 @@ class Dealer {
       draft_.problem().nodes, [](const Node& it) { return !it.may_receive && !it.leaving; });
   double work_ = 0;  ///< Of the average tile.
   double live_bytes_ = 0;
+  Seconds ceiling_ = 0;
   int homeless_ = 0;
   std::vector<int> held_;
   std::vector<int> gained_;

@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <map>
+#include <queue>
 #include <tuple>
 
 #include "plan/stages.hpp"
@@ -6,58 +8,176 @@
 namespace bellows::plan {
 namespace {
 
-/// The tile's place on the Z-order curve.
-std::uint64_t curve_index(const grid::Tiling& tiling, TileId tile) {
-  const auto at = tiling.position(tile);
-  std::uint64_t index = 0;
-  for (int bit = 0; bit < 21; ++bit) {
-    for (int d = 0; d < 3; ++d) index |= ((at[d] >> bit) & 1) << (3 * bit + d);
+/// Grows the takers' regions a tile at a time, always by the tile that adds least surface.
+/// Bringing a tile from another rack counts as one face more.
+class Grower {
+ public:
+  Grower(Draft& draft, std::span<const TileId> tiles, std::vector<double> quotas)
+      : draft_(draft), tiles_(tiles), quotas_(std::move(quotas)), open_(draft.owners().size()) {
+    for (const TileId tile : tiles) open_[tile] = true;
+    for (NodeIndex node = 0; node < draft.node_count(); ++node) {
+      if (quotas_[node] > 0) takers_.push_back(node);
+    }
+    std::ranges::sort(takers_, {}, [&](NodeIndex index) {
+      return std::tuple(node(index).rack, node(index).host, index);
+    });
   }
-  return index;
-}
 
-bool place_anywhere(Draft& draft, TileId tile) {
-  NodeIndex best = kNobody;
-  Seconds best_time = 0;
-  for (NodeIndex node = 0; node < draft.node_count(); ++node) {
-    if (!draft.accepts(node, tile)) continue;
-    if (!draft.has_room(node, draft.problem().live_bytes[tile])) continue;
-    const Seconds time =
-        draft.time(node, draft.load(node) + draft.work()[tile], draft.work()[tile]);
-    if (best == kNobody || time < best_time) std::tie(best, best_time) = std::pair(node, time);
+  bool run() {
+    if (draft_.problem().owners.empty()) cut_afresh();
+    extend_regions();
+    start_regions();
+    return std::ranges::all_of(tiles_, [&](TileId tile) {
+      if (owner(tile) != kNobody && draft_.has_room(owner(tile), 0)) return true;
+      return place_anywhere(tile);
+    });
   }
-  draft.assign(tile, best);
-  return best != kNobody;
-}
+
+ private:
+  struct Offer {
+    float gain;
+    std::uint32_t serial;  ///< Older offers win ties, which keeps a region round.
+    TileId tile;
+    NodeIndex taker;
+
+    bool operator<(const Offer& other) const {
+      return std::tie(gain, other.serial) < std::tie(other.gain, serial);
+    }
+  };
+  using Offers = std::priority_queue<Offer>;
+
+  const Node& node(NodeIndex index) const { return draft_.problem().nodes[index]; }
+  NodeIndex owner(TileId tile) const { return draft_.owners()[tile]; }
+  float contact(TileId tile, NodeIndex with) const {
+    return draft_.geometry().contact(tile, with, draft_.owners());
+  }
+
+  bool available(TileId tile) const {
+    return open_[tile] &&
+           (owner(tile) == kNobody || -quotas_[owner(tile)] > draft_.work()[tile] / 2);
+  }
+  bool wants(NodeIndex taker, TileId tile) const {
+    return quotas_[taker] > draft_.work()[tile] / 2 && draft_.accepts(taker, tile) &&
+           draft_.has_room(taker, draft_.problem().live_bytes[tile]);
+  }
+
+  void move(TileId tile, NodeIndex to) {
+    const double work = draft_.work()[tile];
+    if (const NodeIndex from = owner(tile); from != kNobody) quotas_[from] += work;
+    quotas_[to] -= work;
+    open_[tile] = false;
+    draft_.assign(tile, to);
+  }
+
+  void cut_afresh() {
+    std::vector<Geometry::Part> parts;
+    for (const NodeIndex taker : takers_) parts.push_back({taker, quotas_[taker]});
+    if (parts.empty()) return;
+    std::vector<TileId> tiles(tiles_.begin(), tiles_.end());
+    Assignment cut(open_.size());
+    draft_.geometry().bisect(tiles, draft_.work(), parts, cut);
+    for (const TileId tile : tiles) {
+      if (draft_.has_room(cut[tile], draft_.problem().live_bytes[tile])) move(tile, cut[tile]);
+    }
+    for (const NodeIndex taker : takers_) quotas_[taker] = std::max(0.0, quotas_[taker]);
+  }
+
+  void offer(Offers& offers, TileId tile, NodeIndex taker) {
+    if (!available(tile) || !wants(taker, tile)) return;
+    const float gain =
+        contact(tile, taker) - contact(tile, owner(tile)) - draft_.crosses_racks(tile, taker);
+    offers.push({gain, ++serial_, tile, taker});
+  }
+
+  /// Gains only rise as regions grow, so a tile's newest offer is always the one that is taken.
+  void take_all(Offers& offers) {
+    while (!offers.empty()) {
+      const Offer best = offers.top();
+      offers.pop();
+      if (!available(best.tile) || !wants(best.taker, best.tile)) continue;
+      move(best.tile, best.taker);
+      for (const auto& face : draft_.geometry().faces(best.tile)) {
+        offer(offers, face.other, best.taker);
+        if (!seeds_.empty()) add_seed(face.other);
+      }
+    }
+  }
+
+  /// The takers that touch what is to be had grow into it all at once.
+  void extend_regions() {
+    Offers offers;
+    for (const TileId tile : tiles_) {
+      if (!available(tile)) continue;
+      for (const auto& face : draft_.geometry().faces(tile)) {
+        if (owner(face.other) != kNobody) offer(offers, tile, owner(face.other));
+      }
+    }
+    take_all(offers);
+  }
+
+  void add_seed(TileId tile) {
+    if (!available(tile)) return;
+    const NodeIndex source = draft_.old_owner(tile);
+    seeds_[source == kNobody ? 0 : node(source).rack].push(
+        {-contact(tile, owner(tile)), ++serial_, tile, kNobody});
+  }
+
+  void grow_from(Offers& seeds, NodeIndex taker) {
+    while (!seeds.empty()) {
+      const TileId seed = seeds.top().tile;
+      if (available(seed) && !wants(taker, seed)) return;
+      seeds.pop();
+      Offers offers;
+      offer(offers, seed, taker);
+      take_all(offers);
+    }
+  }
+
+  /// The others start new regions, one after another, from the most exposed tile: that leaves the
+  /// fewest scraps for the last of them. Each looks in its own rack first.
+  void start_regions() {
+    for (const TileId tile : tiles_) add_seed(tile);
+    for (const NodeIndex taker : takers_) {
+      if (const auto own = seeds_.find(node(taker).rack); own != seeds_.end()) {
+        grow_from(own->second, taker);
+      }
+    }
+    for (const NodeIndex taker : takers_) {
+      for (auto& [rack, seeds] : seeds_) grow_from(seeds, taker);
+    }
+  }
+
+  /// For what the quotas leave over, because tiles differ: to the node that would finish it first.
+  bool place_anywhere(TileId tile) {
+    draft_.assign(tile, kNobody);
+    const double work = draft_.work()[tile];
+    NodeIndex best = kNobody;
+    Seconds best_time = 0;
+    for (NodeIndex index = 0; index < draft_.node_count(); ++index) {
+      const Seconds time = draft_.time(index, draft_.load(index) + work, work);
+      if (best != kNobody && time >= best_time) continue;
+      if (draft_.accepts(index, tile) &&
+          draft_.has_room(index, draft_.problem().live_bytes[tile])) {
+        std::tie(best, best_time) = std::pair(index, time);
+      }
+    }
+    draft_.assign(tile, best);
+    return best != kNobody;
+  }
+
+  Draft& draft_;
+  const std::span<const TileId> tiles_;
+  std::vector<double> quotas_;
+  std::vector<bool> open_;  ///< The tiles that may yet be taken.
+  std::vector<NodeIndex> takers_;
+  std::map<std::uint32_t, Offers> seeds_;  ///< By the rack that they are in now.
+  std::uint32_t serial_ = 0;
+};
 
 }  // namespace
 
-// Each giver sheds the end of its run on the curve, and the takers cut what is shed into runs.
 bool meet_quotas(Draft& draft, std::span<const TileId> tiles, std::vector<double> quotas) {
-  std::vector<std::pair<std::uint64_t, TileId>> curve;
-  for (const TileId tile : tiles)
-    curve.emplace_back(curve_index(draft.problem().tiling, tile), tile);
-  std::ranges::sort(curve);
-  NodeIndex taker = 0;
-  for (const auto& [index, tile] : curve) {
-    const NodeIndex giver = draft.owners()[tile];
-    const double work = draft.work()[tile];
-    if (giver != kNobody) {
-      if (quotas[giver] > -work / 2 && draft.has_room(giver, 0)) continue;
-      quotas[giver] = std::min(0.0, quotas[giver] + work);
-      draft.assign(tile, kNobody);
-    }
-    const auto wants = [&] {
-      return quotas[taker] >= work / 2 && draft.has_room(taker, draft.problem().live_bytes[tile]);
-    };
-    while (taker < draft.node_count() && !wants()) ++taker;
-    if (taker == draft.node_count()) continue;
-    quotas[taker] -= work;
-    draft.assign(tile, taker);
-  }
-  return std::ranges::all_of(tiles, [&](TileId tile) {
-    return draft.owners()[tile] != kNobody || place_anywhere(draft, tile);
-  });
+  return Grower(draft, tiles, std::move(quotas)).run();
 }
 
 }  // namespace bellows::plan

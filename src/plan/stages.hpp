@@ -17,6 +17,10 @@ std::vector<double> choose_quotas(const Draft& draft, std::span<const TileId> ti
 /// tile is left for which no node has room.
 bool meet_quotas(Draft& draft, std::span<const TileId> tiles, std::vector<double> quotas);
 
+/// Trades `tiles` between neighbours to lessen the surface, leaving each node's load as it was.
+/// The bytes that move may grow by the factor `allowance`, but hardly on the busiest link.
+void smooth(Draft& draft, std::span<const TileId> tiles, double allowance);
+
 /// Moves and swaps single tiles off the slowest nodes, which makes up for the tiles' differences.
 void level(Draft& draft, double max_moved_bytes);
 

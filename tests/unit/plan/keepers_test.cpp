@@ -1,0 +1,100 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "plan/geometry.hpp"
+#include "problems.hpp"
+
+namespace bellows::plan::testing {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::Ge;
+using ::testing::Le;
+
+template <class Place>
+Problem placed(std::size_t nodes, Place place) {
+  Problem problem = even_problem(cubes(16, 16, 8), nodes);
+  for (NodeIndex node = 0; node < nodes; ++node) place(problem.nodes[node], node);
+  return settled(problem);
+}
+
+/// The part of the tiles for whose owner and keeper `holds` is true.
+template <class Test>
+double part_where(const Problem& problem, Test holds) {
+  double count = 0;
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    count += holds(problem.nodes[problem.owners[tile]], problem.nodes[problem.keepers[tile]]);
+  }
+  return count / problem.owners.size();
+}
+
+bool same_rack(const Node& owner, const Node& keeper) {
+  return owner.rack == keeper.rack;
+}
+
+TEST(Keepers, StayEvenAndFewThroughResizes) {
+  std::mt19937 random(1);
+  Problem problem = placed(24, [](Node&, int) {});
+  for (const int size : {14, 40, 41, 39, 64, 14, 20}) {
+    resize_to(problem, size, random);
+    problem = settled(problem);
+    EXPECT_LE(peak_bytes(problem, problem.keepers), 1.07);
+    EXPECT_THAT(keeper_counts(problem, problem.owners, problem.keepers), Each(AllOf(Ge(4), Le(8))));
+    EXPECT_EQ(choose_keepers(problem, problem.owners), problem.keepers);
+  }
+}
+
+TEST(Keepers, AreEvenWithManyNodesOnFewHosts) {
+  for (const int hosts : {2, 3, 5}) {
+    const Problem problem = placed(30, [&](Node& node, int index) { node.host = index % hosts; });
+    EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
+  }
+}
+
+TEST(Keepers, AreInAnotherRackUnlessToldOtherwise) {
+  Problem problem = placed(32, [](Node& node, int index) { node.rack = index / 8; });
+  EXPECT_EQ(part_where(problem, same_rack), 0);
+  EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
+  problem.keep_across_racks = false;
+  problem = settled(problem);
+  EXPECT_EQ(part_where(problem, same_rack), 1);
+  EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
+}
+
+TEST(Keepers, ASmallRackIsNotMadeToKeepALargeOne) {
+  const Problem problem = placed(14, [](Node& node, int index) { node.rack = index / 12; });
+  EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
+}
+
+TEST(Keepers, PreemptibleNodesAreKeptOnOthersUpToAPoint) {
+  const auto both = [](const Node& a, const Node& b) { return a.preemptible && b.preemptible; };
+  const Problem half = placed(32, [](Node& node, int index) { node.preemptible = index >= 16; });
+  EXPECT_LE(part_where(half, both), 0.01);
+  EXPECT_LE(peak_bytes(half, half.keepers), 1.05);
+
+  const Problem most = placed(32, [](Node& node, int index) { node.preemptible = index >= 8; });
+  EXPECT_NEAR(part_where(most, both), 0.75 - 1.5 * 0.25, 0.03);
+  EXPECT_LE(peak_bytes(most, most.keepers), 1.55);
+}
+
+TEST(Keepers, ARecoveryCopiesOnlyWhatWasLost) {
+  Problem problem = placed(16, [](Node&, int) {});
+  Assignment owners = problem.owners;
+  problem.nodes.pop_back();
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    if (owners[tile] == 15)
+      std::tie(owners[tile], problem.owners[tile]) = std::pair(problem.keepers[tile], kNobody);
+    if (problem.keepers[tile] == 15) problem.keepers[tile] = kNobody;
+  }
+  const Assignment keepers = choose_keepers(problem, owners);
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    const NodeIndex before = problem.keepers[tile];
+    if (before == kNobody || before == owners[tile]) continue;
+    ASSERT_EQ(keepers[tile], before);
+  }
+  EXPECT_LE(peak_bytes(problem, keepers), 1.1);
+}
+
+}  // namespace
+}  // namespace bellows::plan::testing
