@@ -181,7 +181,8 @@ bool CostModel::believes(TileId id, bool moved, const std::vector<float>& surpri
   });
   if (change > kClearlyCostly) {
     const bool in_region = costly >= (change > kClearlyCostly + kMostNoise ? 1 : 2);
-    return in_region || tile.repeats > 1 || (quiet && tile.cost.samples == 0);
+    return in_region || (tile.repeats > 1 && tile.doubt > kClearlyCostly) ||
+           (quiet && tile.cost.samples == 0);
   }
   return change < 0 || tile.repeats + alike / 2 + (moved && !tile.trusted) >= (quiet ? 2 : 4);
 }
@@ -202,13 +203,15 @@ void CostModel::learn_tiles() const {
       tile.seen_on = node;
       if (std::abs(change) <= limit) {
         tile.repeats = 0;
-        tile.cost.add(tile.cost.mean + change);
+        // Outliers are all on the slow side, and not all are large enough to stand out.
+        tile.cost.add(tile.cost.mean + std::min(change, std::max(kLeastDifference, limit / 2)));
         tile.trusted |= plain_node && (moved || std::abs(tile.cost.mean) <= limit);
         continue;
       }
       tile.repeats = agree(tile.doubt, change) ? tile.repeats + 1 : 1;
+      const bool believed = believes(id, moved, surprises);
       tile.doubt = change;
-      if (!believes(id, moved, surprises)) continue;
+      if (!believed) continue;
       tile.repeats = 0;
       tile.cost.samples = 0;
       tile.cost.add(tile.cost.mean + change);
