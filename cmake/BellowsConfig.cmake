@@ -1,5 +1,5 @@
-# find_package(Bellows) gives the target Bellows::bellows. Its libraries are static, so a program
-# also links what they use.
+# find_package(Bellows) gives the targets Bellows::bellows and Bellows::hdf5. The libraries are
+# static, so a program also links what they use.
 include(CMakeFindDependencyMacro)
 
 enable_language(C)  # CMake finds HDF5 by compiling C.
