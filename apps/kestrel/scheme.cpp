@@ -18,7 +18,7 @@ constexpr double kHighestOverPeak = 1.5;
 constexpr double kFewestCellsPerWave = 3;
 constexpr double kBurstPeriods = 4;  // Puts the frequencies two bins apart, clear of each other.
 constexpr double kFadingPerPass = 2;
-constexpr double kSpongeStrength = 5;
+constexpr double kSpongeStrength = 3;  // Any stronger, and the sponge itself reflects long waves.
 
 /// Waves are as short as the stencil allows, but on a large grid no shorter than a twelfth of it:
 /// an inversion that starts with short waves locks on to the wrong cycle.

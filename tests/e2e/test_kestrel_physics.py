@@ -49,7 +49,7 @@ def point_source(tmp_path, shape, source, velocity, hz):
 
 
 def test_the_wave_in_a_uniform_medium_is_the_analytic_one(job, tmp_path):
-    shape, source, velocity, hz, steps = (80, 76, 84), (41, 37, 40), 2000, 20, 110
+    shape, source, velocity, hz, steps = (80, 76, 84), (41, 37, 40), 2000, 16, 125
     options = point_source(tmp_path, shape, source, velocity, hz)
     pressure = run_and_export(job, *options, "--sponge", 6, "--steps", steps)["pressure"]
 
@@ -91,15 +91,16 @@ def test_the_gradient_matches_finite_differences(job, tmp_path, cell, radius):
 
 
 def test_analytic_data_fit_best_at_their_own_velocity(tmp_path):
-    receivers = [(x, y, 26) for x in range(10, 31, 5) for y in range(10, 31, 5)]
-    shots = write_uniform_shots(tmp_path / "shots.sgy", [(12, 20, 11)], receivers, 2100, 20, 0.4)
+    # The data have no echoes, so the sponge must be as thick as the longest wave.
+    receivers = [(x, y, 38) for x in range(22, 43, 5) for y in range(22, 43, 5)]
+    shots = write_uniform_shots(tmp_path / "shots.sgy", [(24, 32, 23)], receivers, 2100, 20, 0.4)
 
     def misfit(velocity):
-        model = write_model(tmp_path / "model.sgy", np.full((40, 40, 40), velocity))
-        options = "--observed", shots, "--frequency", 20, "--sponge", 9, "--iterations", 0
+        model = write_model(tmp_path / "model.sgy", np.full((61, 64, 64), velocity))
+        options = "--observed", shots, "--frequency", 20, "--sponge", 21, "--iterations", 0
         return misfits(alone("--model", model, *options))[0]
 
-    assert 3 * misfit(2100) < min(misfit(2000), misfit(2200))
+    assert 10 * misfit(2100) < min(misfit(2000), misfit(2200))
 
 
 def test_the_misfit_falls_and_the_anomaly_appears(job):
