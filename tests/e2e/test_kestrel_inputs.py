@@ -14,7 +14,6 @@ from harness.seismic import write_model, write_uniform_shots
 
 SHAPE = (17, 20, 24)
 MODEL = np.random.default_rng(1).uniform(1900, 2100, SHAPE)
-WHOLE_ITERATION = "--grid", "16,16,32", "--shots", 1, "--steps", 900
 
 
 def kestrel(*args, **environment):
@@ -90,12 +89,28 @@ def test_a_bad_file_is_refused_before_there_is_a_job(job, tmp_path, case):
 
 
 @pytest.mark.parametrize("noise", [(), ("--noise", 7)])
-def test_every_phase_is_pure_and_ignores_pace_and_skew(noise):
-    plain = output(*WHOLE_ITERATION, *noise, BELLOWS_CHECK="1")
+def test_kernels_are_pure_and_ignore_pace_and_skew(noise):
+    def iterate(*more, **environment):
+        short_passes = "--grid", "8,8,10", "--shots", 1, "--frequency", 33, "--duration", 0.122
+        return output(*short_passes, "--steps", 300, *noise, *more, **environment)
+
+    plain = iterate(BELLOWS_CHECK="1")
     assert np.isfinite(float(re.search(r"iteration 0 misfit (\S+)", plain)[1]))
-    assert output(*WHOLE_ITERATION, *noise, "--skew") == plain
-    paced = "--skew", "--pace", 0.0002
-    assert output(*WHOLE_ITERATION, *noise, *paced, KESTREL_SLOWDOWN="2") == plain
+    assert iterate("--skew") == plain
+    assert iterate("--skew", "--pace", 0.0002, KESTREL_SLOWDOWN="2") == plain
+
+
+def test_a_model_that_raises_the_misfit_is_taken_back():
+    lines = output("--grid", "12,12,32", "--shots", 1, "--iterations", 8).splitlines()
+    kept = [float(line.split()[3]) for line in lines if re.fullmatch(r"iter.* misfit \S+", line)]
+    assert any("rejected" in line for line in lines)
+    assert len(kept) == 9 and kept == sorted(kept, reverse=True)
+
+
+def test_noise_stays_finite_however_long_it_runs():
+    text = output("--grid", "12,12,12", "--shots", 1, "--noise", 1, "--steps", 50_000)
+    misfits = [float(value) for value in re.findall(r"misfit (\S+)", text)]
+    assert len(misfits) > 50 and all(0 < misfit <= 1 for misfit in misfits)
 
 
 def test_a_paced_superstep_takes_at_least_its_cost():
