@@ -3,12 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <map>
 #include <vector>
 
 #include "base/check.hpp"
 #include "grid/program.hpp"
 #include "hdf5/handle.hpp"
+#include "hdf5/number_type.hpp"
 #include "hdf5/xdmf.hpp"
 #include "store/files.hpp"
 #include "store/posix_disk.hpp"
@@ -89,17 +89,12 @@ class FieldWriter {
 
  private:
   static hid_t type_of(const wire::FieldSchema& field) {
-    const std::map<std::string, hid_t> types{{"f32", H5T_NATIVE_FLOAT}, {"f64", H5T_NATIVE_DOUBLE},
-                                             {"i8", H5T_NATIVE_INT8},   {"u8", H5T_NATIVE_UINT8},
-                                             {"i16", H5T_NATIVE_INT16}, {"u16", H5T_NATIVE_UINT16},
-                                             {"i32", H5T_NATIVE_INT32}, {"u32", H5T_NATIVE_UINT32},
-                                             {"i64", H5T_NATIVE_INT64}, {"u64", H5T_NATIVE_UINT64}};
     if (field.type() == "opaque" && field.element_bytes() > 0) return H5T_NATIVE_UINT8;
-    const auto found = types.find(field.type());
-    if (found == types.end() || H5Tget_size(found->second) != field.element_bytes()) {
+    const auto found = number_type(field.type());
+    if (!found || H5Tget_size(*found) != field.element_bytes()) {
       throw Error("field {} has an unknown type", field.name());
     }
-    return found->second;
+    return *found;
   }
 
   Shape with_bytes(Shape shape) const {

@@ -1,4 +1,4 @@
-#include "support.hpp"
+#include "support/programs.hpp"
 
 namespace bellows::grid {
 namespace {

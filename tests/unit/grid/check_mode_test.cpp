@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "programs/gauntlet.hpp"
-#include "support.hpp"
+#include "support/programs.hpp"
 
 namespace bellows::grid {
 namespace {

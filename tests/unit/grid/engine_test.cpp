@@ -5,7 +5,7 @@
 
 #include "programs/gauntlet.hpp"
 #include "reference/plain.hpp"
-#include "support.hpp"
+#include "support/programs.hpp"
 
 namespace bellows::grid {
 namespace {

@@ -53,8 +53,8 @@ std::shared_ptr<const Definition> repeated(Program<Globals>& program, std::uint6
 
 template <class... Parts>
 auto throws_error(const Parts&... parts) {
-  return testing::ThrowsMessage<Error>(
-      testing::AllOf(testing::Not(testing::HasSubstr("\n")), testing::HasSubstr(parts)...));
+  return ::testing::ThrowsMessage<Error>(
+      ::testing::AllOf(::testing::Not(::testing::HasSubstr("\n")), ::testing::HasSubstr(parts)...));
 }
 
 }  // namespace bellows::grid

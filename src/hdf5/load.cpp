@@ -1,0 +1,90 @@
+#include <fmt/ranges.h>
+
+#include <mutex>
+
+#include "base/check.hpp"
+#include "bellows/hdf5.hpp"
+#include "hdf5/handle.hpp"
+#include "hdf5/number_type.hpp"
+
+namespace bellows {
+namespace hdf5 {
+namespace {
+
+// Start kernels run on many threads, and not every site's HDF5 is built thread-safe.
+std::mutex library_mutex;
+
+/// Calls `use` with the open dataset, and says in any error which that was.
+template <class Use>
+auto with_dataset(const Hdf5Dataset& dataset, Use use) {
+  const std::lock_guard lock(library_mutex);
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  try {
+    const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+    // Parallel file systems often refuse locks, and readers need none.
+    checked(H5Pset_file_locking(*access, false, true));
+    const Handle file(H5Fopen(dataset.path.c_str(), H5F_ACC_RDONLY, *access));
+    const Handle data(H5Dopen2(*file, dataset.name.c_str(), H5P_DEFAULT));
+    return use(*data);
+  } catch (const Error& error) {
+    throw Error("cannot read '{}' from {}: {}", dataset.name, dataset.path, error.what());
+  }
+}
+
+std::vector<Index> extent_of(hid_t data) {
+  const Handle space(H5Dget_space(data));
+  std::vector<hsize_t> shape(checked(H5Sget_simple_extent_ndims(*space)));
+  checked(H5Sget_simple_extent_dims(*space, shape.data(), nullptr));
+  return {shape.rbegin(), shape.rend()};
+}
+
+/// The first `rank` of `values`, slowest first as HDF5 has them.
+std::vector<hsize_t> reversed(const Triple& values, int rank) {
+  return {values.rend() - rank, values.rend()};
+}
+
+void select(const Handle& space, const Triple& first, const Triple& size, int rank) {
+  checked(H5Sselect_hyperslab(*space, H5S_SELECT_SET, reversed(first, rank).data(), nullptr,
+                              reversed(size, rank).data(), nullptr));
+}
+
+}  // namespace
+
+void check_dataset(const Hdf5Dataset& dataset, const std::vector<Index>& extent,
+                   const std::string& type) {
+  with_dataset(dataset, [&](hid_t data) {
+    if (const std::vector<Index> found = extent_of(data); found != extent) {
+      throw Error("its shape is ({}), but the grid needs ({}), with x last",
+                  fmt::join(found.rbegin(), found.rend(), ", "),
+                  fmt::join(extent.rbegin(), extent.rend(), ", "));
+    }
+    const H5T_class_t stored = H5Tget_class(*Handle(H5Dget_type(data)));
+    if (stored != H5T_INTEGER && stored != H5Tget_class(number_type(type).value())) {
+      throw Error("it does not hold numbers that fit a field of {}", type);
+    }
+  });
+}
+
+void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& type,
+              const grid::RawView& cells) {
+  with_dataset(dataset, [&](hid_t data) {
+    const Handle in_file(H5Dget_space(data));
+    const int rank = checked(H5Sget_simple_extent_ndims(*in_file));
+    if (rank < 1 || rank > 3) throw Error("it has {} dimensions", rank);
+    const Triple size{box.size(0), box.size(1), box.size(2)};
+    const Triple with_margin{cells.stride_j, cells.stride_k / cells.stride_j, size[2]};
+    const Handle in_memory(H5Screate_simple(rank, reversed(with_margin, rank).data(), nullptr));
+    select(in_file, box.lower, size, rank);
+    select(in_memory, {}, size, rank);
+    checked(
+        H5Dread(data, number_type(type).value(), *in_memory, *in_file, H5P_DEFAULT, cells.first));
+  });
+}
+
+}  // namespace hdf5
+
+std::vector<Index> extent_of(const Hdf5Dataset& dataset) {
+  return hdf5::with_dataset(dataset, [](hid_t data) { return hdf5::extent_of(data); });
+}
+
+}  // namespace bellows

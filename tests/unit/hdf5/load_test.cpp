@@ -1,0 +1,70 @@
+#include <filesystem>
+#include <fstream>
+#include <numeric>
+
+#include "bellows/hdf5.hpp"
+#include "hdf5/handle.hpp"
+#include "support/programs.hpp"
+#include "support/temp_folder.hpp"
+
+namespace bellows::hdf5 {
+namespace {
+
+using grid::throws_error;
+
+class Load : public ::testing::Test {
+ protected:
+  /// Each cell holds its own index, stored as a big-endian double.
+  std::vector<float> write(const std::vector<hsize_t>& shape) const {
+    std::vector<float> cells(std::reduce(shape.begin(), shape.end(), 1UL, std::multiplies()));
+    std::iota(cells.begin(), cells.end(), 0.0F);
+    const Handle file(H5Fcreate(dataset.path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT));
+    const Handle space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
+    const Handle data(
+        H5Dcreate2(*file, "v", H5T_IEEE_F64BE, *space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
+    checked(H5Dwrite(*data, H5T_NATIVE_FLOAT, H5S_ALL, H5S_ALL, H5P_DEFAULT, cells.data()));
+    return cells;
+  }
+
+  template <class T = float>
+  std::shared_ptr<const grid::Definition> loading(std::vector<Index> extent) const {
+    Program<> program({.extent = std::move(extent)});
+    const auto field = program.field<T>("v");
+    load(program, field, dataset);
+    program.phase("p").reads(field, {.depth = 2}).kernel([](auto&) {});
+    return grid::repeated(program, 1);
+  }
+
+  testing::TempFolder folder;
+  Hdf5Dataset dataset{folder.path() / "input.h5", "v"};
+};
+
+TEST_F(Load, EachTileGetsItsOwnCells) {
+  for (const std::vector<hsize_t>& shape : {std::vector<hsize_t>{13}, {7, 13}, {5, 7, 13}}) {
+    const std::vector<float> expected = write(shape);
+    const auto engine = grid::engine_of(loading(extent_of(dataset)), Triple{4, 4, 3});
+    EXPECT_EQ(engine->tiling().extent()[0], 13);
+    EXPECT_EQ(grid::cells_of<float>(*engine, grid::run_to_end(engine), 0), expected);
+  }
+}
+
+TEST_F(Load, BadFilesAreRefusedBeforeTheStart) {
+  const auto describing = [](auto definition) { return [=] { grid::describe(*definition); }; };
+  EXPECT_THAT(describing(loading({30, 20})), throws_error(dataset.path, "No such file"));
+
+  write({20, 30});
+  EXPECT_NO_THROW(describing(loading({30, 20}))());
+  EXPECT_THAT(describing(loading({20, 30})), throws_error("is (20, 30)", "needs (30, 20)"));
+  EXPECT_THAT(describing(loading<int>({30, 20})), throws_error("fit a field of i32"));
+  dataset.name = "w";
+  EXPECT_THAT(describing(loading({30, 20})), throws_error("'w'", "doesn't exist"));
+
+  dataset.name = "v";
+  std::filesystem::resize_file(dataset.path, std::filesystem::file_size(dataset.path) - 1);
+  EXPECT_THAT(describing(loading({30, 20})), throws_error("truncated"));
+  std::ofstream(dataset.path) << "not HDF5";
+  EXPECT_THAT(describing(loading({30, 20})), throws_error("signature"));
+}
+
+}  // namespace
+}  // namespace bellows::hdf5
