@@ -53,8 +53,10 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
 
   const wire::Peer& peer() const { return peer_; }
   wire::Lane lane() const { return lane_; }
-  bool has_spoken() const { return greeted_ || tls_.has_value(); }
   std::size_t queued_bytes() const { return queue_.bytes() + unsent_.size(); }
+
+  /// Whether the dialler, be it this end or the other, has begun the TLS handshake.
+  bool has_spoken() const { return greeted_ || tls_.has_value(); }
 
  private:
   void serve() override;

@@ -15,6 +15,9 @@ constexpr Seconds kProbeTimeout = 1;
 constexpr Seconds kFirstBackoff = 0.001;
 constexpr Seconds kLongestBackoff = 0.25;
 
+// The kernel waits a whole second before it repeats a lost SYN, and full queues do lose them.
+constexpr Seconds kFirstPatience = 0.1;
+
 }  // namespace
 
 Link::Link(Station& station, wire::Peer peer, wire::Lane lane)
@@ -49,6 +52,7 @@ void Link::begin_dialling(State state, Seconds timeout) {
   state_ = state;
   deadline_ = from_now(timeout);
   backoff_ = kFirstBackoff;
+  patience_ = kFirstPatience;
   dial();
 }
 
@@ -56,7 +60,16 @@ void Link::dial() {
   const std::optional<Endpoint> endpoint = endpoint_of(peer_.address, lane_);
   if (!endpoint) return fail(Suspicion::GONE, "malformed address");
   connection_ = Connection::dial(station_, *this, peer_, lane_, *endpoint);
-  set_alarm(deadline_, &Link::give_up_waiting);
+  set_alarm(std::min(from_now(patience_), deadline_), &Link::dial_again_if_unheard);
+}
+
+void Link::dial_again_if_unheard() {
+  if (connection_->has_spoken() || Clock::now() >= deadline_) {
+    return set_alarm(deadline_, &Link::give_up_waiting);
+  }
+  connection_->close();
+  patience_ *= 2;
+  dial();
 }
 
 // A dying process may still accept, and a flooded one may drop us among the strangers.

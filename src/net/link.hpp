@@ -37,6 +37,7 @@ class Link final : public Connection::Owner, public std::enable_shared_from_this
 
   void begin_dialling(State state, Seconds timeout);
   void dial();
+  void dial_again_if_unheard();
   void dial_again_soon();
   void give_up_waiting();
   void close_if_idle();
@@ -56,7 +57,8 @@ class Link final : public Connection::Owner, public std::enable_shared_from_this
   asio::steady_timer alarm_;
   std::uint64_t alarms_set_ = 0;
   Clock::time_point deadline_;  // Of dialling or probing.
-  Seconds backoff_ = 0;
+  Seconds patience_ = 0;        // For an answer to this attempt's SYN.
+  Seconds backoff_ = 0;         // Before the next attempt, if this one breaks.
   bool used_lately_ = false;
 };
 

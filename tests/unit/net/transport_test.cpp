@@ -1,10 +1,13 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/check.hpp"
+#include "net/address.hpp"
 #include "net/client.hpp"
 #include "unit/net/fixture.hpp"
 
@@ -113,6 +116,29 @@ TEST_F(TransportTest, APeerThatHangsIsUnreachable) {
   a.transport->connect(b.peer, Lane::kControl);
   ASSERT_TRUE(run_until({&a}, [&] { return !a.failures.empty(); }));
   EXPECT_EQ(a.failures[0].sign, Suspicion::UNREACHABLE);
+}
+
+TEST_F(TransportTest, ADialThatIsNotHeardIsMadeAfresh) {
+  // A listener whose backlog is full drops every SYN.
+  asio::io_context io;
+  asio::ip::tcp::acceptor deaf(io, Endpoint(asio::ip::address_v4::loopback(), 0));
+  deaf.listen(0);
+  asio::ip::tcp::socket filler(io);
+  filler.connect(deaf.local_endpoint());
+
+  End a(options());
+  a.transport->connect({1, format_endpoint(deaf.local_endpoint())}, Lane::kHalo);
+  const std::string syn_sent = fmt::format(" 0100007F:{:04X} 02 ", deaf.local_endpoint().port());
+  std::set<std::string> local_ports;
+  EXPECT_TRUE(run_until({&a}, [&] {
+    std::ifstream sockets("/proc/net/tcp");
+    for (std::string line; std::getline(sockets, line);) {
+      const std::size_t at = line.find(syn_sent);
+      if (at != std::string::npos) local_ports.insert(line.substr(at - 4, 4));
+    }
+    return local_ports.size() >= 2;
+  }));
+  EXPECT_TRUE(a.failures.empty());
 }
 
 TEST_F(TransportTest, ABrokenConnectionToALivePeerIsAReset) {

@@ -1,0 +1,29 @@
+# A node as a process
+
+## One thread for the protocol and the sockets
+
+The protocol runs on the thread that polls the transport, so a message costs no hand-over. Everything
+that can block runs in a pool, and comes back through one list and one eventfd. Signals ring the same
+eventfd. Threads are made when first needed, and kernels run at a lower priority than this thread.
+
+With a stand-in for the protocol that only wrote to the ledger and pinged a peer, an idle process had
+2.3 MB of private memory and 19 MB resident, used 0.05% of a core, and had spent 41 ms starting.
+
+## Leaving
+
+A kernel cannot be interrupted, and may refer to things on `main`'s stack. So a node that is released
+while a task runs does not return from `run()`: it removes its scratch folder and exits there. With a
+9 s task running, the process was gone 56 ms after it was told to stop.
+
+A node that is fenced off does wait for its tasks before it joins again. Otherwise it would hold the
+old tiles and the new at once, beyond `--memory`.
+
+A node that is killed leaves its scratch folder behind. Each folder is locked by its node, and the
+next node to start on that machine removes those that are unlocked and over a minute old.
+
+## Memory
+
+If malloc returns every large block to the system, each save faults its pages in again. If it returns
+none, the process outgrows `--memory`. So it keeps them while a quarter of the memory and at least
+1 GiB is free, and otherwise returns them at once. This is reasoning: the two settings have not been
+measured against each other.

@@ -1,0 +1,53 @@
+# The transport
+
+Figures are from `build/bin/transport-cost` on a shared 32-core AMD EPYC virtual machine, with a load
+average near 18. They are processor time for sender and receiver together, on loopback.
+
+## TLS without Asio's stream
+
+A node must move 2.3 Gbit/s while it computes, and a thousand nodes on one machine must send 100,000
+chunks a second between them. Asio's `ssl::stream` makes a system call for each 16 KiB record, and
+keeps buffers for each connection.
+
+We drive OpenSSL as a transformer of bytes instead. One read or write carries up to 128 KiB, and all
+connections share one set of buffers. Three alternating runs, for 16 KiB sent 16 at a time:
+
+| | µs for 16 KiB |
+|---|---|
+| `ssl::stream`, bare bytes, no framing or parsing | 30.3, 31.5, 30.2 |
+| ours, with framing and Protocol Buffers | 24.4, 19.6, 14.8 |
+| ours, authenticated and then plain | 5.7, 4.7, 4.3 |
+
+The choice was made first and measured afterwards. The gain is real but less than twofold in most
+runs, because the cipher is most of the cost. Batching matters as much: the same chunks sent one at a
+time cost 22 to 34 µs. An idle connection takes 38 KiB for both ends, and opening one 1.3 to 2.1 ms.
+
+One thread therefore carries about 7 Gbit/s each way at once. That is enough for our tests and not
+for a 25 Gbit/s link. More threads for the bulk lane, kernel TLS, or UCX behind `Transport` would be
+the next step. None has been tried.
+
+## A connection goes one way
+
+A node sends only on connections that it dialled. Two nodes never have to agree which of two crossing
+connections to keep, and a loss is always seen by the one who knows what was lost. It costs twice the
+connections.
+
+When a connection breaks, the sender dials once more before it reports. A refusal, or an answer from
+another id, means GONE, and the protocol need not wait for a timeout. With real processes, a peer
+reported GONE 7 ms after a SIGKILL, while sending nothing (one run).
+
+The kernel repeats a lost SYN only after a second, which is more than a resize may stall. So a dial
+that is not heard in 0.1 s is made afresh, with twice the patience each time. This is a precaution:
+no stall had been traced to it.
+
+## Turns
+
+Asio only says which sockets are ready. The reactor then serves control, halo, bulk and handshakes in
+that order, a bounded number of each. When 300 node processes dialled one at the same moment, all had
+their answer after 0.75 s, none failed, and that one grew to 14 MB of private memory.
+
+## What failed
+
+The acceptor at first closed on a bad certificate without sending its TLS alert. In TLS 1.3 the
+dialler has finished its handshake by then, so it saw only a closed connection, and dialled again
+until its timeout. The test with another job's credentials hung on this. The alert is now sent.
