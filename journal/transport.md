@@ -51,3 +51,6 @@ their answer after 0.75 s, none failed, and that one grew to 14 MB of private me
 The acceptor at first closed on a bad certificate without sending its TLS alert. In TLS 1.3 the
 dialler has finished its handshake by then, so it saw only a closed connection, and dialled again
 until its timeout. The test with another job's credentials hung on this. The alert is now sent.
+
+AddressSanitizer found Asio 1.22 calling `free` on memory from `operator new`. It picks its allocator
+from a macro that depends on which header a file includes first. The build now makes that choice.
