@@ -87,9 +87,8 @@ void describe_program(wire::Settings& settings, const std::vector<std::int64_t>&
   if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
   settings.set_command(0, find_program(settings.command(0)));
   settings.set_directory(fs::current_path());
-  const node::Description program =
-      node::describe_program({settings.command().begin(), settings.command().end()},
-                             settings.directory(), tile, settings.nodes());
+  const node::Description program = node::describe_program(
+      {settings.command().begin(), settings.command().end()}, settings.directory(), tile);
   *settings.mutable_schema() = program.schema;
   settings.set_binary_hash(program.binary_hash);
 }

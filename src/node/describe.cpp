@@ -99,7 +99,7 @@ std::string as_one_line(std::string text) {
 }  // namespace
 
 Description describe_program(const std::vector<std::string>& command, const std::string& directory,
-                             const std::vector<std::int64_t>& tile, std::uint32_t) {
+                             const std::vector<std::int64_t>& tile) {
   BELLOWS_CHECK(!command.empty());
   const std::string& program = command.front();
   const Capture complaints;

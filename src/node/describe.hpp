@@ -18,7 +18,7 @@ struct Description {
 /// itself. `tile` overrides the extent of a tile, and may be empty. Throws Error with the program's
 /// own complaint if it has one.
 Description describe_program(const std::vector<std::string>& command, const std::string& directory,
-                             const std::vector<std::int64_t>& tile, std::uint32_t nodes);
+                             const std::vector<std::int64_t>& tile);
 
 /// How describe_program() and the program talk. The variable holds the tile's extent as "X,Y,Z", or
 /// nothing. The answer is a wire::Settings with only a schema and a binary hash.

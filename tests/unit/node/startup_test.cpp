@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 using ::testing::HasSubstr;
 
 std::string complaint_about(const std::vector<std::string>& command) try {
-  describe_program(command, "/", {8, 4}, 1);
+  describe_program(command, "/", {8, 4});
   return "";
 } catch (const Error& error) {
   return error.what();
