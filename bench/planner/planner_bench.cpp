@@ -1,4 +1,5 @@
 // Prints the planner's figures: bytes moved, halo surface, balance, keepers, time and size.
+// It takes a few minutes. `planner-bench NAME` prints one of the tables that main lists.
 #include <fmt/core.h>
 
 #include <chrono>
@@ -287,6 +288,23 @@ void timed(const grid::Tiling& tiling, int nodes, bool skewed) {
   }
 }
 
+/// The largest job after a long life, when its layout is as ragged as it will get.
+void aged() {
+  std::mt19937 random(1);
+  Problem problem = settled(even_problem(cubes(63, 63, 63), 2000));
+  double slowest_ms = 0;
+  std::size_t largest = 0;
+  for (int resize = 0; resize < 100; ++resize) {
+    resize_to(problem, 1200 + random() % 1201, random);
+    slowest_ms = std::max(slowest_ms, milliseconds([&] { problem = settled(problem); }));
+    largest = std::max(largest, packed_size(problem.owners, problem.keepers));
+  }
+  fmt::print(
+      "\n250,047 tiles, 100 resizes between 1,200 and 2,400 nodes: slowest plan {:.0f} ms, "
+      "largest layout {} bytes, surface {:.2f} of fresh at the end.\n",
+      slowest_ms, largest, halo_surface(problem.tiling, problem.owners) / fresh_surface(problem));
+}
+
 void scale() {
   fmt::print(
       "\nOne plan after another, in racks of 16.\n\n"
@@ -302,11 +320,14 @@ void scale() {
 
 int main(int argc, char** argv) {
   namespace bench = bellows::plan::testing;
-  const std::string only = argc > 1 ? argv[1] : "";
-  if (only.empty() || only == "compactness") bench::compactness();
-  if (only.empty() || only == "unequal") bench::unequal();
-  if (only.empty() || only == "links") bench::links();
-  if (only.empty() || only == "balance") bench::balance();
-  if (only.empty() || only == "costs") bench::costs();
-  if (only.empty() || only == "scale") bench::scale();
+  const std::pair<std::string, void (*)()> tables[] = {{"compactness", bench::compactness},
+                                                       {"unequal", bench::unequal},
+                                                       {"links", bench::links},
+                                                       {"balance", bench::balance},
+                                                       {"costs", bench::costs},
+                                                       {"scale", bench::scale},
+                                                       {"aged", bench::aged}};
+  for (const auto& [name, print] : tables) {
+    if (argc == 1 || name == argv[1]) print();
+  }
 }

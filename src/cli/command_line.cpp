@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "cli/arguments.hpp"
+#include "cli/estimate.hpp"
 #include "cli/process.hpp"
 #include "cli/text.hpp"
 
@@ -201,6 +202,7 @@ void add_commands(CLI::App& app, Arguments& args) {
   add_release_command(app, args);
   add_steering_commands(app, args);
   add_looking_commands(app, args);
+  add_estimate_command(app);
   app.add_subcommand("completion", "Print the script for completion in bash")
       ->footer("Example:\n  source <(bellows completion)")
       ->group("Commands")

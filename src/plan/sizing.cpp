@@ -1,0 +1,62 @@
+#include "plan/sizing.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.hpp"
+#include "plan/release.hpp"
+
+namespace bellows::plan {
+namespace {
+
+/// The part of a link that carries tiles. Headers, halos and the pacing's headroom take the rest.
+constexpr double kUsable = 0.85;
+
+// In shares of the state.
+constexpr double kLeastMemory = 2;  ///< Live tiles, with their halos and working copies.
+constexpr double kAmpleMemory = 5;  ///< Also two saves, each with its second copies.
+
+/// For `bytes` to go from `senders` nodes to `receivers`, all of them through the uplinks.
+Seconds crossing_s(const JobShape& job, double bytes, std::uint32_t senders,
+                   std::uint32_t receivers) {
+  const double links =
+      std::min<double>(std::min(senders, receivers), job.nodes / job.oversubscription);
+  return bytes / (links * job.link_bytes_per_s * kUsable);
+}
+
+}  // namespace
+
+Reclaim size_reclaim(const JobShape& job, std::uint32_t leavers) {
+  BELLOWS_CHECK(leavers < job.nodes);
+  const std::uint32_t survivors = job.nodes - leavers;
+  Reclaim reclaim{.leavers = leavers,
+                  .new_step_s = job.step_s * job.nodes / survivors,
+                  .share_bytes = job.state_bytes / survivors};
+  const double shares = job.memory_bytes / reclaim.share_bytes;
+  reclaim.fit = shares >= kAmpleMemory   ? Fit::kInMemory
+                : shares >= kLeastMemory ? Fit::kSpills
+                                         : Fit::kNo;
+  if (leavers == 0) return reclaim;
+
+  Drain drain{.new_step_s = reclaim.new_step_s};
+  drain.seeding_s = crossing_s(job, job.state_bytes * leavers / job.nodes, leavers, survivors);
+  if (survivors > 1) drain.saving_s = crossing_s(job, job.state_bytes, job.nodes, survivors);
+  reclaim.time = estimate_release(drain);
+  return reclaim;
+}
+
+Sizing size_job(const JobShape& job, Seconds deadline_s) {
+  Sizing sizing{.save_s = crossing_s(job, job.state_bytes, job.nodes, job.nodes),
+                .deepest = size_reclaim(job, 0)};
+  // A save starts at a boundary, once the one before it is whole.
+  sizing.steps_per_save = std::max(1.0, std::ceil(sizing.save_s / job.step_s));
+  // Two nodes must stay, or there is nowhere for a second copy.
+  for (std::uint32_t leavers = 1; leavers + 2 <= job.nodes; ++leavers) {
+    const Reclaim reclaim = size_reclaim(job, leavers);
+    if (reclaim.fit == Fit::kNo || reclaim.time.released > deadline_s) break;
+    sizing.deepest = reclaim;
+  }
+  return sizing;
+}
+
+}  // namespace bellows::plan
