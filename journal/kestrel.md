@@ -9,7 +9,7 @@ evenly spread, since Kestrel is what resizes are measured with.
 | Option | Verdict |
 |---|---|
 | Save the edges at each step, and run the wave backwards | Not built. At 48 cells a side the edges come to about 80 copies of the grid, all on the outer tiles. |
-| Run the damped wave backwards with nothing saved | Not built. The sponge would multiply rounding errors by about e^20. |
+| Run the damped wave backwards with nothing saved | Not built. The sponge would multiply rounding errors by an estimated e^20. |
 | Random edges, which can be reversed | Not built. They scatter and do not absorb. |
 | Sum the spectrum at three frequencies on the way | Chosen. Six more fields, on any grid. |
 

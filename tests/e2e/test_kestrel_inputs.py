@@ -9,6 +9,7 @@ import time
 import h5py
 import numpy as np
 import pytest
+import segyio
 from harness.programs import ROOT, program
 from harness.seismic import write_model, write_uniform_shots
 
@@ -31,6 +32,7 @@ def shots_in(path, receivers=((19, 4, 5), (18, 15, 12), (5, 16, 3))):
     return write_uniform_shots(path, [(4, 5, 6), (12, 3, 13)], receivers, 2050, 20, 0.3)
 
 
+@pytest.mark.sanitize
 def test_segy_and_hdf5_give_the_same_inversion(tmp_path):
     def invert(model, shots):
         options = "--model", model, "--observed", shots, "--iterations", 1
@@ -41,6 +43,13 @@ def test_segy_and_hdf5_give_the_same_inversion(tmp_path):
     assert "grid=24,20,17" in expected and "shots=2" in expected
     shots = shots_in(tmp_path / "shots.sgy")
     assert invert(write_model(tmp_path / "model.sgy", MODEL), shots) == expected
+
+    by_crossline = write_model(tmp_path / "by_crossline.sgy", MODEL.transpose(0, 2, 1))
+    with segyio.open(by_crossline, "r+", ignore_geometry=True) as file:
+        for header in file.header:
+            inline, crossline = header[segyio.su.iline], header[segyio.su.xline]
+            header.update({segyio.su.iline: crossline, segyio.su.xline: inline})
+    assert invert(by_crossline, shots) == expected
 
     converter = ROOT / "apps" / "kestrel" / "models.py"
     subprocess.run([sys.executable, converter, model, tmp_path / "converted.sgy"], check=True)
