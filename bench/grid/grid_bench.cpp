@@ -114,8 +114,7 @@ int main() {
   using namespace bellows::grid;
   untiled();
   tiled(std::nullopt);
-  for (const bellows::Triple tile :
-       {bellows::Triple{64, 64, 64}, {64, 22, 22}, {107, 17, 17}, {320, 32, 32}})
+  for (const bellows::Triple tile : {bellows::Triple{64, 64, 64}, {32, 32, 32}, {320, 32, 32}})
     tiled(tile);
   copies();
   tiny_tiles();

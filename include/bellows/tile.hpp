@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -66,7 +67,7 @@ class Tile {
       partial += value;
     } else if (reduction.combine == Combine::kMin ? value < partial : value > partial) {
       partial = value;
-    } else if (value != value) {
+    } else if (std::isnan(value)) {
       partial = value;  // A NaN must not go unnoticed.
     }
   }

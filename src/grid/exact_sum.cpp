@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 namespace bellows::grid {
 namespace {
@@ -60,24 +61,54 @@ StoredSum take(std::string_view& sums) {
   return sum;
 }
 
-void append_header(Bytes& out, int low, std::size_t count) {
-  out.push_back(static_cast<char>(low));
-  out.push_back(static_cast<char>(count));
-}
+/// Collects sums in batches: appending a few bytes at a time to a string cost more than the adding.
+class Writer {
+ public:
+  void append(int low, std::span<const Limb> limbs = {}) {
+    char* next = claim(kHeaderBytes + limbs.size_bytes());
+    *next++ = static_cast<char>(low);
+    *next++ = static_cast<char>(limbs.size());
+    for (const Limb limb : limbs) {
+      std::memcpy(next, &limb, sizeof limb);
+      next += sizeof limb;
+    }
+  }
 
-void append_limbs(Bytes& out, int low, std::span<const Limb> limbs) {
+  void append(StoredSum sum) {
+    if (sum.count() == 0) return append(sum.low());
+    std::ranges::copy(sum.bytes(), claim(sum.bytes().size()));
+  }
+
+  Bytes finish() {
+    flush();
+    return std::move(sums_);
+  }
+
+ private:
+  char* claim(std::size_t bytes) {
+    if (used_ + bytes > batch_.size()) flush();
+    return batch_.data() + std::exchange(used_, used_ + bytes);
+  }
+
+  void flush() { sums_.append(batch_.data(), std::exchange(used_, 0)); }
+
+  Bytes sums_;
+  std::array<char, 4096> batch_;
+  std::size_t used_ = 0;
+};
+
+void append_limbs(Writer& out, int low, std::span<const Limb> limbs) {
   for (; !limbs.empty() && limbs.front() == 0; ++low) limbs = limbs.subspan(1);
   while (limbs.size() > 1 && limbs.back() == sign_of(limbs[limbs.size() - 2])) {
     limbs = limbs.first(limbs.size() - 1);
   }
-  append_header(out, limbs.empty() ? 0 : low, limbs.size());
-  out.append(reinterpret_cast<const char*>(limbs.data()), limbs.size_bytes());
+  out.append(limbs.empty() ? 0 : low, limbs);
 }
 
-void append_double(Bytes& out, double value) {
-  if (value == 0) return append_header(out, 0, 0);
-  if (std::isnan(value)) return append_header(out, kNan, 0);
-  if (std::isinf(value)) return append_header(out, value > 0 ? kPlusInfinity : kMinusInfinity, 0);
+void append_double(Writer& out, double value) {
+  if (value == 0) return out.append(0);
+  if (std::isnan(value)) return out.append(kNan);
+  if (std::isinf(value)) return out.append(value > 0 ? kPlusInfinity : kMinusInfinity);
 
   constexpr Limb kHiddenBit = Limb{1} << kFractionBits;
   const auto bits = std::bit_cast<Limb>(std::fabs(value));
@@ -89,14 +120,12 @@ void append_double(Bytes& out, double value) {
   append_limbs(out, shift / 64, std::array{static_cast<Limb>(wide), static_cast<Limb>(wide >> 64)});
 }
 
-void append_total(Bytes& out, StoredSum first, StoredSum second) {
+void append_total(Writer& out, StoredSum first, StoredSum second) {
   if (const int infinities = first.infinities() | second.infinities()) {
-    return append_header(out, infinities, 0);
+    return out.append(infinities);
   }
-  if (first.count() == 0 || second.count() == 0) {
-    out.append(first.count() == 0 ? second.bytes() : first.bytes());
-    return;
-  }
+  if (first.count() == 0 || second.count() == 0)
+    return out.append(first.count() == 0 ? second : first);
   const int low = std::min(first.low(), second.low());
   const int high = std::min(std::max(first.high(), second.high()) + 1, kLimbs);
   std::array<Limb, kLimbs> limbs;
@@ -136,10 +165,9 @@ double round_sum(StoredSum sum) {
 }  // namespace
 
 Bytes exact_sums(std::span<const double> values) {
-  Bytes sums;
-  sums.reserve(values.size() * kHeaderBytes);
+  Writer sums;
   for (const double value : values) append_double(sums, value);
-  return sums;
+  return sums.finish();
 }
 
 bool valid_exact_sums(std::string_view sums, std::size_t count) {
@@ -154,10 +182,9 @@ bool valid_exact_sums(std::string_view sums, std::size_t count) {
 }
 
 Bytes add_exact_sums(std::string_view first, std::string_view second) {
-  Bytes totals;
-  totals.reserve(std::max(first.size(), second.size()));
+  Writer totals;
   while (!first.empty()) append_total(totals, take(first), take(second));
-  return totals;
+  return totals.finish();
 }
 
 void round_exact_sums(std::string_view sums, std::span<double> rounded) {

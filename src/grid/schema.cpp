@@ -26,8 +26,9 @@ Index wanted_tiles(const Definition& definition) {
   return static_cast<Index>(std::clamp(wanted, 128.0, kMaxTiles / 2.0));
 }
 
-/// Cuts once more across whichever dimension has the longest tiles, until there are enough. Ties go
-/// to the slower dimension, which leaves rows long.
+/// Cuts once more across whichever dimension has the longest tiles, until there are enough. Rows
+/// are left twice as long as the other edges: that adds 5% to a tile's surface, but short rows
+/// waste vector lanes (journal/tiles.md).
 Triple automatic_counts(const Definition& definition) {
   Index least_edge = 8;
   for (const Halo& halo : halos_of(definition, definition.phases)) {
@@ -36,11 +37,12 @@ Triple automatic_counts(const Definition& definition) {
   const std::vector<Index>& extent = definition.grid.extent;
   const Index wanted = wanted_tiles(definition);
   Triple counts{1, 1, 1};
+  const auto length = [&](std::size_t d) { return extent[d] / counts[d] * (d == 0 ? 1 : 2); };
   while (counts[0] * counts[1] * counts[2] < wanted) {
     std::optional<std::size_t> longest;
     for (std::size_t d = 0; d < extent.size(); ++d) {
       if (extent[d] / (counts[d] + 1) < least_edge) continue;
-      if (!longest || extent[d] * counts[*longest] >= extent[*longest] * counts[d]) longest = d;
+      if (!longest || length(d) >= length(*longest)) longest = d;
     }
     if (!longest) break;
     ++counts[*longest];

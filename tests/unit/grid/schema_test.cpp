@@ -21,9 +21,9 @@ auto describing(std::shared_ptr<const Definition> definition,
 
 // A change here changes the digest of every job that does not give --tile.
 TEST(Schema, AutomaticTilingIsFixed) {
-  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{13, 13, 13}));
-  EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{53, 54, 54}));
-  EXPECT_EQ(counts({{2048, 128}}), (Triple{43, 3, 1}));
+  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{8, 16, 16}));
+  EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{34, 67, 68}));
+  EXPECT_EQ(counts({{2048, 128}}), (Triple{32, 4, 1}));
   EXPECT_EQ(counts({{100'000}}), (Triple{128, 1, 1}));
   EXPECT_EQ(counts({{50, 33, 5}}, 4), (Triple{3, 2, 1}));
 }

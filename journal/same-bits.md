@@ -1,0 +1,37 @@
+# The same bits on every node
+
+A shadow must match its owner, and a replay the first run. Four things could break that in a program
+that looks correct.
+
+## Cells that a kernel does not write
+
+`writes(f)` gives the kernel a recycled buffer, which holds some other tile's old values. A loop that
+skips the grid's edge would then give results that depend on the order of the tiles.
+
+We could clear the buffer, copy the old values in, plant markers in some cells, or trust the kernel. We
+expected clearing to be too dear. But the buffer is the one that the previous tile has just read, so it is in
+the cache. On a 7-point stencil, the worst case, `grid-bench` gave 430 against 440 Mcell/s with 32^3 tiles,
+and 536 against 559 with 64^3. So `writes` clears. `overwrites` does not, and check mode tests its promise.
+Markers would catch only some faults, so we did not build them.
+
+## Vector width
+
+The plan was three versions of each kernel: plain, AVX2 and AVX-512, with `-ffp-contract=off`. A test of a
+complex multiply showed g++ 12.2 emitting `vfmaddsub231pd` for AVX-512 in spite of that flag. Nodes with
+and without AVX-512 would have disagreed. The AVX2 target has no fused instructions for the compiler to
+pick, so there are two versions, plain and AVX2.
+
+## Padding
+
+Zeroing buffers is not enough: assigning a struct may copy the padding of a temporary on the stack. So
+after each kernel the runtime clears the padding of the fields and lists that changed, and of the globals,
+with `__builtin_clear_padding`. Fields of plain numbers pay nothing. Only g++ has this builtin.
+
+## Sums
+
+A fixed-point accumulator that spans all doubles takes 272 bytes, which is 2.7 MB for an array of 10,000, in
+every tile's partial and on every link of the tree. So a sum keeps only the limbs that it needs, and is added
+in that form. 10,000 sums took 172 KB after 250 additions, and adding one tile's took 0.29 ms
+(0.55 ms before the sums were written in batches). Zeros take
+2 bytes each. The test for rounding is the processor itself: for two terms, the exact sum rounded once must
+equal `a + b`.

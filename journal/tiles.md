@@ -1,0 +1,41 @@
+# What tiles cost, and their shape
+
+**The problem.** Every tile has its own halo, also where its neighbour is on the same node. An MPI code
+has one block for each core. The target is 95% of its speed.
+
+**Measured** on one core of a shared, busy AMD EPYC. Absolute speeds swung by a factor of two with the
+other load, so the shapes took turns in one process, and only the ratios mean much. The kernel is
+`bench/wave`: 8th order, five float fields, one with a halo of 4, on 238^3 cells. Each figure is the median
+of 21 supersteps, over that of one tile for the whole grid, in three runs.
+
+| Tile | Speed | Share of the time outside the kernel |
+|---|---|---|
+| 238^3, the whole grid | 1 | 7-9% |
+| 34^3 | 0.65-0.69 | 22-23% |
+| 40^3 | 0.85-0.91 | 23-24% |
+| 60 x 30 x 30 | 0.86-0.90 | 21% |
+| 60^3 | 0.92-0.97 | 15-16% |
+| 119 x 40 x 40 (one run) | 0.99 | 14% |
+
+The gap between 34 and 40 is in the kernel, not the halo. We take it to be the end of each row, which does not
+fill a vector. Tiles split the grid evenly, so a row can have any length; in a longer one the end counts less.
+
+**Chosen.** Automatic tiles are twice as long in x as across. That adds 5% to their surface. Longer still
+was no clear gain (80 x 27 x 27: 0.93; 119 x 22 x 22: 0.88; one run each), and adds to the halo traffic.
+
+**Still missed.** The number of tiles is set by what resizing needs: 4 GiB gives tiles of 1 MiB, and they
+run this kernel at under 90%. A 7-point stencil (`grid-bench`) is worse: 60-65% of two plain arrays with
+32^3 tiles, and about 80% with 64^3. At 6 TB the tiles are 37 MiB, far beyond the largest above. For a small
+job with a light kernel, `--tile` trades smooth resizes for speed.
+
+**What did not help.**
+- We guessed that filling the halo of a cold tile was the cost, and moved it to just before the kernel.
+  No change: 430 Mcell/s before and 387 after, while the plain arrays went from 692 to 639. It stays,
+  because a node does the same.
+- Prefetching the halo's rows before the copy. The share outside the kernel was 22%, against 23-24%.
+- Huge pages (`glibc.malloc.hugetlb=1`). A first pair of runs showed 50% more speed. Repeats showed that
+  most of that was the other load, and that the tiles gained no more than the single block.
+
+**Not tried.** Copying straight from tile to tile on the same node would save one of the two copies. But a face
+would no longer be a value that can also be sent to a shadow, and a tile would be read while another thread
+computes it.
