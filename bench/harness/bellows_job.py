@@ -1,7 +1,6 @@
 """Drives a job through the `bellows` command alone, as a scheduler would."""
 
 import json
-import re
 import time
 
 from .job import Job
@@ -33,15 +32,9 @@ class BellowsJob(Job):
             request.granted.append(self._start_node(slot).name)
 
     def release(self, request, count, within_s):
-        said = output_of(self._command("release", "--any", count, "--within", within_s))
-        if estimate := re.search(r"about ([0-9.]+) s", said):
-            request.estimate_s = float(estimate[1])
-
-        def asked():
-            return [e["node"] for e in self.events_of("release_requested", since=request.t)]
-
-        self.wait_until("the leavers were named", lambda: len(asked()) >= count)
-        request.released = asked()
+        command = self._command("release", "--any", count, "--within", within_s, "--json")
+        reply = json.loads(output_of(command))
+        request.released, request.estimate_s = reply["names"], reply["estimate_s"]
 
     def crash(self, request, draw):
         """Kills a node that worked before the request, and is to work after it."""
