@@ -15,6 +15,8 @@ constexpr Index kSlabRows = 32;
 constexpr Index kSlabPlanes = 32;
 /// The rim along the first dimension is a whole cache line thick, so that it vectorises.
 constexpr bellows::Triple kRim{16, kDepth, kDepth};
+/// That rim costs a second pass over memory. On few ranks, larger halos are cheaper than it is.
+constexpr int kMostRanksWithWholeRows = 32;
 
 Box slice(Box box, int dimension, Index from, Index to) {
   box.lower[dimension] = from;
@@ -51,7 +53,7 @@ Block::Block(const Options& options) : options_(options) {
   int rank = 0;
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  std::array<int, 3> counts{};
+  std::array<int, 3> counts{0, 0, size <= kMostRanksWithWholeRows ? 1 : 0};
   std::array<int, 3> periodic{1, 1, 1};
   std::array<int, 3> place{};
   MPI_Dims_create(size, 3, counts.data());
@@ -82,9 +84,11 @@ Block::Block(const Options& options) : options_(options) {
 }
 
 std::uint32_t Block::step() {
+  // The faces at the ends of whole rows are our own, and there is no need to compute round them.
+  const int first_cut = box_.size(0) == options_.side() ? 1 : 0;
   Box interior = box_;
   std::vector<Box> rim;
-  for (int d = 2; d >= 0; --d) {
+  for (int d = 2; d >= first_cut; --d) {
     const Index from = std::min(box_.lower[d] + kRim[d], box_.upper[d]);
     const Index to = std::max(box_.upper[d] - kRim[d], from);
     rim.push_back(slice(interior, d, box_.lower[d], from));
@@ -93,9 +97,11 @@ std::uint32_t Block::step() {
   }
 
   start_exchange();
+  receive(0, 2 * first_cut);
   std::uint32_t sum = compute(interior);
-  finish_exchange();
+  receive(2 * first_cut, kFaces);
   for (const Box& part : rim) sum += compute(part);
+  wait_for(&requests_[kFaces], kFaces);
   pressure_.swap(next_pressure_);
 
   MPI_Request reduction;
@@ -139,9 +145,11 @@ void Block::start_exchange() {
   }
 }
 
-void Block::finish_exchange() {
-  wait_for(requests_.data(), 2 * kFaces);
-  for (const Face& face : faces_) unpack(face.incoming.data(), face.outside, with_halo(pressure_));
+void Block::receive(int first_face, int end_face) {
+  wait_for(&requests_[first_face], end_face - first_face);
+  for (int f = first_face; f < end_face; ++f) {
+    unpack(faces_[f].incoming.data(), faces_[f].outside, with_halo(pressure_));
+  }
 }
 
 std::uint32_t Block::compute(const Box& part) {

@@ -39,7 +39,7 @@ class Block {
   View<float> with_halo(std::vector<float>& values) const;
   Fields fields_with(std::vector<float>& pressure);
   void start_exchange();
-  void finish_exchange();
+  void receive(int first_face, int end_face);
   std::uint32_t compute(const Box& part);
 
   Options options_;
@@ -49,7 +49,7 @@ class Block {
   std::vector<float> next_pressure_;
   std::array<std::vector<float>, kFields - 1> others_;
   std::array<Face, kFaces> faces_;
-  std::array<MPI_Request, 2 * kFaces> requests_;
+  std::array<MPI_Request, 2 * kFaces> requests_;  // The receives, then the sends.
 };
 
 /// Copies the cells of `box` to or from a buffer that holds them alone.
