@@ -6,10 +6,8 @@ target_include_directories(wave_kernel PUBLIC wave ${PROJECT_SOURCE_DIR}/include
 target_link_libraries(wave_kernel PUBLIC fmt::fmt)
 target_compile_options(wave_kernel PRIVATE -O3)
 
-if(TARGET Bellows::bellows)
-  add_executable(wave wave/wave.cpp)
-  target_link_libraries(wave PRIVATE wave_kernel Bellows::bellows)
-endif()
+add_executable(wave wave/wave.cpp)
+target_link_libraries(wave PRIVATE wave_kernel Bellows::bellows)
 
 if(MPI_C_FOUND)
   add_executable(wave-mpi wave/mpi/main.cpp wave/mpi/block.cpp wave/mpi/checkpoint.cpp)
@@ -24,3 +22,6 @@ target_compile_options(grid-bench PRIVATE -O3)
 add_executable(transport-cost transport/main.cpp)
 target_link_libraries(transport-cost PRIVATE bellows_net)
 add_subdirectory(planner)
+
+add_test(NAME bench_harness
+         COMMAND /usr/bin/python3 -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/tests)

@@ -33,7 +33,9 @@ def parse_arguments():
     add("--set", action="append", default=[], metavar="KEY=TOML", help="override a scenario's key")
     add("--program", choices=["wave", "kestrel"], default="wave")
     add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
-    add("--out", type=Path, default=ROOT / "out/bench" / time.strftime("%m%d-%H%M%S"), metavar="DIR")
+    add(
+        "--out", type=Path, default=ROOT / "out/bench" / time.strftime("%m%d-%H%M%S"), metavar="DIR"
+    )
     add("--hosts", type=Path, metavar="FILE", help="run on these hosts instead of the testbed")
     add("--series", action="store_true", help="print each superstep's time too")
     add("--report", action="store_true", help="run nothing: report on the runs that are in --out")
@@ -45,8 +47,11 @@ def choose(names):
     known = scenario.load_all()
     chosen = []
     for name in names:
-        found = ([scenario.load(Path(name))] if name.endswith(".toml")
-                 else [each for each in known if name in (each.name, each.suite)])
+        found = (
+            [scenario.load(Path(name))]
+            if name.endswith(".toml")
+            else [each for each in known if name in (each.name, each.suite)]
+        )
         chosen += found or sys.exit(f"there is no scenario or suite called {name}: try --list")
     return chosen or known
 
@@ -66,7 +71,9 @@ def vary(base, arguments):
 def runs_of(arguments):
     runs = []
     for each in (vary(base, arguments) for base in choose(arguments.names)):
-        methods = arguments.move_by.split(",") if arguments.move_by else [results.OURS, *each.compare]
+        methods = (
+            arguments.move_by.split(",") if arguments.move_by else [results.OURS, *each.compare]
+        )
         if arguments.program != "wave" or arguments.hosts:
             methods = [method for method in methods if method != "mpi"]
         runs += [Run(each, method, i) for i in range(arguments.repeats) for method in methods]
@@ -114,7 +121,9 @@ def main():
     arguments.out.mkdir(parents=True, exist_ok=True)
     if arguments.redraw:
         lines = arguments.redraw.read_text().splitlines()
-        plots.write_plots([Series.parse(x) for x in lines if x.startswith("series ")], arguments.out)
+        plots.write_plots(
+            [Series.parse(x) for x in lines if x.startswith("series ")], arguments.out
+        )
         return 0
     if arguments.report:
         paths = sorted(arguments.out.glob("*/record.json"))

@@ -49,6 +49,19 @@ class References:
         bellows = self._programs["bellows"]
         with tempfile.TemporaryDirectory(dir=self._folder) as scratch:
             job = f"{scratch}/job"
-            output_of([bellows, "run", job, "--nodes", "1", "--save-every", "0", *options, "--",
-                       self._programs["program"], *arguments])
+            output_of(
+                [
+                    bellows,
+                    "run",
+                    job,
+                    "--nodes",
+                    "1",
+                    "--save-every",
+                    "0",
+                    *options,
+                    "--",
+                    self._programs["program"],
+                    *arguments,
+                ]
+            )
             return answer_in(map(json.loads, output_of([bellows, "events", job]).splitlines()))

@@ -16,13 +16,25 @@ class BellowsJob(Job):
 
     def start(self, slots):
         how = ["--save-every", "0"] if self._method == "unsaved" else ["--move-by", self._method]
-        output_of(self._command(
-            "create", "--nodes", len(slots), *how, *self.scenario.create_options,
-            *self.scenario.tiling_options(), "--", self.programs["program"],
-            *self.scenario.answer_arguments(), *self.scenario.cost_arguments()))
+        output_of(
+            self._command(
+                "create",
+                "--nodes",
+                len(slots),
+                *how,
+                *self.scenario.create_options,
+                *self.scenario.tiling_options(),
+                "--",
+                self.programs["program"],
+                *self.scenario.answer_arguments(),
+                *self.scenario.cost_arguments(),
+            )
+        )
         (self.folder / "scratch").mkdir()
-        Process(self._command("ledger", "--listen", self.site.driver_address),
-                self.folder / "ledger.log")
+        Process(
+            self._command("ledger", "--listen", self.site.driver_address),
+            self.folder / "ledger.log",
+        )
         for slot in slots:
             self._start_node(slot)
         follow_lines(self._command("events", "--follow"), self._on_event)
@@ -91,14 +103,26 @@ class BellowsJob(Job):
     def _start_node(self, slot):
         scenario, host, node = self.scenario, self.site.hosts[slot], self.add_node(slot)
         command = self._command(
-            "node", "--name", node.name, "--listen", host.address, "--host-id", host.name,
-            "--threads", scenario.threads, "--memory", f"{scenario.memory_mib()}M",
+            "node",
+            "--name",
+            node.name,
+            "--listen",
+            host.address,
+            "--host-id",
+            host.name,
+            "--threads",
+            scenario.threads,
+            "--memory",
+            f"{scenario.memory_mib()}M",
             *(["--scratch", self.folder / "scratch"] if self.site.runs_nodes_here else []),
             *(["--rack", host.rack] if host.rack else []),
-            *(["--link-mbit", scenario.link_mbit] if scenario.hint else []))
+            *(["--link-mbit", scenario.link_mbit] if scenario.hint else []),
+        )
         self._processes[node.name] = Process(
-            host.launcher + command, self.folder / f"{node.name}.log",
-            {"WAVE_SLOWDOWN": str(scenario.slowdown_of(slot))})
+            host.launcher + command,
+            self.folder / f"{node.name}.log",
+            {"WAVE_SLOWDOWN": str(scenario.slowdown_of(slot))},
+        )
         return node
 
     def _on_event(self, line):

@@ -29,8 +29,10 @@ def uplink_figures(scenario, samples, racks, start, end):
     """Of the uplinks into `racks`: our share of what is spare, and what the other job kept."""
     first, last = (min(samples, key=lambda sample: abs(sample["t"] - t)) for t in (start, end))
     capacity = scenario.uplink_mbit() * 125_000 * (last["t"] - first["t"]) * len(racks)
-    total, cross = (sum(last[key][rack] - first[key][rack] for rack in racks if last[key])
-                    for key in ("into_rack", "cross"))
+    total, cross = (
+        sum(last[key][rack] - first[key][rack] for rack in racks if last[key])
+        for key in ("into_rack", "cross")
+    )
     figures = {"uplink_use": (total - cross) / (capacity * (1 - scenario.cross_traffic))}
     if scenario.cross_traffic:
         figures["cross_traffic_kept"] = cross / (capacity * scenario.cross_traffic)
@@ -50,8 +52,12 @@ def _grant_figures(scenario, record, timeline, request):
 
 def _release_figures(timeline, request):
     waits = [timeline.nodes[name]["left"] - request["t"] for name in request["released"]]
-    figures = {"release_first_s": min(waits), "release_mean_s": statistics.mean(waits),
-               "release_s": max(waits), "least_copies": request["least_copies"]}
+    figures = {
+        "release_first_s": min(waits),
+        "release_mean_s": statistics.mean(waits),
+        "release_s": max(waits),
+        "least_copies": request["least_copies"],
+    }
     if request["estimate_s"] is not None:
         figures["estimate_s"] = request["estimate_s"]
         if not request["crashed_at"]:
@@ -62,7 +68,7 @@ def _release_figures(timeline, request):
 def resize_figures(scenario, record, timelines, index):
     timeline = timelines[0]
     request, window = timeline.requests[index], timeline.windows[index]
-    before, after = scenario.sizes()[index:index + 2]
+    before, after = scenario.sizes()[index : index + 2]
     figures = {
         "stall_s": timeline.stall(window),
         "strict_stall_s": timeline.strict_stall(window),
@@ -70,8 +76,9 @@ def resize_figures(scenario, record, timelines, index):
         "floor_s": wire_floor_s(scenario, before, after),
         "baseline_before_s": timeline.baseline(before),
         "baseline_after_s": timeline.baseline(after),
-        "rested_after": sum(s.nodes == after and s.start >= window[-1].end
-                            for s in timeline.undisturbed),
+        "rested_after": sum(
+            s.nodes == after and s.start >= window[-1].end for s in timeline.undisturbed
+        ),
     }
     if request["granted"]:
         figures |= _grant_figures(scenario, record, timeline, request)
@@ -102,7 +109,8 @@ def _balance_figures(scenario, timeline):
     speed = sum(1 / scenario.slowdown_of(slot) for slot in range(last[-1].nodes))
     even_s = scenario.superstep_s * scenario.nodes / speed
     return {
-        "imbalance": statistics.median(s.seconds for s in last if s.nodes == last[-1].nodes) / even_s,
+        "imbalance": statistics.median(s.seconds for s in last if s.nodes == last[-1].nodes)
+        / even_s,
         "late_resizes": sum(e["t"] > last[0].start for e in timeline.events_of("resize_begin")),
     }
 
@@ -117,8 +125,8 @@ def run_figures(scenario, record, timelines):
         "drops": record.get("drops"),
     }
     if not scenario.resizes:
-        # The mean, so that supersteps which a save lengthens count. The first few touch fresh pages.
-        warm = timeline.supersteps[len(timeline.supersteps) // 5:]
+        # The mean, so that supersteps which a save lengthens count. The first ones touch new pages.
+        warm = timeline.supersteps[len(timeline.supersteps) // 5 :]
         figures["superstep_s"] = statistics.mean(step.seconds for step in warm)
     if timeline.events_of("saved"):
         figures["trail"] = saved_trail(timeline.events)
@@ -126,8 +134,10 @@ def run_figures(scenario, record, timelines):
         figures |= {"peak_rss_mib": max(peaks), "memory_use": max(peaks) / scenario.memory_mib()}
     if steps[1].get("halo_bytes") and steps[1]["nodes"] == steps[-1]["nodes"]:
         # The very last superstep sends no halos.
-        first, last = (statistics.median(step["halo_bytes"] for step in some)
-                       for some in (steps[1:4], steps[-4:-1]))
+        first, last = (
+            statistics.median(step["halo_bytes"] for step in some)
+            for some in (steps[1:4], steps[-4:-1])
+        )
         figures["halo_growth"] = last / first
     return figures | _balance_figures(scenario, timeline)
 
@@ -135,5 +145,7 @@ def run_figures(scenario, record, timelines):
 def figures_of(scenario, record):
     """The figures of the whole run, and a list of those of each resize."""
     timelines = [Timeline(job) for job in record["jobs"]]
-    return (run_figures(scenario, record, timelines),
-            [resize_figures(scenario, record, timelines, i) for i in range(len(scenario.resizes))])
+    return (
+        run_figures(scenario, record, timelines),
+        [resize_figures(scenario, record, timelines, i) for i in range(len(scenario.resizes))],
+    )

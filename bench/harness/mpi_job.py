@@ -52,7 +52,12 @@ class MpiJob(Job):
         last = self.events[-1]
         if last["event"] != "checkpoint":
             raise RunFailed("the job ended before it could be relaunched")
-        self._resume = ["--from-step", str(last["step"]), "--from-checksum", "0x" + last["checksum"]]
+        self._resume = [
+            "--from-step",
+            str(last["step"]),
+            "--from-checksum",
+            "0x" + last["checksum"],
+        ]
 
     def _launch(self):
         self._launches += 1
@@ -63,16 +68,27 @@ class MpiJob(Job):
                 node.first_layout = self._launches
             command += [*self._ranks_on(node), ":"]
         self._mpirun, self._reader = follow_lines(
-            command[:-1], lambda line: self.note(json.loads(line) | tags), self._environment())
+            command[:-1], lambda line: self.note(json.loads(line) | tags), self._environment()
+        )
 
     def _ranks_on(self, node):
-        return ["-n", str(self.scenario.threads), *self.site.hosts[node.slot].launcher,
-                self.programs["wave-mpi"], *self.scenario.answer_arguments(),
-                *self.scenario.cost_arguments(), *self._resume,
-                "--slowdown", str(self.scenario.slowdown_of(node.slot)),
-                "--stop-file", str(self._stop_file),
-                "--storage-host", self.site.driver_address,
-                "--storage-port", str(self._storage.port)]
+        return [
+            "-n",
+            str(self.scenario.threads),
+            *self.site.hosts[node.slot].launcher,
+            self.programs["wave-mpi"],
+            *self.scenario.answer_arguments(),
+            *self.scenario.cost_arguments(),
+            *self._resume,
+            "--slowdown",
+            str(self.scenario.slowdown_of(node.slot)),
+            "--stop-file",
+            str(self._stop_file),
+            "--storage-host",
+            self.site.driver_address,
+            "--storage-port",
+            str(self._storage.port),
+        ]
 
     def _environment(self):
         return {

@@ -58,6 +58,11 @@ class Namespace:
     def batch(self, tool, lines):
         """Runs lines of `ip` or `tc`, and returns what they print."""
         with self.entered():
-            done = subprocess.run([*tool.split(), "-batch", "-"], input="\n".join(lines),
-                                  text=True, stdout=subprocess.PIPE, check=True)
+            done = subprocess.run(
+                [*tool.split(), "-batch", "-"],
+                input="\n".join(lines),
+                text=True,
+                stdout=subprocess.PIPE,
+                check=True,
+            )
         return done.stdout

@@ -17,8 +17,15 @@ def _draw(axes, series):
     title, colour = STYLES[series.method]
     edges = series.boundaries()
     nodes, seconds = zip(*series.supersteps)
-    axes.bar(edges[:-1], seconds, width=seconds, align="edge", color=colour, edgecolor="white",
-             linewidth=0.6 if len(seconds) < 150 else 0)
+    axes.bar(
+        edges[:-1],
+        seconds,
+        width=seconds,
+        align="edge",
+        color=colour,
+        edgecolor="white",
+        linewidth=0.6 if len(seconds) < 150 else 0,
+    )
     axes.set_title(f"{title}: longest {max(seconds):.2f} s", loc="left", fontsize=10)
     axes.set_ylabel("Superstep (s)")
     axes.spines[["top", "right"]].set_visible(False)
@@ -27,14 +34,21 @@ def _draw(axes, series):
         axes.axvline(0, color="black", linestyle=":", linewidth=1)
     changes = [i for i in range(len(nodes)) if i == 0 or nodes[i] != nodes[i - 1]]
     for i in changes if len(changes) <= MOST_LABELS else (changes[0], changes[-1]):
-        axes.annotate(f"{nodes[i]} nodes", (edges[i], seconds[i]), xytext=(1, 2),
-                      textcoords="offset points", fontsize=8)
+        axes.annotate(
+            f"{nodes[i]} nodes",
+            (edges[i], seconds[i]),
+            xytext=(1, 2),
+            textcoords="offset points",
+            fontsize=8,
+        )
 
 
 def write_plots(all_series, folder):
     for scenario in {series.scenario for series in all_series}:
-        some = sorted((series for series in all_series if series.scenario == scenario),
-                      key=lambda series: list(STYLES).index(series.method))
+        some = sorted(
+            (series for series in all_series if series.scenario == scenario),
+            key=lambda series: list(STYLES).index(series.method),
+        )
         figure = Figure(figsize=(8, 0.9 + 1.6 * len(some)), layout="constrained")
         panels = figure.subplots(len(some), sharex=True, sharey=True, squeeze=False)[:, 0]
         for axes, series in zip(panels, some):

@@ -19,8 +19,13 @@ class Process:
         self.exit_code = None
         self.usage = None
         with open(log, "ab") as output:
-            self._child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output,
-                                           stderr=output, env={**os.environ, **(environment or {})})
+            self._child = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                env={**os.environ, **(environment or {})},
+            )
         _reaper.watch(self._child.pid, self._reap)
 
     def kill(self):
@@ -67,8 +72,13 @@ def output_of(command):
 
 def follow_lines(command, on_line, environment=None):
     """Starts a command, and hands each line that it prints to `on_line`, on another thread."""
-    child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True,
-                             env={**os.environ, **(environment or {})})
+    child = subprocess.Popen(
+        command,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        text=True,
+        env={**os.environ, **(environment or {})},
+    )
 
     def read():
         for line in child.stdout:

@@ -8,8 +8,13 @@ from .figures import figures_of
 from .scenario import from_json
 
 OURS = "shadows"
-HIGHER_IS_BETTER = {"uplink_use", "cross_traffic_kept", "least_copies", "rested_after",
-                    "speed_over_mpi"}
+HIGHER_IS_BETTER = {
+    "uplink_use",
+    "cross_traffic_kept",
+    "least_copies",
+    "rested_after",
+    "speed_over_mpi",
+}
 ALWAYS_GATED = {"memory_use": 1}
 MOST_ROWS = 4  # A scenario with more resizes than this gets one row, for the worst of them.
 
@@ -29,8 +34,11 @@ class Row:
             value = self.figures[name]
             return value < limit if name in HIGHER_IS_BETTER else value > limit
 
-        return [name for name, limit in self.gates.items()
-                if name in self.figures and missed(name, limit)]
+        return [
+            name
+            for name, limit in self.gates.items()
+            if name in self.figures and missed(name, limit)
+        ]
 
     def unmeasured(self):
         return [name for name in self.gates if name not in self.figures]
@@ -58,14 +66,25 @@ def rows_of(records):
         whole["superstep_s"] = statistics.median(run["superstep_s"] for run, _ in runs)
     sizes = scenario.sizes()
     if 0 < len(scenario.resizes) <= MOST_ROWS:
-        parts = [(f"{sizes[i]}>{sizes[i + 1]}", worst(each[i] for _, each in runs), resize.gates)
-                 for i, resize in enumerate(scenario.resizes)]
+        parts = [
+            (f"{sizes[i]}>{sizes[i + 1]}", worst(each[i] for _, each in runs), resize.gates)
+            for i, resize in enumerate(scenario.resizes)
+        ]
     else:
         parts = [("", worst(figures for _, each in runs for figures in each), {})]
     faults = [fault for fault in map(fault_of, records) if fault]
-    return [Row(scenario.name, label, method, len(records), whole | figures,
-                ALWAYS_GATED | scenario.gates | gates if method == OURS else {}, faults)
-            for label, figures, gates in parts]
+    return [
+        Row(
+            scenario.name,
+            label,
+            method,
+            len(records),
+            whole | figures,
+            ALWAYS_GATED | scenario.gates | gates if method == OURS else {},
+            faults,
+        )
+        for label, figures, gates in parts
+    ]
 
 
 def _compare(ours, others):
@@ -75,11 +94,23 @@ def _compare(ours, others):
         return None
 
     mpi, stopping, unsaved = (others.get(method) for method in ("mpi", "stopping", "unsaved"))
-    losses = worst([{"lost_over_mpi": ratio("lost_node_s", ours, mpi),
-                     "lost_over_stopping": ratio("lost_node_s", ours, stopping)}])
+    losses = worst(
+        [
+            {
+                "lost_over_mpi": ratio("lost_node_s", ours, mpi),
+                "lost_over_stopping": ratio("lost_node_s", ours, stopping),
+            }
+        ]
+    )
     ours.gates |= dict.fromkeys(losses, 1)
-    ours.figures |= losses | worst([{"speed_over_mpi": ratio("superstep_s", mpi, unsaved),
-                                     "time_over_unsaved": ratio("superstep_s", ours, unsaved)}])
+    ours.figures |= losses | worst(
+        [
+            {
+                "speed_over_mpi": ratio("superstep_s", mpi, unsaved),
+                "time_over_unsaved": ratio("superstep_s", ours, unsaved),
+            }
+        ]
+    )
 
 
 def tabulate(records):
@@ -89,6 +120,12 @@ def tabulate(records):
     order = sorted(groups, key=lambda key: (key[0], key[1] != OURS, key[1]))
     rows = [row for key in order for row in rows_of(groups[key])]
     for ours in (row for row in rows if row.method == OURS):
-        _compare(ours, {row.method: row for row in rows
-                        if (row.scenario, row.resize) == (ours.scenario, ours.resize)})
+        _compare(
+            ours,
+            {
+                row.method: row
+                for row in rows
+                if (row.scenario, row.resize) == (ours.scenario, ours.resize)
+            },
+        )
     return rows

@@ -18,8 +18,16 @@ NODE_OVERHEAD_MIB = 16
 
 # The trial is the first process of a PID namespace, so the kernel ends everything that it started
 # when it ends, or when we do, by whatever signal. Its networks go with the processes.
-CONTAINED = ["setpriv", "--pdeathsig", "KILL",
-             "unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+CONTAINED = [
+    "setpriv",
+    "--pdeathsig",
+    "KILL",
+    "unshare",
+    "--net",
+    "--pid",
+    "--mount-proc",
+    "--kill-child",
+]
 
 
 @dataclass(frozen=True)
@@ -87,10 +95,21 @@ class Runner:
         folder = self._out / run.name
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True)
-        order = {"scenario": asdict(run.scenario), "method": run.method, "repeat": run.repeat,
-                 "programs": self._programs, "hosts": self._hosts}
+        order = {
+            "scenario": asdict(run.scenario),
+            "method": run.method,
+            "repeat": run.repeat,
+            "programs": self._programs,
+            "hosts": self._hosts,
+        }
         (folder / "trial.json").write_text(json.dumps(order))
-        command = [*([] if self._hosts else CONTAINED), sys.executable, "-m", "harness.trial", folder]
+        command = [
+            *([] if self._hosts else CONTAINED),
+            sys.executable,
+            "-m",
+            "harness.trial",
+            folder,
+        ]
         try:
             with open(folder / "trial.log", "w") as log:
                 subprocess.run(command, cwd=Path(__file__).parent.parent, stdout=log, stderr=log)

@@ -44,7 +44,7 @@ class Scenario:
     superstep_s: float = 4  # Made up by sleeping. Zero: real compute alone.
     work: int = 0
     skew: bool = False
-    tile: int = 0  # The edge of a tile. Zero: the runtime chooses.
+    tile: str = ""  # As for `bellows create --tile`. By default the runtime chooses.
     create_options: list[str] = field(default_factory=lambda: ["--checkpoint-every", "60"])
     # The site.
     threads: int = 1
@@ -83,7 +83,7 @@ class Scenario:
         return self.slowdown if slot % 2 else 1
 
     def tiling_options(self):
-        return ["--tile", str(self.tile)] if self.tile else []
+        return ["--tile", self.tile] if self.tile else []
 
     def answer_arguments(self):
         """The program's arguments that decide its answer."""
@@ -91,25 +91,30 @@ class Scenario:
 
     def cost_arguments(self):
         """The program's arguments that only cost time."""
-        return ((["--pace", str(self.superstep_s * self.nodes)] if self.superstep_s else [])
-                + (["--work", str(self.work)] if self.work else [])
-                + (["--skew"] if self.skew else []))
+        return (
+            (["--pace", str(self.superstep_s * self.nodes)] if self.superstep_s else [])
+            + (["--work", str(self.work)] if self.work else [])
+            + (["--skew"] if self.skew else [])
+        )
 
     def scaled(self, factor):
         """The same story on fewer nodes, each of which holds as much as before."""
+
         def scale(count):
             return count and max(1, round(count * factor))
 
         resizes = [replace(r, grant=scale(r.grant), release=scale(r.release)) for r in self.resizes]
-        return replace(self, nodes=scale(self.nodes), rack_nodes=scale(self.rack_nodes),
-                       resizes=resizes)
+        return replace(
+            self, nodes=scale(self.nodes), rack_nodes=scale(self.rack_nodes), resizes=resizes
+        )
 
     def skewed(self):
         """With uneven cost, and time to balance it before the first request."""
         if self.skew:
             return self
-        resizes = [replace(r, after_steps=r.after_steps + SUPERSTEPS_TO_BALANCE)
-                   for r in self.resizes[:1]] + self.resizes[1:]
+        resizes = [
+            replace(r, after_steps=r.after_steps + SUPERSTEPS_TO_BALANCE) for r in self.resizes[:1]
+        ] + self.resizes[1:]
         return replace(self, skew=True, steps=self.steps + SUPERSTEPS_TO_BALANCE, resizes=resizes)
 
 
@@ -118,10 +123,14 @@ def _random_resizes(nodes, count, least, most):
     draw = random.Random(1)
     sizes = [nodes]
     for _ in range(count - 1):
-        sizes.append(draw.choice([n for n in range(least, most + 1) if n not in (sizes[-1], nodes)]))
+        sizes.append(
+            draw.choice([n for n in range(least, most + 1) if n not in (sizes[-1], nodes)])
+        )
     sizes.append(nodes)
-    return [Resize(grant=max(to - was, 0), release=max(was - to, 0), after_steps=0 if i else 6)
-            for i, (was, to) in enumerate(zip(sizes, sizes[1:]))]
+    return [
+        Resize(grant=max(to - was, 0), release=max(was - to, 0), after_steps=0 if i else 6)
+        for i, (was, to) in enumerate(zip(sizes, sizes[1:]))
+    ]
 
 
 def load(path):

@@ -25,21 +25,29 @@ class Series:
         timeline = Timeline(record["jobs"][0])
         first = timeline.supersteps[0].start
         origin = timeline.requests[0]["t"] if timeline.requests else first
-        return cls(record["scenario"]["name"], record["method"], first - origin,
-                   [(step.nodes, step.seconds) for step in timeline.supersteps])
+        return cls(
+            record["scenario"]["name"],
+            record["method"],
+            first - origin,
+            [(step.nodes, step.seconds) for step in timeline.supersteps],
+        )
 
     @classmethod
     def parse(cls, line):
         head, *epochs = line.split("|")
         _, scenario, method, start = head.split()
-        supersteps = [(int(nodes), float(seconds))
-                      for nodes, times in (epoch.split(":") for epoch in epochs)
-                      for seconds in times.split()]
+        supersteps = [
+            (int(nodes), float(seconds))
+            for nodes, times in (epoch.split(":") for epoch in epochs)
+            for seconds in times.split()
+        ]
         return cls(scenario, method, float(start), supersteps)
 
     def __str__(self):
-        epochs = [f"{nodes}: " + " ".join(number(seconds) for _, seconds in steps)
-                  for nodes, steps in itertools.groupby(self.supersteps, lambda step: step[0])]
+        epochs = [
+            f"{nodes}: " + " ".join(number(seconds) for _, seconds in steps)
+            for nodes, steps in itertools.groupby(self.supersteps, lambda step: step[0])
+        ]
         return " | ".join([f"series {self.scenario} {self.method} {self.start:.1f}", *epochs])
 
     def boundaries(self):

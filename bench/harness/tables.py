@@ -3,23 +3,43 @@
 import itertools
 
 RESIZE_COLUMNS = {
-    "stall_s": "Stall (s)", "strict_stall_s": "Strict stall (s)", "lost_node_s": "Node-s lost",
-    "in_use_s": "In use (s)", "release_mean_s": "Released, mean (s)",
-    "release_s": "Released, last (s)", "floor_s": "Wire's floor (s)", "estimate_s": "Estimate (s)",
-    "recovery_s": "Recovery (s)", "uplink_use": "Spare uplink used",
-    "neighbour_stall_s": "Neighbour's stall (s)", "peak_rss_mib": "Peak memory (MiB)",
+    "stall_s": "Stall (s)",
+    "strict_stall_s": "Strict stall (s)",
+    "lost_node_s": "Node-s lost",
+    "in_use_s": "In use (s)",
+    "release_mean_s": "Released, mean (s)",
+    "release_s": "Released, last (s)",
+    "floor_s": "Wire's floor (s)",
+    "estimate_s": "Estimate (s)",
+    "recovery_s": "Recovery (s)",
+    "uplink_use": "Spare uplink used",
+    "neighbour_stall_s": "Neighbour's stall (s)",
+    "peak_rss_mib": "Peak memory (MiB)",
 }
 REST_COLUMNS = {
-    "superstep_s": "Superstep (s)", "speed_over_mpi": "Speed, saves off, over MPI's",
-    "time_over_unsaved": "Time over saves off", "trail": "Save trails by",
-    "imbalance": "Time over an even load's", "late_resizes": "Late resizes",
-    "halo_growth": "Halo bytes over the start's", "peak_rss_mib": "Peak memory (MiB)",
+    "superstep_s": "Superstep (s)",
+    "speed_over_mpi": "Speed, saves off, over MPI's",
+    "time_over_unsaved": "Time over saves off",
+    "trail": "Save trails by",
+    "imbalance": "Time over an even load's",
+    "late_resizes": "Late resizes",
+    "halo_growth": "Halo bytes over the start's",
+    "peak_rss_mib": "Peak memory (MiB)",
 }
 SHORT_NAMES = {
-    "stall_s": "st", "strict_stall_s": "strict", "lost_node_s": "lost", "in_use_s": "use",
-    "release_s": "rel", "floor_s": "floor", "estimate_s": "est", "recovery_s": "rec",
-    "uplink_use": "uplink", "neighbour_stall_s": "nb", "superstep_s": "T",
-    "speed_over_mpi": "vs_mpi", "time_over_unsaved": "saves",
+    "stall_s": "st",
+    "strict_stall_s": "strict",
+    "lost_node_s": "lost",
+    "in_use_s": "use",
+    "release_s": "rel",
+    "floor_s": "floor",
+    "estimate_s": "est",
+    "recovery_s": "rec",
+    "uplink_use": "uplink",
+    "neighbour_stall_s": "nb",
+    "superstep_s": "T",
+    "speed_over_mpi": "vs_mpi",
+    "time_over_unsaved": "saves",
 }
 
 
@@ -49,18 +69,24 @@ def _markdown_table(rows, columns):
 
 
 def markdown(rows):
-    kinds = [([row for row in rows if row.resize], RESIZE_COLUMNS),
-             ([row for row in rows if not row.resize], REST_COLUMNS)]
+    kinds = [
+        ([row for row in rows if row.resize], RESIZE_COLUMNS),
+        ([row for row in rows if not row.resize], REST_COLUMNS),
+    ]
     return "\n".join(_markdown_table(some, columns) for some, columns in kinds if some)
 
 
 def compact(rows):
     lines = []
     for (scenario, resize), group in itertools.groupby(
-            sorted(rows, key=lambda row: row.scenario), lambda row: (row.scenario, row.resize)):
+        sorted(rows, key=lambda row: row.scenario), lambda row: (row.scenario, row.resize)
+    ):
         for index, row in enumerate(group):
-            cells = [f"{short}={number(row.figures[name])}"
-                     for name, short in SHORT_NAMES.items() if name in row.figures]
+            cells = [
+                f"{short}={number(row.figures[name])}"
+                for name, short in SHORT_NAMES.items()
+                if name in row.figures
+            ]
             label = f"{scenario} {resize}".strip() if index == 0 else ""
             lines.append(" ".join([label, row.method, *cells, verdict(row)]).rstrip())
     return "\n".join(lines)

@@ -48,8 +48,14 @@ class Testbed:
         self._batch_bytes = _batch_bytes(scenario.link_mbit)
         self._core = Namespace.current()
         self._core.set("ipv4/ip_forward", 1)
-        self._core.batch("ip", ["link set lo up", "link add driver up type bridge",
-                                f"addr add {self.driver_address}/32 dev driver"])
+        self._core.batch(
+            "ip",
+            [
+                "link set lo up",
+                "link add driver up type bridge",
+                f"addr add {self.driver_address}/32 dev driver",
+            ],
+        )
         self._switches = []
         self._samples = []
         self._cross = []
@@ -85,10 +91,18 @@ class Testbed:
         switch = self._add_switch(rack)
         nodes = [self._namespace() for _ in slots]
         addresses = [f"10.{rack + 1}.{1 + i // 250}.{1 + i % 250}" for i in range(len(slots))]
-        switch.batch("ip", [self._cable(f"port{i}", "eth0", node) for i, node in enumerate(nodes)]
-                     + [f"route add {to}/32 dev port{i}" for i, to in enumerate(addresses)])
-        switch.batch("tc", [_cap(f"port{i}", self._scenario.link_mbit, self._batch_bytes)
-                            for i in range(len(slots))])
+        switch.batch(
+            "ip",
+            [self._cable(f"port{i}", "eth0", node) for i, node in enumerate(nodes)]
+            + [f"route add {to}/32 dev port{i}" for i, to in enumerate(addresses)],
+        )
+        switch.batch(
+            "tc",
+            [
+                _cap(f"port{i}", self._scenario.link_mbit, self._batch_bytes)
+                for i in range(len(slots))
+            ],
+        )
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(self._connect_node, nodes, addresses, [rack] * len(slots)))
         name = f"rack{rack}" if self._scenario.oversubscription else None
@@ -100,10 +114,22 @@ class Testbed:
         self._switches.append(switch)
         address, port = _switch_address(rack), f"rack{rack}"
         switch.set("ipv4/ip_forward", 1)
-        self._core.batch("ip", [self._cable(port, "uplink", switch),
-                                self._route(f"10.{rack + 1}.0.0/16", address, port)])
-        switch.batch("ip", ["link set lo up", "link set uplink up", f"addr add {address}/32 dev lo",
-                            self._route("default", self.driver_address, "uplink")])
+        self._core.batch(
+            "ip",
+            [
+                self._cable(port, "uplink", switch),
+                self._route(f"10.{rack + 1}.0.0/16", address, port),
+            ],
+        )
+        switch.batch(
+            "ip",
+            [
+                "link set lo up",
+                "link set uplink up",
+                f"addr add {address}/32 dev lo",
+                self._route("default", self.driver_address, "uplink"),
+            ],
+        )
         if mbit := self._scenario.uplink_mbit():
             self._core.batch("tc", [_cap(port, mbit, self._batch_bytes)])
             switch.batch("tc", [_cap("uplink", mbit, self._batch_bytes)])
@@ -112,17 +138,26 @@ class Testbed:
         return switch
 
     def _connect_node(self, node, address, rack):
-        node.batch("ip", ["link set lo up", "link set eth0 up", f"addr add {address}/32 dev eth0",
-                          self._route("default", _switch_address(rack), "eth0")])
+        node.batch(
+            "ip",
+            [
+                "link set lo up",
+                "link set eth0 up",
+                f"addr add {address}/32 dev eth0",
+                self._route("default", _switch_address(rack), "eth0"),
+            ],
+        )
         node.batch("tc", [_cap("eth0", self._scenario.link_mbit, self._batch_bytes)])
 
     def _sample_uplinks(self):
         while True:
             rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
             sent = {row[0]: int(row[9]) for row in rows}
-            self._samples.append({
-                "t": time.time(),
-                "into_rack": [sent[f"rack{rack}:"] for rack in range(len(self._switches))],
-                "cross": [flow.bytes_into_rack for flow in self._cross],
-            })
+            self._samples.append(
+                {
+                    "t": time.time(),
+                    "into_rack": [sent[f"rack{rack}:"] for rack in range(len(self._switches))],
+                    "cross": [flow.bytes_into_rack for flow in self._cross],
+                }
+            )
             time.sleep(SAMPLE_EVERY_S)

@@ -26,15 +26,18 @@ class Timeline:
         self.requests = job["requests"]
         self.nodes = {node["name"]: node for node in job["nodes"]}
         ends = self.events_of("step")
-        self.supersteps = [Superstep(a["t"], b["t"], b["step"], b["layout"], b["nodes"], a["nodes"])
-                           for a, b in zip(ends, ends[1:])]
+        self.supersteps = [
+            Superstep(a["t"], b["t"], b["step"], b["layout"], b["nodes"], a["nodes"])
+            for a, b in zip(ends, ends[1:])
+        ]
         limits = [request["t"] for request in self.requests[1:]] + [float("inf")]
         self.windows = [self._window(*pair) for pair in zip(self.requests, limits)]
         disturbed = {step for window in self.windows for step in window}
         self.undisturbed = [step for step in self.supersteps if step not in disturbed]
         self.measured_baselines = {
             nodes: statistics.median(s.seconds for s in self.undisturbed if s.nodes == nodes)
-            for nodes in sorted({step.nodes for step in self.undisturbed})}
+            for nodes in sorted({step.nodes for step in self.undisturbed})
+        }
 
     def events_of(self, kind):
         return [event for event in self.events if event["event"] == kind]
@@ -50,13 +53,20 @@ class Timeline:
         return max((step.seconds - slower for step in self._but_crashes(window)), default=None)
 
     def strict_stall(self, window):
-        return max((step.seconds - max(self.baseline(step.nodes), self.baseline(step.nodes_before))
-                    for step in self._but_crashes(window)), default=None)
+        return max(
+            (
+                step.seconds - max(self.baseline(step.nodes), self.baseline(step.nodes_before))
+                for step in self._but_crashes(window)
+            ),
+            default=None,
+        )
 
     def node_seconds_lost(self, window):
         start, end = window[0].start, window[-1].end
-        held = sum(max(min(node["left"] or end, end) - max(node["arrived"], start), 0)
-                   for node in self.nodes.values())
+        held = sum(
+            max(min(node["left"] or end, end) - max(node["arrived"], start), 0)
+            for node in self.nodes.values()
+        )
         # A superstep that a rollback made the job repeat is paid for twice, and is of use once.
         done_before = max((s.number for s in self.supersteps if s.end <= start), default=0)
         useful = {step.number: step for step in window if step.number > done_before}
@@ -76,13 +86,16 @@ class Timeline:
         return next((s for s in self.supersteps if s.layout >= layout), self.supersteps[-1])
 
     def _window(self, request, next_request_t):
-        """The supersteps from a request until it is met, with the resizes that follow on at once."""
-        end = max([request["t"]]
-                  + [self.nodes[name]["left"] for name in request["released"]]
-                  + [self._first_under(self.nodes[name]["first_layout"]).end
-                     for name in request["granted"]]
-                  + ([request["crashed_at"] + self.recovery_s(request)]
-                     if request["crashed_at"] else []))
+        """The supersteps from a request until it is met, with any resize that follows on."""
+        end = max(
+            [request["t"]]
+            + [self.nodes[name]["left"] for name in request["released"]]
+            + [
+                self._first_under(self.nodes[name]["first_layout"]).end
+                for name in request["granted"]
+            ]
+            + ([request["crashed_at"] + self.recovery_s(request)] if request["crashed_at"] else [])
+        )
         commits = {event["resize"]: event for event in self.events_of("resize_commit")}
         for begin in self.events_of("resize_begin"):
             if request["t"] <= begin["t"] <= end and begin["resize"] in commits:
@@ -91,6 +104,6 @@ class Timeline:
         return touched[:1] + [step for step in touched[1:] if step.end <= next_request_t]
 
     def _but_crashes(self, window):
-        """Leaves out the superstep in which the job rolled back after a node was killed on purpose."""
+        """Leaves out the superstep in which the job rolled back after a deliberate crash."""
         pauses = [r["crashed_at"] + self.recovery_s(r) for r in self.requests if r["crashed_at"]]
         return [step for step in window if all(abs(step.end - end) > 1e-4 for end in pauses)]

@@ -15,7 +15,9 @@ from .processes import RunFailed
 from .scenario import from_json
 from .testbed import Testbed
 
-GOLDEN_RATIO = 0.618  # Its multiples spread evenly over a superstep, however many repeats there are.
+GOLDEN_RATIO = (
+    0.618  # Its multiples spread evenly over a superstep, however many repeats there are.
+)
 
 
 def sleep_until(moment):
@@ -27,14 +29,18 @@ class Trial:
         self._scenario = scenario = from_json(order["scenario"])
         self._repeat = order["repeat"]
         self._draw = random.Random(self._repeat)
-        self._site = (GivenSite(order["hosts"], scenario.slots()) if order["hosts"]
-                      else Testbed(scenario))
+        self._site = (
+            GivenSite(order["hosts"], scenario.slots()) if order["hosts"] else Testbed(scenario)
+        )
         self._jobs = []
         for index in range(scenario.jobs):
             common = (scenario, self._site, folder / f"job{index}", order["programs"])
             common[2].mkdir()
-            self._jobs.append(MpiJob(*common) if order["method"] == "mpi"
-                              else BellowsJob(*common, order["method"]))
+            self._jobs.append(
+                MpiJob(*common)
+                if order["method"] == "mpi"
+                else BellowsJob(*common, order["method"])
+            )
 
     def play(self):
         scenario = self._scenario
@@ -84,9 +90,12 @@ class Trial:
         taken = {node.slot for each in self._jobs for node in each.present()}
         free = [slot for slot in range(self._scenario.slots()) if slot not in taken]
         draw = random.Random(0)  # Every method and repeat meets the same dribs.
-        delays = [0, *(draw.uniform(0, resize.over_s) for _ in range(resize.grant - 2)),
-                  resize.over_s]
-        for slot, delay in zip(free[:resize.grant], sorted(delays)):
+        delays = [
+            0,
+            *(draw.uniform(0, resize.over_s) for _ in range(resize.grant - 2)),
+            resize.over_s,
+        ]
+        for slot, delay in zip(free[: resize.grant], sorted(delays)):
             crash_s = resize.crash_after_s
             if crash_s is not None and request.crashed_at is None and crash_s <= delay:
                 sleep_until(request.t + crash_s)
