@@ -17,7 +17,7 @@ constexpr double kMostPrice = 8;
 constexpr double kRackPrice = 0.5;
 
 /// A resize lasts as long as its busiest link, which may get this much busier.
-constexpr double kLinkAllowance = 1.05;
+constexpr double kLinkAllowance = 1.01;
 
 // The effort is counted, not timed, so that the same problem always has the same answer.
 constexpr int kLeastSweeps = 10;

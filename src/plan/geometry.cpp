@@ -116,7 +116,8 @@ double halo_surface(const grid::Tiling& tiling, const Assignment& owners) {
       offset[d] = 1;
       const auto other = tiling.neighbour(tile, offset);
       if (!other || owners[*other] == owners[tile]) continue;
-      cells += tiling.cells(tile) / (tiling.upper(tile)[d] - tiling.lower(tile)[d]);
+      cells +=
+          static_cast<double>(tiling.cells(tile)) / (tiling.upper(tile)[d] - tiling.lower(tile)[d]);
     }
   }
   return cells;
