@@ -2,6 +2,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <set>
+#include <thread>
 
 #include "programs/gauntlet.hpp"
 #include "reference/plain.hpp"
@@ -108,6 +109,16 @@ RC_GTEST_PROP(Engine, EachSideWithANeighbourGetsOneFaceFromIt, ()) {
   RC_ASSERT(sent == expected);
 }
 
+TEST(Engine, ServesManyThreadsAtOnce) {
+  const auto engine = small_gauntlet();
+  std::vector<std::string> digests(4);
+  std::vector<std::jthread> threads;
+  for (std::string& digest : digests)
+    threads.emplace_back([&] { digest = run_to_end(engine).digest(); });
+  threads.clear();
+  EXPECT_THAT(digests, testing::Each(run_to_end(engine).digest()));
+}
+
 TEST(Engine, APhaseThatChangesNoHaloFieldSendsEmptyFaces) {
   SerialRun run(small_gauntlet());
   constexpr std::uint32_t kSurvey = 2;
@@ -117,6 +128,14 @@ TEST(Engine, APhaseThatChangesNoHaloFieldSendsEmptyFaces) {
   EXPECT_LT(run.tile(0).version(0), run.step());
   EXPECT_EQ(run.tile(0).version(1), 0U);
   EXPECT_EQ(run.tile(0).version(4), run.step());
+}
+
+TEST(Engine, TheHashIsNeverStale) {
+  const auto engine = small_gauntlet();
+  for (SerialRun run(engine); !run.finished(); run.advance()) {
+    const auto copy = engine->unpack(4, run.step(), pack_all(*engine, run.tile(4)), {});
+    ASSERT_EQ(run.tile(4).hash(), copy->hash());
+  }
 }
 
 TEST(Engine, TheHashSeesEveryByte) {
