@@ -75,8 +75,9 @@ A plan that brings in no node and drains none must gain 4%, or it is dropped.
 ## Keepers
 
 Each owner's tiles are cut into five pieces, and each piece goes to the allowed node with most to spare.
-Through the runs above no owner had more than 8 keepers. With 16 or more tiles a node, the fullest
-keeper held at most 9% more than the fullest owner.
+Through the runs above no owner had more than 8 keepers, and the fullest keeper held at most 4% more
+than the fullest owner. It was 9% while keepers held on to old copies right up to their quota: a lone
+newcomer's copies then had nowhere to go but on top. Now each gives up about one piece in a resize.
 
 Copies cross racks all or not at all, since one tile with both copies in a rack loses the save with it.
 They do so only if no keeper gets more than 15% extra: 12 survivors in one rack must not all be kept by

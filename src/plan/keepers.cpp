@@ -113,7 +113,8 @@ class KeeperPlan {
     whole = whole && pieces.size() <= kMostKeepers && unchanged_;
     for (auto& [keeper, tiles] : pieces) {
       if (!whole) {
-        const double room = -excess(keeper) / owner.tile_bytes + 0.5;
+        // A keeper filled to the brim now would have nothing that even_out could pass on.
+        const double room = -excess(keeper) / owner.tile_bytes - owner.piece / 2.0;
         tiles.resize(std::clamp<double>(room, 0, std::min<double>(tiles.size(), owner.piece)));
         if (tiles.size() * 3 < owner.piece * 2u) continue;
       }
@@ -134,8 +135,9 @@ class KeeperPlan {
       const NodeIndex keeper = ring[i < ring.size() ? i : i - ring.size()];
       double score = excess(keeper);
       if (score >= least || !rules_.allows(owner, keeper)) continue;
-      if (uses(owner, keeper))
+      if (uses(owner, keeper)) {
         score = std::max(score, std::min(score + repeat_bytes, -it.tile_bytes));
+      }
       if (score < least) std::tie(best, least) = std::pair(keeper, score);
     }
     return best;
