@@ -1,0 +1,1 @@
+bellows_layer(protocol bellows_grid bellows_plan bellows_store bellows_wire)

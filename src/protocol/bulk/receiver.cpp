@@ -1,0 +1,224 @@
+#include "protocol/bulk/receiver.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr std::size_t kMaxTransfers = 6;
+/// The second is prepared while the first crosses.
+constexpr std::size_t kMaxFromOneSource = 2;
+
+/// Well under the 20 ms or so that a switch with short queues holds.
+constexpr Seconds kTargetDelay = 0.005;
+constexpr Seconds kHurriedDelay = 0.05;
+
+constexpr std::uint64_t kUnpacedChunk = 1 << 20;
+
+}  // namespace
+
+void Receiver::add(Errand errand) {
+  BELLOWS_CHECK(!errand.sources.empty());
+  queued_[errand.pull.purpose()].push_back({std::move(errand)});
+  may_start_ = true;
+}
+
+void Receiver::cancel_if(const std::function<bool(const wire::Pull&)>& unwanted) {
+  for (auto& [purpose, queue] : queued_) {
+    std::erase_if(queue, [&](const Queued& queued) { return unwanted(queued.errand.pull); });
+  }
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    if (!unwanted(next->second.queued.errand.pull)) {
+      ++next;
+      continue;
+    }
+    wire::Message message;
+    message.mutable_grant()->set_transfer(next->first);
+    message.mutable_grant()->set_cancel(true);
+    context_.send(next->second.queued.source(), wire::Lane::kBulk, std::move(message));
+    next = drop(next);
+  }
+  may_start_ = true;
+}
+
+void Receiver::view_changed() {
+  const auto has_left = [&](NodeId node) { return context_.view().member(node) == nullptr; };
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    const bool is_cut_off = has_left(next->second.queued.source()) && !next->second.verifying;
+    next = is_cut_off ? retry(next) : std::next(next);
+  }
+  std::erase_if(windows_, [&](const auto& entry) { return has_left(entry.first); });
+  may_start_ = true;
+}
+
+void Receiver::advance() {
+  if (std::exchange(may_start_, false) || context_.due(next_start_)) start_pulls();
+  for (auto& [id, transfer] : transfers_) grant(id, transfer);
+}
+
+void Receiver::start_pulls() {
+  next_start_ = kNever;
+  for (auto& [purpose, queue] : queued_) {
+    for (auto next = queue.begin(); next != queue.end();) {
+      if (is_paced() && transfers_.size() + delivering_ >= kMaxTransfers) return;
+      for (std::size_t i = 0; i < next->errand.sources.size(); ++i) {
+        if (context_.view().member(next->source()) == nullptr) ++next->attempts;
+      }
+      if (!context_.due(next->not_before)) {
+        next_start_ = std::min(next_start_, next->not_before);
+        ++next;
+      } else if (!has_room_at(next->source())) {
+        ++next;
+      } else {
+        const auto id = context_.unique_number();
+        wire::Message message;
+        auto& pull = *message.mutable_pull() = next->errand.pull;
+        pull.set_transfer(id);
+        next->errand.prepare(pull);
+        context_.send(next->source(), wire::Lane::kBulk, std::move(message));
+        transfers_[id].queued = std::move(*next);
+        next = queue.erase(next);
+      }
+    }
+    // Whatever is less urgent waits until these are all under way.
+    if (!queue.empty()) return;
+  }
+}
+
+bool Receiver::has_room_at(NodeId source) const {
+  if (context_.view().member(source) == nullptr) return false;
+  const auto count = std::ranges::count_if(transfers_, [&](const auto& entry) {
+    return entry.second.queued.source() == source && !entry.second.verifying;
+  });
+  return !is_paced() || static_cast<std::size_t>(count) < kMaxFromOneSource;
+}
+
+void Receiver::receive(NodeId from, const wire::Offer& offer) {
+  const auto found = transfers_.find(offer.transfer());
+  if (found == transfers_.end() || found->second.queued.source() != from) return;
+  if (offer.missing()) return void(retry(found));
+  auto& transfer = found->second;
+  transfer.offer = offer;
+  transfer.pieces.resize(offer.pieces().size());
+  for (const auto& piece : offer.pieces()) transfer.ungranted += piece.size();
+  if (transfer.ungranted == 0) verify(found);
+}
+
+void Receiver::grant(std::uint64_t id, Transfer& transfer) {
+  if (transfer.ungranted == 0) return;
+  auto& window = windows_[transfer.queued.source()];
+  while (const auto bytes =
+             std::min(transfer.ungranted, is_paced() ? window.room() : kUnpacedChunk)) {
+    window.granted(bytes, context_.now());
+    transfer.ungranted -= bytes;
+    transfer.granted.push_back({bytes, context_.now()});
+    wire::Message message;
+    message.mutable_grant()->set_transfer(id);
+    message.mutable_grant()->set_bytes(bytes);
+    context_.send(transfer.queued.source(), wire::Lane::kBulk, std::move(message));
+  }
+}
+
+void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
+  const auto found = transfers_.find(chunk.transfer());
+  if (found == transfers_.end() || found->second.queued.source() != from) return;
+  auto& transfer = found->second;
+  // Only a broken connection puts chunks out of step, and that is reported by the sender.
+  if (transfer.granted.empty() || transfer.granted.front().bytes != chunk.data().size()) return;
+
+  const auto [bytes, granted_at] = transfer.granted.front();
+  transfer.granted.pop_front();
+  windows_[from].arrived(bytes, granted_at, context_.now(),
+                         context_.order().hurry() ? kHurriedDelay : kTargetDelay);
+  measure(bytes, granted_at);
+
+  for (std::string_view data = chunk.data(); !data.empty();) {
+    auto& piece = transfer.pieces[transfer.piece];
+    const auto size = transfer.offer->pieces(static_cast<int>(transfer.piece)).size();
+    const auto taken = std::min(size - piece.size(), data.size());
+    piece.reserve(size);
+    piece.append(data.substr(0, taken));
+    data.remove_prefix(taken);
+    if (piece.size() == size) ++transfer.piece;
+  }
+  if (transfer.ungranted == 0 && transfer.granted.empty()) verify(found);
+}
+
+void Receiver::verify(Transfers::iterator transfer) {
+  auto& [id, arrived] = *transfer;
+  arrived.verifying = true;
+  may_start_ = true;
+  Cargo cargo{arrived.offer->step()};
+  for (const auto& listed : arrived.offer->pieces()) {
+    auto& bytes = arrived.pieces[cargo.pieces.size()];
+    cargo.pieces.push_back(
+        {listed.version(), listed.hash(), listed.omitted() ? nullptr : share(std::move(bytes))});
+  }
+  auto check = [cargo = std::move(cargo)]() mutable {
+    for (const auto& piece : cargo.pieces) {
+      if (piece.bytes && hash_bytes(*piece.bytes) != piece.hash) throw Error("a bad checksum");
+    }
+    return std::move(cargo);
+  };
+  const TileId tile = arrived.queued.errand.pull.tile();
+  tasks_.run(Pool::kCopy, "verify", tile, std::move(check), [this, tile, id = id](auto checked) {
+    const auto found = transfers_.find(id);
+    if (found == transfers_.end()) return;
+    if (!checked.value) {
+      context_.world().log(
+          fmt::format("tile {} came with {}; fetching it again", tile, checked.error));
+      return void(retry(found));
+    }
+    const auto deliver = std::move(found->second.queued.errand.deliver);
+    drop(found);
+    ++delivering_;
+    deliver(std::move(*checked.value), [this] {
+      --delivering_;
+      may_start_ = true;
+    });
+  });
+}
+
+Receiver::Transfers::iterator Receiver::retry(Transfers::iterator transfer) {
+  auto queued = transfer->second.queued;
+  const auto next = drop(transfer);
+  // Usually the source is only a moment behind in hearing of the plan or the save.
+  ++queued.attempts;
+  queued.not_before = context_.after(std::min(0.01 * static_cast<double>(queued.attempts), 0.25));
+  queued_[queued.errand.pull.purpose()].push_front(std::move(queued));
+  return next;
+}
+
+Receiver::Transfers::iterator Receiver::drop(Transfers::iterator transfer) {
+  for (const auto& granted : transfer->second.granted) {
+    windows_[transfer->second.queued.source()].cancelled(granted.bytes);
+  }
+  may_start_ = true;
+  return transfers_.erase(transfer);
+}
+
+void Receiver::measure(std::uint64_t bytes, Seconds granted_at) {
+  constexpr Seconds kMemory = 8;
+  const Seconds now = context_.now();
+  measured_time_ += now - std::max(granted_at, std::exchange(last_arrival_, now));
+  measured_bytes_ += static_cast<double>(bytes);
+  if (measured_time_ < kMemory) return;
+  measured_time_ /= 2;
+  measured_bytes_ /= 2;
+}
+
+double Receiver::bytes_per_s() const {
+  return measured_time_ > 0 ? measured_bytes_ / measured_time_ : 0;
+}
+
+std::uint64_t Receiver::window_bytes() const {
+  std::uint64_t sum = 0;
+  for (const auto& [source, window] : windows_) sum += window.bytes();
+  return sum;
+}
+
+}  // namespace bellows::protocol

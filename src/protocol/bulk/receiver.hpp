@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <vector>
+
+#include "protocol/bulk/cargo.hpp"
+#include "protocol/bulk/window.hpp"
+#include "protocol/core/context.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// A tile that this node is to fetch.
+struct Errand {
+  wire::Pull pull;              ///< Its tile, purpose, and step if it is a save's.
+  std::vector<NodeId> sources;  ///< Tried in turn, for as long as it takes.
+  /// Fills in the rest of the pull, each time that it is about to be sent.
+  std::function<void(wire::Pull&)> prepare;
+  /// Given only cargo that matches its checksums. It must call `done` once it has let go of it.
+  std::function<void(Cargo, std::function<void()> done)> deliver;
+};
+
+/// The receiving half of the bulk lane. It runs errands a few at a time, most urgent first and
+/// otherwise in order, and paces each sender by granting chunks.
+class Receiver {
+ public:
+  explicit Receiver(Context& context) : context_(context), tasks_(context.world()) {}
+
+  void add(Errand errand);
+  void cancel_if(const std::function<bool(const wire::Pull&)>& unwanted);
+
+  void receive(NodeId from, const wire::Offer& offer);
+  void receive(NodeId from, const wire::Chunk& chunk);
+  void view_changed();
+  void advance();
+
+  std::size_t transfers() const { return transfers_.size(); }
+  std::uint64_t window_bytes() const;
+  /// What this node's link has carried while it was wanted; zero if that is not known yet.
+  double bytes_per_s() const;
+
+ private:
+  struct Queued {
+    Errand errand;
+    std::size_t attempts = 0;
+    Seconds not_before = 0;
+    NodeId source() const { return errand.sources[attempts % errand.sources.size()]; }
+  };
+  struct Granted {
+    std::uint64_t bytes = 0;
+    Seconds at = 0;
+  };
+  struct Transfer {
+    Queued queued;
+    std::optional<wire::Offer> offer;
+    std::vector<Bytes> pieces;
+    std::size_t piece = 0;
+    std::uint64_t ungranted = 0;
+    std::deque<Granted> granted;
+    bool verifying = false;
+  };
+  using Transfers = std::map<std::uint64_t, Transfer>;
+
+  bool is_paced() const { return context_.settings().move_by() != wire::MOVE_BY_STORM; }
+  void start_pulls();
+  bool has_room_at(NodeId source) const;
+  void grant(std::uint64_t id, Transfer& transfer);
+  void measure(std::uint64_t bytes, Seconds granted_at);
+  void verify(Transfers::iterator transfer);
+  Transfers::iterator retry(Transfers::iterator transfer);
+  Transfers::iterator drop(Transfers::iterator transfer);
+
+  Context& context_;
+  Tasks tasks_;
+  std::map<wire::Purpose, std::list<Queued>> queued_;  ///< At most one errand for each tile.
+  Transfers transfers_;
+  std::size_t delivering_ = 0;
+  bool may_start_ = false;
+  Seconds next_start_ = kNever;
+  std::map<NodeId, Window> windows_;
+  double measured_bytes_ = 0;
+  Seconds measured_time_ = 0;
+  Seconds last_arrival_ = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "protocol/bulk/cargo.hpp"
+#include "protocol/core/context.hpp"
+
+namespace bellows::protocol {
+
+/// Where a sender gets what is asked of it.
+class Supply {
+ public:
+  enum class Stock : std::uint8_t { kHere, kComing, kMissing };
+  using Loaded = std::function<void(std::optional<Cargo>)>;
+
+  virtual ~Supply() = default;
+  virtual Stock stock(NodeId receiver, const wire::Pull& pull) const = 0;
+  virtual void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) = 0;
+};
+
+/// The sending half of the bulk lane. It serves a few pulls at a time, the most urgent first, which
+/// bounds both its memory and the queue on its link.
+class Sender {
+ public:
+  Sender(Context& context, Supply& seeds, Supply& saves)
+      : context_(context), seeds_(seeds), saves_(saves) {}
+
+  void receive(const wire::Peer& from, const wire::Pull& pull);
+  void receive(NodeId from, const wire::Grant& grant);
+  void view_changed();
+  void advance();
+
+  std::size_t transfers() const { return transfers_.size(); }
+
+ private:
+  using Key = std::pair<NodeId, std::uint64_t>;
+
+  struct Transfer {
+    wire::Pull pull;
+    Seconds active_at = 0;
+    std::optional<Cargo> cargo;
+    std::size_t piece = 0;
+    std::size_t offset = 0;
+  };
+
+  Supply& supply(const wire::Pull& pull) const { return pull.has_step() ? saves_ : seeds_; }
+  bool has_slot_for(wire::Purpose purpose);
+  void start(NodeId receiver, const wire::Pull& pull);
+  void offer(const Key& key, std::optional<Cargo> cargo);
+  static bool skip_what_is_sent(Transfer& transfer);
+
+  Context& context_;
+  Supply& seeds_;
+  Supply& saves_;
+  std::list<std::pair<NodeId, wire::Pull>> waiting_;  ///< By urgency. Receivers bound their share.
+  std::map<Key, Transfer> transfers_;
+  std::map<wire::Purpose, Seconds> last_served_;
+};
+
+}  // namespace bellows::protocol

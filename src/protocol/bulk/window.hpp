@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "base/types.hpp"
+
+namespace bellows::protocol {
+
+/// How many bytes may be on their way from one sender. It holds the queueing delay on that path
+/// near a target, so a link is kept full while halos and cursors pass with little wait and no loss.
+/// Delay counts wherever it arises: at either end, on a rack's uplink, or behind another job.
+class Window {
+ public:
+  std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
+
+  /// The size of the next grant, or zero if the window is full.
+  std::uint64_t room() const;
+
+  void granted(std::uint64_t bytes, Seconds now);
+  void arrived(std::uint64_t bytes, Seconds granted_at, Seconds now, Seconds target_delay);
+  void cancelled(std::uint64_t bytes) { in_flight_ -= bytes; }
+
+ private:
+  static constexpr double kMinChunk = 4 << 10;
+  static constexpr double kMaxChunk = 512 << 10;
+  static constexpr double kInitial = 4 * kMinChunk;
+  static constexpr double kMax = 16 << 20;
+  static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
+
+  double bytes_ = kInitial;
+  std::uint64_t in_flight_ = 0;
+  Seconds base_round_trip_ = kUnknown;
+  Seconds last_arrival_ = 0;
+  // A round ends when a chunk arrives that was granted after it began.
+  Seconds round_began_ = 0;
+  Seconds round_trip_ = kUnknown;
+  bool was_full_ = false;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,257 @@
+#include "protocol/coordinator/coordinator.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/roster.hpp"
+#include "protocol/coordinator/status.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// What holds from one era to the next.
+wire::Order carried_over(const wire::Order& order) {
+  wire::Order next;
+  next.set_term(order.term());
+  next.set_serial(order.serial());
+  next.set_step_s(order.step_s());
+  next.set_checkpoint_due(order.checkpoint_due());
+  next.set_saved_step(order.saved_step());
+  next.set_checkpoint_step(order.checkpoint_step());
+  return next;
+}
+
+/// A predecessor's checkpoint cannot be finished without its manifest, nor its save without knowing
+/// whether it had been reported.
+wire::Order inherited(wire::Order order) {
+  order.clear_checkpoint();
+  if (order.save().id() != order.kept().id()) order.clear_save();
+  return order;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
+                         std::optional<wire::Order> order)
+    : context_(context),
+      tree_(tree),
+      inherits_order_(order.has_value()),
+      office_(context, record, order ? inherited(*order) : carried_over(context.order()),
+              {[this](const auto& written) { committed(written); },
+               [this](auto written) { publish(std::move(written)); }}),
+      survey_(office_),
+      stepper_(office_),
+      checkpointer_(office_),
+      saver_(office_, checkpointer_),
+      ending_(office_, checkpointer_, saver_),
+      resizer_(office_, survey_),
+      releaser_(office_, survey_, resizer_, saver_, checkpointer_),
+      recovery_(office_, survey_),
+      detector_(office_, tree.contacts, recovery_, checkpointer_),
+      desk_({office_, tree.contacts, survey_, detector_, resizer_, releaser_, checkpointer_}) {
+  office_.saved_step = office_.order().saved_step();
+  if (order) office_.layout_handing_over = order->handing_over();
+  auto event = office_.chronicle.event("coordinator");
+  event.set_node(context.config().info.name());
+  office_.chronicle.log(std::move(event));
+  // Supersteps do not wait for the history.
+  if (inherits_order_) publish(std::move(record));
+}
+
+bool Coordinator::is_over() const {
+  return stage_ == Stage::kOver || office_.scribe.is_deposed() || office_.chronicle.is_deposed();
+}
+
+bool Coordinator::may_change_record() const {
+  return stage_ <= Stage::kInOffice && !has_ended(office_.draft());
+}
+
+void Coordinator::take_office() {
+  stage_ = Stage::kInOffice;
+  const auto& history = office_.chronicle.inherited();
+  office_.scribe.reconcile(history);
+  if (inherits_order_) return;
+  office_.saved_step = history.saved.value_or(history.last_step ? 0 : office_.saved_step);
+  auto& order = office_.edit_order();
+  order.set_checkpoint_step(std::max(order.checkpoint_step(), history.checkpoint));
+  auto& self = *find_member(office_.scribe.edit(), context_.self());
+  if (self.joined_at() == 0) {
+    self.set_joined_at(context_.job_time());
+    office_.announce("joined", self);
+  }
+  recovery_.begin("the coordinator was lost");
+}
+
+// ---- The record's way from the ledger to the nodes.
+
+void Coordinator::committed(const wire::Record& record) {
+  if (record.coordinator() != context_.self()) stage_ = Stage::kHandedOver;
+  if (!has_ended(record)) return;
+  office_.chronicle.also([status = describe_job(office_, survey_, View(record), true)](
+                             auto& writer) { writer.write_final_status(status); });
+}
+
+void Coordinator::publish(wire::Record record) {
+  if (record.coordinator() != context_.self()) {
+    wire::Message message;
+    *message.mutable_succession()->mutable_order() = office_.order();
+    message.mutable_succession()->mutable_order()->set_handing_over(office_.layout_handing_over);
+    const auto successor = peer_of(*find_member(record, record.coordinator()));
+    *message.mutable_succession()->mutable_record() = std::move(record);
+    context_.send(successor, wire::Lane::kControl, std::move(message));
+    stage_ = Stage::kOver;
+    return;
+  }
+  if (record.era() != office_.order().era()) {
+    checkpointer_.abandon();
+    saver_.reset();
+    office_.next_cursor.reset();
+    office_.layout_handing_over = 0;
+    office_.edit_order() = carried_over(office_.order());
+    office_.edit_order().set_era(record.era());
+  }
+  has_published_ = true;
+  office_.needs_review = true;
+  tree_.broadcast.adopt(std::move(record));
+  office_.forget_old_reports();
+}
+
+// ---- What comes in.
+
+void Coordinator::receive(const wire::Peer& from, const wire::Message& message) {
+  if (message.has_join() && may_change_record()) desk_.receive(from, message.join());
+  if (message.has_suspicion()) suspect(from.id, message.suspicion());
+  if (!message.has_request()) return;
+  if (!has_published_ || stage_ >= Stage::kHandedOver) {
+    ask_to_retry(context_, from, message.request());
+  } else {
+    desk_.receive(from, message.request(), may_change_record());
+  }
+}
+
+void Coordinator::suspect(NodeId accuser, const wire::Suspicion& suspicion) {
+  detector_.receive(accuser, suspicion);
+  office_.needs_review = true;
+  context_.again();
+}
+
+void Coordinator::read_reports() {
+  for (auto& [node, report] : tree_.gather.take_reports()) {
+    if (context_.view().member(node) == nullptr) continue;
+    if (report.has_costs()) survey_.observe(node, report.costs());
+    report.clear_costs();
+    const bool is_current = report.era() == office_.draft().era() && may_change_record();
+    if (is_current && !report.failure().empty()) office_.end_job(wire::FAILED, report.failure());
+    // Too late to abort: the tile that differs is about to be, or is already, the real one.
+    const auto& seeding = report.seeding();
+    if (is_current && !seeding.mismatch().empty() && seeding.committed()) {
+      office_.chronicle.warn("rolling back, because " + seeding.mismatch());
+      recovery_.begin(seeding.mismatch());
+    }
+    office_.file(std::move(report));
+    office_.needs_review = true;
+  }
+}
+
+// ---- Acting.
+
+void Coordinator::advance() {
+  if (stage_ == Stage::kOpening && office_.chronicle.has_tried_to_open()) take_office();
+  if (is_over()) return;
+  if (has_published_ && stage_ < Stage::kHandedOver) {
+    const auto* total = tree_.gather.total();
+    const auto& record = context_.record();
+    const bool is_current =
+        total != nullptr && total->era() == record.era() && total->shape() == record.shape();
+    office_.total = is_current ? total : nullptr;
+    read_reports();
+    if (office_.draft().era() == record.era() && !has_ended(office_.draft())) step();
+    if (stage_ == Stage::kInOffice && may_change_record()) review();
+    if (auto order = office_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
+    office_.total = nullptr;
+  }
+  if (stage_ != Stage::kOpening) office_.scribe.advance();
+  office_.chronicle.advance();
+}
+
+/// All that is on the path from one superstep to the next.
+void Coordinator::step() {
+  const bool is_restoring = !office_.order().has_cursor();
+  if (stepper_.is_barrier_reached()) {
+    if (is_restoring && may_change_record()) {
+      recovery_.restored();
+      resizer_.recovered(context_.record().restore().source() == wire::Restore::MEMORY);
+      if (context_.record().restore().source() == wire::Restore::MEMORY) {
+        saver_.repair(*office_.next_cursor);
+      }
+    } else if (!is_restoring) {
+      stepper_.end_step();
+      survey_.step_ended(office_.total->step());
+    }
+    office_.needs_review = true;
+  }
+  if (office_.next_cursor) {
+    const bool is_held = !is_restoring && !office_.next_cursor->finished() &&
+                         (context_.record().suspending() || resizer_.wants_job_stopped());
+    if (!is_held) stepper_.start_step();
+  }
+  if (!office_.is_running()) return;
+  const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());
+  saver_.follow();
+  checkpointer_.advance();
+  survey_.advance();
+  if (before != std::pair(office_.order().save().id(), office_.order().kept().id())) {
+    office_.needs_review = true;
+  }
+}
+
+/// The rest looks at every member, so it is done only when something has changed, or time passed.
+void Coordinator::review() {
+  if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
+  for (const NodeId node : recovery_.overdue()) detector_.probe(node);
+  detector_.review();
+  recovery_.review();
+  if (may_change_record()) releaser_.review();
+  if (may_change_record()) hand_over_if_leaving();
+  if (may_change_record() && office_.is_running()) {
+    resizer_.review();
+    ending_.review();
+    saver_.review();
+  }
+  constexpr Seconds kBusyInterval = 0.05;
+  next_review_ = context_.after(has_business() ? kBusyInterval : context_.heartbeat_interval());
+}
+
+bool Coordinator::has_business() const {
+  const auto is_in_transit = [](const auto& member) {
+    return !member.working() || member.has_deadline();
+  };
+  return !office_.is_running() || !detector_.is_idle() || !office_.draft().resizes().empty() ||
+         office_.order().cursor().finished() || office_.draft().suspending() ||
+         std::ranges::any_of(office_.draft().members(), is_in_transit);
+}
+
+/// This node goes on stepping the job until the ledger has the successor's name.
+void Coordinator::hand_over_if_leaving() {
+  const auto& record = office_.draft();
+  const auto& self = record.members(0);
+  if (!office_.scribe.is_settled() || !self.has_deadline() || !detector_.is_idle()) return;
+  const bool is_steady = office_.is_running() && !office_.order().cursor().finished() &&
+                         !record.suspending() && !office_.next_cursor;
+  if (self.working() && !is_steady) return;
+  // The oldest is the most likely to know every layout that a save still rests on.
+  const wire::Member* successor = nullptr;
+  const auto merit = [](const wire::Member& member) {
+    return std::tuple(member.working(), !member.info().preemptible(), -member.joined_at());
+  };
+  for (const auto& member : record.members()) {
+    if (member.has_deadline() || (office_.is_running() && !member.working())) continue;
+    if (successor == nullptr || merit(member) > merit(*successor)) successor = &member;
+  }
+  if (successor == nullptr) return;
+  office_.scribe.edit().set_coordinator(successor->info().id());
+  office_.scribe.edit().set_term(record.term() + 1);
+  stage_ = Stage::kHandingOver;
+}
+
+}  // namespace bellows::protocol

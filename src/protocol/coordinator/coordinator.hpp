@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/coordinator/checkpointer.hpp"
+#include "protocol/coordinator/desk.hpp"
+#include "protocol/coordinator/detector.hpp"
+#include "protocol/coordinator/ending.hpp"
+#include "protocol/coordinator/office.hpp"
+#include "protocol/coordinator/recovery.hpp"
+#include "protocol/coordinator/releaser.hpp"
+#include "protocol/coordinator/resizer.hpp"
+#include "protocol/coordinator/saver.hpp"
+#include "protocol/coordinator/stepper.hpp"
+#include "protocol/coordinator/survey.hpp"
+#include "protocol/core/contacts.hpp"
+#include "protocol/member/broadcast.hpp"
+#include "protocol/member/gather.hpp"
+
+namespace bellows::protocol {
+
+/// The role that decides, for one term. It sits at the root of the tree, and carries no tile data.
+class Coordinator {
+ public:
+  struct Tree {
+    Contacts& contacts;
+    Broadcast& broadcast;
+    Gather& gather;
+  };
+
+  /// `record` is in the ledger, and names this node. With the order of a predecessor that handed
+  /// over, the job goes on; without, it recovers.
+  Coordinator(Context& context, Tree tree, wire::Record record, std::optional<wire::Order> order);
+
+  void receive(const wire::Peer& from, const wire::Message& message);
+  void suspect(NodeId accuser, const wire::Suspicion& suspicion);
+  /// A peer has answered, or turned out to be dead.
+  void look_again() { office_.needs_review = true; }
+  void advance();
+
+  std::uint64_t term() const { return office_.order().term(); }
+  /// It has been deposed, or has handed over.
+  bool is_over() const;
+
+ private:
+  enum class Stage : std::uint8_t { kOpening, kInOffice, kHandingOver, kHandedOver, kOver };
+
+  bool may_change_record() const;
+  void take_office();
+  void committed(const wire::Record& record);
+  void publish(wire::Record record);
+  void read_reports();
+  void step();
+  void review();
+  bool has_business() const;
+  void hand_over_if_leaving();
+
+  Context& context_;
+  Tree tree_;
+  const bool inherits_order_;
+  Office office_;
+  Survey survey_;
+  Stepper stepper_;
+  Checkpointer checkpointer_;
+  Saver saver_;
+  Ending ending_;
+  Resizer resizer_;
+  Releaser releaser_;
+  Recovery recovery_;
+  Detector detector_;
+  Desk desk_;
+  Stage stage_ = Stage::kOpening;
+  bool has_published_ = false;
+  Seconds next_review_ = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,118 @@
+#include "protocol/coordinator/desk.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/status.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr std::size_t kMaxWaiting = 4096;
+
+}  // namespace
+
+void ask_to_retry(Context& context, const wire::Peer& client, const wire::Request& request) {
+  wire::Message message;
+  message.mutable_reply()->set_id(request.id());
+  message.mutable_reply()->set_retry(true);
+  context.send(client, wire::Lane::kControl, std::move(message));
+}
+
+void Desk::refuse(const wire::Peer& from, std::string why) {
+  wire::Message message;
+  message.mutable_refusal()->set_why(std::move(why));
+  office_.context.send(from, wire::Lane::kControl, std::move(message));
+}
+
+void Desk::receive(const wire::Peer& from, const wire::Join& join) {
+  const auto& draft = office_.draft();
+  if (join.info().id() != from.id || find_member(draft, from.id) != nullptr) return;
+  if (why_departed(draft, from.id)) return;  // It will read that in the ledger.
+  if (join.binary_hash() != office_.context.config().binary_hash) {
+    return refuse(from,
+                  "this node's program is not the binary that the job runs; use the same file");
+  }
+  if (!is_name_free(from, join.info().name())) return;
+  auto& member = *office_.scribe.edit().add_members();
+  *member.mutable_info() = join.info();
+  member.set_joined_at(office_.context.job_time());
+  office_.announce("joined", member);
+  parts_.resizer.nodes_changed();
+}
+
+/// A node that was restarted may be back before its old self has been missed.
+bool Desk::is_name_free(const wire::Peer& from, const std::string& name) {
+  const auto& members = office_.draft().members();
+  const auto holder = std::ranges::find_if(
+      members, [&](const wire::Member& member) { return member.info().name() == name; });
+  if (holder == members.end()) {
+    first_asked_.erase(from.id);
+    return true;
+  }
+  if (first_asked_.size() >= kMaxWaiting) first_asked_.clear();
+  const NodeId id = holder->info().id();
+  const Seconds asked = first_asked_.try_emplace(from.id, office_.context.now()).first->second;
+  if (id == office_.context.self() || parts_.contacts.answered_at(id) > asked) {
+    first_asked_.erase(from.id);
+    refuse(from, fmt::format("the job has a node named '{}' already; choose another --name", name));
+  } else {
+    parts_.detector.probe(id);
+  }
+  return false;
+}
+
+void Desk::receive(const wire::Peer& from, const wire::Request& request, bool may_change) {
+  if (request.has_status()) return answer_status(from, request);
+  if (!may_change || waiting_replies_ >= kMaxWaiting) {
+    return ask_to_retry(office_.context, from, request);
+  }
+  const auto id = request.id();
+  if (request.has_release()) {
+    reply_when_published(from, id, parts_.releaser.request(id, request.release()));
+  } else if (request.has_suspend()) {
+    office_.suspend("it was asked to");
+    reply_when_published(from, id, {});
+  } else if (request.has_cancel()) {
+    office_.end_job(wire::FAILED, "the job was cancelled");
+    reply(from, id, {});  // This node is gone by the time that it has been published.
+  } else if (request.has_checkpoint()) {
+    ++waiting_replies_;
+    parts_.checkpointer.request([this, from, id](Step step, const std::string& error) {
+      --waiting_replies_;
+      wire::Reply answer;
+      answer.set_step(step);
+      answer.set_error(error);
+      reply(from, id, answer);
+    });
+  }
+}
+
+void Desk::answer_status(const wire::Peer& from, const wire::Request& request) {
+  const auto& view = office_.context.view();
+  const bool with_layout = request.status().with_layout();
+  if (with_layout && !has_whole_layout(view)) return ask_to_retry(office_.context, from, request);
+  wire::Reply answer;
+  *answer.mutable_status() = describe_job(office_, parts_.survey, view, with_layout);
+  reply(from, request.id(), std::move(answer));
+}
+
+void Desk::reply(const wire::Peer& to, std::uint64_t id, wire::Reply reply) {
+  wire::Message message;
+  *message.mutable_reply() = std::move(reply);
+  message.mutable_reply()->set_id(id);
+  office_.context.send(to, wire::Lane::kControl, std::move(message));
+}
+
+void Desk::reply_when_published(const wire::Peer& to, std::uint64_t id, wire::Reply answer) {
+  if (!answer.error().empty()) return reply(to, id, std::move(answer));
+  ++waiting_replies_;
+  office_.scribe.when_published([this, to, id, answer] {
+    --waiting_replies_;
+    reply(to, id, answer);
+  });
+}
+
+}  // namespace bellows::protocol

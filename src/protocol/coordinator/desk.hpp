@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/coordinator/checkpointer.hpp"
+#include "protocol/coordinator/detector.hpp"
+#include "protocol/coordinator/office.hpp"
+#include "protocol/coordinator/releaser.hpp"
+#include "protocol/coordinator/resizer.hpp"
+#include "protocol/coordinator/survey.hpp"
+#include "protocol/core/contacts.hpp"
+
+namespace bellows::protocol {
+
+/// Answers clients, and admits nodes.
+class Desk {
+ public:
+  struct Parts {
+    Office& office;
+    const Contacts& contacts;
+    Survey& survey;
+    Detector& detector;
+    Resizer& resizer;
+    Releaser& releaser;
+    Checkpointer& checkpointer;
+  };
+
+  explicit Desk(Parts parts) : parts_(parts), office_(parts.office) {}
+
+  void receive(const wire::Peer& from, const wire::Join& join);
+
+  /// While the record may not be changed, all but questions are to be retried.
+  void receive(const wire::Peer& from, const wire::Request& request, bool may_change);
+
+ private:
+  void refuse(const wire::Peer& from, std::string why);
+  bool is_name_free(const wire::Peer& from, const std::string& name);
+  void answer_status(const wire::Peer& from, const wire::Request& request);
+  void reply(const wire::Peer& to, std::uint64_t id, wire::Reply reply);
+  void reply_when_published(const wire::Peer& to, std::uint64_t id, wire::Reply reply);
+
+  Parts parts_;
+  Office& office_;
+  std::map<NodeId, Seconds> first_asked_;  ///< By those whose name was taken.
+  std::size_t waiting_replies_ = 0;
+};
+
+/// Tells a client to look the coordinator up again.
+void ask_to_retry(Context& context, const wire::Peer& client, const wire::Request& request);
+
+}  // namespace bellows::protocol

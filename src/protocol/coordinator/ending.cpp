@@ -1,0 +1,42 @@
+#include "protocol/coordinator/ending.hpp"
+
+namespace bellows::protocol {
+
+void Ending::review() {
+  const bool has_finished = office_.order().cursor().finished();
+  if (waiting_ || (!has_finished && !office_.context.record().suspending())) return;
+  if (!office_.context.due(next_try_)) return;
+  office_.abort_resizes(has_finished ? "the job has finished" : "the job is being suspended");
+  waiting_ = true;
+  checkpointer_.abandon();
+  checkpointer_.request([this, era = office_.draft().era()](Step step, const std::string& error) {
+    waiting_ = false;
+    office_.needs_review = true;
+    if (era != office_.draft().era() || !office_.is_running()) return;
+    if (!error.empty()) next_try_ = office_.context.after(0.5);
+    const auto& cursor = office_.order().cursor();
+    if (cursor.finished() && (!error.empty() || step == cursor.step())) {
+      finished(error);
+    } else if (!cursor.finished() && office_.draft().suspending()) {
+      suspended(error);
+    }
+  });
+}
+
+void Ending::finished(const std::string& error) {
+  constexpr int kMaxFailures = 3;
+  if (!saver_.final_digest() || (!error.empty() && ++failures_ < kMaxFailures)) return;
+  if (!error.empty())
+    office_.chronicle.warn("the final state is not on disk, so it cannot be exported");
+  office_.end_job(wire::FINISHED,
+                  grid::digest_text(*saver_.final_digest(), office_.order().cursor().globals()));
+}
+
+void Ending::suspended(const std::string& error) {
+  if (error.empty()) return office_.end_job(wire::SUSPENDED, office_.draft().outcome());
+  office_.chronicle.warn("the job cannot be suspended without a checkpoint, so it goes on");
+  office_.scribe.edit().set_suspending(false);
+  office_.scribe.edit().clear_outcome();
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/coordinator/office.hpp"
+#include "protocol/coordinator/survey.hpp"
+
+namespace bellows::protocol {
+
+/// Finds the newcomers that hold up a resize, and sets them aside for a while, so that the others
+/// can join.
+class Laggards {
+ public:
+  Laggards(Office& office, Survey& survey) : office_(office), survey_(survey) {}
+
+  /// Gives the reason, if the resize should be planned again.
+  std::optional<std::string> review(const wire::Resize& resize);
+
+  /// For longer each time.
+  void set_aside(NodeId node, Seconds first_time);
+  bool is_set_aside(NodeId node) const;
+
+  void forget_old();
+
+ private:
+  struct Progress {
+    std::map<NodeId, Seconds> seeded_at;
+    std::optional<Seconds> most_ready_at;
+  };
+  struct Aside {
+    Seconds until = 0;
+    int times = 0;
+  };
+
+  std::optional<std::string> review_seeded(NodeId node, const wire::Seeding& seeding,
+                                           Seconds waited);
+
+  Office& office_;
+  Survey& survey_;
+  std::map<std::uint64_t, Progress> progress_;
+  std::map<NodeId, Aside> aside_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/coordinator/laggards.hpp"
+#include "protocol/coordinator/office.hpp"
+#include "protocol/coordinator/proposal.hpp"
+#include "protocol/coordinator/survey.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// Plans resizes, and commits or aborts each.
+class Resizer {
+ public:
+  Resizer(Office& office, Survey& survey);
+
+  /// A node has come, or been asked to leave. Those that follow closely go into the same resize.
+  void nodes_changed();
+  bool has_settled();
+
+  /// An era has begun, so earlier plans are void.
+  void recovered(bool is_uneven);
+
+  void review();
+
+  /// For the design that stops the job to move tiles: whether it should stand at the boundary.
+  bool wants_job_stopped() const;
+
+ private:
+  /// What a plan was made for. If that has changed by the time it is ready, it is thrown away.
+  struct Premise {
+    std::uint64_t era = 0;
+    std::uint64_t layout = 0;
+    std::vector<std::uint64_t> resizes;
+    bool operator==(const Premise&) const = default;
+  };
+
+  Premise premise() const;
+  bool is_available(NodeId node) const;
+  bool abort_on_mismatch();
+  void find_fault();
+  void commit_if_ready();
+  void commit(std::uint64_t id, wire::Layout layout);
+
+  std::optional<Aim> choose_aim();
+  bool are_leavers_left_with_tiles() const;
+  std::set<NodeId> waiting_newcomers() const;
+  Situation situation_for(Aim aim) const;
+  void plan(Aim aim);
+  void note_spares(std::set<NodeId> newcomers, const wire::Resize& resize);
+  void planned(Aim aim, std::optional<Proposal> proposal);
+  bool is_worth_balancing(const Proposal& proposal);
+  void begin(Proposal proposal);
+
+  Office& office_;
+  Survey& survey_;
+  Laggards laggards_;
+  Tasks tasks_;
+  bool busy_ = false;  ///< The planner is.
+  bool waits_for_boundary_ = false;
+  std::optional<std::string> fault_;  ///< Why the resizes under way must be replaced.
+  Seconds first_change_ = kNever;
+  Seconds last_change_ = -kNever;
+  Seconds not_before_ = 0;
+  int mismatches_ = 0;
+  std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles in `spares_layout_`.
+  std::uint64_t spares_layout_ = 0;
+  std::uint64_t balanced_census_ = 0;
+  bool is_uneven_ = false;  ///< For a reason that is not noise.
+  Seconds balance_pause_ = 0;
+  Seconds next_balance_ = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/types.hpp"
+#include "wire/record.pb.h"
+
+// Edits to the record's list of members.
+namespace bellows::protocol {
+
+wire::Member* find_member(wire::Record& record, NodeId node);
+
+void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why);
+void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why);
+
+/// Puts the members in the order of the tree, and counts a new shape if the working part of it is
+/// not as it was in `previous`.
+void arrange_tree(wire::Record& record, const wire::Record& previous);
+
+}  // namespace bellows::protocol

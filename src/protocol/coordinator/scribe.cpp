@@ -1,0 +1,134 @@
+#include "protocol/coordinator/scribe.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/roster.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr Seconds kAuditInterval = 2;
+
+}  // namespace
+
+Scribe::Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hooks hooks)
+    : context_(context),
+      chronicle_(chronicle),
+      hooks_(std::move(hooks)),
+      tasks_(context.world()),
+      term_(record.term()),
+      draft_(record),
+      written_(std::move(record)),
+      ledger_stamp_(stamp_of(written_)),
+      published_(written_.version()),
+      kept_layout_(written_.layout().number()),
+      next_audit_(context.now() + kAuditInterval) {
+  draft_.clear_events();
+}
+
+wire::Record& Scribe::edit() {
+  dirty_ = true;
+  context_.again();
+  return draft_;
+}
+
+void Scribe::when_published(std::function<void()> callback) {
+  if (is_settled()) return callback();
+  waiters_.emplace_back(draft_.version() + (dirty_ ? 1 : 0), std::move(callback));
+}
+
+void Scribe::reconcile(const store::Summary& history) {
+  for (const auto& event : written_.events()) {
+    if (event.version() > history.version) chronicle_.log(event);
+  }
+  if (history.version < draft_.version()) return;
+  chronicle_.warn("the ledger is older than the job's history; it must have been restored");
+  constexpr std::uint64_t kLeap = 1000;
+  auto& record = edit();
+  record.set_version(history.version + kLeap);
+  record.set_era(record.era() + record.version());
+  record.set_shape(record.shape() + record.version());
+  record.set_last_number(std::max(record.last_number(), history.layout) + kLeap);
+  record.set_last_resize(std::max(record.last_resize(), history.resize) + kLeap);
+  record.clear_resizes();
+}
+
+void Scribe::advance() {
+  if (busy_ || deposed_) return;
+  if (!writing_ && dirty_) begin_write();
+  if (writing_) {
+    if (context_.due(next_try_)) write();
+  } else if (written_.term() == term_ && context_.due(next_audit_)) {
+    audit();
+  }
+}
+
+void Scribe::begin_write() {
+  dirty_ = false;
+  writing_ = true;
+  next_try_ = 0;
+  draft_.set_version(draft_.version() + 1);
+  draft_.set_written_at(context_.job_time());
+  arrange_tree(draft_, written_);
+  for (auto& event : *draft_.mutable_events()) event.set_version(draft_.version());
+  written_ = draft_;
+  draft_.clear_events();
+}
+
+void Scribe::write() {
+  busy_ = true;
+  context_.world().swap_ledger(ledger_stamp_, {stamp_of(written_), wire::pack_record(written_)},
+                               tasks_.guard([this](auto entry) { answered(std::move(entry)); }));
+}
+
+/// Finds out soon, and not only at the next resize, if we were deposed or the ledger went back. It
+/// does not hold up a write, so its answer may be out of date.
+void Scribe::audit() {
+  next_audit_ = kNever;
+  const auto read = [this, version = written_.version()](std::optional<LedgerEntry> entry) {
+    next_audit_ = context_.after(kAuditInterval);
+    if (writing_ || version != written_.version()) return;
+    away_ = !entry;
+    if (entry && entry->stamp != ledger_stamp_) edit();
+  };
+  context_.world().read_ledger(tasks_.guard(read));
+}
+
+void Scribe::answered(std::optional<LedgerEntry> entry) {
+  busy_ = false;
+  away_ = !entry;
+  if (!entry) return void(next_try_ = context_.after(0.2));
+  ledger_stamp_ = entry->stamp;
+  if (entry->stamp == stamp_of(written_)) return committed();
+  const auto found = wire::unpack_record(entry->value);
+  if (found && found->term() >= term_ && found->coordinator() != context_.self()) {
+    deposed_ = true;
+  } else {
+    chronicle_.warn("the ledger has gone back to an older state; writing the current one over it");
+  }
+}
+
+void Scribe::committed() {
+  writing_ = false;
+  // Stamped now, as they have only now happened.
+  for (auto event : written_.events()) {
+    event.set_t(context_.job_time());
+    chronicle_.log(std::move(event));
+  }
+  if (std::exchange(kept_layout_, written_.layout().number()) != written_.layout().number()) {
+    chronicle_.also([record = written_](auto& writer) { writer.keep_layout(record); });
+  }
+  hooks_.committed(written_);
+  chronicle_.after_writing(has_ended(written_), [this, record = written_] {
+    published_ = record.version();
+    hooks_.publish(record);
+    while (!waiters_.empty() && waiters_.front().first <= published_) {
+      waiters_.front().second();
+      waiters_.pop_front();
+    }
+  });
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,121 @@
+#include "protocol/coordinator/status.hpp"
+
+#include <algorithm>
+#include <set>
+#include <unordered_map>
+
+namespace bellows::protocol {
+namespace {
+
+wire::ResizeStatus describe(const Office& office, const Survey& survey,
+                            const wire::Resize& resize) {
+  wire::ResizeStatus status;
+  status.set_id(resize.id());
+  status.set_from(resize.from_count());
+  status.set_to(resize.to_count());
+  status.set_bytes(resize.bytes());
+  bool seeded = true;
+  for (const NodeId node : resize.nodes()) {
+    const auto& seeding = office.report_of(node).seeding();
+    const bool is_current = seeding.resize() == resize.id();
+    if (is_current) status.set_bytes_done(status.bytes_done() + seeding.bytes_done());
+    seeded = seeded && is_current && seeding.seeded();
+  }
+  status.set_bytes_done(std::min(status.bytes_done(), resize.bytes()));
+  status.set_phase(seeded ? "following" : "seeding");
+  const auto done = static_cast<double>(status.bytes_done());
+  const Seconds elapsed = office.context.job_time() - resize.began_at();
+  const double rate =
+      done > 0 && elapsed > 1 ? done / elapsed : survey.link_bytes_per_s() * resize.nodes_size();
+  status.set_seconds_left((static_cast<double>(resize.bytes()) - done) / rate +
+                          office.order().step_s() / 2);
+  return status;
+}
+
+void describe_nodes(const Survey& survey, const View& view, wire::JobStatus& status) {
+  const auto& layout = view.record().layout();
+  std::unordered_map<NodeId, std::uint32_t> tiles;
+  std::vector<std::uint32_t> counts(layout.nodes().size());
+  for (const auto owner : layout.owners()) ++counts[owner];
+  for (int i = 0; i < layout.nodes_size(); ++i) tiles[layout.nodes(i)] = counts[i];
+  std::set<NodeId> receivers;
+  for (const auto& resize : view.record().resizes()) {
+    receivers.insert(resize.nodes().begin(), resize.nodes().end());
+  }
+  for (const auto& member : view.record().members()) {
+    const NodeId id = member.info().id();
+    auto& node = *status.add_nodes();
+    *node.mutable_info() = member.info();
+    node.set_tiles(tiles[id]);
+    node.set_busy_s(survey.busy_s(id) / std::max(1U, member.info().threads()));
+    if (member.has_deadline()) node.set_deadline(member.deadline());
+    node.set_state(member.has_deadline()    ? "leaving"
+                   : node.tiles() > 0       ? "active"
+                   : receivers.contains(id) ? "joining"
+                                            : "spare");
+  }
+}
+
+/// Only copies that are known to exist.
+void describe_holders(const Office& office, const View& view, wire::JobStatus& status) {
+  const auto& kept = office.order().kept();
+  const auto target = office.context.layout(kept.layout());
+  const auto source = office.context.layout(kept.source_layout());
+  for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
+    auto& holders = *status.add_holders();
+    if (!target) continue;
+    std::set<NodeId> nodes{owner_of(*target, tile)};
+    if (kept.level() >= wire::SAVE_SAFE) {
+      const bool stands_in = kept.level() == wire::SAVE_SAFE && source;
+      const NodeId interim = stands_in ? interim_holder(view, *source, *target, tile) : 0;
+      nodes.insert(interim != 0 ? interim : keeper_of(*target, tile));
+    }
+    for (const NodeId node : nodes) {
+      if (const auto at = view.position(node)) holders.add_nodes(static_cast<std::uint32_t>(*at));
+    }
+  }
+}
+
+}  // namespace
+
+bool has_whole_layout(const View& view) {
+  return std::ranges::all_of(view.record().layout().nodes(),
+                             [&](NodeId node) { return view.member(node) != nullptr; });
+}
+
+wire::JobStatus describe_job(const Office& office, const Survey& survey, const View& view,
+                             bool with_layout) {
+  const auto& record = view.record();
+  const auto& order = office.order();
+  wire::JobStatus status;
+  status.set_state(record.state());
+  status.set_term(record.term());
+  status.set_now(office.context.job_time());
+  status.set_step(order.has_cursor() ? order.cursor().step() : order.saved_step());
+  if (record.state() == wire::SUSPENDED) status.set_step(order.checkpoint_step());
+  status.set_saved_step(order.saved_step());
+  status.set_checkpoint_step(order.checkpoint_step());
+  status.set_layout(record.layout().number());
+  status.set_coordinator(view.member(record.coordinator())->info().name());
+  status.set_step_s(order.step_s());
+  status.set_expected_steps(office.context.engine().expected_steps());
+  const auto kept_layout = office.context.layout(order.kept().layout());
+  status.set_exposed(order.has_kept() && (order.kept().level() < wire::SAVE_SAFE ||
+                                          (kept_layout && kept_layout->nodes_size() == 1)));
+  status.set_ledger_away(office.scribe.is_ledger_away());
+  status.set_outcome(record.outcome());
+  for (const auto& resize : record.resizes()) {
+    *status.add_resizes() = describe(office, survey, resize);
+  }
+  describe_nodes(survey, view, status);
+  if (with_layout && record.has_layout() && has_whole_layout(view)) {
+    for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
+      status.add_owners(
+          static_cast<std::uint32_t>(*view.position(owner_of(record.layout(), tile))));
+    }
+    describe_holders(office, view, status);
+  }
+  return status;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,88 @@
+#include "protocol/coordinator/stepper.hpp"
+
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+
+bool Stepper::is_barrier_reached() const {
+  const auto* total = office_.total;
+  const auto& record = office_.context.record();
+  if (total == nullptr || !total->has_step() || office_.next_cursor || !record.has_restore()) {
+    return false;
+  }
+  const auto& order = office_.order();
+  const Step awaited =
+      order.has_cursor() ? order.cursor().step() + 1 : record.restore().cursor().step();
+  if (total->step().step() != awaited) return false;
+  // Fewer means that an owner has been lost, and the recovery is on its way.
+  BELLOWS_CHECK(total->step().tiles() <= office_.context.tile_count());
+  return total->step().tiles() == office_.context.tile_count();
+}
+
+void Stepper::end_step() {
+  const auto& engine = office_.context.engine();
+  const auto& tally = office_.total->step();
+  const auto& cursor = office_.order().cursor();
+  const auto partial = grid::Partial::decode(tally.partial());
+  BELLOWS_CHECK(partial.has_value());
+  grid::Decision decision;
+  try {
+    decision = engine.decide(tally.step(), cursor.phase(), cursor.globals(), *partial);
+    if (tally.step() == 1) {
+      const auto first = engine.first_decision().output;
+      decision.output.insert(decision.output.begin(), first.begin(), first.end());
+    }
+  } catch (const std::exception& error) {
+    return office_.end_job(wire::FAILED, error.what());
+  }
+  log_step(tally, decision.output);
+
+  auto& next = office_.next_cursor.emplace();
+  next.set_step(tally.step());
+  next.set_phase(decision.phase.value_or(0));
+  next.set_finished(!decision.phase);
+  next.set_globals(std::move(decision.globals));
+  office_.layout_handing_over = 0;
+  office_.edit_order().set_step_s(office_.context.job_time() - cursor.issued_at());
+}
+
+void Stepper::log_step(const wire::StepTally& tally, const std::vector<std::string>& output) {
+  const auto layout = office_.context.layout(office_.order().cursor().layout());
+  auto event = office_.chronicle.event("step");
+  event.set_step(tally.step());
+  event.set_layout(layout->number());
+  event.set_nodes(static_cast<std::uint32_t>(layout->nodes_size()));
+  event.set_halo_bytes(tally.traffic().halo_bytes());
+  event.set_follow_bytes(tally.traffic().follow_bytes());
+  event.set_seed_bytes(tally.traffic().seed_bytes());
+  event.set_save_bytes(tally.traffic().save_bytes());
+  office_.chronicle.log(std::move(event));
+  for (const auto& text : output) {
+    auto line = office_.chronicle.event("output");
+    line.set_step(tally.step());
+    line.set_text(text);
+    office_.chronicle.log(std::move(line));
+  }
+}
+
+void Stepper::start_step() {
+  auto cursor = *std::exchange(office_.next_cursor, std::nullopt);
+  const auto in_force = office_.order().cursor().layout();
+  const auto committed = office_.context.record().layout().number();
+  const bool switches =
+      in_force != committed && !cursor.finished() && office_.do_all_know_the_layouts();
+  cursor.set_layout(switches || in_force == 0 ? committed : in_force);
+  cursor.set_issued_at(office_.context.job_time());
+  if (switches && in_force != 0) {
+    office_.layout_handing_over = in_force;
+    auto event = office_.chronicle.event("switch");
+    event.set_step(cursor.step());
+    event.set_layout(committed);
+    office_.chronicle.log(std::move(event));
+  }
+  *office_.edit_order().mutable_cursor() = std::move(cursor);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/office.hpp"
+
+namespace bellows::protocol {
+
+/// Ends each superstep and starts the next. It never waits for the ledger or a disk.
+class Stepper {
+ public:
+  explicit Stepper(Office& office) : office_(office) {}
+
+  /// Whether every tile has done the superstep under way, or has been restored.
+  bool is_barrier_reached() const;
+
+  /// Runs the program's decision, and leaves the result in Office::next_cursor.
+  void end_step();
+
+  /// Issues Office::next_cursor, under the committed layout if all have heard of it.
+  void start_step();
+
+ private:
+  void log_step(const wire::StepTally& tally, const std::vector<std::string>& output);
+
+  Office& office_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,59 @@
+#include "protocol/core/contacts.hpp"
+
+#include <algorithm>
+
+namespace bellows::protocol {
+
+Contacts::Contact Contacts::find(NodeId node) const {
+  const auto found = contacts_.find(node);
+  return found == contacts_.end() ? Contact{} : found->second;
+}
+
+void Contacts::heard_pong(NodeId node, const wire::Pong& pong) {
+  auto& contact = contacts_[node];
+  contact.answered_at = context_.now();
+  contact.gone = false;
+  if (pong.coordinating()) contact.coordinated_at = context_.now();
+}
+
+void Contacts::ping(const wire::Peer& peer) {
+  wire::Message message;
+  message.mutable_ping();
+  context_.send(peer, wire::Lane::kControl, std::move(message));
+}
+
+std::vector<NodeId> Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
+  constexpr std::size_t kSampleSize = 12;
+  std::vector<const wire::Member*> others;
+  for (const auto& member : record.members()) {
+    const NodeId id = member.info().id();
+    if (id != suspect && id != context_.self()) others.push_back(&member);
+  }
+  std::vector<NodeId> sample;
+  const auto count = std::min(kSampleSize, others.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    const auto peer = peer_of(*others[i * others.size() / count]);
+    ping(peer);
+    sample.push_back(peer.id);
+  }
+  return sample;
+}
+
+bool Contacts::is_in_touch(const std::vector<NodeId>& sample, Seconds since) const {
+  const auto reached = std::ranges::count_if(
+      sample, [&](NodeId node) { return answered_at(node) >= since || is_gone(node); });
+  return 2 * static_cast<std::size_t>(reached) >= sample.size();
+}
+
+void Contacts::note_running() {
+  const Seconds now = context_.now();
+  if (now - last_ran_ > 3 * context_.heartbeat_interval()) running_since_ = now;
+  last_ran_ = now;
+}
+
+void Contacts::forget_strangers() {
+  std::erase_if(contacts_,
+                [&](const auto& entry) { return context_.view().member(entry.first) == nullptr; });
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/core/context.hpp"
+
+namespace bellows::protocol {
+
+/// How long a live node may take to answer a ping, once it has been silent for the failure timeout.
+inline constexpr Seconds kProbePatience = 0.7;
+
+/// When each peer was last heard from, and which are certainly dead.
+class Contacts {
+ public:
+  explicit Contacts(Context& context) : context_(context) {}
+
+  void heard(NodeId node) { contacts_[node].heard_at = context_.now(); }
+  void heard_pong(NodeId node, const wire::Pong& pong);
+  void found_gone(NodeId node) { contacts_[node].gone = true; }
+
+  Seconds heard_at(NodeId node) const { return find(node).heard_at; }
+  /// When it last answered a ping: this shows that the way there works, and not only the way back.
+  Seconds answered_at(NodeId node) const { return find(node).answered_at; }
+  Seconds coordinated_at(NodeId node) const { return find(node).coordinated_at; }
+  bool is_gone(NodeId node) const { return find(node).gone; }
+
+  void ping(const wire::Peer& peer);
+
+  /// Pings a few members other than `suspect`, spread over the tree, and returns them.
+  std::vector<NodeId> ping_sample(const wire::Record& record, NodeId suspect);
+
+  /// Whether at least half have answered since then, or are dead. If not, the fault may well be
+  /// this node's own.
+  bool is_in_touch(const std::vector<NodeId>& sample, Seconds since) const;
+
+  /// Time during which this node did not run is no evidence against anyone else.
+  void note_running();
+  Seconds running_since() const { return running_since_; }
+
+  void forget_strangers();
+
+ private:
+  struct Contact {
+    Seconds heard_at = -kNever;
+    Seconds answered_at = -kNever;
+    Seconds coordinated_at = -kNever;
+    bool gone = false;
+  };
+
+  Contact find(NodeId node) const;
+
+  Context& context_;
+  std::map<NodeId, Contact> contacts_;
+  Seconds last_ran_ = -kNever;
+  Seconds running_since_ = -kNever;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,118 @@
+#include "protocol/core/context.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+
+Context::Context(World& world, NodeConfig config)
+    : world_(world), config_(std::move(config)), job_time_offset_(world.unix_time() - world.now()) {
+  report_.set_node(self());
+}
+
+Seconds Context::heartbeat_interval() const {
+  return std::min(1.0, failure_timeout() / 8);
+}
+
+void Context::hear_job_time(Seconds job_time) {
+  // A sample can only be late, so the least late is the best. The slow decay follows drift.
+  constexpr Seconds kDecay = 1e-4;
+  const Seconds offset = job_time - now();
+  job_time_offset_ = heard_job_time_ ? std::max(offset, job_time_offset_ - kDecay) : offset;
+  heard_job_time_ = true;
+}
+
+bool Context::due(Seconds at) {
+  if (now() >= at) return true;
+  alarm_ = std::min(alarm_, at);
+  return false;
+}
+
+Seconds Context::after(Seconds delay) {
+  const Seconds at = now() + delay;
+  alarm_ = std::min(alarm_, at);
+  return at;
+}
+
+Seconds Context::take_alarm() {
+  return std::exchange(alarm_, kNever);
+}
+
+void Context::set_view(std::shared_ptr<const View> view) {
+  view_ = std::move(view);
+  const auto remember = [&](const wire::Layout& layout) {
+    if (layout.number() == 0 || layouts_.contains(layout.number())) return;
+    BELLOWS_CHECK(static_cast<TileId>(layout.owners_size()) == tile_count());
+    layouts_[layout.number()] = std::shared_ptr<const wire::Layout>(view_, &layout);
+  };
+  remember(record().layout());
+  for (const auto& resize : record().resizes()) remember(resize.target());
+  if (report_.era() != record().era()) {
+    wire::Report fresh;
+    fresh.set_node(self());
+    fresh.set_serial(report_.serial());
+    fresh.set_era(record().era());
+    if (report_.has_leave_by()) fresh.set_leave_by(report_.leave_by());
+    edit_report() = fresh;
+  }
+  again();
+}
+
+void Context::set_order(wire::Order order) {
+  order_ = std::move(order);
+  if (is_stepping()) forget_old_layouts();
+  again();
+}
+
+void Context::forget_old_layouts() {
+  std::erase_if(layouts_, [&](const auto& entry) {
+    const auto names_it = [&](const wire::SaveOrder& save) {
+      return save.layout() == entry.first || save.source_layout() == entry.first;
+    };
+    return entry.first < order_.cursor().layout() && !names_it(order_.save()) &&
+           !names_it(order_.kept());
+  });
+}
+
+bool Context::is_stepping() const {
+  return has_view() && order_.era() == record().era() && order_.has_cursor();
+}
+
+std::shared_ptr<const wire::Layout> Context::layout(std::uint64_t number) const {
+  const auto found = layouts_.find(number);
+  return found == layouts_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<const wire::Layout> Context::layout_in_force() const {
+  return layout(is_stepping() ? order_.cursor().layout() : record().layout().number());
+}
+
+void Context::send(NodeId to, wire::Lane lane, wire::Message message) {
+  if (const auto* member = view_->member(to)) send(peer_of(*member), lane, std::move(message));
+}
+
+void Context::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
+  BELLOWS_CHECK(to.id != self());
+  if (stopped_) return;
+  if (has_view()) message.set_era(record().era());
+  world_.send(to, lane, std::move(message));
+}
+
+void Context::connect(NodeId to, wire::Lane lane) {
+  const auto* member = view_->member(to);
+  if (member != nullptr && to != self()) world_.connect(peer_of(*member), lane);
+}
+
+wire::Report& Context::edit_report() {
+  report_.set_serial(report_.serial() + 1);
+  again();
+  return report_;
+}
+
+void Context::stop(Outcome::Kind kind, std::string why) {
+  if (!std::exchange(stopped_, true)) world_.stop({kind, std::move(why)});
+}
+
+}  // namespace bellows::protocol

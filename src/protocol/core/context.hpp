@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <memory>
+
+#include "protocol/core/view.hpp"
+#include "protocol/node.hpp"
+#include "protocol/world.hpp"
+
+namespace bellows::protocol {
+
+inline constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
+inline constexpr Step kNoStep = std::numeric_limits<Step>::max();
+
+/// What every part of a node shares: the world, the clocks, and the latest record and order.
+///
+/// Parts act on state, not on events: each has an advance() that does whatever is now possible, and
+/// that is called again whenever anything may have changed.
+class Context {
+ public:
+  Context(World& world, NodeConfig config);
+
+  World& world() const { return world_; }
+  const NodeConfig& config() const { return config_; }
+  const wire::Settings& settings() const { return config_.settings; }
+  const grid::Engine& engine() const { return *config_.engine; }
+  TileId tile_count() const { return engine().tiling().tile_count(); }
+  NodeId self() const { return config_.info.id(); }
+
+  // ---- Time.
+
+  Seconds now() const { return world_.now(); }
+  Seconds failure_timeout() const { return settings().failure_timeout_s(); }
+  Seconds heartbeat_interval() const;
+
+  /// The coordinators' clock. It starts as Unix time, and never jumps.
+  Seconds job_time() const { return now() + job_time_offset_; }
+  void hear_job_time(Seconds job_time);
+
+  /// Whether the time has come. If not, advance() will be called when it does.
+  bool due(Seconds at);
+  Seconds after(Seconds delay);
+
+  /// Something changed that parts which have had their turn should see.
+  void again() { alarm_ = -kNever; }
+  Seconds take_alarm();
+
+  // ---- The record and the order.
+
+  bool has_view() const { return view_ != nullptr; }
+  const View& view() const { return *view_; }
+  const std::shared_ptr<const View>& shared_view() const { return view_; }
+  const wire::Record& record() const { return view_->record(); }
+  const wire::Order& order() const { return order_; }
+  void set_view(std::shared_ptr<const View> view);
+  void set_order(wire::Order order);
+
+  /// Whether the order has a cursor for the record's era. The two travel apart.
+  bool is_stepping() const;
+
+  /// Null for one that was out of use before this node joined, or was never committed.
+  std::shared_ptr<const wire::Layout> layout(std::uint64_t number) const;
+  std::shared_ptr<const wire::Layout> layout_in_force() const;
+
+  // ---- Messages.
+
+  /// To a member; dropped if it is none.
+  void send(NodeId to, wire::Lane lane, wire::Message message);
+  void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
+  void connect(NodeId to, wire::Lane lane);
+
+  /// What this node has to tell the coordinator. Editing it sends it.
+  const wire::Report& report() const { return report_; }
+  wire::Report& edit_report();
+
+  wire::Traffic& sent() { return sent_; }
+  std::uint64_t unique_number() { return ++last_number_; }
+
+  void stop(Outcome::Kind kind, std::string why);
+  bool has_stopped() const { return stopped_; }
+
+ private:
+  void forget_old_layouts();
+
+  World& world_;
+  const NodeConfig config_;
+  Seconds job_time_offset_;
+  bool heard_job_time_ = false;
+  Seconds alarm_ = kNever;
+  std::shared_ptr<const View> view_;
+  wire::Order order_;
+  std::map<std::uint64_t, std::shared_ptr<const wire::Layout>> layouts_;
+  wire::Report report_;
+  wire::Traffic sent_;
+  std::uint64_t last_number_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace bellows::protocol

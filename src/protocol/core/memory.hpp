@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+namespace bellows::protocol {
+
+/// Live tiles need room beyond their cells: for faces on their way, and for tiles being copied.
+inline std::uint64_t memory_for(std::uint64_t live_bytes) {
+  return live_bytes + live_bytes / 4;
+}
+
+/// How many bytes of live tiles a node can own. Saved copies do not count, as they can spill.
+inline std::uint64_t capacity_of(std::uint64_t memory_bytes) {
+  return memory_bytes == 0 ? UINT64_MAX : memory_bytes / 5 * 4;
+}
+
+}  // namespace bellows::protocol

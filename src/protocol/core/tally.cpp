@@ -1,0 +1,82 @@
+#include "protocol/core/tally.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <tuple>
+
+#include "base/check.hpp"
+#include "grid/partial.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+void add(wire::Traffic& sum, const wire::Traffic& more) {
+  sum.set_halo_bytes(sum.halo_bytes() + more.halo_bytes());
+  sum.set_follow_bytes(sum.follow_bytes() + more.follow_bytes());
+  sum.set_seed_bytes(sum.seed_bytes() + more.seed_bytes());
+  sum.set_save_bytes(sum.save_bytes() + more.save_bytes());
+}
+
+/// A superstep is passed up only when the whole subtree has done it.
+std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally*>& parts) {
+  const auto& first = parts.front()->step();
+  const bool all_done = std::ranges::all_of(
+      parts, [&](auto* part) { return part->has_step() && part->step().step() == first.step(); });
+  if (!all_done) return std::nullopt;
+  if (parts.size() == 1) return first;
+  wire::StepTally sum;
+  grid::Partial partial;
+  for (const auto* part : parts) {
+    const auto& step = part->step();
+    const auto more = grid::Partial::decode(step.partial());
+    BELLOWS_CHECK(more.has_value());
+    partial.merge(*more);
+    sum.set_tiles(sum.tiles() + step.tiles());
+    sum.set_busy_sum_s(sum.busy_sum_s() + step.busy_sum_s());
+    sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
+    add(*sum.mutable_traffic(), step.traffic());
+  }
+  sum.set_step(first.step());
+  sum.set_partial(partial.encode());
+  return sum;
+}
+
+void combine(wire::SaveTally& sum, const wire::SaveTally& more) {
+  if (sum.id() != more.id()) return sum.Clear();
+  sum.set_level(std::min(sum.level(), more.level()));
+  sum.set_digest(sum.digest() + more.digest());
+  if (sum.error().empty()) sum.set_error(more.error());
+}
+
+void combine(wire::CheckpointTally& sum, const wire::CheckpointTally& more) {
+  if (sum.name() != more.name()) return sum.Clear();
+  if (sum.error().empty()) sum.set_error(more.error());
+}
+
+}  // namespace
+
+wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
+  wire::Tally sum = *parts.front();
+  for (const auto* part : std::span(parts).subspan(1)) {
+    sum.set_layout_known(std::min(sum.layout_known(), part->layout_known()));
+    combine(*sum.mutable_save(), part->save());
+    combine(*sum.mutable_checkpoint(), part->checkpoint());
+    sum.set_bulk_bytes_per_s(sum.bulk_bytes_per_s() + part->bulk_bytes_per_s());
+    sum.set_bulk_samples(sum.bulk_samples() + part->bulk_samples());
+  }
+  sum.clear_step();
+  if (auto step = combine_steps(parts)) *sum.mutable_step() = std::move(*step);
+  return sum;
+}
+
+bool differs(const wire::Tally& a, const wire::Tally& b) {
+  const auto key = [](const wire::Tally& t) {
+    return std::tuple(t.era(), t.shape(), t.layout_known(), t.save().id(), t.save().level(),
+                      t.save().error().empty(), std::string_view(t.checkpoint().name()));
+  };
+  const bool new_step = a.has_step() && (!b.has_step() || a.step().step() != b.step().step());
+  return new_step || key(a) != key(b);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <exception>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <variant>
+
+#include "protocol/world.hpp"
+
+namespace bellows::protocol {
+
+/// What a task gave, or why it threw.
+template <class T>
+struct Result {
+  std::optional<T> value;
+  std::string error;
+  Seconds took = 0;
+};
+
+/// Starts tasks on behalf of one object. Once that is gone its tasks are skipped and their
+/// callbacks dropped, so an era or a coordinator can be thrown away at any moment.
+class Tasks {
+ public:
+  explicit Tasks(World& world) : world_(world) {}
+  Tasks(const Tasks&) = delete;
+  Tasks& operator=(const Tasks&) = delete;
+
+  /// `done` is given a Result of what `work` returns; of std::monostate if that is nothing.
+  template <class Work, class Done>
+  void run(Pool pool, const char* name, std::optional<TileId> tile, Work work, Done done) {
+    using Returned = std::invoke_result_t<Work&>;
+    using Value = std::conditional_t<std::is_void_v<Returned>, std::monostate, Returned>;
+    auto result = std::make_shared<Result<Value>>();
+    auto guarded_work = [result, alive = std::weak_ptr(alive_), work = std::move(work)]() mutable {
+      if (alive.expired()) return;
+      try {
+        if constexpr (std::is_void_v<Returned>) {
+          work();
+          result->value.emplace();
+        } else {
+          result->value = work();
+        }
+      } catch (const std::exception& error) {
+        result->error = error.what();
+      }
+    };
+    auto finish = [result, done = std::move(done)](Seconds took) mutable {
+      result->took = took;
+      done(std::move(*result));
+    };
+    world_.run({pool, name, tile, std::move(guarded_work), guard(std::move(finish))});
+  }
+
+  /// Makes any callback harmless once this object is gone.
+  template <class Callback>
+  auto guard(Callback callback) {
+    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](auto argument) mutable {
+      if (!alive.expired()) callback(std::move(argument));
+    };
+  }
+
+ private:
+  World& world_;
+  std::shared_ptr<char> alive_ = std::make_shared<char>();
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,93 @@
+#include "protocol/core/view.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+
+View::View(wire::Record record)
+    : record_(std::move(record)), serialized_(record_.SerializeAsString()) {
+  positions_.reserve(record_.members().size());
+  for (const auto& member : record_.members()) {
+    positions_.emplace(member.info().id(), positions_.size());
+  }
+}
+
+std::optional<std::size_t> View::position(NodeId node) const {
+  const auto found = positions_.find(node);
+  if (found == positions_.end()) return std::nullopt;
+  return found->second;
+}
+
+const wire::Member* View::member(NodeId node) const {
+  const auto at = position(node);
+  return at ? &record_.members(static_cast<int>(*at)) : nullptr;
+}
+
+bool View::is_working(NodeId node) const {
+  const auto* found = member(node);
+  return found != nullptr && found->working();
+}
+
+NodeId View::parent(NodeId node) const {
+  const auto at = position(node).value_or(0);
+  return at == 0 ? 0 : record_.members(static_cast<int>((at - 1) / kFanOut)).info().id();
+}
+
+std::vector<NodeId> View::children(NodeId node) const {
+  std::vector<NodeId> children;
+  const auto at = position(node);
+  if (!at) return children;
+  const auto end = std::min(positions_.size(), (*at + 1) * kFanOut + 1);
+  for (auto child = *at * kFanOut + 1; child < end; ++child) {
+    children.push_back(record_.members(static_cast<int>(child)).info().id());
+  }
+  return children;
+}
+
+bool is_newer(const wire::Record& a, const wire::Record& b) {
+  return std::pair(a.term(), a.version()) > std::pair(b.term(), b.version());
+}
+
+bool has_ended(const wire::Record& record) {
+  return record.state() == wire::FINISHED || record.state() == wire::FAILED ||
+         record.state() == wire::SUSPENDED;
+}
+
+const wire::Member* find_member(const wire::Record& record, NodeId node) {
+  for (const auto& member : record.members()) {
+    if (member.info().id() == node) return &member;
+  }
+  return nullptr;
+}
+
+std::optional<wire::Departure::Why> why_departed(const wire::Record& record, NodeId node) {
+  for (const auto& departure : record.departures()) {
+    if (departure.id() == node) return departure.why();
+  }
+  return std::nullopt;
+}
+
+std::string stamp_of(const wire::Record& record) {
+  return fmt::format("{}.{}.{:x}", record.term(), record.version(), record.coordinator());
+}
+
+bool takes_part(const wire::Layout& layout, NodeId node) {
+  return std::ranges::find(layout.nodes(), node) != layout.nodes().end();
+}
+
+NodeId interim_holder(const View& view, const wire::Layout& source, const wire::Layout& target,
+                      TileId tile) {
+  const auto* old_owner = view.member(owner_of(source, tile));
+  const auto* new_owner = view.member(owner_of(target, tile));
+  const auto* keeper = view.member(keeper_of(target, tile));
+  if (old_owner == nullptr || new_owner == nullptr || keeper == nullptr) return 0;
+  if (old_owner == new_owner) return 0;
+  const auto& host = new_owner->info().host();
+  const bool as_far = old_owner->info().host() != host || keeper->info().host() == host;
+  return as_far ? old_owner->info().id() : 0;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/types.hpp"
+#include "wire/message.pb.h"
+#include "wire/peer.hpp"
+
+namespace bellows::protocol {
+
+/// One version of the record, indexed. The member list, read as a heap, is the tree.
+class View {
+ public:
+  static constexpr std::size_t kFanOut = 8;
+
+  explicit View(wire::Record record);
+
+  const wire::Record& record() const { return record_; }
+  const Bytes& serialized() const { return serialized_; }
+
+  const wire::Member* member(NodeId node) const;
+  std::optional<std::size_t> position(NodeId node) const;
+  bool is_working(NodeId node) const;
+
+  /// Zero for the root, and for a stranger.
+  NodeId parent(NodeId node) const;
+  std::vector<NodeId> children(NodeId node) const;
+
+ private:
+  wire::Record record_;
+  Bytes serialized_;
+  std::unordered_map<NodeId, std::size_t> positions_;
+};
+
+bool is_newer(const wire::Record& a, const wire::Record& b);
+bool has_ended(const wire::Record& record);
+const wire::Member* find_member(const wire::Record& record, NodeId node);
+std::optional<wire::Departure::Why> why_departed(const wire::Record& record, NodeId node);
+
+/// What the ledger's swap compares. No two records share one.
+std::string stamp_of(const wire::Record& record);
+
+inline wire::Peer peer_of(const wire::Member& member) {
+  return {member.info().id(), member.info().address()};
+}
+
+inline NodeId owner_of(const wire::Layout& layout, TileId tile) {
+  return layout.nodes(static_cast<int>(layout.owners(static_cast<int>(tile))));
+}
+
+inline NodeId keeper_of(const wire::Layout& layout, TileId tile) {
+  return layout.nodes(static_cast<int>(layout.keepers(static_cast<int>(tile))));
+}
+
+/// Whether the node owns any tile. Keepers are always owners too.
+bool takes_part(const wire::Layout& layout, NodeId node);
+
+/// Calls `visit(tile, future_owner)` for each move of a resize.
+template <class Visit>
+void for_each_move(const wire::Resize& resize, Visit&& visit) {
+  for (int i = 0; i < resize.tiles_size(); ++i) {
+    visit(resize.tiles(i), resize.nodes(static_cast<int>(resize.to(i))));
+  }
+}
+
+/// The old owner of a moving tile, if its copy can stand in for the keeper's: it must be as far
+/// from the new owner as the keeper is. Otherwise zero.
+NodeId interim_holder(const View& view, const wire::Layout& source, const wire::Layout& target,
+                      TileId tile);
+
+}  // namespace bellows::protocol

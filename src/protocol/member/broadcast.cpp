@@ -1,0 +1,123 @@
+#include "protocol/member/broadcast.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/compress.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+// A record can be large, and must never hold up a cursor.
+constexpr wire::Lane kNewsLane = wire::Lane::kHalo;
+
+wire::Message news_of(const View& view, const View* base) {
+  wire::Message message;
+  auto& news = *message.mutable_news();
+  news.set_term(view.record().term());
+  news.set_version(view.record().version());
+  news.set_delta(base != nullptr);
+  news.set_packed(base != nullptr ? compress(view.serialized(), base->serialized())
+                                  : compress(view.serialized()));
+  return message;
+}
+
+}  // namespace
+
+void Broadcast::adopt(wire::Record record) {
+  const auto previous = context_.shared_view();
+  if (previous && !is_newer(record, previous->record())) return;
+  context_.set_view(std::make_shared<const View>(std::move(record)));
+  behind_since_ = kNever;
+  forward(previous.get());
+}
+
+void Broadcast::forward(const View* previous) {
+  const View& view = context_.view();
+  const auto former_children = std::exchange(children_, view.children(context_.self()));
+  std::optional<wire::Message> delta;
+  std::optional<wire::Message> whole;
+  const auto news_for = [&](NodeId node) -> const wire::Message& {
+    const bool has_previous = previous != nullptr && previous->member(node) != nullptr;
+    auto& news = has_previous ? delta : whole;
+    if (!news) news = news_of(view, has_previous ? previous : nullptr);
+    return *news;
+  };
+  for (const NodeId child : children_) {
+    context_.send(child, kNewsLane, news_for(child));
+    if (std::ranges::find(former_children, child) == former_children.end()) send_order(child);
+  }
+  // Those who have just left are in no tree, and are waiting to hear that they may go.
+  for (const NodeId child : former_children) {
+    if (view.member(child) != nullptr) continue;
+    if (why_departed(view.record(), child) != wire::Departure::RELEASED) continue;
+    context_.send(peer_of(*previous->member(child)), kNewsLane, news_for(child));
+  }
+}
+
+void Broadcast::adopt(wire::Order order) {
+  const auto& current = context_.order();
+  if (context_.has_view() && order.term() < context_.record().term()) return;
+  if (std::pair(order.term(), order.serial()) <= std::pair(current.term(), current.serial()))
+    return;
+  context_.set_order(std::move(order));
+  for (const NodeId child : children_) send_order(child);
+  next_heartbeat_ = context_.after(context_.heartbeat_interval());
+}
+
+void Broadcast::receive(const wire::Peer& from, const wire::News& news) {
+  std::string_view base;
+  if (context_.has_view()) {
+    const auto& record = context_.record();
+    if (std::pair(news.term(), news.version()) <= std::pair(record.term(), record.version()))
+      return;
+    if (news.delta()) base = context_.view().serialized();
+  }
+  const auto plain = decompress(news.packed(), wire::kMaxRecordBytes, base);
+  if (auto record = plain ? wire::parse_record(*plain) : std::nullopt) {
+    adopt(std::move(*record));
+  } else if (news.delta()) {
+    ask_for_record(from);
+  }
+}
+
+void Broadcast::receive(const wire::Peer& from, wire::Order order) {
+  const bool has_view = context_.has_view();
+  if (has_view && order.term() < context_.record().term()) return;
+  if (!has_view || context_.record().coordinator() != context_.self()) {
+    context_.hear_job_time(order.job_time());
+  }
+  if (!has_view || order.version() > context_.record().version()) {
+    behind_since_ = std::min(behind_since_, context_.now());
+    if (context_.now() > behind_since_ + 2 * context_.heartbeat_interval()) ask_for_record(from);
+  }
+  adopt(std::move(order));
+}
+
+void Broadcast::ask_for_record(const wire::Peer& from) {
+  wire::Message message;
+  message.mutable_behind();
+  context_.send(from, wire::Lane::kControl, std::move(message));
+  behind_since_ = kNever;
+}
+
+void Broadcast::tell(const wire::Peer& peer) {
+  if (context_.has_view()) context_.send(peer, kNewsLane, news_of(context_.view(), nullptr));
+}
+
+void Broadcast::send_order(NodeId child) {
+  wire::Message message;
+  auto& order = *message.mutable_order() = context_.order();
+  order.set_job_time(context_.job_time());
+  order.set_version(context_.record().version());
+  context_.send(child, wire::Lane::kControl, std::move(message));
+}
+
+void Broadcast::advance() {
+  if (!context_.due(next_heartbeat_)) return;
+  for (const NodeId child : children_) send_order(child);
+  next_heartbeat_ = context_.after(context_.heartbeat_interval());
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,184 @@
+#include "protocol/member/election.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr Seconds kRoundInterval = 0.5;
+
+}  // namespace
+
+Election::Election(Context& context, Contacts& contacts, Hooks hooks)
+    : context_(context), contacts_(contacts), hooks_(std::move(hooks)), tasks_(context.world()) {
+  if (is_joining()) return;
+  // Most trouble is not the coordinator's, and is mended before this time is up.
+  wait(turn());
+  const auto& record = context_.record();
+  if (context_.view().parent(context_.self()) == record.coordinator()) {
+    head_ = {record.term(), peer_of(record.members(0))};
+    unanswered_since_ = std::max(contacts_.heard_at(record.coordinator()),
+                                 context_.now() - context_.failure_timeout());
+  }
+}
+
+/// Members take turns in the order of the tree, so that usually only one stands.
+Seconds Election::turn() const {
+  constexpr Seconds kStagger = 0.15;
+  const auto position = context_.view().position(context_.self()).value_or(0);
+  if (position == 0) return kRoundInterval;  // It has just handed over.
+  return kStagger * static_cast<double>(std::min<std::size_t>(position - 1, 12));
+}
+
+void Election::wait(Seconds delay) {
+  stage_ = Stage::kWaiting;
+  next_round_ = context_.after(delay);
+}
+
+void Election::advance() {
+  if (stage_ == Stage::kWaiting && context_.due(next_round_)) look_up();
+  if (stage_ == Stage::kAsking) judge();
+}
+
+void Election::look_up() {
+  stage_ = Stage::kBusy;
+  const auto read_files = [disk = context_.config().job_disk] {
+    return Files{store::read_head(*disk), store::read_final_status(*disk)};
+  };
+  tasks_.run(Pool::kHistory, "look up", {}, read_files, [this](Result<Files> files) {
+    context_.world().read_ledger(tasks_.guard([this, files = files.value.value_or(Files{})](
+                                                  auto entry) { found(std::move(entry), files); }));
+  });
+}
+
+void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
+  ledger_stamp_.reset();
+  if (entry) {
+    ledger_stamp_ = entry->stamp;
+    const auto record = wire::unpack_record(entry->value);
+    if (record && is_newer(*record, record_)) record_ = *record;
+  }
+  // A ledger that was restored from an old copy knows less than we do.
+  if (!is_joining() && is_newer(context_.record(), record_)) record_ = context_.record();
+
+  auto head = files.head.value_or(store::Head{});
+  const auto* coordinator = find_member(record_, record_.coordinator());
+  if (coordinator != nullptr && record_.term() >= head.term) {
+    head = {record_.term(), peer_of(*coordinator)};
+  }
+  // A term's file can exist before, or without, the name of its coordinator.
+  highest_term_ = std::max(highest_term_, head.term);
+  if (head.coordinator.address.empty() && coordinator != nullptr) {
+    head = {record_.term(), peer_of(*coordinator)};
+  }
+  if (head.term > head_.term && !head.coordinator.address.empty()) {
+    head_ = head;
+    unanswered_since_ = kNever;
+  }
+
+  if (is_over(files)) {
+    record_.set_state(files.final_status->state());
+    record_.set_outcome(files.final_status->outcome());
+    hooks_.leave(record_);
+  } else if (!is_joining() && find_member(record_, context_.self()) == nullptr) {
+    hooks_.leave(record_);
+  } else if (head_.term == 0 || head_.coordinator.id == context_.self() ||
+             (files.final_status && files.final_status->term() == head_.term)) {
+    claim();  // A new job, a claim of ours whose answer was lost, or a suspended job.
+  } else {
+    ask();
+  }
+}
+
+/// For a node that is joining, a suspended job is one to resume.
+bool Election::is_over(const Files& files) const {
+  if (!files.final_status || files.final_status->term() < record_.term()) return false;
+  return !is_joining() || files.final_status->state() != wire::SUSPENDED;
+}
+
+void Election::ask() {
+  stage_ = Stage::kAsking;
+  asked_at_ = context_.now();
+  unanswered_since_ = std::min(unanswered_since_, asked_at_);
+  sample_.reset();
+  if (is_joining()) {
+    wire::Message message;
+    *message.mutable_join()->mutable_info() = context_.config().info;
+    message.mutable_join()->set_binary_hash(context_.config().binary_hash);
+    context_.send(head_.coordinator, wire::Lane::kControl, std::move(message));
+    asked_to_join_ = true;
+  }
+  contacts_.ping(head_.coordinator);
+  if (context_.now() >= unanswered_since_ + context_.failure_timeout()) {
+    sample_ = contacts_.ping_sample(record_, head_.coordinator.id);
+  }
+  context_.again();
+}
+
+void Election::judge() {
+  const NodeId coordinator = head_.coordinator.id;
+  if (contacts_.coordinated_at(coordinator) >= asked_at_) {
+    unanswered_since_ = kNever;
+    wait(is_joining() ? 2 * kRoundInterval : 4 * kRoundInterval);
+  } else if (is_joining() && contacts_.answered_at(coordinator) >= asked_at_ && !sample_) {
+    wait(kRoundInterval / 10);  // It is about to take office.
+  } else if (may_depose()) {
+    claim();
+  } else if (context_.due(asked_at_ + kProbePatience + 0.01)) {
+    wait(is_joining() ? kRoundInterval : turn() / 4);
+  }
+}
+
+bool Election::may_depose() {
+  const NodeId coordinator = head_.coordinator.id;
+  const bool is_gone = contacts_.is_gone(coordinator);
+  if (is_gone && !is_joining()) return true;
+  if (is_gone && !sample_) sample_ = contacts_.ping_sample(record_, coordinator);
+  if (!sample_) return false;
+
+  const auto dead = [&](NodeId node) { return contacts_.is_gone(node); };
+  if (is_gone && std::ranges::all_of(*sample_, dead)) return true;
+  if (!context_.due(asked_at_ + kProbePatience)) return false;
+
+  const Seconds silence = context_.now() - std::max(unanswered_since_, contacts_.running_since());
+  const Seconds timeout = context_.failure_timeout();
+  if (is_joining()) {
+    // A newcomer knows nothing that a member does not, so any live member goes first.
+    const auto alive = [&](NodeId node) { return contacts_.answered_at(node) >= asked_at_; };
+    return silence >= 3 * timeout && std::ranges::none_of(*sample_, alive);
+  }
+  return silence >= (contacts_.is_in_touch(*sample_, asked_at_) ? timeout : 2 * timeout + 3);
+}
+
+void Election::claim() {
+  if (!ledger_stamp_) return wait(kRoundInterval);
+  stage_ = Stage::kBusy;
+  claiming_ = true;
+  wire::Record record = record_;
+  // A job that ended, but whose coordinator did not live to say so, is only wound up.
+  if (record.state() == wire::SUSPENDED && is_joining()) {
+    record.clear_members();
+    record.set_state(wire::STARTING);
+    record.clear_outcome();
+  }
+  record.set_term(std::max(record.term(), highest_term_) + 1);
+  record.set_version(record.version() + 1);
+  record.set_coordinator(context_.self());
+  if (find_member(record, context_.self()) == nullptr) {
+    *record.add_members()->mutable_info() = context_.config().info;
+  }
+  const LedgerEntry entry{stamp_of(record), wire::pack_record(record)};
+  const auto swapped = [this, record](std::optional<LedgerEntry> now) {
+    claiming_ = false;
+    if (now && now->stamp == stamp_of(record)) {
+      hooks_.won(record);
+    }
+    wait(now ? 0.02 : kRoundInterval);
+  };
+  context_.world().swap_ledger(*ledger_stamp_, entry, tasks_.guard(swapped));
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "protocol/core/contacts.hpp"
+#include "protocol/core/context.hpp"
+#include "protocol/core/tasks.hpp"
+#include "store/history.hpp"
+
+namespace bellows::protocol {
+
+/// Looks for a live coordinator, for a node that is joining or sees trouble, and takes the role if
+/// there is none. The ledger's swap picks the winner; all the waiting here is only to avoid
+/// deposing one that is healthy.
+class Election {
+ public:
+  struct Hooks {
+    /// The ledger says that this node is out, or that the job is over.
+    std::function<void(const wire::Record&)> leave;
+    /// This record, which names this node, is in the ledger.
+    std::function<void(wire::Record)> won;
+  };
+
+  Election(Context& context, Contacts& contacts, Hooks hooks);
+
+  void advance();
+
+  /// This node has asked to join or to coordinate, so the record may name it.
+  bool is_awaited() const { return asked_to_join_ || claiming_; }
+  bool is_claiming() const { return claiming_; }
+
+ private:
+  enum class Stage : std::uint8_t { kWaiting, kBusy, kAsking };
+
+  struct Files {
+    std::optional<store::Head> head;
+    std::optional<wire::JobStatus> final_status;
+  };
+
+  bool is_joining() const { return !context_.has_view(); }
+  Seconds turn() const;
+  void look_up();
+  void found(std::optional<LedgerEntry> entry, const Files& files);
+  bool is_over(const Files& files) const;
+  void ask();
+  void judge();
+  bool may_depose();
+  void claim();
+  void wait(Seconds delay);
+
+  Context& context_;
+  Contacts& contacts_;
+  Hooks hooks_;
+  Tasks tasks_;
+  Stage stage_ = Stage::kWaiting;
+  Seconds next_round_ = 0;
+  std::optional<std::string> ledger_stamp_;  ///< None while the ledger does not answer.
+  wire::Record record_;                      ///< The newest known.
+  store::Head head_;                         ///< The newest coordinator known.
+  std::uint64_t highest_term_ = 0;
+  Seconds unanswered_since_ = kNever;
+  Seconds asked_at_ = 0;
+  std::optional<std::vector<NodeId>> sample_;
+  bool asked_to_join_ = false;
+  bool claiming_ = false;
+};
+
+}  // namespace bellows::protocol

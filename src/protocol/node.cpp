@@ -1,0 +1,280 @@
+#include "protocol/node.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "protocol/coordinator/coordinator.hpp"
+#include "protocol/core/contacts.hpp"
+#include "protocol/core/context.hpp"
+#include "protocol/member/broadcast.hpp"
+#include "protocol/member/election.hpp"
+#include "protocol/member/gather.hpp"
+#include "protocol/member/watch.hpp"
+#include "protocol/work/copies.hpp"
+#include "protocol/work/work.hpp"
+
+namespace bellows::protocol {
+
+class Node::Parts {
+ public:
+  Parts(World& world, NodeConfig config)
+      : context_(world, std::move(config)),
+        contacts_(context_),
+        broadcast_(context_),
+        gather_(context_),
+        watch_(context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }) {}
+
+  void receive(const wire::Peer& from, wire::Message message);
+  void link_failed(NodeId node, wire::Suspicion::Sign sign);
+  void demand_release(Seconds within);
+  Seconds advance();
+  NodeGauges gauges();
+
+ private:
+  void take_turns();
+  void follow_view();
+  void leave(const wire::Record& record);
+  void accuse(const wire::Suspicion& suspicion);
+  void seek_coordinator();
+  void take_office(wire::Record record, std::optional<wire::Order> order);
+  bool turn_away_if_departed(const wire::Peer& from);
+  void ask_to_leave();
+
+  Context context_;
+  Contacts contacts_;
+  Broadcast broadcast_;
+  Gather gather_;
+  Watch watch_;
+  Copies copies_;
+  std::optional<Work> work_;
+  std::optional<Election> election_;
+  std::optional<Coordinator> coordinator_;
+  std::shared_ptr<const View> followed_;
+  Seconds leave_by_ = kNever;  ///< By this node's own clock.
+  Seconds demanded_at_ = kNever;
+};
+
+void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
+  if (context_.has_stopped() || from.id == context_.self()) return;
+  contacts_.note_running();
+  if (!from.address.empty()) contacts_.heard(from.id);
+  using Kind = wire::Message;
+  switch (message.kind_case()) {
+    case Kind::kNews:
+      broadcast_.receive(from, message.news());
+      return follow_view();
+    case Kind::kOrder:
+      if (turn_away_if_departed(from)) return;
+      return broadcast_.receive(from, std::move(*message.mutable_order()));
+    case Kind::kBehind:
+      return broadcast_.tell(from);
+    case Kind::kTally:
+      if (turn_away_if_departed(from)) return;
+      return gather_.receive(from.id, std::move(*message.mutable_tally()));
+    case Kind::kReports:
+      return gather_.receive(std::move(*message.mutable_reports()));
+    case Kind::kPing: {
+      wire::Message pong;
+      pong.mutable_pong()->set_coordinating(coordinator_.has_value());
+      return context_.send(from, wire::Lane::kControl, std::move(pong));
+    }
+    case Kind::kPong:
+      contacts_.heard_pong(from.id, message.pong());
+      if (coordinator_) coordinator_->look_again();
+      return;
+    case Kind::kRefusal:
+      if (!context_.has_view()) context_.stop(Outcome::Kind::kFailed, message.refusal().why());
+      return;
+    case Kind::kSuccession: {
+      auto& succession = *message.mutable_succession();
+      return take_office(std::move(*succession.mutable_record()), succession.order());
+    }
+    case Kind::kJoin:
+    case Kind::kSuspicion:
+    case Kind::kRequest:
+      if (turn_away_if_departed(from)) return;
+      if (coordinator_) return coordinator_->receive(from, message);
+      if (message.has_request()) ask_to_retry(context_, from, message.request());
+      return;
+    default:
+      if (work_ && message.era() == work_->era()) work_->receive(from, std::move(message));
+  }
+}
+
+/// A node that comes back after it was counted as lost learns so from the first that it talks to.
+bool Node::Parts::turn_away_if_departed(const wire::Peer& from) {
+  if (!context_.has_view() || context_.view().member(from.id) != nullptr) return false;
+  if (!why_departed(context_.record(), from.id)) return false;
+  broadcast_.tell(from);
+  return true;
+}
+
+void Node::Parts::link_failed(NodeId node, wire::Suspicion::Sign sign) {
+  if (sign == wire::Suspicion::GONE) contacts_.found_gone(node);
+  watch_.link_failed(node, sign);
+  if (coordinator_) coordinator_->look_again();
+}
+
+void Node::Parts::accuse(const wire::Suspicion& suspicion) {
+  if (coordinator_) return coordinator_->suspect(context_.self(), suspicion);
+  const NodeId coordinator = context_.record().coordinator();
+  if (coordinator == context_.self()) return;
+  wire::Message message;
+  *message.mutable_suspicion() = suspicion;
+  context_.send(coordinator, wire::Lane::kControl, std::move(message));
+}
+
+void Node::Parts::demand_release(Seconds within) {
+  demanded_at_ = std::min(demanded_at_, context_.now());
+  leave_by_ = std::min(leave_by_, context_.now() + within);
+}
+
+void Node::Parts::ask_to_leave() {
+  if (leave_by_ == kNever) return;
+  if (!context_.has_view()) {
+    // It holds nothing, but if it is being admitted, it should not be counted as lost.
+    constexpr Seconds kAdmission = 3;
+    if (!election_ || !election_->is_awaited() || context_.due(demanded_at_ + kAdmission)) {
+      if (!coordinator_) context_.stop(Outcome::Kind::kDone, "released before it had joined");
+    }
+    return;
+  }
+  const Seconds deadline = context_.job_time() + leave_by_ - context_.now();
+  if (!context_.report().has_leave_by() || deadline < context_.report().leave_by() - 1) {
+    context_.edit_report().set_leave_by(deadline);
+  }
+}
+
+void Node::Parts::follow_view() {
+  if (followed_ == context_.shared_view()) return;
+  const auto previous = std::exchange(followed_, context_.shared_view());
+  const auto& record = context_.record();
+  if (has_ended(record) || context_.view().member(context_.self()) == nullptr) {
+    if (const auto* self = previous ? previous->member(context_.self()) : nullptr) {
+      if (self->has_deadline()) demand_release(0);
+    }
+    return leave(record);
+  }
+  if (previous) {
+    for (const auto& member : previous->record().members()) {
+      const NodeId node = member.info().id();
+      const bool is_lost = context_.view().member(node) == nullptr &&
+                           why_departed(record, node) != wire::Departure::RELEASED;
+      if (is_lost) context_.world().disconnect(node);
+    }
+  }
+  if (!previous || previous->record().term() != record.term()) election_.reset();
+  if (!work_ || work_->era() != record.era()) work_.emplace(context_, copies_);
+  contacts_.forget_strangers();
+  gather_.view_changed();
+  watch_.view_changed();
+}
+
+void Node::Parts::leave(const wire::Record& record) {
+  using Kind = Outcome::Kind;
+  const auto why = why_departed(record, context_.self());
+  if (why == wire::Departure::RELEASED) return context_.stop(Kind::kDone, "released");
+  if (record.state() == wire::FINISHED) return context_.stop(Kind::kDone, "the job has finished");
+  if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
+  if (record.state() == wire::SUSPENDED) return context_.stop(Kind::kDone, "the job is suspended");
+  if (why == wire::Departure::REFUSED) {
+    return context_.stop(Kind::kFailed,
+                         "this node's links to the others keep failing; check its network");
+  }
+  const auto* self = context_.has_view() ? context_.view().member(context_.self()) : nullptr;
+  if (leave_by_ != kNever || (self != nullptr && self->has_deadline())) {
+    return context_.stop(Kind::kFailed,
+                         "this node was counted as lost before it could be released");
+  }
+  context_.stop(Kind::kFenced, "this node was counted as lost");
+}
+
+void Node::Parts::take_office(wire::Record record, std::optional<wire::Order> order) {
+  if (coordinator_ || (context_.has_view() && !is_newer(record, context_.record()))) return;
+  coordinator_.emplace(context_, Coordinator::Tree{contacts_, broadcast_, gather_},
+                       std::move(record), std::move(order));
+  context_.again();
+}
+
+void Node::Parts::seek_coordinator() {
+  const bool is_in_doubt = !context_.has_view() || watch_.sees_trouble() ||
+                           context_.record().coordinator() == context_.self();
+  // One that is claiming the role must hear whether it has it.
+  if (coordinator_ || (!is_in_doubt && !(election_ && election_->is_claiming()))) {
+    return election_.reset();
+  }
+  if (!election_) {
+    election_.emplace(context_, contacts_,
+                      Election::Hooks{[this](const auto& record) { leave(record); },
+                                      [this](auto record) { take_office(std::move(record), {}); }});
+  }
+  election_->advance();
+}
+
+void Node::Parts::take_turns() {
+  follow_view();
+  ask_to_leave();
+  if (context_.has_stopped()) return;
+  if (context_.has_view()) {
+    if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));
+    gather_.advance();
+    watch_.advance();
+    broadcast_.advance();
+  }
+  if (coordinator_) {
+    const auto is_deposed = [&] {
+      return coordinator_->is_over() ||
+             (context_.has_view() && context_.record().term() > coordinator_->term());
+    };
+    if (!is_deposed()) coordinator_->advance();
+    if (is_deposed()) coordinator_.reset();
+  }
+  seek_coordinator();
+}
+
+Seconds Node::Parts::advance() {
+  contacts_.note_running();
+  Seconds alarm = kNever;
+  do {
+    context_.take_alarm();
+    if (!context_.has_stopped()) take_turns();
+    alarm = context_.take_alarm();
+  } while (alarm == -kNever);
+  return std::min(alarm, context_.now() + context_.heartbeat_interval());
+}
+
+NodeGauges Node::Parts::gauges() {
+  NodeGauges gauges;
+  if (work_) work_->fill(gauges);
+  gauges.coordinating = coordinator_.has_value();
+  gauges.sent = context_.sent();
+  return gauges;
+}
+
+Node::Node(World& world, NodeConfig config)
+    : parts_(std::make_unique<Parts>(world, std::move(config))) {}
+
+Node::~Node() = default;
+
+void Node::receive(const wire::Peer& from, wire::Message message) {
+  parts_->receive(from, std::move(message));
+}
+
+void Node::link_failed(NodeId node, wire::Suspicion::Sign sign) {
+  parts_->link_failed(node, sign);
+}
+
+void Node::demand_release(Seconds within) {
+  parts_->demand_release(within);
+}
+
+Seconds Node::advance() {
+  return parts_->advance();
+}
+
+NodeGauges Node::gauges() const {
+  return parts_->gauges();
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "store/shelf.hpp"
+#include "wire/message.pb.h"
+
+namespace bellows::protocol {
+
+/// The saved copies that this node holds. Unlike live tiles, they outlast an era.
+class Copies {
+ public:
+  void add(store::Copy copy);
+  void remove(Step step, TileId tile);
+  const store::Copy* find(Step step, TileId tile) const;
+
+  /// The newest copy of a tile, whose unchanged fields the next can share; empty if there is none.
+  store::Copy newest(TileId tile) const;
+
+  void set_cursor(const wire::Cursor& cursor) { saves_[cursor.step()].cursor = cursor; }
+  bool has_cursor(Step step) const { return saves_.contains(step) && saves_.at(step).cursor; }
+
+  /// Drops all but these two saves.
+  void keep_only(std::optional<Step> kept, std::optional<Step> under_way);
+
+  wire::Inventory inventory() const;
+
+ private:
+  struct Save {
+    std::optional<wire::Cursor> cursor;
+    std::map<TileId, store::Copy> tiles;
+  };
+
+  std::map<Step, Save> saves_;
+  std::optional<Step> kept_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,312 @@
+#include "protocol/work/shadows.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Each source's tiles in order, so that neighbours come together, and spread evenly over the whole
+/// list, so that all sources finish together.
+std::vector<TileId> interleave(const std::map<TileId, NodeId>& sources) {
+  std::map<NodeId, std::vector<TileId>> by_source;
+  for (const auto& [tile, source] : sources) by_source[source].push_back(tile);
+  std::vector<std::pair<double, TileId>> placed;
+  for (const auto& [source, tiles] : by_source) {
+    for (std::size_t i = 0; i < tiles.size(); ++i) {
+      placed.emplace_back(static_cast<double>(i) / static_cast<double>(tiles.size()), tiles[i]);
+    }
+  }
+  std::ranges::sort(placed);
+  std::vector<TileId> order;
+  order.reserve(placed.size());
+  for (const auto& [place, tile] : placed) order.push_back(tile);
+  return order;
+}
+
+}  // namespace
+
+Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Receiver& receiver,
+                 Seeded seeded)
+    : context_(context),
+      replicas_(replicas),
+      inbox_(inbox),
+      receiver_(receiver),
+      seeded_(std::move(seeded)),
+      tasks_(context.world()) {}
+
+// ---- Which shadows there should be.
+
+/// The tiles that are to come here, each with the node that has it.
+std::map<TileId, NodeId> Shadows::wanted() {
+  const NodeId self = context_.self();
+  const auto& record = context_.record();
+  const auto resize_before = std::exchange(resize_, 0);
+  std::map<TileId, NodeId> sources;
+  for (const auto& [tile, shadow] : shadows_) {
+    const bool is_ours = shadow.switched_at != kNoStep || owner_of(record.layout(), tile) == self;
+    if (is_ours) sources[tile] = shadow.source;
+  }
+  for (const auto& resize : record.resizes()) {
+    if (std::ranges::find(resize.nodes(), self) == resize.nodes().end()) continue;
+    resize_ = resize.id();
+    purpose_ = resize.wave() ? wire::GROW : wire::RECLAIM;
+    for_each_move(resize, [&](TileId tile, NodeId to) {
+      if (to == self) sources.try_emplace(tile, owner_of(record.layout(), tile));
+    });
+  }
+  if (resize_ != resize_before) seeded_since_ = kNever;
+  return sources;
+}
+
+void Shadows::update_plan() {
+  if (!context_.is_stepping()) return;
+  const auto in_force = context_.layout_in_force();
+  switched_.clear();
+  for (auto& [tile, shadow] : shadows_) {
+    if (shadow.switched_at == kNoStep && in_force && owner_of(*in_force, tile) == context_.self()) {
+      shadow.switched_at = context_.order().cursor().step();
+    }
+    if (shadow.switched_at != kNoStep) switched_.push_back(tile);
+  }
+
+  auto sources = wanted();
+  std::set<TileId> unwanted;
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto found = sources.find(tile);
+    if (found == sources.end() || found->second != shadow.source) unwanted.insert(tile);
+  }
+  drop(unwanted);
+  if (unwanted.contains(mismatched_tile_)) mismatch_.clear();
+  std::erase_if(sources, [&](const auto& entry) { return contains(entry.first); });
+  // A tile that is still here from an earlier layout has to be let go first.
+  const auto is_here = [&](const auto& entry) { return replicas_.find(entry.first) != nullptr; };
+  awaits_old_tiles_ = std::erase_if(sources, is_here) > 0;
+  add(sources);
+  changed_ = true;
+}
+
+void Shadows::add(const std::map<TileId, NodeId>& sources) {
+  const auto& engine = context_.engine();
+  for (const TileId tile : interleave(sources)) {
+    auto& shadow = shadows_[tile];
+    shadow.source = sources.at(tile);
+    shadow.supplied_from.assign(engine.side_count(), kNoStep);
+    for (grid::Side side = 0; side < engine.side_count(); ++side) {
+      const auto neighbour = engine.neighbour(tile, side);
+      const auto* supplier = neighbour ? replicas_.find(*neighbour) : nullptr;
+      if (supplier != nullptr) shadow.supplied_from[side] = supplier->step + 1;
+    }
+    pull(tile);
+  }
+}
+
+void Shadows::drop(const std::set<TileId>& tiles) {
+  if (tiles.empty()) return;
+  receiver_.cancel_if(
+      [&](const wire::Pull& pull) { return !pull.has_step() && tiles.contains(pull.tile()); });
+  for (const TileId tile : tiles) {
+    shadows_.erase(tile);
+    to_tell_.erase(tile);
+    replicas_.remove(tile);
+    set_supplied(tile, kNoStep);
+  }
+}
+
+/// Tells the shadows beside `supplier` from which step it gives them their faces.
+void Shadows::set_supplied(TileId supplier, Step from) {
+  const auto& engine = context_.engine();
+  for (grid::Side outward = 0; outward < engine.side_count(); ++outward) {
+    const auto tile = engine.neighbour(supplier, outward);
+    if (!tile || !contains(*tile)) continue;
+    auto& shadow = shadows_.at(*tile);
+    for (grid::Side side = 0; side < engine.side_count(); ++side) {
+      if (engine.neighbour(*tile, side) == supplier) shadow.supplied_from[side] = from;
+    }
+    if (shadow.stage != Stage::kWanted) to_tell_.insert(*tile);
+  }
+}
+
+// ---- Seeding.
+
+void Shadows::pull(TileId tile) {
+  Errand errand;
+  errand.pull.set_tile(tile);
+  errand.pull.set_purpose(purpose_);
+  errand.sources = {shadows_.at(tile).source};
+  errand.prepare = [this, tile](wire::Pull& pull) {
+    auto& shadow = shadows_.at(tile);
+    shadow.stage = Stage::kPulling;
+    shadow.transfer = pull.transfer();
+    shadow.pulled_at = latest_.step();
+    pull.mutable_supplied_from()->Assign(shadow.supplied_from.begin(), shadow.supplied_from.end());
+  };
+  errand.deliver = [this, tile](Cargo cargo, auto done) {
+    unpack(tile, std::move(cargo), std::move(done));
+  };
+  receiver_.add(std::move(errand));
+}
+
+void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
+  auto work = [engine = context_.config().engine, tile, cargo = std::move(cargo)] {
+    BELLOWS_CHECK(cargo.pieces.size() == engine->field_count() + 1);
+    std::vector<grid::PackedField> fields;
+    for (const auto& piece : cargo.pieces) fields.push_back({piece.version, piece.bytes});
+    const auto rim = fields.back().bytes;
+    fields.pop_back();
+    std::shared_ptr<grid::Tile> unpacked = engine->unpack(tile, cargo.step, fields, *rim);
+    return std::pair(unpacked, unpacked->faces());
+  };
+  const auto transfer = shadows_.at(tile).transfer;
+  tasks_.run(Pool::kCopy, "unpack", tile, std::move(work), [=, this](auto result) {
+    done();
+    if (!contains(tile) || shadows_.at(tile).transfer != transfer) return;
+    if (!result.value) return diverged(tile, result.error);
+    auto& shadow = shadows_.at(tile);
+    const auto& replica = replicas_.add(tile, result.value->first);
+    shadow.stage = Stage::kSeeded;
+    shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(replica.step));
+    set_supplied(tile, replica.step);
+    to_tell_.insert(tile);
+    changed_ = true;
+    seeded_(replica, result.value->second);
+  });
+}
+
+// ---- Following and checking.
+
+void Shadows::new_cursor(const wire::Cursor& cursor) {
+  if (cursor.step() >= latest_.step()) latest_ = cursor;
+  changed_ = true;
+}
+
+void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
+  for (const auto& hash : inputs.hashes()) {
+    if (!contains(hash.tile())) continue;
+    shadows_.at(hash.tile()).hashes[hash.step()].owners = hash.hash();
+    compare(hash.tile(), hash.step());
+  }
+  for (const auto transfer : inputs.dropped()) {
+    const auto found = std::ranges::find_if(shadows_, [&](const auto& entry) {
+      return entry.second.transfer == transfer && entry.second.source == from;
+    });
+    if (found == shadows_.end()) continue;
+    const TileId tile = found->first;
+    const Step switched_at = found->second.switched_at;
+    // Once it has run as the owner's, it needs the feed no more.
+    const auto* replica = replicas_.find(tile);
+    if (replica != nullptr && switched_at != kNoStep && replica->step >= switched_at &&
+        (replica->step > switched_at || replicas_.is_computing(tile))) {
+      continue;
+    }
+    drop({tile});
+    add({{tile, from}});
+    shadows_.at(tile).switched_at = switched_at;
+    changed_ = true;
+  }
+}
+
+void Shadows::replayed(const Replica& replica, std::uint64_t hash) {
+  shadows_.at(replica.id).hashes[replica.step].ours = hash;
+  compare(replica.id, replica.step);
+  to_tell_.insert(replica.id);
+  changed_ = true;
+}
+
+void Shadows::compare(TileId tile, Step step) {
+  auto& shadow = shadows_.at(tile);
+  const auto [ours, owners] = shadow.hashes.at(step);
+  if (!ours || !owners) return;
+  shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(step));
+  changed_ = true;
+  if (*ours == *owners) {
+    shadow.checked = true;
+  } else {
+    diverged(tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step));
+  }
+}
+
+void Shadows::diverged(TileId tile, const std::string& why) {
+  if (!mismatch_.empty()) return;
+  mismatched_tile_ = tile;
+  mismatch_ = fmt::format("on node {}, {}: the kernel is impure, or a node is faulty",
+                          context_.config().info.name(), why);
+  changed_ = true;
+}
+
+void Shadows::advance() {
+  take_over();
+  tell_owners();
+  constexpr Seconds kReportInterval = 0.004;
+  if (changed_ && context_.due(next_report_)) {
+    changed_ = false;
+    next_report_ = context_.now() + kReportInterval;
+    report();
+  }
+}
+
+/// After the switch, a tile stops being a shadow once it needs nothing more from its old owner.
+void Shadows::take_over() {
+  std::map<NodeId, wire::Message> messages;
+  std::erase_if(switched_, [&](TileId tile) {
+    const auto& shadow = shadows_.at(tile);
+    const auto* replica = replicas_.find(tile);
+    if (replica == nullptr || replica->step < shadow.switched_at) return false;
+    if (replica->step == shadow.switched_at) {
+      const bool has_faces =
+          replicas_.is_computing(tile) || inbox_.is_complete(tile, replica->step);
+      if (!has_faces || !shadow.hashes.empty()) return false;
+    }
+    auto& listed = *messages[shadow.source].mutable_following()->add_shadows();
+    listed.set_tile(tile);
+    listed.set_step(replica->step);
+    listed.set_done(true);
+    to_tell_.erase(tile);
+    shadows_.erase(tile);
+    changed_ = true;
+    return true;
+  });
+  for (auto& [node, message] : messages) context_.send(node, wire::Lane::kHalo, std::move(message));
+}
+
+void Shadows::tell_owners() {
+  std::map<NodeId, wire::Message> messages;
+  for (const TileId tile : std::exchange(to_tell_, {})) {
+    const auto& shadow = shadows_.at(tile);
+    auto& listed = *messages[shadow.source].mutable_following()->add_shadows();
+    listed.set_tile(tile);
+    listed.set_transfer(shadow.transfer);
+    if (const auto* replica = replicas_.find(tile)) listed.set_step(replica->step);
+    listed.mutable_supplied_from()->Assign(shadow.supplied_from.begin(),
+                                           shadow.supplied_from.end());
+  }
+  for (auto& [node, message] : messages) context_.send(node, wire::Lane::kHalo, std::move(message));
+}
+
+Step Shadows::oldest_step(TileId tile) const {
+  if (const auto* replica = replicas_.find(tile)) return replica->step;
+  const auto& shadow = shadows_.at(tile);
+  return shadow.stage == Stage::kPulling ? shadow.pulled_at : latest_.step();
+}
+
+Step Shadows::oldest_step() const {
+  Step oldest = kNoStep;
+  for (const auto& [tile, shadow] : shadows_) oldest = std::min(oldest, oldest_step(tile));
+  return oldest;
+}
+
+bool Shadows::any_short_of(Step step) const {
+  return std::ranges::any_of(shadows_, [&](const auto& entry) {
+    return entry.second.stage == Stage::kSeeded && replicas_.find(entry.first)->step < step;
+  });
+}
+
+std::uint64_t Shadows::live_bytes() const {
+  std::uint64_t sum = 0;
+  for (const auto& [tile, shadow] : shadows_) sum += context_.engine().live_bytes(tile);
+  return sum;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/bulk/receiver.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/work/inbox.hpp"
+#include "protocol/work/replicas.hpp"
+
+namespace bellows::protocol {
+
+/// The future owner's half of a move: it pulls seeds, compares hashes, and says when it is ready.
+class Shadows {
+ public:
+  /// Told of each new replica, with the faces that it gives to its neighbours.
+  using Seeded = std::function<void(const Replica&, const std::vector<grid::Face>&)>;
+
+  Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Receiver& receiver,
+          Seeded seeded);
+
+  /// To be called when the record or the layout in force changes.
+  void update_plan();
+
+  void new_cursor(const wire::Cursor& cursor);
+  void receive(NodeId from, const wire::Inputs& inputs);
+  void replayed(const Replica& replica, std::uint64_t hash);
+  void diverged(TileId tile, const std::string& why);
+  void advance();
+
+  bool contains(TileId tile) const { return shadows_.contains(tile); }
+  bool is_checked(TileId tile) const { return shadows_.at(tile).checked; }
+  std::size_t size() const { return shadows_.size(); }
+  std::uint64_t live_bytes() const;
+
+  /// The first step whose inputs this shadow, or any, may yet need.
+  Step oldest_step(TileId tile) const;
+  Step oldest_step() const;
+
+  /// Whether any has yet to replay superstep `step`.
+  bool any_short_of(Step step) const;
+  /// What replaying one superstep will take once all are seeded, in thread-seconds.
+  Seconds full_cost() const;
+
+ private:
+  enum class Stage : std::uint8_t { kWanted, kPulling, kSeeded };
+
+  struct Hashes {
+    std::optional<std::uint64_t> ours;
+    std::optional<std::uint64_t> owners;
+  };
+  struct Shadow {
+    NodeId source = 0;
+    Stage stage = Stage::kWanted;
+    std::uint64_t transfer = 0;
+    Step pulled_at = 0;  ///< The seed is of this step or a later one.
+    std::vector<Step> supplied_from;
+    std::map<Step, Hashes> hashes;
+    bool checked = false;
+    Step switched_at = kNoStep;
+  };
+
+  std::map<TileId, NodeId> wanted();
+  void add(const std::map<TileId, NodeId>& sources);
+  void drop(const std::set<TileId>& tiles);
+  void pull(TileId tile);
+  void unpack(TileId tile, Cargo cargo, std::function<void()> done);
+  void set_supplied(TileId supplier, Step from);
+  void compare(TileId tile, Step step);
+  void take_over();
+  void tell_owners();
+  void report();
+  bool keeps_up(Seconds load, Seconds backlog, Seconds arrears) const;
+
+  Context& context_;
+  Replicas& replicas_;
+  const Inbox& inbox_;
+  Receiver& receiver_;
+  Seeded seeded_;
+  Tasks tasks_;
+  std::map<TileId, Shadow> shadows_;
+  std::set<TileId> to_tell_;
+  std::vector<TileId> switched_;
+  std::uint64_t resize_ = 0;
+  wire::Purpose purpose_ = wire::GROW;
+  wire::Cursor latest_;
+  std::string mismatch_;
+  TileId mismatched_tile_ = 0;
+  Seconds seeded_since_ = kNever;
+  Seconds next_report_ = 0;
+  Seconds next_progress_ = 0;
+  bool changed_ = false;
+  bool awaits_old_tiles_ = false;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/bulk/receiver.hpp"
+#include "protocol/bulk/sender.hpp"
+#include "protocol/work/copies.hpp"
+#include "protocol/work/feeds.hpp"
+#include "protocol/work/inbox.hpp"
+#include "protocol/work/outbox.hpp"
+#include "protocol/work/replicas.hpp"
+#include "protocol/work/saves.hpp"
+#include "protocol/work/shadows.hpp"
+#include "protocol/work/share.hpp"
+
+namespace bellows::protocol {
+
+/// All that a node does with tiles in one era. A recovery throws it away, and keeps only the
+/// copies.
+class Work : private Replicas::Rules {
+ public:
+  Work(Context& context, Copies& copies);
+
+  std::uint64_t era() const { return era_; }
+
+  void receive(const wire::Peer& from, wire::Message message);
+
+  /// Returns this node's tally, if it has changed.
+  std::optional<wire::Tally> advance();
+
+  void fill(NodeGauges& gauges) const;
+
+ private:
+  std::optional<Turn> turn(const Replica& replica) const override;
+  void computed(const Replica& replica, Computed computed) override;
+  void threw(TileId tile, const Turn& turn, const std::string& error) override;
+
+  void follow_record_and_order();
+  void take_stock();
+  void restore();
+  void start_step();
+  void set_layout(std::shared_ptr<const wire::Layout> layout);
+  void prepare_connections(const wire::Layout& layout);
+  void reserve_memory();
+
+  void receive(NodeId from, wire::Inputs& inputs);
+  void learn(const wire::Cursor& cursor);
+  void route(const std::vector<grid::Face>& faces, bool as_owner);
+  void deliver(const grid::Face& face);
+
+  bool should_wait_for_shadows();
+  void report_costs();
+  void report_idleness();
+  std::optional<wire::Tally> tally();
+
+  Context& context_;
+  Copies& copies_;
+  const std::uint64_t era_;
+  Inbox inbox_;
+  Outbox outbox_;
+  Replicas replicas_;
+  Receiver receiver_;
+  Feeds feeds_;
+  Shadows shadows_;
+  Saves saves_;
+  Sender sender_;
+  Share share_;
+  Tasks tasks_;
+
+  std::shared_ptr<const View> seen_view_;
+  std::pair<std::uint64_t, std::uint64_t> seen_order_;
+  std::shared_ptr<const wire::Layout> layout_;  ///< In force; null if it predates this node.
+  std::vector<TileId> owned_;
+  Step cursor_step_ = kNoStep;  ///< Of the order.
+  std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
+  std::optional<Seconds> shadow_deadline_;
+  std::uint64_t reserved_bytes_ = 0;
+  std::uint64_t prepared_for_ = 0;
+  std::uint64_t census_ = 0;
+  std::optional<wire::Tally> told_;
+};
+
+}  // namespace bellows::protocol
