@@ -1,10 +1,7 @@
 find_package(prometheus-cpp REQUIRED)
 find_package(spdlog REQUIRED)
-bellows_layer(node bellows_grid bellows_store $<TARGET_NAME_IF_EXISTS:bellows_protocol> bellows_ledger
+bellows_layer(node bellows_grid bellows_store bellows_protocol bellows_ledger
               prometheus-cpp::pull spdlog::spdlog)
-if(TARGET bellows_protocol)
-  target_compile_definitions(bellows_node PRIVATE BELLOWS_HAS_PROTOCOL)
-endif()
 
 # What a program links. Contraction into fused multiply-adds would tie results to the processor.
 add_library(bellows_program INTERFACE)

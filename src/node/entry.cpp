@@ -42,11 +42,9 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
 
 int run_program(std::shared_ptr<const grid::Definition> definition) try {
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
-#ifdef BELLOWS_HAS_PROTOCOL
   if (const auto options = take_variable(kNodeVariable)) {
     return run_node(std::move(definition), decode_options(*options));
   }
-#endif
   return run_solo(std::move(definition));
 } catch (const std::exception& error) {
   fmt::print(stderr, "bellows: {}\n", error.what());
