@@ -73,7 +73,7 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
   if (request.has_release()) {
     reply_when_published(from, id, parts_.releaser.request(id, request.release()));
   } else if (request.has_suspend()) {
-    office_.suspend("it was asked to");
+    office_.suspend("on request");
     reply_when_published(from, id, {});
   } else if (request.has_cancel()) {
     office_.end_job(wire::FAILED, "the job was cancelled");
