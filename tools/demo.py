@@ -136,9 +136,8 @@ def main():
         with Job(Path(folder) / "fixed") as fixed:
             fixed.run(2, KESTREL.command(STEPS))
             reference = fixed.digest()
-    say(
-        f"  grown, shrunk and crashed: digest {digest}\n  fixed size:                digest {reference}"
-    )
+    say(f"  grown, shrunk and crashed: digest {digest}")
+    say(f"  fixed size:                digest {reference}")
     if digest != reference:
         sys.exit("The digests differ.")
     say("The digests are equal.")

@@ -79,7 +79,7 @@ def test_a_folder_with_other_files(job):
     ("command", "options", "complaint"),
     [
         (program("gauntlet", "--depth", 5), {"tile": "4,4,4"}, "halo"),
-        (program("gauntlet", "--no-such-option"), {}, "gauntlet"),
+        (program("gauntlet", "--no-such-option"), {}, "--no-such-option"),
         (["./no-such-program"], {}, "no-such-program"),
         (["true"], {}, "true"),
         ([], {}, "PROGRAM"),

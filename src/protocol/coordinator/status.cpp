@@ -103,6 +103,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_exposed(order.has_kept() && (order.kept().level() < wire::SAVE_SAFE ||
                                           (kept_layout && kept_layout->nodes_size() == 1)));
   status.set_ledger_away(office.scribe.is_ledger_away());
+  status.set_suspending(record.suspending());
   status.set_outcome(record.outcome());
   for (const auto& resize : record.resizes()) {
     *status.add_resizes() = describe(office, survey, resize);
