@@ -28,6 +28,7 @@ starts and answers in about half a second.
 ## Known limits
 
 - Members are added as voters. Going from one to two, the ledger is away until the second has started.
+- A lone member that loses its disk founds an empty ledger. It is for the protocol to notice.
 - With two members, one that loses its disk cannot be replaced. Use one or three.
 - etcd itself refuses to start from a disk that was rolled back. Delete `JOB/ledger/NAME/` and start
   the member again.

@@ -8,6 +8,8 @@ eventfd. Threads are made when first needed, and kernels run at a lower priority
 
 With a stand-in for the protocol that only wrote to the ledger and pinged a peer, an idle process had
 2.3 MB of private memory and 19 MB resident, used 0.05% of a core, and had spent 41 ms starting.
+In a real job of 16 nodes whose kernels slept through 4 s supersteps, each node had 3.2 to 4.3 MiB of
+private memory and used 0.10 to 0.45% of a core.
 
 ## Leaving
 
