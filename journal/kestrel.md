@@ -66,6 +66,7 @@ cheap tile that queues behind a costly one would look costly to the planner. So 
 share the node equally, as on one processor. With 64 tiles the total was within 0.1% at S = 1 s,
 and 1.4% at 50 ms, on 1 and 4 threads. With one thread the costly tiles measured 10.1, 20.2 and
 40.4 times the rest. With four they measured 10.0, 11.7 and 32.5, because the last tiles of a
-superstep have the node to themselves.
+superstep have the node to themselves. In real jobs at S = 1 s, with the runtime's own work, a
+superstep took 1.02 s on one node, and 0.259 s and 0.255 s on four nodes of 1 and 4 threads.
 
 Under `--noise`, zlib leaves 87% to 93% of each field's size.
