@@ -45,7 +45,7 @@ class SegmentWriter final : public HistoryWriter {
     for (const wire::Event& event : events) lines.push_back(event_json(event));
     const auto repeated =
         static_cast<std::size_t>(std::ranges::mismatch(lines, unacknowledged_).in1 - lines.begin());
-    if (repeated < lines.size() && !deposed()) {
+    if (repeated < lines.size() && !is_deposed()) {
       Write write{.summary = summary_};
       std::string text;
       for (std::size_t i = repeated; i < lines.size(); ++i) {
@@ -60,6 +60,14 @@ class SegmentWriter final : public HistoryWriter {
     unacknowledged_.clear();
   }
 
+  bool is_deposed() override {
+    deposed_ = deposed_ || std::ranges::any_of(list_segments(*job_), [&](const Segment& other) {
+                 return other.term > segment_.term ||
+                        (other.coordinator == segment_.coordinator && other > segment_);
+               });
+    return deposed_;
+  }
+
   void keep_layout(const wire::Record& record) override {
     wire::Record kept;
     *kept.mutable_layout() = record.layout();
@@ -70,7 +78,7 @@ class SegmentWriter final : public HistoryWriter {
   // No batch will follow to vouch for the last one, so a blank line does.
   void write_final_status(const wire::JobStatus& status) override {
     settle_failed_write();
-    if (deposed()) return;
+    if (is_deposed()) return;
     perform({.bytes = " \n", .lines = unacknowledged_, .summary = summary_});
     file_->sync();
     write_whole(final_status_path(segment_.term), status.SerializeAsString());
@@ -83,14 +91,6 @@ class SegmentWriter final : public HistoryWriter {
     std::vector<std::string> lines;
     Summary summary;
   };
-
-  bool deposed() {
-    deposed_ = deposed_ || std::ranges::any_of(list_segments(*job_), [&](const Segment& other) {
-                 return other.term > segment_.term ||
-                        (other.coordinator == segment_.coordinator && other > segment_);
-               });
-    return deposed_;
-  }
 
   void perform(Write write) {
     in_doubt_ = std::move(write);

@@ -52,6 +52,10 @@ class HistoryWriter {
   /// After a failure the same events can be appended again, with more after them, and appear once.
   virtual void append(std::span<const wire::Event> events, bool sync) = 0;
 
+  /// Whether a successor has begun, so that appends are ignored. If not, no seal will cut off what
+  /// has been appended so far.
+  virtual bool is_deposed() = 0;
+
   /// Keeps a committed layout, with its nodes' names, for reports.
   virtual void keep_layout(const wire::Record& record) = 0;
 

@@ -105,6 +105,9 @@ TEST(History, RefusesEarlierTermsAndRivalsWithoutSilencingTheWriter) {
   EXPECT_EQ(open(disk, 5, 8), nullptr);
   writer->append(supersteps({1}), false);
   EXPECT_THAT(read(disk), ElementsAre(1));
+  EXPECT_FALSE(writer->is_deposed());
+  open(disk, 6);
+  EXPECT_TRUE(writer->is_deposed());
 }
 
 TEST(History, OfTwoRivalsInOneTermAtMostOneWrites) {
