@@ -11,6 +11,7 @@
 #include "node/machine.hpp"
 #include "store/history_reader.hpp"
 #include "store/settings.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -172,7 +173,7 @@ wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Op
 void report_end(const Job& job, const wire::JobStatus& last) {
   if (last.state() == wire::FINISHED) {
     print_line(fmt::format("finished at step {} with digest {}", last.step(), last.outcome()));
-  } else if (last.state() == wire::SUSPENDED && last.outcome() == "on request") {
+  } else if (last.state() == wire::SUSPENDED && last.outcome() == wire::kSuspendedOnRequest) {
     print_line(job.explain_end(last));
   } else {
     throw Error("{}", job.explain_end(last));

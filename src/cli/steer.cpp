@@ -19,29 +19,29 @@ namespace {
 constexpr Seconds kPollGap = 0.02;
 constexpr Seconds kPulseGap = 1;
 
-/// Waits for as long as the job shows signs of life.
-void wait_until(Coordinator& coordinator, const std::function<bool()>& done) {
+using Pulse = std::function<void(const wire::JobStatus&)>;
+
+/// Waits for as long as the job shows signs of life, and now and then gives `pulse` its status.
+void wait_until(Coordinator& coordinator, const std::function<bool()>& done,
+                const Pulse& pulse = {}) {
   Seconds heard_at = steady_seconds();
   Seconds asked_at = heard_at;
   for (; !done(); sleep_for(kPollGap)) {
     if (steady_seconds() < asked_at + kPulseGap) continue;
-    if (coordinator.glance()) heard_at = steady_seconds();
+    if (const auto status = coordinator.glance()) {
+      if (pulse && !has_ended(*status)) pulse(*status);
+      heard_at = steady_seconds();
+    }
     coordinator.give_up_if_hopeless(heard_at);
     asked_at = steady_seconds();
   }
 }
 
-wire::JobStatus wait_for_end(const Job& job, Coordinator& coordinator) {
+wire::JobStatus wait_for_end(const Job& job, Coordinator& coordinator, const Pulse& pulse = {}) {
   std::optional<wire::JobStatus> last;
-  wait_until(coordinator, [&] { return (last = job.final_status()).has_value(); });
+  const auto has_status = [&] { return (last = job.final_status()).has_value(); };
+  wait_until(coordinator, has_status, pulse);
   return *last;
-}
-
-/// Gives the final status once the request has had its effect, or the job has ended anyway.
-wire::JobStatus request_end(const Job& job, const wire::Request& request) {
-  Coordinator coordinator(job);
-  coordinator.request(request);
-  return wait_for_end(job, coordinator);
 }
 
 void print_release(const wire::Reply& reply, bool json) {
@@ -58,7 +58,9 @@ void print_release(const wire::Reply& reply, bool json) {
 }
 
 void wait_for_leavers(const Job& job, Coordinator& coordinator, store::HistoryReader& history,
-                      std::set<std::string> leavers) {
+                      const wire::Reply& reply) {
+  std::set<std::string> leavers(reply.names().begin(), reply.names().end());
+  for (const std::string& name : reply.released()) leavers.erase(name);
   std::vector<std::string> lost;
   const auto note = [&](std::string_view line) {
     const wire::Event event = store::parse_event(line).value_or(wire::Event());
@@ -100,7 +102,7 @@ void release_nodes(const Job& job, const ReleaseOptions& options) {
     throw Error("no nodes to release: {}", job.explain_end(wait_for_end(job, coordinator)));
   print_release(*reply, options.json);
   if (!options.wait) return;
-  wait_for_leavers(job, coordinator, history, {reply->names().begin(), reply->names().end()});
+  wait_for_leavers(job, coordinator, history, *reply);
   if (!options.json) print_line(fmt::format("released after {:.1f} s", steady_seconds() - began));
 }
 
@@ -121,7 +123,13 @@ void checkpoint_job(const Job& job) {
 void suspend_job(const Job& job) {
   wire::Request request;
   request.mutable_suspend();
-  const wire::JobStatus last = request_end(job, request);
+  Coordinator coordinator(job);
+  coordinator.request(request);
+  const wire::JobStatus last = wait_for_end(job, coordinator, [&](const wire::JobStatus& status) {
+    if (status.suspending()) return;
+    throw Error("the job could not be suspended, and goes on; `bellows events {}` says why",
+                job.name);
+  });
   if (last.state() != wire::SUSPENDED) throw Error("{}", job.explain_end(last));
   print_line(job.explain_end(last));
 }
@@ -129,7 +137,11 @@ void suspend_job(const Job& job) {
 void cancel_job(const Job& job) {
   wire::Request request;
   request.mutable_cancel();
-  const wire::JobStatus last = request_end(job, request);
+  Coordinator coordinator(job);
+  coordinator.request(request);
+  // This is answered before it is in the ledger, so it can be lost with its coordinator.
+  const wire::JobStatus last =
+      wait_for_end(job, coordinator, [&](const auto&) { coordinator.request(request); });
   if (last.state() != wire::FAILED) throw Error("nothing to cancel: {}", job.explain_end(last));
   print_line(fmt::format("the job has ended at step {}: {}", last.step(), last.outcome()));
 }

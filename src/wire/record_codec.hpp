@@ -12,7 +12,7 @@ namespace bellows::wire {
 inline constexpr std::size_t kMaxRecordBytes = std::size_t{64} << 20;
 
 /// The outcome of a job that a user suspended, as opposed to one that ran out of room.
-inline constexpr const char* kSuspendedOnRequest = "it was asked to";
+inline constexpr const char* kSuspendedOnRequest = "on request";
 
 /// The record as the ledger stores it.
 Bytes pack_record(const Record& record);

@@ -6,10 +6,18 @@ import signal
 import threading
 
 import pytest
-from harness import GAUNTLET, Workload, is_alive, wait_until
+from harness import GAUNTLET, Workload
 
-# Enough state that a move takes several supersteps on a link said to be slow.
-BULKY = Workload("gauntlet --grid 64,64,64 --steps {steps}")
+HEAVY = Workload("ballast --size 512 --steps {steps}")
+LIGHT = Workload("ballast --size 64 --steps {steps}")
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """While this file exists, a ballast node that is told of it computes nothing."""
+    path = tmp_path / "gate"
+    path.touch()
+    return path
 
 
 def names_of(status):
@@ -18,7 +26,7 @@ def names_of(status):
 
 @pytest.mark.parametrize("direction", ["grow", "shrink"])
 def test_supersteps_end_while_tiles_are_in_flight(job, direction):
-    job.run(3, BULKY.command(pace=0.15), link_mbit=10, save_every=0, no_balancing=True)
+    job.run(3, HEAVY.command(pace=0.01), tile="128,64", save_every=0, no_balancing=True)
     job.events.wait("step")
     job.add(1) if direction == "grow" else job.release(any=1)
     begin = job.events.wait("resize_begin")
@@ -125,15 +133,17 @@ def test_sigterm_is_a_demand_for_release(job, assert_exact):
     assert_exact(job)
 
 
-def test_a_reclaim_during_a_grow(job, assert_exact):
-    job.run(4, BULKY.command(pace=0.3), link_mbit=10)
+def test_a_reclaim_during_a_grow(job, assert_exact, gate):
+    job.run(4, LIGHT.command(pace=0.5), no_balancing=True)
     job.events.wait("step")
-    added = job.add(2)
-    job.events.wait("resize_begin")
-    job.release("n2", "n3")
-    assert names_of(job.wait_steady(4)) == {"n1", "n4", *added}
+    job.node("newcomer", env={"BALLAST_GATE": gate})
+    grow = job.events.wait("resize_begin", to=5)
+    job.release("n2", "n3", wait=False)
+    job.events.wait("resize_abort", resize=grow["resize"])
+    gate.unlink()
+    assert names_of(job.wait_steady(3)) == {"n1", "n4", "newcomer"}
     assert not job.events.all("rollback")
-    assert_exact(job, BULKY)
+    assert_exact(job, LIGHT)
 
 
 def test_two_reclaims_at_once(running, assert_exact):
@@ -147,29 +157,36 @@ def test_two_reclaims_at_once(running, assert_exact):
     assert_exact(job)
 
 
-def test_a_node_reclaimed_before_it_owns_anything(job, assert_exact):
-    job.run(2, BULKY.command(pace=0.2), link_mbit=2, no_balancing=True, save_every=0)
+def test_a_node_reclaimed_before_it_owns_anything(job, assert_exact, gate):
+    job.run(2, LIGHT.command(pace=0.2), no_balancing=True)
     job.events.wait("step")
     before = job.layout()
-    (newcomer,) = job.add(1)
-    job.events.wait("joined", node=newcomer)
-    pid = job.pid_of(newcomer)
-    job.release(newcomer)
-    wait_until(lambda: not is_alive(pid), "the newcomer to exit")
+    newcomer = job.node("newcomer", env={"BALLAST_GATE": gate})
+    grow = job.events.wait("resize_begin")
+    job.release("newcomer")
+    assert newcomer.wait() == 0
+    job.events.wait("resize_abort", resize=grow["resize"])
     job.wait_steady(2)
     assert job.layout()["owners"] == before["owners"]
     assert not job.events.all("resize_commit")
-    assert_exact(job, BULKY)
+    assert_exact(job, LIGHT)
 
 
-def test_the_same_release_twice_is_one_release(job, assert_exact):
-    job.run(3, BULKY.command(pace=0.3), link_mbit=10)
+def test_the_same_release_again_is_one_release(job, assert_exact, gate):
+    job.create(3, LIGHT.command(pace=0.1))
+    job.ledger()
+    gate.unlink()
+    for name in "abc":
+        job.node(name, env={"BALLAST_GATE": gate})
     job.events.wait("step")
-    assert job.release("n2", wait=False)["names"] == ["n2"]
-    assert job.release("n2")["names"] == ["n2"]
-    assert names_of(job.wait_steady(2)) == {"n1", "n3"}
+    gate.touch()
+    assert [job.release("b", wait=False)["names"] for _ in range(2)] == [["b"], ["b"]]
+    gate.unlink()
+    job.events.wait("released", node="b")
+    assert job.release("b")["names"] == ["b"]
+    assert names_of(job.wait_steady(2)) == {"a", "c"}
     assert len(job.events.all("release_requested")) == len(job.events.all("released")) == 1
-    assert_exact(job, BULKY)
+    assert_exact(job, LIGHT)
 
 
 def test_concurrent_adds_get_distinct_names_that_are_never_reused(running):

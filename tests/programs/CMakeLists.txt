@@ -5,3 +5,6 @@ target_link_libraries(gauntlet_program PUBLIC bellows_grid)
 
 add_executable(gauntlet gauntlet_main.cpp)
 target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
+
+add_executable(ballast ballast.cpp)
+target_link_libraries(ballast PRIVATE Bellows::bellows)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/coordinator/status.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -73,7 +74,7 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
   if (request.has_release()) {
     reply_when_published(from, id, parts_.releaser.request(id, request.release()));
   } else if (request.has_suspend()) {
-    office_.suspend("on request");
+    office_.suspend(wire::kSuspendedOnRequest);
     reply_when_published(from, id, {});
   } else if (request.has_cancel()) {
     office_.end_job(wire::FAILED, "the job was cancelled");

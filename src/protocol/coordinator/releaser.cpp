@@ -42,6 +42,11 @@ wire::Reply Releaser::request(std::uint64_t id, const wire::Request::Release& re
   }
   *reply.mutable_names() = receipt.names();
   *reply.mutable_ids() = receipt.ids();
+  for (int i = 0; i < receipt.ids_size(); ++i) {
+    if (why_departed(office_.draft(), receipt.ids(i)) == wire::Departure::RELEASED) {
+      reply.add_released(receipt.names(i));
+    }
+  }
   estimate(reply, within);
   return reply;
 }

@@ -15,11 +15,11 @@ class Workload:
     line: str
 
     def command(self, steps=ENDLESS, *, pace=0):
-        """`pace` is in node-seconds a superstep, for kestrel and gauntlet. It changes no result."""
+        """`pace` is in node-seconds a superstep, for programs that take it. It changes no result."""
         return program(*self.line.format(steps=steps).split(), *(["--pace", pace] if pace else []))
 
 
-KESTREL = Workload("kestrel --grid 48,40,36 --noise 7 --steps {steps}")
+KESTREL = Workload("kestrel --grid 72,60,52 --noise 7 --steps {steps}")
 HEAT = Workload("heat 250 {steps}")
 CONVERGE = Workload("converge 30 {steps} 0")
 GAUNTLET = Workload("gauntlet --steps {steps}")
