@@ -35,6 +35,9 @@ class Disk {
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& path) = 0;  ///< With all that is in it, if it exists.
 
+  /// Makes a file's bytes durable, whoever wrote them.
+  virtual void sync_file(const std::string& path) = 0;
+
   /// Makes the names in a folder durable.
   virtual void sync_folder(const std::string& folder) = 0;
 };

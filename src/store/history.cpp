@@ -169,6 +169,8 @@ std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Hea
   }
 
   const auto [sealed, summary] = seal_predecessor(*job, segments, own);
+  // Its writer may have died before it synced, and the summary vouches for all of it.
+  if (!sealed.path.empty()) job->sync_file(sealed.path);
   const Bytes header = close_batch(header_line({head.coordinator.address, sealed}), summary);
   file->append(header);
   file->sync();

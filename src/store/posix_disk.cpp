@@ -132,6 +132,7 @@ class PosixDisk final : public Disk {
     if (why && why != std::errc::no_such_file_or_directory) fail("remove", root_ / path, why);
   }
 
+  void sync_file(const std::string& path) override { File::open(root_ / path).sync(); }
   void sync_folder(const std::string& folder) override { File::open(root_ / folder).sync(); }
 
  private:

@@ -86,6 +86,11 @@ class FakeDisk final : public store::Disk {
     std::erase_if(live_, [&](auto& entry) { return (entry.first + '/').starts_with(path + '/'); });
   }
 
+  void sync_file(const std::string& path) override {
+    announce();
+    existing(path)->synced = existing(path)->bytes.size();
+  }
+
   void sync_folder(const std::string& folder) override {
     announce();
     if (!folder.empty()) existing(folder);

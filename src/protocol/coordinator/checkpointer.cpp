@@ -87,7 +87,7 @@ void Checkpointer::advance() {
   attempt_->publishing = true;
   office_.edit_order().clear_checkpoint();
   // A job that resumes from it will not emit the output up to its step again.
-  office_.chronicle.after_writing(true, [this] { publish(); });
+  office_.scribe.when_output_is_safe([this] { publish(); });
 }
 
 void Checkpointer::publish() {

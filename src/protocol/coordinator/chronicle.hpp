@@ -18,7 +18,8 @@ class Chronicle {
  public:
   using Extra = std::function<void(store::HistoryWriter&)>;
 
-  Chronicle(Context& context, std::uint64_t term);
+  /// `record` is the first of this term. Whatever the history lacks of its events is logged first.
+  Chronicle(Context& context, const wire::Record& record);
 
   wire::Event event(const char* name) const;
   void log(wire::Event event);
@@ -33,6 +34,12 @@ class Chronicle {
 
   void advance();
 
+  /// Puts into the record what must never be lost and may not be on disk: the decisions, and if
+  /// `with_output` the program's output too, as far as it fits.
+  void entrust(wire::Record& record, bool with_output) const;
+  /// There is output that the disk has refused, or has not taken in time.
+  bool is_output_at_risk() const;
+
   bool has_tried_to_open() const { return tried_; }
   bool is_deposed() const { return deposed_; }
   /// What earlier coordinators logged; nothing if their files could not be read.
@@ -46,7 +53,9 @@ class Chronicle {
   };
 
   void open();
+  void opened();
   void write();
+  void remember(const wire::Event& event);
   void failed(const std::string& error);
   void drop_repeated_output();
 
@@ -56,8 +65,11 @@ class Chronicle {
   std::shared_ptr<store::HistoryWriter> writer_;
   store::Summary inherited_;
   std::optional<Step> last_step_;
+  std::vector<wire::Event> bequeathed_;
   std::vector<wire::Event> pending_;
-  std::size_t vetted_ = 0;  ///< This many of them have been tried before.
+  std::vector<wire::Event> unsynced_;       ///< Decisions, and output after its `step` event.
+  std::optional<wire::Event> silent_step_;  ///< The last `step` event, until output follows it.
+  std::size_t vetted_ = 0;                  ///< This many of them have been tried before.
   std::vector<Extra> extras_;
   std::deque<Waiter> waiters_;
   std::uint64_t batches_begun_ = 0;
@@ -66,6 +78,7 @@ class Chronicle {
   bool busy_ = false;
   bool tried_ = false;
   bool failing_ = false;
+  bool in_doubt_ = false;  ///< Something has gone wrong since the last sync.
   bool deposed_ = false;
   Seconds next_try_ = 0;
 };

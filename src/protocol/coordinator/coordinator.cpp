@@ -80,6 +80,9 @@ void Coordinator::take_office() {
     office_.announce("joined", self);
   }
   recovery_.begin("the coordinator was lost");
+  for (const auto& member : office_.draft().members()) {
+    if (tree_.contacts.is_gone(member.info().id())) detector_.probe(member.info().id());
+  }
 }
 
 // ---- The record's way from the ledger to the nodes.
@@ -97,6 +100,8 @@ void Coordinator::publish(wire::Record record) {
     *message.mutable_succession()->mutable_order() = office_.order();
     message.mutable_succession()->mutable_order()->set_handing_over(office_.layout_handing_over);
     const auto successor = peer_of(*find_member(record, record.coordinator()));
+    record.clear_events();
+    office_.chronicle.entrust(record, true);
     *message.mutable_succession()->mutable_record() = std::move(record);
     context_.send(successor, wire::Lane::kControl, std::move(message));
     stage_ = Stage::kOver;

@@ -46,12 +46,15 @@ std::optional<std::string> Laggards::review_seeded(NodeId node, const wire::Seed
   if (waited < (is_too_slow ? step_s : 4 * step_s + 12)) return std::nullopt;
   const double factor = is_too_slow ? 1.1 * seeding.load_s() / std::max(step_s, 1e-3) : 1.5;
   constexpr double kUseless = 0.1;
-  if (const double speed = survey_.handicap(node, factor); speed < kUseless) {
-    survey_.handicap(node, speed);  // It may have recovered by the time that it is tried again.
-    set_aside(node, 30);
-  }
+  if (survey_.handicap(node, factor) < kUseless) try_again_later(node);
   return fmt::format("node {} cannot keep up with its share",
                      office_.context.view().member(node)->info().name());
+}
+
+bool Laggards::try_again_later(NodeId node) {
+  if (!survey_.lift_handicap(node)) return false;
+  set_aside(node, 30);
+  return true;
 }
 
 void Laggards::set_aside(NodeId node, Seconds first_time) {

@@ -18,6 +18,9 @@ class Laggards {
   /// Gives the reason, if the resize should be planned again.
   std::optional<std::string> review(const wire::Resize& resize);
 
+  /// If the node has been found slow, sets it aside with a clean slate, as it may yet recover.
+  bool try_again_later(NodeId node);
+
   /// For longer each time.
   void set_aside(NodeId node, Seconds first_time);
   bool is_set_aside(NodeId node) const;

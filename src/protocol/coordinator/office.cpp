@@ -8,7 +8,7 @@ namespace bellows::protocol {
 
 Office::Office(Context& context, wire::Record record, wire::Order order, Scribe::Hooks hooks)
     : context(context),
-      chronicle(context, record.term()),
+      chronicle(context, record),
       scribe(context, chronicle, std::move(record), std::move(hooks)),
       order_(std::move(order)) {
   order_.set_term(draft().term());

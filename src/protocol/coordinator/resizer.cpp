@@ -248,6 +248,7 @@ void Resizer::plan(Aim aim) {
 
 void Resizer::note_spares(std::set<NodeId> newcomers, const wire::Resize& resize) {
   for (const NodeId node : resize.nodes()) newcomers.erase(node);
+  std::erase_if(newcomers, [&](NodeId node) { return laggards_.try_again_later(node); });
   const auto layout = office_.draft().layout().number();
   const bool are_new = !std::ranges::includes(spares_, newcomers);
   if (std::exchange(spares_layout_, layout) != layout) spares_.clear();

@@ -79,19 +79,28 @@ void Saver::keep(wire::SaveLevel level) {
   save.set_level(level);
   if (level >= wire::SAVE_SAFE) report_saved(save);
   keeping_ = true;
-  office_.chronicle.after_writing(true, [this, save] {
+  office_.scribe.when_output_is_safe([this, save] {
     keeping_ = false;
     if (office_.order().save().id() != save.id()) return;
+    const bool was_on_two = office_.order().has_kept() && is_on_two_nodes(office_.order().kept());
     *office_.edit_order().mutable_kept() = save;
     office_.edit_order().set_saved_step(office_.saved_step);
     office_.needs_review = true;
-    if (save.level() < wire::SAVE_SAFE) mark_exposed();
+    if (save.level() < wire::SAVE_SAFE) {
+      mark_exposed();
+    } else if (was_on_two && !is_on_two_nodes(save)) {
+      report_exposed();
+    }
   });
 }
 
+bool Saver::is_on_two_nodes(const wire::SaveOrder& save) const {
+  const auto layout = office_.context.layout(save.layout());
+  return !layout || layout->nodes_size() > 1;
+}
+
 void Saver::report_saved(const wire::SaveOrder& save) {
-  const bool has_two_copies = office_.context.layout(save.layout())->nodes_size() > 1;
-  if (!has_two_copies || save.step() <= office_.saved_step) return;
+  if (!is_on_two_nodes(save) || save.step() <= office_.saved_step) return;
   office_.saved_step = save.step();
   auto event = office_.chronicle.event("saved");
   event.set_step(save.step());
@@ -105,6 +114,10 @@ void Saver::accept_one_copy() {
 
 void Saver::mark_exposed() {
   office_.edit_order().mutable_kept()->set_level(wire::SAVE_PINNED);
+  report_exposed();
+}
+
+void Saver::report_exposed() {
   auto event = office_.chronicle.event("exposed");
   event.set_step(office_.order().kept().step());
   office_.chronicle.log(std::move(event));

@@ -38,6 +38,8 @@ class Saver {
   void progressed(const wire::SaveTally& tally);
   void keep(wire::SaveLevel level);
   void report_saved(const wire::SaveOrder& save);
+  void report_exposed();
+  bool is_on_two_nodes(const wire::SaveOrder& save) const;
   void drop();
 
   bool has_leavers(std::uint64_t layout) const;

@@ -39,10 +39,15 @@ void Scribe::when_published(std::function<void()> callback) {
   waiters_.emplace_back(draft_.version() + (dirty_ ? 1 : 0), std::move(callback));
 }
 
+void Scribe::when_output_is_safe(std::function<void()> callback) {
+  chronicle_.after_writing(true, [this, callback = std::move(callback)] {
+    if (!chronicle_.is_output_at_risk()) return callback();
+    edit();
+    when_published(callback);
+  });
+}
+
 void Scribe::reconcile(const store::Summary& history) {
-  for (const auto& event : written_.events()) {
-    if (event.version() > history.version) chronicle_.log(event);
-  }
   if (history.version < draft_.version()) return;
   chronicle_.warn("the ledger is older than the job's history; it must have been restored");
   constexpr std::uint64_t kLeap = 1000;
@@ -57,7 +62,7 @@ void Scribe::reconcile(const store::Summary& history) {
 
 void Scribe::advance() {
   if (busy_ || deposed_) return;
-  if (!writing_ && dirty_) begin_write();
+  if (!writing_ && dirty_ && written_.term() == term_) begin_write();
   if (writing_) {
     if (context_.due(next_try_)) write();
   } else if (written_.term() == term_ && context_.due(next_audit_)) {
@@ -74,6 +79,7 @@ void Scribe::begin_write() {
   arrange_tree(draft_, written_);
   for (auto& event : *draft_.mutable_events()) event.set_version(draft_.version());
   written_ = draft_;
+  chronicle_.entrust(written_, has_ended(written_) || chronicle_.is_output_at_risk());
   draft_.clear_events();
 }
 
@@ -114,6 +120,7 @@ void Scribe::committed() {
   writing_ = false;
   // Stamped now, as they have only now happened.
   for (auto event : written_.events()) {
+    if (event.version() != written_.version()) continue;
     event.set_t(context_.job_time());
     chronicle_.log(std::move(event));
   }

@@ -32,8 +32,11 @@ class Scribe {
 
   void when_published(std::function<void()> callback);
 
-  /// Logs what a predecessor committed but did not live to log, and steps over numbers that a
-  /// ledger restored from an old copy has forgotten.
+  /// Calls back once the program's output so far would outlive this node: on disk, or failing that
+  /// in the ledger.
+  void when_output_is_safe(std::function<void()> callback);
+
+  /// Steps over numbers that a ledger restored from an old copy has forgotten.
   void reconcile(const store::Summary& history);
 
   void advance();

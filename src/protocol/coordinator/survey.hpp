@@ -45,6 +45,8 @@ class Survey {
 
   /// A newcomer's shadows took `factor` times longer than it can afford. Returns its speed now.
   double handicap(NodeId node, double factor);
+  /// Returns whether it had one.
+  bool lift_handicap(NodeId node) { return handicaps_.erase(node) > 0; }
 
   double link_bytes_per_s() const;
 

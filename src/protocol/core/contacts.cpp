@@ -24,10 +24,13 @@ void Contacts::ping(const wire::Peer& peer) {
 
 std::vector<NodeId> Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
   constexpr std::size_t kSampleSize = 12;
+  // The side of a partition that should win is the one with the data.
+  const bool any_work = std::ranges::any_of(record.members(), &wire::Member::working);
   std::vector<const wire::Member*> others;
   for (const auto& member : record.members()) {
     const NodeId id = member.info().id();
-    if (id != suspect && id != context_.self()) others.push_back(&member);
+    if (id == suspect || id == context_.self()) continue;
+    if (member.working() || !any_work) others.push_back(&member);
   }
   std::vector<NodeId> sample;
   const auto count = std::min(kSampleSize, others.size());

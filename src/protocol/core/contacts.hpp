@@ -27,7 +27,7 @@ class Contacts {
 
   void ping(const wire::Peer& peer);
 
-  /// Pings a few members other than `suspect`, spread over the tree, and returns them.
+  /// Pings a few working members other than `suspect`, spread over the tree, and returns them.
   std::vector<NodeId> ping_sample(const wire::Record& record, NodeId suspect);
 
   /// Whether at least half have answered since then, or are dead. If not, the fault may well be

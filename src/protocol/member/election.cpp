@@ -150,7 +150,10 @@ bool Election::may_depose() {
     const auto alive = [&](NodeId node) { return contacts_.answered_at(node) >= asked_at_; };
     return silence >= 3 * timeout && std::ranges::none_of(*sample_, alive);
   }
-  return silence >= (contacts_.is_in_touch(*sample_, asked_at_) ? timeout : 2 * timeout + 3);
+  // One that holds nothing cannot tell whether it is the one cut off, and nobody misses it.
+  const bool is_sure =
+      context_.view().is_working(context_.self()) && contacts_.is_in_touch(*sample_, asked_at_);
+  return silence >= (is_sure ? timeout : 2 * timeout + 3);
 }
 
 void Election::claim() {

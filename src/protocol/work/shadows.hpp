@@ -8,6 +8,7 @@
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/core/tasks.hpp"
 #include "protocol/work/inbox.hpp"
+#include "protocol/work/load.hpp"
 #include "protocol/work/replicas.hpp"
 
 namespace bellows::protocol {
@@ -41,8 +42,8 @@ class Shadows {
 
   /// Whether any has yet to replay superstep `step`.
   bool any_short_of(Step step) const;
-  /// What replaying one superstep will take once all are seeded, in thread-seconds.
-  Seconds full_cost() const;
+  /// What replaying one superstep will take once all are seeded.
+  Load full_load() const;
 
  private:
   enum class Stage : std::uint8_t { kWanted, kPulling, kSeeded };
@@ -72,7 +73,8 @@ class Shadows {
   void take_over();
   void tell_owners();
   void report();
-  bool keeps_up(Seconds load, Seconds backlog, Seconds arrears) const;
+  Seconds expected_stall() const;
+  bool keeps_up() const;
 
   Context& context_;
   Replicas& replicas_;

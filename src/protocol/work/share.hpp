@@ -35,6 +35,7 @@ class Share {
   Step step() const { return step_; }
   Seconds began_at() const { return began_at_; }
   Seconds cost() const { return cost_; }  ///< In thread-seconds.
+  Seconds mean_cost() const { return cost_ / static_cast<double>(tiles_); }
 
   void close() {
     auto& tally = tally_.emplace();

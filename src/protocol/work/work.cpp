@@ -13,7 +13,8 @@ namespace {
 
 /// The order in which tiles compute.
 enum class Precedence : std::uint8_t {
-  kFed,  // Its hash and faces are awaited by a shadow.
+  kLong,  // Started late, it would keep one thread busy while the others had nothing to do.
+  kFed,   // Its hash and faces are awaited by a shadow.
   kOwned,
   kUnseeded,   // Left until last, so that its seed predates this superstep and is checked in it.
   kUnchecked,  // Shadows follow, first those that the commit is waiting for.
@@ -124,6 +125,9 @@ void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
 void Work::start_step() {
   const auto& cursor = context_.order().cursor();
   cursor_step_ = cursor.step();
+  if (context_.config().info.threads() > 1 && share_.cost() > 0) {
+    long_cost_ = 1.3 * share_.mean_cost();
+  }
   if (!cursor.finished()) share_.begin(cursor_step_ + 1, owned_.size());
   shadow_deadline_.reset();
   learn(cursor);
@@ -178,6 +182,10 @@ std::optional<Turn> Work::turn(const Replica& replica) const {
   if (layout && owner_of(*layout, tile) == context_.self()) {
     // A forwarded cursor can overtake the order, which may ask for a save of this step.
     if (replica.step != cursor_step_) return std::nullopt;
+    if (replica.cost > long_cost_) {
+      const auto within = -static_cast<std::int64_t>(replica.cost * 1e6);
+      return Turn{cursor, rank(Precedence::kLong, within), true, feeds_.is_fed(tile)};
+    }
     if (feeds_.is_fed(tile)) return Turn{cursor, rank(Precedence::kFed, tile), true, true};
     // Seeds are pulled in rising order, so these are computed from the other end.
     if (feeds_.is_to_move(tile)) {
@@ -273,9 +281,9 @@ bool Work::should_wait_for_shadows() {
   if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
   if (!shadow_deadline_) {
     constexpr Seconds kCatchUp = 0.2;
-    const double threads = std::max(1U, context_.config().info.threads());
-    shadow_deadline_ =
-        share_.began_at() + (share_.cost() + shadows_.full_cost()) / threads + kCatchUp;
+    auto load = shadows_.full_load();
+    load.add_tiles(share_.cost(), static_cast<double>(owned_.size()));
+    shadow_deadline_ = share_.began_at() + load.seconds() + kCatchUp;
   }
   return !context_.due(*shadow_deadline_);
 }

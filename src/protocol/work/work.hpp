@@ -76,6 +76,7 @@ class Work : private Replicas::Rules {
   std::vector<TileId> owned_;
   Step cursor_step_ = kNoStep;  ///< Of the order.
   std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
+  Seconds long_cost_ = kNever;  ///< Tiles that cost more go first.
   std::optional<Seconds> shadow_deadline_;
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t prepared_for_ = 0;

@@ -91,6 +91,13 @@ bool partition(Cluster& cluster, Fault& fault) {
   return true;
 }
 
+bool reset_connection(Cluster& cluster, Fault& fault) {
+  const NodeId other = cluster.network().reset_one(fault.machines[0]->process->id());
+  if (other != 0) fault.machines.push_back(&cluster.process(other).machine());
+  fault.lasts = 0;
+  return other != 0;
+}
+
 bool slow_down(Cluster& cluster, Fault& fault) {
   Machine& machine = *fault.machines[0];
   if (fault.kind == kPause) {
@@ -147,8 +154,7 @@ bool apply(Cluster& cluster, Fault& fault) {
     case kPartition:
       return partition(cluster, fault);
     case kReset:
-      fault.lasts = 0;
-      return cluster.network().reset_one(fault.machines[0]->process->id()) != 0;
+      return reset_connection(cluster, fault);
     case kBitFlip:
       fault.lasts = 0;
       cluster.network().corrupt_chunks(cluster.random().between(1, 3));

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "sim/checks/checks.hpp"
 
@@ -10,22 +11,22 @@ class EvictionCheck : public Watcher {
  public:
   explicit EvictionCheck(Cluster& cluster) : cluster_(cluster) {}
 
-  /// Slow kernels, full links, broken connections and a ledger in trouble make nobody suspect.
+  /// Slow kernels, full links and a ledger in trouble make nobody suspect.
   void on_fault(const Fault& fault) override {
     using enum FaultKind;
-    if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
-        fault.kind != kPartition) {
-      return;
-    }
+    const bool cuts_off = fault.kind == kPause || fault.kind == kCutLink ||
+                          fault.kind == kIsolation || fault.kind == kPartition;
     // What was seen during the fault may be acted on a little after it.
     const Seconds timeout = cluster_.scenario().settings.failure_timeout_s();
     for (const Machine* machine : fault.machines) {
+      if (!cuts_off && !(fault.kind == kReset && may_go_after_reset(*machine))) continue;
       Seconds& until = suspect_until_[machine];
       until = std::max(until, cluster_.now() + fault.lasts + 2 * timeout);
     }
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    for (const wire::Departure& departure : written.departures()) evicted_.insert(departure.id());
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) return;
     int healthy_lead = 0;
     for (const wire::Member& member : before.members()) {
@@ -42,7 +43,8 @@ class EvictionCheck : public Watcher {
   }
 
   void on_exit(const Process& process, const protocol::Outcome& outcome) override {
-    if (outcome.kind == protocol::Outcome::Kind::kFailed &&
+    // An eviction has been judged already.
+    if (outcome.kind == protocol::Outcome::Kind::kFailed && !evicted_.contains(process.id()) &&
         !suspect_until_.contains(&process.machine())) {
       cluster_.fail("evictions: {} was healthy, and failed: {}", process.machine().name,
                     outcome.why);
@@ -50,6 +52,14 @@ class EvictionCheck : public Watcher {
   }
 
  private:
+  /// A newcomer that has lost messages starts again, which costs less than a rollback would. A
+  /// working node goes only if its connections keep breaking.
+  bool may_go_after_reset(const Machine& machine) {
+    const auto* member =
+        machine.process != nullptr ? cluster_.member(machine.process->id()) : nullptr;
+    return ++resets_[&machine] > 3 || member == nullptr || !member->working();
+  }
+
   bool healthy(NodeId id) {
     const Process& process = cluster_.process(id);
     const auto suspect = suspect_until_.find(&process.machine());
@@ -58,6 +68,8 @@ class EvictionCheck : public Watcher {
 
   Cluster& cluster_;
   std::map<const Machine*, Seconds> suspect_until_;
+  std::map<const Machine*, int> resets_;
+  std::set<NodeId> evicted_;
 };
 
 }  // namespace

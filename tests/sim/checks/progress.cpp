@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sim/checks/checks.hpp"
+#include "sim/checks/step_time.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -61,10 +62,28 @@ class ProgressCheck : public Watcher {
       if (member->has_deadline() || leavers_.contains(process->id())) return "a release";
       working += process->gauges().tiles > 0 ? 1 : 0;
     }
-    if (working < std::min(alive.size(), cluster_.scenario().kernel_s.size())) return "a grow";
+    if (working < alive.size() && idle_nodes_would_help()) return "a grow";
     const wire::Settings& settings = cluster_.scenario().settings;
     const bool saves = working > 1 && (!settings.has_save_every() || settings.save_every() > 0);
     return saves && !saved_ ? "a save" : "";
+  }
+
+  /// With about a tile for each thread, or one that costs more than the rest, another node is of no
+  /// use. It is if it could take a sixth off the superstep by relieving the slowest.
+  bool idle_nodes_would_help() {
+    Holdings holdings = holdings_of(cluster_.record().layout());
+    const Seconds before = step_time(cluster_, holdings);
+    const auto time_of = [&](const auto& entry) {
+      return step_time(cluster_, entry.first, entry.second);
+    };
+    for (const Process* process : cluster_.alive()) {
+      if (holdings.contains(process->id())) continue;
+      auto& tiles = std::ranges::max_element(holdings, {}, time_of)->second;
+      const auto half = tiles.begin() + (std::ssize(tiles) + 1) / 2;
+      holdings[process->id()].assign(half, tiles.end());
+      tiles.erase(half, tiles.end());
+    }
+    return step_time(cluster_, holdings) < before * 5 / 6;
   }
 
   Cluster& cluster_;

@@ -36,6 +36,9 @@ class ReleaseCheck : public Watcher {
     for (const wire::Member& member : written.members()) {
       if (member.has_deadline()) leavers_.insert(member.info().id());
     }
+    for (const wire::Receipt& receipt : written.receipts()) {
+      leavers_.insert(receipt.ids().begin(), receipt.ids().end());
+    }
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) {
       last_stop_ = cluster_.now();
     }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "sim/checks/checks.hpp"
+#include "sim/checks/step_time.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -79,19 +80,8 @@ class StallCheck : public Watcher {
     return slowest;
   }
 
-  /// Each tile goes to the thread that is free first, in the order of their numbers.
   Seconds undisturbed(const wire::Layout& layout) {
-    std::vector<std::vector<Seconds>> threads(layout.nodes_size());
-    Seconds slowest = 0;
-    for (int tile = 0; tile < layout.owners_size(); ++tile) {
-      const auto owner = static_cast<int>(layout.owners(tile));
-      const MachineSpec& spec = cluster_.process(layout.nodes(owner)).machine().spec;
-      threads[owner].resize(spec.threads);
-      Seconds& busy = *std::ranges::min_element(threads[owner]);
-      busy += cluster_.scenario().kernel_s[tile] / spec.speed;
-      slowest = std::max(slowest, busy);
-    }
-    return slowest;
+    return step_time(cluster_, holdings_of(layout));
   }
 
   Cluster& cluster_;

@@ -165,6 +165,10 @@ void Volume::Mount::remove(const std::string& path) {
   volume_->extract(path);
 }
 
+void Volume::Mount::sync_file(const std::string& path) {
+  if (File* file = find(path)) file->synced = file->bytes.size();
+}
+
 void Volume::Mount::sync_folder(const std::string& folder) {
   spend_call();
   std::erase_if(volume_->fresh_names_, [synced = plain_folder(folder)](const FreshName& name) {

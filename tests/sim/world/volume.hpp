@@ -68,6 +68,7 @@ class Volume::Mount : public store::Disk {
   std::vector<std::string> list(const std::string& folder) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& path) override;
+  void sync_file(const std::string& path) override;
   void sync_folder(const std::string& folder) override;
 
  private:
