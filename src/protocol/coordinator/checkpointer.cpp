@@ -27,7 +27,7 @@ void Checkpointer::schedule_next() {
 void Checkpointer::ride_on(wire::SaveOrder& save) {
   auto& context = office_.context;
   const auto layout = context.layout(save.layout());
-  auto& attempt = attempt_.emplace();
+  auto& attempt = attempt_.emplace(Attempt{});
   attempt.waiting = std::exchange(waiting_, {});
   auto& manifest = attempt.manifest;
   manifest.set_job_id(context.settings().job_id());
