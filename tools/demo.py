@@ -14,7 +14,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
 from harness import Job, Workload, wait_until  # noqa: E402
 
 KESTREL = Workload("kestrel --grid 96,96,96 --noise 1 --steps {steps}")
-STEPS = 100
+STEPS = 90
 PACE = 2.0  # Node-seconds a superstep, by sleeping, so that nine nodes fit on a small machine.
 BAR_CELLS_PER_S = 50
 
@@ -74,6 +74,7 @@ def grow_in_dribs(job):
         mark = job.events.mark()
         job.add(count)
         await_commit(job, mark, nodes)
+        let_run(job, 3)
 
 
 def give_back(job):

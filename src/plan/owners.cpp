@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <ranges>
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
@@ -77,6 +78,25 @@ bool gains_nothing(const Problem& problem, const Assignment& owners) {
          step_time(problem, owners) >= (1 - kWorthwhileGain) * step_time(problem, problem.owners);
 }
 
+/// With more threads than tiles, a node can be left out at no cost in time. But whoever granted it
+/// expects to see it used, so it gets a tile from the fullest node unless that slows the job.
+void employ_idle_nodes(Draft& draft) {
+  const Problem& problem = draft.problem();
+  const Seconds limit = step_time(problem, draft.owners());
+  const auto nodes = std::views::iota(NodeIndex{0}, draft.node_count());
+  const auto tiles_on = [&](NodeIndex node) { return draft.movable(node).size(); };
+  const auto work = [&](TileId tile) { return problem.work[tile]; };
+  for (const NodeIndex idle : nodes) {
+    if (!draft.receives(idle) || tiles_on(idle) > 0 || draft.live_bytes(idle) > 0) continue;
+    const NodeIndex fullest = std::ranges::max(nodes, {}, tiles_on);
+    if (tiles_on(fullest) < 2) return;
+    const TileId tile = std::ranges::min(draft.movable(fullest), {}, work);
+    const bool is_harmless =
+        work(tile) * problem.nodes[idle].threads / problem.nodes[idle].speed <= limit;
+    if (is_harmless && draft.has_room(idle, problem.live_bytes[tile])) draft.assign(tile, idle);
+  }
+}
+
 std::optional<Assignment> balance(const Problem& problem) {
   Draft draft(problem);
   const bool even = is_even(problem);
@@ -88,6 +108,7 @@ std::optional<Assignment> balance(const Problem& problem) {
     level(draft, even ? kAllowance * needed_bytes : std::numeric_limits<double>::max());
   }
   if (!fits_memory(problem, draft.owners())) return std::nullopt;
+  employ_idle_nodes(draft);
   return draft.owners();
 }
 

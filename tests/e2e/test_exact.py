@@ -71,6 +71,7 @@ def resize(job, before, after):
     [
         pytest.param(KESTREL, 0.1, 50, id="kestrel"),
         pytest.param(HEAT, 0, 50, id="heat"),
+        # Convergence would wash out an early error. In the gauntlet, one changes every cell.
         pytest.param(CONVERGE, 0, 50, id="converge"),
         pytest.param(GAUNTLET, 0.1, 50, id="gauntlet"),
         pytest.param(GAUNTLET, 0.1, 4, id="briefly", marks=pytest.mark.sanitize),

@@ -6,10 +6,9 @@ import signal
 import threading
 
 import pytest
-from harness import GAUNTLET, Workload
+from harness import BALLAST, GAUNTLET, Workload
 
 HEAVY = Workload("ballast --size 512 --steps {steps}")
-LIGHT = Workload("ballast --size 64 --steps {steps}")
 
 
 @pytest.fixture
@@ -134,7 +133,7 @@ def test_sigterm_is_a_demand_for_release(job, assert_exact):
 
 
 def test_a_reclaim_during_a_grow(job, assert_exact, gate):
-    job.run(4, LIGHT.command(pace=0.5), no_balancing=True)
+    job.run(4, BALLAST.command(pace=0.5), no_balancing=True)
     job.events.wait("step")
     job.node("newcomer", env={"BALLAST_GATE": gate})
     grow = job.events.wait("resize_begin", to=5)
@@ -143,7 +142,7 @@ def test_a_reclaim_during_a_grow(job, assert_exact, gate):
     gate.unlink()
     assert names_of(job.wait_steady(3)) == {"n1", "n4", "newcomer"}
     assert not job.events.all("rollback")
-    assert_exact(job, LIGHT)
+    assert_exact(job, BALLAST)
 
 
 def test_two_reclaims_at_once(running, assert_exact):
@@ -158,7 +157,7 @@ def test_two_reclaims_at_once(running, assert_exact):
 
 
 def test_a_node_reclaimed_before_it_owns_anything(job, assert_exact, gate):
-    job.run(2, LIGHT.command(pace=0.2), no_balancing=True)
+    job.run(2, BALLAST.command(pace=0.2), no_balancing=True)
     job.events.wait("step")
     before = job.layout()
     newcomer = job.node("newcomer", env={"BALLAST_GATE": gate})
@@ -169,11 +168,11 @@ def test_a_node_reclaimed_before_it_owns_anything(job, assert_exact, gate):
     job.wait_steady(2)
     assert job.layout()["owners"] == before["owners"]
     assert not job.events.all("resize_commit")
-    assert_exact(job, LIGHT)
+    assert_exact(job, BALLAST)
 
 
 def test_the_same_release_again_is_one_release(job, assert_exact, gate):
-    job.create(3, LIGHT.command(pace=0.1))
+    job.create(3, BALLAST.command(pace=0.1))
     job.ledger()
     gate.unlink()
     for name in "abc":
@@ -186,7 +185,7 @@ def test_the_same_release_again_is_one_release(job, assert_exact, gate):
     assert job.release("b")["names"] == ["b"]
     assert names_of(job.wait_steady(2)) == {"a", "c"}
     assert len(job.events.all("release_requested")) == len(job.events.all("released")) == 1
-    assert_exact(job, LIGHT)
+    assert_exact(job, BALLAST)
 
 
 def test_concurrent_adds_get_distinct_names_that_are_never_reused(running):

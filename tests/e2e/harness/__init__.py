@@ -4,9 +4,10 @@ from .events import History
 from .job import Job
 from .processes import Process, children_of, is_alive, wait_until
 from .programs import BIN, program
-from .workloads import CONVERGE, GAUNTLET, HEAT, KESTREL, Workload, bring_to_an_end
+from .workloads import BALLAST, CONVERGE, GAUNTLET, HEAT, KESTREL, Workload, bring_to_an_end
 
 __all__ = [
+    "BALLAST",
     "BIN",
     "CONVERGE",
     "GAUNTLET",

@@ -22,6 +22,7 @@ class Workload:
 KESTREL = Workload("kestrel --grid 72,60,52 --noise 7 --steps {steps}")
 HEAT = Workload("heat 250 {steps}")
 CONVERGE = Workload("converge 30 {steps} 0")
+BALLAST = Workload("ballast --size 64 --steps {steps}")
 GAUNTLET = Workload("gauntlet --steps {steps}")
 
 

@@ -32,6 +32,14 @@ TEST(Owners, SparesGetNothingWhenNoNodeHasTwoTiles) {
   EXPECT_EQ(choose_owners(problem), problem.owners);
 }
 
+TEST(Owners, NoNodeIsLeftOutWhenThreadsOutnumberTiles) {
+  for (std::size_t size = 2; size <= 24; ++size) {
+    Problem problem = even_problem(grid::Tiling({37, 29, 23}, {}, {2, 4, 3}), size);
+    for (Node& node : problem.nodes) node.speed = node.threads = 4;
+    EXPECT_THAT(tile_counts(problem, choose_owners(problem).value()), Each(::testing::Gt(0)));
+  }
+}
+
 TEST(Owners, EveryDonorSendsTheSameInAGrow) {
   const Problem problem = grown(settled(even_problem(cubes(8, 8, 8), 8)), 16);
   const Assignment owners = choose_owners(problem).value();
