@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "grid/engine.hpp"
+#include "protocol/core/news_reader.hpp"
 #include "protocol/world.hpp"
 #include "store/disk.hpp"
 #include "store/shelf.hpp"
@@ -17,6 +18,7 @@ struct NodeConfig {
   std::shared_ptr<const grid::Engine> engine;
   std::shared_ptr<store::Disk> job_disk;
   std::shared_ptr<store::Shelf> shelf;
+  std::shared_ptr<NewsReader> news_reader = std::make_shared<NewsReader>();
 };
 
 /// What a node is doing, for metrics, and for tests that aim a fault.

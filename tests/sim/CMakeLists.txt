@@ -1,8 +1,11 @@
 find_package(CLI11 REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-add_executable(bellows-sim ${sources})
-target_include_directories(bellows-sim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(bellows-sim bellows_protocol CLI11::CLI11)
+list(FILTER sources EXCLUDE REGEX "/main.cpp$")
+add_library(bellows_simulator STATIC ${sources})
+target_include_directories(bellows_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(bellows_simulator PUBLIC bellows_protocol)
+add_executable(bellows-sim main.cpp)
+target_link_libraries(bellows-sim bellows_simulator CLI11::CLI11)
 
 # A sanitizer makes each seed about ten times as slow.
 if(BELLOWS_SANITIZE)

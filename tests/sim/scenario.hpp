@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/core/news_reader.hpp"
 #include "sim/workload.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/random.hpp"
@@ -32,6 +33,9 @@ struct MachineSpec {
   std::uint32_t threads = 1;
   double speed = 1;  ///< Of one thread.
   bool preemptible = false;
+  /// Nodes that share one parse each record once between them. Null for one of its own.
+  std::shared_ptr<protocol::NewsReader> news_reader;
+  bool timed = false;  ///< Watchers are told what its work really costs this processor.
 };
 
 /// All that is fixed for one run.
@@ -47,9 +51,11 @@ struct Scenario {
   bool link_rate_known = false;
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;
-  Seconds busy_s = 0;          ///< Requests and faults come for this long.
-  Seconds request_gap_s = 0;   ///< The mean time between two requests.
-  Seconds slowest_step_s = 0;  ///< With everything on the weakest machine.
+  std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.
+  std::optional<Seconds> copy_s;  ///< The same for packing, checking or unpacking a tile.
+  Seconds busy_s = 0;             ///< Requests and faults come for this long.
+  Seconds request_gap_s = 0;      ///< The mean time between two requests.
+  Seconds slowest_step_s = 0;     ///< With everything on the weakest machine.
 };
 
 Scenario draw_scenario(Random& random, const Overrides& overrides);

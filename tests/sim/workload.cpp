@@ -127,10 +127,37 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
     const Cell salt = mix(superstep.globals().salt, superstep.result(state.total));
     superstep.globals().salt = salt;
     if (salt % 2 == 0) superstep.emit(fmt::format("{} at {}", salt, superstep.number()));
-    plot->furthest = std::max(plot->furthest, superstep.number());
-    if (plot->on_superstep) plot->on_superstep(superstep.number());
-    if (superstep.number() == plot->end) return stop;
+    if (plot->ends_with(superstep.number())) return stop;
     return salt % 3 == 0 ? erode : flow;
+  });
+  return program.definition();
+}
+
+std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
+                                                     const std::shared_ptr<Workload::Plot>& plot) {
+  const Index x = std::llround(std::cbrt(tiles));
+  const Index y = std::llround(std::sqrt(static_cast<double>(tiles) / static_cast<double>(x)));
+  const Index z = (tiles + x * y - 1) / (x * y);
+  Program<Globals> program(
+      {.extent = {x * kTileSide, y * kTileSide, z * kTileSide}, .periodic = {true, true, true}});
+  const auto wave = program.field<Cell>("wave");
+  const auto total = program.sum<std::int64_t>();
+  const Phase flow = program.phase("flow")
+                         .reads(wave, Halo{1})
+                         .overwrites(wave)
+                         .reduces(total)
+                         .kernel([=](Tile<Globals>& tile) {
+                           const auto last = tile.read(wave);
+                           const auto next = tile.write(wave);
+                           tile.for_each([&](Index i, Index j, Index k) {
+                             next(i, j, k) = mix(mix_around(last, {i, j, k}, 3, false),
+                                                 tile.globals().salt + mix(mix(i, j), k));
+                             tile.reduce(total, next(i, j, k));
+                           });
+                         });
+  program.between([=](Superstep<Globals>& superstep) {
+    superstep.globals().salt = mix(superstep.globals().salt, superstep.result(total));
+    return plot->ends_with(superstep.number()) ? stop : flow;
   });
   return program.definition();
 }
@@ -156,6 +183,18 @@ Workload::Workload(Random& random, int nodes) {
   engine_ = grid::make_engine(definition, schema_);
   name_ = fmt::format("{} tiles{}{}", fmt::join(schema_.tiles(), "x"),
                       shape.corners ? ", corners" : "", shape.phased ? ", two phases" : "");
+}
+
+Workload::Workload(TileId tiles) : name_("dense") {
+  const auto definition = define_dense(tiles, plot_);
+  schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
+  engine_ = grid::make_engine(definition, schema_);
+}
+
+bool Workload::Plot::ends_with(Step decided) {
+  furthest = std::max(furthest, decided);
+  if (on_superstep) on_superstep(decided);
+  return decided == end;
 }
 
 Answer Workload::run_serially() const {

@@ -27,10 +27,14 @@ class Workload {
     std::optional<Step> end;
     Step furthest = 0;
     std::function<void(Step)> on_superstep;
+
+    bool ends_with(Step decided);
   };
 
   /// Draws one with about enough tiles for so many nodes.
   Workload(Random& random, int nodes);
+  /// A periodic cube of about so many tiles, in which every byte changes in every superstep.
+  explicit Workload(TileId tiles);
 
   const std::string& name() const { return name_; }
   const wire::Schema& schema() const { return schema_; }

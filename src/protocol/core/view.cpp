@@ -9,6 +9,15 @@ namespace bellows::protocol {
 
 View::View(wire::Record record)
     : record_(std::move(record)), serialized_(record_.SerializeAsString()) {
+  index();
+}
+
+View::View(wire::Record record, Bytes serialized)
+    : record_(std::move(record)), serialized_(std::move(serialized)) {
+  index();
+}
+
+void View::index() {
   positions_.reserve(record_.members().size());
   for (const auto& member : record_.members()) {
     positions_.emplace(member.info().id(), positions_.size());

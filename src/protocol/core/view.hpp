@@ -18,6 +18,7 @@ class View {
   static constexpr std::size_t kFanOut = 8;
 
   explicit View(wire::Record record);
+  View(wire::Record record, Bytes serialized);
 
   const wire::Record& record() const { return record_; }
   const Bytes& serialized() const { return serialized_; }
@@ -31,6 +32,8 @@ class View {
   std::vector<NodeId> children(NodeId node) const;
 
  private:
+  void index();
+
   wire::Record record_;
   Bytes serialized_;
   std::unordered_map<NodeId, std::size_t> positions_;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/compress.hpp"
-#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -26,18 +25,25 @@ wire::Message news_of(const View& view, const View* base) {
 }  // namespace
 
 void Broadcast::adopt(wire::Record record) {
-  const auto previous = context_.shared_view();
-  if (previous && !is_newer(record, previous->record())) return;
-  context_.set_view(std::make_shared<const View>(std::move(record)));
-  behind_since_ = kNever;
-  forward(previous.get());
+  adopt(std::make_shared<const View>(std::move(record)), nullptr);
 }
 
-void Broadcast::forward(const View* previous) {
+void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* received) {
+  const auto previous = context_.shared_view();
+  if (previous && !is_newer(view->record(), previous->record())) return;
+  context_.set_view(std::move(view));
+  behind_since_ = kNever;
+  forward(previous.get(), received);
+}
+
+void Broadcast::forward(const View* previous, const wire::News* received) {
   const View& view = context_.view();
   const auto former_children = std::exchange(children_, view.children(context_.self()));
   std::optional<wire::Message> delta;
   std::optional<wire::Message> whole;
+  // Compressing it again at each level of the tree would cost more than all the rest.
+  if (received != nullptr)
+    *(received->delta() ? delta : whole).emplace().mutable_news() = *received;
   const auto news_for = [&](NodeId node) -> const wire::Message& {
     const bool has_previous = previous != nullptr && previous->member(node) != nullptr;
     auto& news = has_previous ? delta : whole;
@@ -67,16 +73,13 @@ void Broadcast::adopt(wire::Order order) {
 }
 
 void Broadcast::receive(const wire::Peer& from, const wire::News& news) {
-  std::string_view base;
   if (context_.has_view()) {
     const auto& record = context_.record();
     if (std::pair(news.term(), news.version()) <= std::pair(record.term(), record.version()))
       return;
-    if (news.delta()) base = context_.view().serialized();
   }
-  const auto plain = decompress(news.packed(), wire::kMaxRecordBytes, base);
-  if (auto record = plain ? wire::parse_record(*plain) : std::nullopt) {
-    adopt(std::move(*record));
+  if (auto view = context_.config().news_reader->read(news, context_.shared_view().get())) {
+    adopt(std::move(view), &news);
   } else if (news.delta()) {
     ask_for_record(from);
   }

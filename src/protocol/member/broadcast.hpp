@@ -25,7 +25,8 @@ class Broadcast {
   void advance();
 
  private:
-  void forward(const View* previous);
+  void adopt(std::shared_ptr<const View> view, const wire::News* received);
+  void forward(const View* previous, const wire::News* received);
   void send_order(NodeId child);
   void ask_for_record(const wire::Peer& from);
 

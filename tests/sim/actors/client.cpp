@@ -9,9 +9,9 @@ constexpr NodeId kClientId = 7;
 
 }  // namespace
 
-Client::Client(Cluster& cluster) : cluster_(cluster) {
+Client::Client(Cluster& cluster, bool polls_layout) : cluster_(cluster) {
   cluster.network().attach({kClientId, ""}, cluster.network().add_port(0), *this);
-  keep_polling();
+  if (polls_layout) keep_polling();
 }
 
 wire::Request Client::ask(wire::Request request) {

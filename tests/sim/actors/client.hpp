@@ -10,7 +10,7 @@ namespace bellows::sim {
 /// The command line: asks whoever the history names as coordinator, until it gets an answer.
 class Client : public Endpoint {
  public:
-  explicit Client(Cluster& cluster);
+  explicit Client(Cluster& cluster, bool polls_layout = true);
 
   /// A request with no id is given one.
   wire::Request ask(wire::Request request);

@@ -39,9 +39,13 @@ std::vector<wire::Event> read_events(store::HistoryReader& reader) {
 }  // namespace
 
 Cluster::Cluster(std::uint64_t seed, const Overrides& overrides, Verbosity verbosity)
+    : Cluster(seed, [&](Random& random) { return draw_scenario(random, overrides); }, verbosity) {}
+
+Cluster::Cluster(std::uint64_t seed, const std::function<Scenario(Random&)>& make_scenario,
+                 Verbosity verbosity)
     : verbosity_(verbosity),
       random_(seed),
-      scenario_(draw_scenario(random_, overrides)),
+      scenario_(make_scenario(random_)),
       network_(timeline_, random_, scenario_.fabric),
       ledger_(timeline_, random_, scenario_.ledger_latency,
               [this](const Bytes& value) { on_write(value); }),

@@ -25,6 +25,8 @@ enum class Verbosity : std::uint8_t { kQuiet, kStory, kMessages };
 class Cluster {
  public:
   Cluster(std::uint64_t seed, const Overrides& overrides, Verbosity verbosity);
+  Cluster(std::uint64_t seed, const std::function<Scenario(Random&)>& make_scenario,
+          Verbosity verbosity);
 
   Seconds now() const { return timeline_.now(); }
   Timeline& timeline() { return timeline_; }

@@ -71,6 +71,18 @@ void Network::disconnect(NodeId from, NodeId to) {
   }
 }
 
+std::size_t Network::most_open_connections() const {
+  constexpr Seconds kIdle = 60;  // After which the real transport closes one.
+  std::unordered_map<const Station*, std::size_t> counts;
+  std::size_t most = 0;
+  for (const auto& [key, connection] : connections_) {
+    if (!connection.open || connection.from->state != Station::State::kUp) continue;
+    if (connection.last_arrival > 0 && timeline_.now() > connection.last_arrival + kIdle) continue;
+    most = std::max({most, ++counts[connection.from], ++counts[connection.to]});
+  }
+  return most;
+}
+
 void Network::mend(Port from, Port to) {
   cuts_.erase(cuts_.find({from, to}));
   for (auto& [key, connection] : connections_) {

@@ -56,6 +56,9 @@ class Network {
   void connect(NodeId from, NodeId to, wire::Lane lane);
   void disconnect(NodeId from, NodeId to);
 
+  /// At the node that has the most, whichever end opened them.
+  std::size_t most_open_connections() const;
+
   /// Cuts nest, and are one-way.
   void cut(Port from, Port to) { cuts_.insert({from, to}); }
   void mend(Port from, Port to);

@@ -1,6 +1,7 @@
 #include "sim/world/process.hpp"
 
 #include <algorithm>
+#include <ctime>
 #include <limits>
 #include <utility>
 
@@ -14,6 +15,12 @@ constexpr Seconds kUnixOrigin = 1.8e9;
 
 /// Callbacks that come this close together are followed by one advance(), as on a busy thread.
 constexpr Seconds kBatch = 2e-4;
+
+Seconds processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<Seconds>(time.tv_sec) + 1e-9 * static_cast<Seconds>(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -54,7 +61,17 @@ protocol::NodeConfig Process::make_config() {
           .engine = scenario.workload.shared_engine(),
           .job_disk = job_disk_,
           .shelf = std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id_),
-                                                  scenario.shelf_bytes)};
+                                                  scenario.shelf_bytes),
+          .news_reader = machine_.spec.news_reader ? machine_.spec.news_reader
+                                                   : std::make_shared<protocol::NewsReader>()};
+}
+
+template <class Call>
+void Process::timed(const char* task, Call call) {
+  if (!machine_.spec.timed) return call();
+  const Seconds began = processor_time();
+  call();
+  cluster_.tell(&Watcher::on_timed, *this, task, processor_time() - began);
 }
 
 template <class Call>
@@ -69,7 +86,7 @@ void Process::enter(Call call) {
 void Process::advance() {
   batching_ = false;
   if (!alive_ || cluster_.now() < paused_until_) return;
-  advance_by((node_->advance() - clock_origin_) / clock_rate_);
+  timed(nullptr, [&] { advance_by((node_->advance() - clock_origin_) / clock_rate_); });
 }
 
 /// The node is never woken before the time it asked for, which would hide a forgotten timer.
@@ -172,7 +189,8 @@ void Process::disconnect(NodeId node) {
 void Process::receive(const wire::Peer& from, wire::Message message) {
   enter([this, &from, message = std::move(message)]() mutable {
     cluster_.trace(from.address, machine_.name, message);
-    node_->receive(from, std::move(message));
+    cluster_.tell(&Watcher::on_delivery, from.id, *this, message);
+    timed(nullptr, [&] { node_->receive(from, std::move(message)); });
   });
 }
 
@@ -195,10 +213,11 @@ void Process::start_tasks(Pool& pool) {
     const auto finish = [this, &pool, running, took] {
       const protocol::Task task = std::move(*running);
       pool.running.erase(running);
-      task.work();
+      timed(task.name, [&] { task.work(); });
+      cluster_.tell(&Watcher::on_task_done, task);
       if (task.pool == protocol::Pool::kHistory) cluster_.read_history();
       start_tasks(pool);
-      if (task.done) task.done(took);
+      if (task.done) timed(nullptr, [&] { task.done(took); });
     };
     cluster_.timeline().after(took, [this, finish] { enter(finish); });
   }
@@ -214,19 +233,20 @@ Seconds Process::price(const protocol::Task& task) {
   }
   switch (task.pool) {
     case protocol::Pool::kPlan:
-      return random.spread(1e-3, 0.5);
+      return scenario.plan_s ? *scenario.plan_s : random.spread(1e-3, 0.5);
     case protocol::Pool::kCheckpoint:
       return scenario.disk_latency * random.uniform(2, 20);
     case protocol::Pool::kHistory:
       return scenario.disk_latency * random.uniform(0.2, 2);
     default:
-      return random.uniform(1e-4, 3e-3) * machine_.slowdown;
+      return (scenario.copy_s ? *scenario.copy_s : random.uniform(1e-4, 3e-3)) * machine_.slowdown;
   }
 }
 
 protocol::LedgerCallback Process::entering(protocol::LedgerCallback callback) {
+  cluster_.tell(&Watcher::on_ledger_call, *this);
   return [this, callback = std::move(callback)](std::optional<protocol::LedgerEntry> entry) {
-    enter([callback, entry = std::move(entry)] { callback(entry); });
+    enter([this, callback, entry = std::move(entry)] { timed(nullptr, [&] { callback(entry); }); });
   };
 }
 

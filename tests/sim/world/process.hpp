@@ -74,6 +74,8 @@ class Process : public protocol::World, public Endpoint {
   /// Calls into the node now, or when it is no longer paused, or never if it is dead.
   template <class Call>
   void enter(Call call);
+  template <class Call>
+  void timed(const char* task, Call call);
   void advance_by(Seconds time);
   void advance();
   protocol::LedgerCallback entering(protocol::LedgerCallback callback);

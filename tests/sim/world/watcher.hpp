@@ -54,6 +54,12 @@ class Watcher {
   virtual ~Watcher() = default;
 
   virtual void on_message(const wire::Message& /*sent*/) {}
+  virtual void on_delivery(NodeId /*from*/, const Process& /*to*/,
+                           const wire::Message& /*message*/) {}
+  virtual void on_ledger_call(const Process& /*caller*/) {}
+  virtual void on_task_done(const protocol::Task& /*task*/) {}
+  /// Real processor time, of a machine that is timed. `task` is null on the protocol's thread.
+  virtual void on_timed(const Process& /*process*/, const char* /*task*/, Seconds /*took*/) {}
   virtual void on_superstep(Step /*ended*/) {}
   virtual void on_record(const wire::Record& /*before*/, const wire::Record& /*written*/) {}
   virtual void on_event(const wire::Event& /*readable*/) {}
