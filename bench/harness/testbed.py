@@ -19,6 +19,8 @@ from .namespace import Namespace
 QUEUE_S = 0.020
 LEAST_QUEUE_BYTES = 32 * 1514
 SAMPLE_EVERY_S = 0.25
+# A switch's address is on none of its ports, and namespaces inherit the machine's setting.
+ANSWER_FOR_ANY_ADDRESS = ("ipv4/conf/all/arp_ignore", 0)
 
 
 def _batch_bytes(mbit):
@@ -48,6 +50,7 @@ class Testbed:
         self._batch_bytes = _batch_bytes(scenario.link_mbit)
         self._core = Namespace.current()
         self._core.set("ipv4/ip_forward", 1)
+        self._core.set(*ANSWER_FOR_ANY_ADDRESS)
         self._core.batch(
             "ip",
             [
@@ -77,6 +80,7 @@ class Testbed:
     def _namespace(self):
         made = Namespace.create()
         made.set("ipv6/conf/default/disable_ipv6", 1)
+        made.set(*ANSWER_FOR_ANY_ADDRESS)
         return made
 
     def _cable(self, near, far, namespace):
