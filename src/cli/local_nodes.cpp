@@ -8,6 +8,8 @@
 
 #include "base/check.hpp"
 #include "cli/text.hpp"
+#include "net/address.hpp"
+#include "node/describe.hpp"
 #include "node/machine.hpp"
 #include "store/history_reader.hpp"
 
@@ -64,11 +66,23 @@ void check_node_options(const node::Options& node) {
   if (node.name.size() > kMaxNameLength || std::ranges::any_of(node.name, unfit)) {
     throw Error("a node's name has at most {} characters, and no space or comma", kMaxNameLength);
   }
+  net::local_address(node.listen);
+  net::local_address(node.bulk_listen);
   if (node.scratch.empty()) return;
   std::error_code ignored;
   fs::create_directories(node.scratch, ignored);
   if (!fs::is_directory(node.scratch, ignored) || access(node.scratch.c_str(), W_OK) != 0) {
     throw Error("--scratch {} is not a folder that you can write in", node.scratch);
+  }
+}
+
+void check_program_is_unchanged(const Job& job) {
+  const wire::Settings& settings = job.settings;
+  const node::Description program = node::describe_program(
+      {settings.command().begin(), settings.command().end()}, settings.directory(), {});
+  if (program.binary_hash != settings.binary_hash()) {
+    throw Error("{} is no longer the binary that the job was created with; put that one back",
+                settings.command(0));
   }
 }
 

@@ -27,6 +27,9 @@ void share_machine(node::Options& node, std::uint32_t nodes);
 /// Throws Error for options that the node itself would trip over later, in a log that nobody reads.
 void check_node_options(const node::Options& node);
 
+/// The same for a program that has been rebuilt since the job was created.
+void check_program_is_unchanged(const Job& job);
+
 Launch node_launch(const Job& job, node::Options node);
 
 /// A line for the user, if so many nodes are more than the job has tiles.

@@ -154,6 +154,7 @@ void prepare_resume(Job& job, std::uint32_t nodes) {
 }
 
 wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Options node) {
+  if (resuming) check_program_is_unchanged(job);
   wait_for_earlier_run(job);
   node::raise_file_limit();  // Each node from `add` costs a descriptor here.
   catch_stop_signals();

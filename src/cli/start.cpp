@@ -52,6 +52,7 @@ wire::JobStatus status_for_joining(const Job& job) {
 
 void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool json) {
   check_node_options(node);
+  check_program_is_unchanged(job);
   const wire::JobStatus status = status_for_joining(job);
   imitate_local_node(status, node);
   share_machine(node, std::max(count, job.settings.nodes()));
@@ -74,6 +75,9 @@ void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool jso
 void become_node(const Job& job, node::Options node) {
   check_node_options(node);
   net::load_credentials(job.path);
+  if (const auto last = job.final_status(); last && last->state() == wire::FAILED) {
+    throw Error("{}", job.explain_end(*last));
+  }
   become(node_launch(job, std::move(node)));
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 #include <set>
 
@@ -10,8 +11,10 @@
 #include "cli/coordinator.hpp"
 #include "cli/json.hpp"
 #include "cli/process.hpp"
+#include "cli/sighting.hpp"
 #include "cli/text.hpp"
 #include "store/history_reader.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -80,6 +83,24 @@ void wait_for_leavers(const Job& job, Coordinator& coordinator, store::HistoryRe
   }
 }
 
+/// For a job with no node to ask. Taking the next term deposes a coordinator that was only slow,
+/// and any node that comes later reads the final status and leaves.
+void cancel_in_history(const Job& job, wire::JobStatus status) {
+  const store::Head head = store::read_head(*job.disk).value_or(store::Head());
+  status.set_term(std::max(status.term(), head.term) + 1);
+  const auto history = store::open_history(job.disk, {.term = status.term()});
+  if (!history) return;  // A node has just taken over, and can be asked.
+  status.set_state(wire::FAILED);
+  status.set_outcome(wire::kCancelled);
+  wire::Event event;
+  event.set_t(node::unix_seconds());
+  event.set_event("failed");
+  event.set_step(status.step());
+  event.set_why(status.outcome());
+  history->append({&event, 1}, true);
+  history->write_final_status(status);
+}
+
 }  // namespace
 
 void release_nodes(const Job& job, const ReleaseOptions& options) {
@@ -135,15 +156,20 @@ void suspend_job(const Job& job) {
 }
 
 void cancel_job(const Job& job) {
+  Coordinator coordinator(job);
+  const Sighting sighting = look_at(job, coordinator);
+  const wire::JobState state = sighting.status.state();
+  if (!sighting.nodes_answer && state != wire::FINISHED && state != wire::FAILED) {
+    cancel_in_history(job, sighting.status);
+  }
   wire::Request request;
   request.mutable_cancel();
-  Coordinator coordinator(job);
   coordinator.request(request);
   // This is answered before it is in the ledger, so it can be lost with its coordinator.
   const wire::JobStatus last =
       wait_for_end(job, coordinator, [&](const auto&) { coordinator.request(request); });
   if (last.state() != wire::FAILED) throw Error("nothing to cancel: {}", job.explain_end(last));
-  print_line(fmt::format("the job has ended at step {}: {}", last.step(), last.outcome()));
+  print_line(fmt::format("{} (at step {})", last.outcome(), last.step()));
 }
 
 }  // namespace bellows::cli

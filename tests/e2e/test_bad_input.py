@@ -38,6 +38,7 @@ def test_a_joiner_with_another_binary(job, tmp_path):
     rebuilt.chmod(0o755)
     rebuilt.replace(copy)
     assert re.search("binary|program", job.refused("node", name="b"))
+    assert "binary" in job.refused("add", nodes=1)
     assert_unharmed(job, 1)
 
 
@@ -48,6 +49,14 @@ def test_a_duplicate_name(running):
     assert "n2" in job.refused("node", name="n2")
     assert job.pid_of("n2") == pid
     assert_unharmed(job, 2)
+
+
+def test_node_options_that_cannot_work(running):
+    job = running(1)
+    assert "nowhere" in job.refused("add", nodes=1, listen="nowhere.invalid")
+    assert "--scratch" in job.refused("add", nodes=1, scratch=job.path / "settings.json")
+    assert "comma" in job.refused("node", name="a,b")
+    assert_unharmed(job, 1)
 
 
 def test_a_folder_that_holds_another_job(running):

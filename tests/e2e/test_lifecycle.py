@@ -164,6 +164,21 @@ def test_cancel_ends_everything(running):
     assert follower.wait() == 0 and follower.stdout == job.command("events")
 
 
+@pytest.mark.parametrize("how", ["created", "suspended", "killed"])
+def test_cancel_ends_a_job_that_has_no_nodes(job, running, how):
+    if how == "created":
+        job.create(1, GAUNTLET.command())
+    elif how == "suspended":
+        running(2).command("suspend")
+    else:
+        running(2).runner.kill()
+    job.command("cancel")
+    assert job.status()["state"] == "failed"
+    assert job.events.all()[-1]["event"] == "failed"
+    assert "cancelled" in job.refused("run", nodes=1)
+    assert "cancelled" in job.refused("node")
+
+
 def test_run_draws_a_progress_bar_on_a_terminal(job):
     screen, terminal = pty.openpty()
     command = program("bellows", "run", job.path, "--nodes", 2, "--")

@@ -77,7 +77,7 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
     office_.suspend(wire::kSuspendedOnRequest);
     reply_when_published(from, id, {});
   } else if (request.has_cancel()) {
-    office_.end_job(wire::FAILED, "the job was cancelled");
+    office_.end_job(wire::FAILED, wire::kCancelled);
     reply(from, id, {});  // This node is gone by the time that it has been published.
   } else if (request.has_checkpoint()) {
     ++waiting_replies_;

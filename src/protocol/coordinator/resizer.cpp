@@ -254,8 +254,9 @@ void Resizer::note_spares(std::set<NodeId> newcomers, const wire::Resize& resize
   if (std::exchange(spares_layout_, layout) != layout) spares_.clear();
   spares_.merge(newcomers);
   if (!are_new) return;
-  office_.chronicle.warn(fmt::format("{} nodes are spares for now: the job has only {} tiles",
-                                     spares_.size(), office_.context.tile_count()));
+  office_.chronicle.warn(fmt::format(
+      "spare nodes for now: {}; none of the job's {} tiles would gain by moving to them",
+      spares_.size(), office_.context.tile_count()));
 }
 
 void Resizer::planned(Aim aim, std::optional<Proposal> proposal) {

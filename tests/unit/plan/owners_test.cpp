@@ -34,7 +34,7 @@ TEST(Owners, SparesGetNothingWhenNoNodeHasTwoTiles) {
 
 TEST(Owners, NoNodeIsLeftOutWhenThreadsOutnumberTiles) {
   for (std::size_t size = 2; size <= 24; ++size) {
-    Problem problem = even_problem(grid::Tiling({37, 29, 23}, {}, {2, 4, 3}), size);
+    Problem problem = even_problem(grid::Tiling({37, 29, 23}, {}, {4, 3, 2}), size);
     for (Node& node : problem.nodes) node.speed = node.threads = 4;
     EXPECT_THAT(tile_counts(problem, choose_owners(problem).value()), Each(::testing::Gt(0)));
   }
