@@ -90,6 +90,11 @@ void add_job_options(CLI::App& command, JobOptions& job) {
           "--no-balancing", [&settings] { settings.set_no_balancing(true); },
           "Never move tiles only to even out the load")
       ->group(kJobOptions);
+  command
+      .add_flag_callback(
+          "--saves-within-rack", [&settings] { settings.set_saves_within_rack(true); },
+          "Keep saves off the uplinks; losing a rack then goes back to a checkpoint")
+      ->group(kJobOptions);
   add_setting(command, "--max-waves", settings, &wire::Settings::set_max_waves,
               "How many grows may be under way at once")
       ->check(between(1, 1000))

@@ -98,6 +98,7 @@ void Resizer::find_fault() {
 }
 
 void Resizer::commit_if_ready() {
+  if (office_.context.settings().move_by() == wire::MOVE_BY_HANDOVER) return cut_slice();
   for (const auto& resize : office_.context.record().resizes()) {
     const bool is_ready = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
       const auto& seeding = office_.report_of(node).seeding();

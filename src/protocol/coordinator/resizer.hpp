@@ -44,6 +44,8 @@ class Resizer {
   void find_fault();
   void commit_if_ready();
   void commit(std::uint64_t id, wire::Layout layout);
+  void cut_slice();
+  void commit_slice(wire::Layout layout);
 
   std::optional<Aim> choose_aim();
   bool are_leavers_left_with_tiles() const;

@@ -143,7 +143,10 @@ bool Saver::has_leavers(std::uint64_t number) const {
 std::optional<std::uint64_t> Saver::layout_to_drain_into() const {
   const auto& record = office_.context.record();
   if (!office_.do_all_know_the_layouts()) return std::nullopt;
-  if (!office_.has_switched()) return record.layout().number();
+  if (!office_.has_switched()) {
+    const auto committed = record.layout().number();
+    return has_leavers(committed) ? std::nullopt : std::optional(committed);
+  }
   if (record.resizes().empty() || record.resizes(0).wave()) return std::nullopt;
   const auto& resize = record.resizes(0);
   const bool is_seeded = std::ranges::all_of(resize.nodes(), [&](NodeId node) {

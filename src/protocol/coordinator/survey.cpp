@@ -56,6 +56,7 @@ Situation Survey::situation() const {
 Situation Survey::situation(const std::function<bool(const wire::Member&)>& counts) const {
   Situation situation{{office_.context.engine().tiling(), model_.work(), bytes_, live_bytes_}};
   auto& problem = situation.problem;
+  problem.keep_across_racks = !office_.context.settings().saves_within_rack();
   std::map<std::string, std::uint32_t> hosts;
   std::map<std::string, std::uint32_t> racks;
   for (const auto& member : office_.draft().members()) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "base/hash.hpp"
+#include "protocol/work/seed.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -11,19 +11,6 @@ namespace {
 std::uint64_t weight(const grid::Face& face) {
   constexpr std::uint64_t kBookkeeping = 128;
   return face.cells->size() + kBookkeeping;
-}
-
-Cargo pack_seed(const grid::Tile& tile, std::uint32_t field_count) {
-  Cargo cargo{tile.step()};
-  const auto add = [&](Step version, Bytes bytes) {
-    const auto hash = hash_bytes(bytes);
-    cargo.pieces.push_back({version, hash, share(std::move(bytes))});
-  };
-  for (std::uint32_t field = 0; field < field_count; ++field) {
-    add(tile.version(field), tile.pack(field));
-  }
-  add(tile.step(), tile.pack_rim());
-  return cargo;
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 #include "protocol/work/shadows.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
-#include "base/check.hpp"
+#include "protocol/work/seed.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -151,12 +153,7 @@ void Shadows::pull(TileId tile) {
 
 void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
   auto work = [engine = context_.config().engine, tile, cargo = std::move(cargo)] {
-    BELLOWS_CHECK(cargo.pieces.size() == engine->field_count() + 1);
-    std::vector<grid::PackedField> fields;
-    for (const auto& piece : cargo.pieces) fields.push_back({piece.version, piece.bytes});
-    const auto rim = fields.back().bytes;
-    fields.pop_back();
-    std::shared_ptr<grid::Tile> unpacked = engine->unpack(tile, cargo.step, fields, *rim);
+    const auto unpacked = unpack_seed(*engine, tile, cargo);
     return std::pair(unpacked, unpacked->faces());
   };
   const auto transfer = shadows_.at(tile).transfer;

@@ -41,6 +41,8 @@ Work::Work(Context& context, Copies& copies)
                  saves_.pin_if_wanted(replica);
                  route(faces, false);
                }),
+      arrivals_(context, replicas_, receiver_,
+                [this](const Replica& replica) { saves_.pin_if_wanted(replica); }),
       saves_(context, copies, replicas_, receiver_),
       sender_(context, feeds_, saves_),
       share_(context),
@@ -50,6 +52,7 @@ std::optional<wire::Tally> Work::advance() {
   follow_record_and_order();
   feeds_.advance();
   shadows_.advance();
+  arrivals_.advance();
   saves_.advance();
   sender_.advance();
   receiver_.advance();
@@ -88,7 +91,7 @@ void Work::follow_record_and_order() {
   set_layout(context_.layout_in_force());
   if (new_step) start_step();
   feeds_.update_plan();
-  shadows_.update_plan();
+  if (context_.settings().move_by() != wire::MOVE_BY_HANDOVER) shadows_.update_plan();
   reserve_memory();
   replicas_.reconsider_all();
   if (!new_view) return;
@@ -117,6 +120,7 @@ void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
   layout_ = std::move(layout);
   owned_.clear();
   if (!layout_ || !takes_part(*layout_, context_.self())) return;
+  arrivals_.switched_to(*layout_);
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
     if (owner_of(*layout_, tile) == context_.self()) owned_.push_back(tile);
   }

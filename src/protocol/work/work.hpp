@@ -7,6 +7,7 @@
 
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/bulk/sender.hpp"
+#include "protocol/work/arrivals.hpp"
 #include "protocol/work/copies.hpp"
 #include "protocol/work/feeds.hpp"
 #include "protocol/work/inbox.hpp"
@@ -65,6 +66,7 @@ class Work : private Replicas::Rules {
   Receiver receiver_;
   Feeds feeds_;
   Shadows shadows_;
+  Arrivals arrivals_;
   Saves saves_;
   Sender sender_;
   Share share_;

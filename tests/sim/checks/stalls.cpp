@@ -54,6 +54,8 @@ class StallCheck : public Watcher {
   void on_superstep(Step ended) override {
     const auto last_end = std::exchange(last_end_, cluster_.now());
     if (excused_ || !last_end) return;
+    // The other designs exist to show what stalls they cause.
+    if (cluster_.scenario().settings.move_by() != wire::MOVE_BY_SHADOWS) return;
     const Seconds stall = cluster_.now() - *last_end - baseline();
     if (stall > kLongestStall) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
   }
