@@ -57,7 +57,7 @@ def choose(names):
 
 
 def vary(base, arguments):
-    changes = tomllib.loads("\n".join(arguments.set))
+    changes = {key: value for line in arguments.set for key, value in tomllib.loads(line).items()}
     if arguments.tcp:
         changes["tcp"] = arguments.tcp
     if arguments.hint:

@@ -122,6 +122,7 @@ def run_figures(scenario, record, timelines):
     figures = {
         "jitter_s": max(s.seconds - timeline.baseline(s.nodes) for s in timeline.undisturbed),
         "rollbacks": sum(len(each.events_of("rollback")) for each in timelines),
+        "machine_busy": record.get("machine_busy"),
         "drops": record.get("drops"),
     }
     if not scenario.resizes:

@@ -24,8 +24,15 @@ def sleep_until(moment):
     time.sleep(max(moment - time.time(), 0))
 
 
+def processor_ticks():
+    """The machine's idle time so far, and all its time."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[3] + ticks[4], sum(ticks)
+
+
 class Trial:
     def __init__(self, order, folder):
+        self._first_ticks = processor_ticks()
         self._scenario = scenario = from_json(order["scenario"])
         self._repeat = order["repeat"]
         self._draw = random.Random(self._repeat)
@@ -53,7 +60,9 @@ class Trial:
             job.finish()
 
     def record(self):
-        return {"jobs": [job.record() for job in self._jobs], **self._site.measurements()}
+        idle, passed = (now - first for now, first in zip(processor_ticks(), self._first_ticks))
+        jobs = [job.record() for job in self._jobs]
+        return {"jobs": jobs, "machine_busy": 1 - idle / passed, **self._site.measurements()}
 
     def _rest(self, steps, fraction):
         """Lets `steps` supersteps end, and `fraction` of the next go by."""

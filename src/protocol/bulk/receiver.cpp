@@ -9,7 +9,9 @@
 namespace bellows::protocol {
 namespace {
 
-constexpr std::size_t kMaxTransfers = 6;
+/// Enough to ask all of a keeper's sources at once. With fewer, some sit idle while others are
+/// busy.
+constexpr std::size_t kMaxTransfers = 12;
 /// The second is prepared while the first crosses.
 constexpr std::size_t kMaxFromOneSource = 2;
 
@@ -111,8 +113,9 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
 void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   if (transfer.ungranted == 0) return;
   auto& window = windows_[transfer.queued.source()];
-  while (const auto bytes =
-             std::min(transfer.ungranted, is_paced() ? window.room() : kUnpacedChunk)) {
+  if (is_paced() && !context_.due(window.resting_until())) return;
+  while (const auto bytes = std::min(transfer.ungranted,
+                                     is_paced() ? window.room(window_bytes()) : kUnpacedChunk)) {
     window.granted(bytes, context_.now());
     transfer.ungranted -= bytes;
     transfer.granted.push_back({bytes, context_.now()});
@@ -217,7 +220,9 @@ double Receiver::bytes_per_s() const {
 
 std::uint64_t Receiver::window_bytes() const {
   std::uint64_t sum = 0;
-  for (const auto& [source, window] : windows_) sum += window.bytes();
+  for (const auto& [source, window] : windows_) {
+    if (window.is_in_use(context_.now())) sum += window.bytes();
+  }
   return sum;
 }
 

@@ -5,8 +5,8 @@
 namespace bellows::protocol {
 namespace {
 
-constexpr std::size_t kSlots = 4;
-constexpr std::size_t kMaxTransfers = 4 * kSlots;
+constexpr std::size_t kSlots = 12;
+constexpr std::size_t kMaxTransfers = 2 * kSlots;
 
 /// A transfer that has been idle this long gives up its slot, so a hung receiver blocks nobody.
 constexpr Seconds kIdle = 0.5;

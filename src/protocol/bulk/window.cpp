@@ -5,23 +5,28 @@
 
 namespace bellows::protocol {
 
-std::uint64_t Window::room() const {
-  const double chunk = std::clamp(bytes_ / 3, kMinChunk, kMaxChunk);
-  const bool fits = static_cast<double>(in_flight_) + chunk <= bytes_ + 1;
+std::uint64_t Window::room(std::uint64_t all_windows) const {
+  // Each chunk costs both ends a wake-up, so its size follows all that the node is receiving. It
+  // would otherwise shrink with every further sender.
+  const double wanted = std::min(static_cast<double>(all_windows) / 3, 4 * bytes_);
+  const double chunk = std::clamp(wanted, kMinChunk, kMaxChunk);
+  const bool fits = in_flight_ == 0 || static_cast<double>(in_flight_) + chunk / 2 <= bytes_;
   return fits ? static_cast<std::uint64_t>(chunk) : 0;
 }
 
 void Window::granted(std::uint64_t bytes, Seconds now) {
   // Others have taken up the path in the meantime, and a burst would overflow its queue.
-  constexpr Seconds kIdle = 0.05;
-  if (in_flight_ == 0 && now - last_arrival_ > kIdle) bytes_ = std::min(bytes_, kInitial);
+  if (!is_in_use(now)) bytes_ = std::min(bytes_, kInitial);
   in_flight_ += bytes;
-  was_full_ = was_full_ || room() == 0;
+  was_full_ = was_full_ || static_cast<double>(in_flight_ + bytes) > bytes_;
 }
 
 void Window::arrived(std::uint64_t bytes, Seconds granted_at, Seconds now, Seconds target_delay) {
   in_flight_ -= bytes;
   last_arrival_ = now;
+  // A chunk larger than the window is paid for by a rest, which keeps the mean within it.
+  resting_until_ = granted_at + (now - granted_at) * static_cast<double>(bytes) / bytes_;
+  resting_until_ = std::min(resting_until_, now + kLongestRest);
   // The least of a round is the standing queue. The rest is noise, such as a busy processor.
   round_trip_ = std::min(round_trip_, now - granted_at);
   base_round_trip_ = std::min(base_round_trip_, round_trip_);
@@ -32,7 +37,7 @@ void Window::arrived(std::uint64_t bytes, Seconds granted_at, Seconds now, Secon
   constexpr double kStep = 256;
   const double ratio = (base_round_trip_ + target_delay) / std::max(round_trip_, 1e-6);
   const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + kStep;
-  if (next < bytes_ || was_full_) bytes_ = std::clamp(next, kMinChunk, kMax);
+  if (next < bytes_ || was_full_) bytes_ = std::clamp(next, kMin, kMax);
   round_began_ = now;
   round_trip_ = kUnknown;
   was_full_ = false;

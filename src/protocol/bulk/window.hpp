@@ -13,9 +13,13 @@ namespace bellows::protocol {
 class Window {
  public:
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
+  bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }
 
-  /// The size of the next grant, or zero if the window is full.
-  std::uint64_t room() const;
+  /// The size of the next grant, or zero if the window is full. `all_windows` is the sum of those
+  /// that the receiver is using.
+  std::uint64_t room(std::uint64_t all_windows) const;
+  /// No grant may be made before this.
+  Seconds resting_until() const { return resting_until_; }
 
   void granted(std::uint64_t bytes, Seconds now);
   void arrived(std::uint64_t bytes, Seconds granted_at, Seconds now, Seconds target_delay);
@@ -25,13 +29,17 @@ class Window {
   static constexpr double kMinChunk = 4 << 10;
   static constexpr double kMaxChunk = 512 << 10;
   static constexpr double kInitial = 4 * kMinChunk;
+  static constexpr double kMin = kMinChunk / 4;
   static constexpr double kMax = 16 << 20;
+  static constexpr Seconds kIdle = 0.05;
+  static constexpr Seconds kLongestRest = 0.04;
   static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
 
   double bytes_ = kInitial;
   std::uint64_t in_flight_ = 0;
   Seconds base_round_trip_ = kUnknown;
   Seconds last_arrival_ = 0;
+  Seconds resting_until_ = 0;
   // A round ends when a chunk arrives that was granted after it began.
   Seconds round_began_ = 0;
   Seconds round_trip_ = kUnknown;
