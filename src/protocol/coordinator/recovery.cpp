@@ -166,12 +166,14 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
                         auto& problem = situation.problem;
                         problem.owners.resize(save.holders.size(), plan::kNobody);
                         const auto owners = plan::choose_owners_among(problem, save.holders);
-                        // A second copy that survives is worth keeping where it is.
+                        // A second copy that survives stays where it is, on a leaver too: the links
+                        // of those who stay
+                        // are needed for the drain, which makes a save of its own.
+                        for (auto& node : problem.nodes) node.leaving = false;
                         problem.keepers.assign(owners.size(), plan::kNobody);
                         for (std::size_t tile = 0; tile < owners.size(); ++tile) {
                           for (const auto holder : save.holders[tile]) {
-                            if (holder != owners[tile] && !problem.nodes[holder].leaving)
-                              problem.keepers[tile] = holder;
+                            if (holder != owners[tile]) problem.keepers[tile] = holder;
                           }
                         }
                         return std::optional(make_layout(situation, owners));

@@ -103,6 +103,7 @@ void Shadows::add(const std::map<TileId, NodeId>& sources) {
     }
     pull(tile);
   }
+  if (!sources.empty()) expect_seeds();
 }
 
 void Shadows::drop(const std::set<TileId>& tiles) {
@@ -177,6 +178,17 @@ void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
 void Shadows::new_cursor(const wire::Cursor& cursor) {
   if (cursor.step() >= latest_.step()) latest_ = cursor;
   changed_ = true;
+  expect_seeds();
+}
+
+/// No shadow can use a face of the superstep under way before the next cursor, and by then its
+/// neighbour may have been seeded too. So such faces are asked for only if it has not. A newcomer
+/// has no tiles of its own to get on with while they come, so it asks at once.
+void Shadows::expect_seeds() {
+  if (!context_.view().is_working(context_.self())) return;
+  for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.stage != Stage::kSeeded) set_supplied(tile, latest_.step() + 1);
+  }
 }
 
 void Shadows::receive(NodeId from, const wire::Inputs& inputs) {

@@ -69,6 +69,7 @@ class Shadows {
   void pull(TileId tile);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
   void set_supplied(TileId supplier, Step from);
+  void expect_seeds();
   void compare(TileId tile, Step step);
   void take_over();
   void tell_owners();

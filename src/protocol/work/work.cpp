@@ -284,7 +284,7 @@ bool Work::should_wait_for_shadows() {
   if (shadows_.size() == 0 || !context_.view().is_working(context_.self())) return false;
   if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
   if (!shadow_deadline_) {
-    constexpr Seconds kCatchUp = 0.2;
+    constexpr Seconds kCatchUp = 0.1;
     auto load = shadows_.full_load();
     load.add_tiles(share_.cost(), static_cast<double>(owned_.size()));
     shadow_deadline_ = share_.began_at() + load.seconds() + kCatchUp;
