@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/check.hpp"
+
 namespace bellows::cli {
 namespace {
 
@@ -14,6 +16,19 @@ const std::map<std::string, wire::MoveBy> kWaysToMove = {{"shadows", wire::MOVE_
                                                          {"stopping", wire::MOVE_BY_STOPPING},
                                                          {"storm", wire::MOVE_BY_STORM},
                                                          {"handover", wire::MOVE_BY_HANDOVER}};
+
+class UsageEndingIn : public CLI::Formatter {
+ public:
+  explicit UsageEndingIn(std::string ending) : ending_(std::move(ending)) {}
+
+  std::string make_usage(const CLI::App* command, std::string name) const override {
+    std::string line = CLI::Formatter::make_usage(command, std::move(name));
+    return line.insert(line.size() - 1, " " + ending_);
+  }
+
+ private:
+  std::string ending_;
+};
 
 // The settings are a message, whose fields cannot be bound to directly.
 template <class Value>
@@ -60,6 +75,26 @@ std::string option_words(const CLI::App& command) {
 }
 
 }  // namespace
+
+CLI::App& add_command(CLI::App& app, Arguments& args, const char* name, const char* summary,
+                      const char* footer) {
+  CLI::App& command = *app.add_subcommand(name, summary)->footer(footer)->group("Commands");
+  command.add_option("JOB", args.folder, "The job's folder")->required()->option_text(" ");
+  return command;
+}
+
+void end_usage_with(CLI::App& command, const char* ending) {
+  command.formatter(std::make_shared<UsageEndingIn>(ending));
+}
+
+void refuse_job_options_on_resume(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->get_group() == kJobOptions && option->count() > 0) {
+      throw Error("{} is for a new job: leave it out to resume, or add `-- PROGRAM ARGS...`",
+                  option->get_name());
+    }
+  }
+}
 
 CLI::Validator between(double least, double most) {
   const auto complaint = [least, most](const std::string& text) {
@@ -141,6 +176,7 @@ std::string bash_completion(const CLI::App& app) {
   std::string commands;
   std::string cases;
   for (const CLI::App* command : app.get_subcommands({})) {
+    if (command->get_group().empty()) continue;  // Hidden.
     commands += command->get_name() + " ";
     cases += fmt::format("    {}) words='{}' ;;\n", command->get_name(), option_words(*command));
   }

@@ -23,7 +23,17 @@ struct Arguments {
 /// The heading of the options that only a new job takes.
 inline constexpr const char* kJobOptions = "Job options";
 
+/// A command whose first argument is JOB.
+CLI::App& add_command(CLI::App& app, Arguments& args, const char* name, const char* summary,
+                      const char* footer);
+
+/// Adds to the usage line what the parser never sees.
+void end_usage_with(CLI::App& command, const char* ending);
+
 void add_job_options(CLI::App& command, JobOptions& job);
+
+/// Throws Error if any was given.
+void refuse_job_options_on_resume(const CLI::App& command);
 
 /// Those that nodes on one machine have in common.
 void add_node_options(CLI::App& command, node::Options& node);

@@ -6,6 +6,7 @@
 #include "cli/arguments.hpp"
 #include "cli/estimate.hpp"
 #include "cli/process.hpp"
+#include "cli/slurm/commands.hpp"
 #include "cli/text.hpp"
 
 namespace bellows::cli {
@@ -25,27 +26,6 @@ Example:
 
 `bellows COMMAND --help` tells more.)";
 
-/// Adds to the usage line what the parser never sees.
-class UsageEndingIn : public CLI::Formatter {
- public:
-  explicit UsageEndingIn(std::string ending) : ending_(std::move(ending)) {}
-
-  std::string make_usage(const CLI::App* command, std::string name) const override {
-    std::string line = CLI::Formatter::make_usage(command, std::move(name));
-    return line.insert(line.size() - 1, " " + ending_);
-  }
-
- private:
-  std::string ending_;
-};
-
-CLI::App& add_command(CLI::App& app, Arguments& args, const char* name, const char* summary,
-                      const char* footer) {
-  CLI::App& command = *app.add_subcommand(name, summary)->footer(footer)->group("Commands");
-  command.add_option("JOB", args.folder, "The job's folder")->required()->option_text(" ");
-  return command;
-}
-
 void add_node_count(CLI::App& command, Arguments& args, const char* help) {
   command.add_option("--nodes", args.nodes, help)
       ->required()
@@ -57,15 +37,6 @@ void add_json_flag(CLI::App& command, bool& json) {
   command.add_flag("--json", json, "Print JSON, for scripts");
 }
 
-void refuse_job_options_on_resume(const CLI::App& run) {
-  for (const CLI::Option* option : run.get_options()) {
-    if (option->get_group() == kJobOptions && option->count() > 0) {
-      throw Error("{} is for a new job: leave it out to resume, or add `-- PROGRAM ARGS...`",
-                  option->get_name());
-    }
-  }
-}
-
 void add_local_commands(CLI::App& app, Arguments& args) {
   CLI::App& run =
       add_command(app, args, "run", "Start or resume a job on this machine",
@@ -75,7 +46,7 @@ Examples:
   bellows run quake --nodes 4 -- kestrel --grid 128,128,128 --steps 2000
   bellows run quake --nodes 7        resumes it, on any number of nodes)");
   add_node_count(run, args, "How many nodes to start");
-  run.formatter(std::make_shared<UsageEndingIn>("[-- PROGRAM ARGS...]"));
+  end_usage_with(run, "[-- PROGRAM ARGS...]");
   add_job_options(run, args.job);
   add_node_options(run, args.node);
   run.callback([&args, &run] {
@@ -101,7 +72,7 @@ void add_cluster_commands(CLI::App& app, Arguments& args) {
                                  R"(Example:
   bellows create quake --nodes 256 --etcd http://etcd1:2379 -- ./kestrel --state-mib 6000000)");
   add_node_count(create, args, "The job starts when this many have joined");
-  create.formatter(std::make_shared<UsageEndingIn>("-- PROGRAM ARGS..."));
+  end_usage_with(create, "-- PROGRAM ARGS...");
   add_job_options(create, args.job);
   create.callback([&args] {
     args.job.settings.set_nodes(args.nodes);
@@ -199,6 +170,7 @@ Example:
 void add_commands(CLI::App& app, Arguments& args) {
   add_local_commands(app, args);
   add_cluster_commands(app, args);
+  slurm::add_commands(app, args);
   add_release_command(app, args);
   add_steering_commands(app, args);
   add_looking_commands(app, args);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/check.hpp"
+#include "cli/slurm/submission.hpp"
 #include "store/history.hpp"
 #include "store/posix_disk.hpp"
 #include "store/settings.hpp"
@@ -45,7 +46,8 @@ std::string Job::explain_end(const wire::JobStatus& status) const {
 }
 
 std::string Job::resume_command() const {
-  return fmt::format("`bellows run {} --nodes N`", name);
+  return fmt::format("`bellows {} {} --nodes N`", slurm::was_submitted(*this) ? "submit" : "run",
+                     name);
 }
 
 std::uint64_t Job::tile_count() const {

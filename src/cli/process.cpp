@@ -66,12 +66,16 @@ fs::path find_program(const std::string& name) {
     return fs::absolute(name).lexically_normal();
   }
   const char* path = std::getenv("PATH");
-  std::istringstream folders(fmt::format(
-      "{}:{}", path ? path : "", fs::read_symlink("/proc/self/exe").parent_path().string()));
+  std::istringstream folders(
+      fmt::format("{}:{}", path ? path : "", this_program().parent_path().string()));
   for (std::string folder; std::getline(folders, folder, ':');) {
     if (is_program(fs::path(folder) / name)) return fs::absolute(fs::path(folder) / name);
   }
   throw Error("there is no program {0} on the PATH; give its path, such as ./{0}", name);
+}
+
+fs::path this_program() {
+  return fs::read_symlink("/proc/self/exe");
 }
 
 void become(const Launch& launch) {

@@ -27,6 +27,8 @@ std::vector<std::string> environment_with(const std::string& name, const std::st
 /// beside this program. Throws Error.
 std::filesystem::path find_program(const std::string& name);
 
+std::filesystem::path this_program();
+
 /// Replaces this process, which keeps its id. Throws Error.
 [[noreturn]] void become(const Launch& launch);
 

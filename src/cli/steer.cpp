@@ -12,6 +12,7 @@
 #include "cli/json.hpp"
 #include "cli/process.hpp"
 #include "cli/sighting.hpp"
+#include "cli/slurm/queue.hpp"
 #include "cli/text.hpp"
 #include "store/history_reader.hpp"
 #include "wire/record_codec.hpp"
@@ -142,6 +143,7 @@ void checkpoint_job(const Job& job) {
 }
 
 void suspend_job(const Job& job) {
+  slurm::withdraw_waiting(job);
   wire::Request request;
   request.mutable_suspend();
   Coordinator coordinator(job);
@@ -156,6 +158,7 @@ void suspend_job(const Job& job) {
 }
 
 void cancel_job(const Job& job) {
+  slurm::withdraw_waiting(job);
   Coordinator coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
   const wire::JobState state = sighting.status.state();

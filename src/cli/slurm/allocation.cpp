@@ -1,0 +1,63 @@
+#include "cli/slurm/allocation.hpp"
+
+#include <cstdlib>
+
+#include "base/check.hpp"
+#include "cli/slurm/queue.hpp"
+
+namespace bellows::cli::slurm {
+namespace {
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+std::uint64_t number(const char* name) {
+  return std::strtoull(variable(name).c_str(), nullptr, 10);
+}
+
+/// The address runs from the top switch down to the node, as in "spine.leaf12.n345".
+std::string leaf_switch() {
+  if (!variable("SLURM_TOPOLOGY_ADDR_PATTERN").ends_with("switch.node")) return "";
+  std::string switches = variable("SLURM_TOPOLOGY_ADDR");
+  switches.resize(std::min(switches.size(), switches.rfind('.')));
+  return switches.substr(switches.rfind('.') + 1);
+}
+
+/// Zero if Slurm sets no limit.
+std::uint64_t memory_bytes() {
+  const std::uint64_t mib = number("SLURM_MEM_PER_NODE");
+  return (mib > 0 ? mib : number("SLURM_MEM_PER_CPU") * number("SLURM_CPUS_ON_NODE")) << 20;
+}
+
+}  // namespace
+
+std::string allocation_id() {
+  std::string id = variable("SLURM_JOB_ID");
+  if (id.empty()) throw Error("this is not inside a Slurm job; use `bellows submit`");
+  return id;
+}
+
+node::Options describe_node(node::Options node) {
+  const std::string id = allocation_id();
+  const std::string machine = variable("SLURMD_NODENAME");
+  if (machine.empty()) throw Error("this is not on a Slurm node; start it with srun");
+  if (node.name.empty()) node.name = fmt::format("{}-{}", machine, id);
+  if (node.host_id.empty()) node.host_id = machine;
+  if (node.rack.empty()) node.rack = leaf_switch();
+  if (node.listen.empty()) node.listen = address_of(machine);
+  if (node.threads == 0) node.threads = static_cast<std::uint32_t>(number("SLURM_CPUS_ON_NODE"));
+  if (node.memory_bytes == 0) node.memory_bytes = memory_bytes();
+  if (node.scratch.empty()) node.scratch = variable("SLURM_TMPDIR");
+  return node;
+}
+
+// A site's defaults may end the whole step when one task exits, which here is a mere release.
+Launch srun_nodes(const Job& job) {
+  return {{find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0",
+           "--no-kill", "--mpi=none", this_program(), "slurm", job.path, "node"},
+          environment_with("SLURM_EXPORT_ENV", "ALL")};
+}
+
+}  // namespace bellows::cli::slurm

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cli/job.hpp"
+#include "cli/slurm/submission.hpp"
+
+// All that is asked of Slurm's controller, through its own commands, whose output is far more
+// stable than its library. Every call blocks, and throws Error with Slurm's words if it fails.
+namespace bellows::cli::slurm {
+
+/// One of the job's Slurm jobs, waiting or running.
+struct Request {
+  std::string id;
+  bool is_core = false;
+  bool is_pending = false;
+};
+
+/// They are known by their working directory, so no list of ids can go stale, and the user is free
+/// to name them.
+std::vector<Request> list_requests(const Job& job);
+
+/// Gives Slurm's id for it. If `after` is an id, it starts only once that one has ended.
+std::string request_core(const Job& job, const Submission& submission, const std::string& after);
+
+void request_extras(const Job& job, const Submission& submission, std::uint32_t count);
+
+/// Throws Error if Slurm would refuse the core or the extras. Submits nothing.
+void check_submission(const Job& job, const Submission& submission);
+
+/// One that has started meanwhile is left alone.
+void cancel_pending(const std::vector<Request>& requests);
+void cancel_all(const std::vector<Request>& requests);
+
+/// Cancels all that waits for a job, if it was ever submitted. It only warns if it cannot.
+void withdraw_waiting(const Job& job);
+
+/// The address that Slurm itself reaches a node at.
+std::string address_of(const std::string& node_name);
+
+}  // namespace bellows::cli::slurm

@@ -1,0 +1,170 @@
+"""A private Slurm cluster on this machine: loopback only, on free ports, for any user."""
+
+import getpass
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .processes import PATIENCE_S, Process, wait_until
+
+GRACE_S = 120
+CPUS = 2
+MEMORY_MIB = 2000
+
+_CONFIG = """\
+ClusterName=private
+SlurmctldHost={host}(127.0.0.1)
+SlurmctldPort={port}
+CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
+SlurmUser={user}
+SlurmdUser={user}
+AuthInfo=socket={folder}/munge.sock
+StateSaveLocation={folder}/state
+SlurmdSpoolDir={folder}/spool/%n
+SlurmctldPidFile={folder}/slurmctld.pid
+SlurmdPidFile={folder}/%n.pid
+MailProg=/bin/true
+MpiDefault=none
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+SlurmdParameters=config_overrides
+ReturnToService=2
+SelectType=select/cons_tres
+SelectTypeParameters=CR_Core_Memory
+DefMemPerNode={memory}
+SchedulerParameters=sched_interval=2,batch_sched_delay=0,bf_interval=2
+TopologyPlugin=topology/tree
+PreemptType=preempt/partition_prio
+PreemptMode=CANCEL
+PartitionName=normal Nodes=ALL PriorityTier=10 PreemptMode=OFF Default=YES
+PartitionName=urgent Nodes=ALL PriorityTier=10 PreemptMode=OFF PriorityJobFactor=100
+PartitionName=scavenge Nodes=ALL PriorityTier=1 GraceTime={grace}
+"""
+
+
+def _program(name):
+    path = shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin")
+    assert path, f"{name} is missing: install slurmctld, slurmd, slurm-client and munge"
+    return path
+
+
+def _free_ports(count):
+    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [listener.getsockname()[1] for listener in sockets]
+    for listener in sockets:
+        listener.close()
+    return ports
+
+
+class Slurm:
+    """Nodes n1, n2, ... in racks of four. Jobs in `scavenge` give way to the other partitions.
+
+    While it is open, this process's SLURM_CONF points to it.
+    """
+
+    def __init__(self, nodes):
+        self.names = [f"n{number + 1}" for number in range(nodes)]
+        # Not under the test's folder, since a socket's path has to be short.
+        self.folder = Path(tempfile.mkdtemp(prefix="bellows-slurm-"))
+        self._daemons = []
+        self._environment = dict(os.environ)
+
+    def __enter__(self):
+        try:
+            self._configure()
+            self._start()
+        except BaseException:
+            self._stop()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        try:
+            self.clear()
+        finally:
+            self._stop()
+
+    def run(self, *command):
+        """Runs one of Slurm's commands, and returns what it printed."""
+        result = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert result.returncode == 0, f"{command}: {result.stderr}"
+        return result.stdout
+
+    def queue(self, *options):
+        """The ids of the jobs that wait or run, with each element of an array apart."""
+        return self.run("squeue", "--noheader", "--array", "--format=%i", *options).split()
+
+    def sbatch(self, script, *options):
+        """Submits a job on whole nodes, and returns its id."""
+        fixed = ["--parsable", "--exclusive", "--output=/dev/null", f"--wrap={script}"]
+        return self.run("sbatch", *fixed, *options).strip()
+
+    def show(self, job):
+        """What Slurm knows of a job: JobState, ExitCode and so on."""
+        fields = self.run("scontrol", "--oneliner", "show", "job", job).split()
+        return dict(field.split("=", 1) for field in fields if "=" in field)
+
+    def clear(self):
+        """Ends every job. Their processes are not our children, so only Slurm can."""
+
+        def emptied():
+            if jobs := self.queue():
+                subprocess.run(["scancel", "--quiet", *jobs], capture_output=True)
+                subprocess.run(["scancel", "--full", "--signal=KILL", *jobs], capture_output=True)
+            return not jobs
+
+        wait_until(emptied, "Slurm's jobs to end")
+
+    def _configure(self):
+        host = socket.gethostname().split(".")[0]
+        port, *ports = _free_ports(1 + len(self.names))
+        values = dict(folder=self.folder, host=host, port=port, user=getpass.getuser())
+        lines = [
+            f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} "
+            f"CPUs={CPUS} RealMemory={MEMORY_MIB}\n"
+            for name, port in zip(self.names, ports)
+        ]
+        config = _CONFIG.format(**values, memory=MEMORY_MIB, grace=GRACE_S)
+        (self.folder / "slurm.conf").write_text("".join(lines) + config)
+        racks = {f"rack{i // 4 + 1}": self.names[i : i + 4] for i in range(0, len(self.names), 4)}
+        lines = [f"SwitchName={rack} Nodes={','.join(names)}\n" for rack, names in racks.items()]
+        lines.append(f"SwitchName=spine Switches={','.join(racks)}\n")
+        (self.folder / "topology.conf").write_text("".join(lines))
+        for name in self.names:
+            (self.folder / "spool" / name).mkdir(parents=True)
+        (self.folder / "munge.key").touch(0o600)
+        (self.folder / "munge.key").write_bytes(os.urandom(128))
+        os.environ["SLURM_CONF"] = str(self.folder / "slurm.conf")
+
+    def _daemon(self, label, name, *args):
+        self._daemons.append(Process([_program(name), *args], self.folder / label))
+
+    def _start(self):
+        files = {"socket": "sock", "key-file": "key", "pid-file": "pid", "seed-file": "seed"}
+        options = [f"--{option}={self.folder}/munge.{ending}" for option, ending in files.items()]
+        self._daemon("munged", "munged", "--foreground", "--force", *options)
+        self._await((self.folder / "munge.sock").exists, "munged to start")
+        self._daemon("slurmctld", "slurmctld", "-D", "-i")
+        self._await(lambda: "Running as primary" in self._daemons[-1].stderr, "slurmctld to start")
+        for name in self.names:
+            self._daemon(name, "slurmd", "-D", "-N", name)
+        states = ["sinfo", "--noheader", "--partition=normal", "--format=%D %t"]
+        self._await(lambda: self.run(*states) == f"{len(self.names)} idle\n", "idle nodes")
+
+    def _await(self, condition, what):
+        def met():
+            for daemon in self._daemons:
+                assert daemon.running, daemon.stderr
+            return condition()
+
+        wait_until(met, what)
+
+    def _stop(self):
+        for daemon in reversed(self._daemons):
+            daemon.kill()
+        os.environ.clear()
+        os.environ.update(self._environment)
+        shutil.rmtree(self.folder)
