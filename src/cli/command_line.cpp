@@ -165,6 +165,11 @@ Example:
   bellows export quake fields.h5 && paraview fields.xdmf)");
   out.add_option("OUT.h5", args.out, "The file to write")->required()->option_text(" ");
   out.callback([&args] { export_job(Job::open(args.folder), args.out); });
+
+  CLI::App& report = add_command(app, args, "report", "Draw the job's story as one HTML page",
+                                 "The job may be running or over. The page needs no other file.");
+  report.add_option("OUT.html", args.out, "The file to write")->required()->option_text(" ");
+  report.callback([&args] { write_report(Job::open(args.folder), args.out); });
 }
 
 void add_commands(CLI::App& app, Arguments& args) {

@@ -44,5 +44,6 @@ void show_status(const Job& job, bool json, bool watch);
 void show_layout(const Job& job, bool json);
 void show_events(const Job& job, bool follow);
 void export_job(const Job& job, const std::string& out);
+void write_report(const Job& job, const std::string& out);
 
 }  // namespace bellows::cli

@@ -4,7 +4,7 @@ from .events import History
 from .job import Job
 from .processes import Process, children_of, is_alive, wait_until
 from .programs import BIN, program
-from .workloads import BALLAST, CONVERGE, GAUNTLET, HEAT, KESTREL, Workload, bring_to_an_end
+from .workloads import BALLAST, CONVERGE, GAUNTLET, HEAT, KESTREL, Workload, bring_to_an_end, put_end_near
 
 __all__ = [
     "BALLAST",
@@ -21,5 +21,6 @@ __all__ = [
     "children_of",
     "is_alive",
     "program",
+    "put_end_near",
     "wait_until",
 ]

@@ -26,8 +26,8 @@ BALLAST = Workload("ballast --size 64 --steps {steps}")
 GAUNTLET = Workload("gauntlet --steps {steps}")
 
 
-def bring_to_an_end(job, workload, nodes=2):
-    """Suspends an endless job, and resumes it with its end near. Returns the command it then ran.
+def put_end_near(job, workload):
+    """Suspends an endless job, and leaves it five supersteps to go. Returns its new command.
 
     The job's digest must be that of an undisturbed run of that command.
     """
@@ -37,5 +37,11 @@ def bring_to_an_end(job, workload, nodes=2):
     command = workload.command(job.status()["checkpoint_step"] + 5)
     path = job.path / "settings.json"
     path.write_text(json.dumps({**json.loads(path.read_text()), "command": command}))
+    return command
+
+
+def bring_to_an_end(job, workload, nodes=2):
+    """The same, and resumes it on this machine."""
+    command = put_end_near(job, workload)
     job.run(nodes)
     return command

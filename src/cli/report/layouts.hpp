@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/json.hpp"
+#include "store/disk.hpp"
+
+namespace bellows::cli::report {
+
+/// `{names, kept, shown: [{number, runs}]}`. `runs` is pairs of an index into `names` and how many
+/// tiles in a row that node owns. If all would make the page too large, those shown are evenly
+/// spaced and end with the newest. A damaged one is passed over, with a warning.
+Json layouts_json(store::Disk& job);
+
+}  // namespace bellows::cli::report

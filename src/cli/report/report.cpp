@@ -1,0 +1,107 @@
+#include <cmath>
+#include <cstring>
+#include <fstream>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+#include "cli/report/accounts.hpp"
+#include "cli/report/layouts.hpp"
+#include "cli/report/timeline.hpp"
+#include "cli/report_page.hpp"
+#include "cli/sighting.hpp"
+#include "cli/text.hpp"
+#include "store/history_reader.hpp"
+
+namespace bellows::cli {
+namespace report {
+namespace {
+
+constexpr std::string_view kDataPlace = "DATA_GOES_HERE";
+
+Seconds to_microseconds(Seconds time) {
+  return std::round(time * 1e6) / 1e6;
+}
+
+/// Rows, since names would be most of the page. page/data.js gives the columns their names back.
+Json stretches_json(const Timeline& timeline) {
+  Json rows = Json::array();
+  for (const Stretch& s : timeline.stretches()) {
+    rows.push_back({to_microseconds(s.end - timeline.began()), s.last_step, s.supersteps,
+                    to_microseconds(s.total_s), to_microseconds(s.longest_s), s.nodes, s.nodes_held,
+                    s.bytes});
+  }
+  return rows;
+}
+
+Json events_json(const std::deque<wire::Event>& events) {
+  Json list = Json::array();
+  for (const wire::Event& event : events) list.push_back(Json::parse(store::event_json(event)));
+  return list;
+}
+
+Json balance_json(const Balance& balance) {
+  return {{"held", balance.held},
+          {"gained", balance.gained},
+          {"givenBack", balance.given_back},
+          {"computing", balance.computing},
+          {"lostToResizes", balance.lost_to_resizes},
+          {"lostToFaults", balance.lost_to_faults},
+          {"overhead", balance.overhead}};
+}
+
+Json job_json(const Job& job) {
+  Coordinator coordinator(job);
+  const Sighting sighting = look_at(job, coordinator);
+  return {{"name", job.path.filename()},
+          {"command", job.settings.command()},
+          {"extent", job.settings.schema().extent()},
+          {"tiles", job.settings.schema().tiles()},
+          {"state", state_name(sighting.status.state())},
+          {"step", sighting.status.step()},
+          {"outcome", sighting.note.empty() ? sighting.status.outcome() : sighting.note}};
+}
+
+Json gather(const Job& job) {
+  Json described = job_json(job);
+  Accounts accounts;
+  Timeline timeline;
+  store::HistoryReader(*job.disk).read_new([&](std::string_view line) {
+    const std::optional<wire::Event> event = store::parse_event(line);
+    if (!event) return;
+    accounts.add(*event);
+    timeline.add(*event, accounts.nodes_held());
+  });
+  return {{"job", std::move(described)},
+          {"began", timeline.began()},
+          {"duration", timeline.ended() - timeline.began()},
+          {"balance", balance_json(accounts.balance())},
+          {"stretches", stretches_json(timeline)},
+          {"marks", events_json(timeline.marks())},
+          {"marksDropped", timeline.marks_dropped()},
+          {"output", events_json(timeline.output())},
+          {"layouts", layouts_json(*job.disk)}};
+}
+
+/// Only a '<' can end a script element, and JSON has one only inside a string.
+std::string fit_for_script(const Json& json) {
+  std::string text;
+  for (const char letter : json.dump(-1, ' ', false, Json::error_handler_t::replace)) {
+    text += letter == '<' ? std::string_view("\\u003c") : std::string_view(&letter, 1);
+  }
+  return text;
+}
+
+}  // namespace
+}  // namespace report
+
+void write_report(const Job& job, const std::string& out) {
+  std::string page(report::kPage);
+  page.replace(page.find(report::kDataPlace), report::kDataPlace.size(),
+               report::fit_for_script(report::gather(job)));
+  std::ofstream file(out, std::ios::binary);
+  file << page << std::flush;
+  if (!file) throw Error("cannot write {}: {}", out, std::strerror(errno));
+  print_line(fmt::format("wrote {} ({})", out, bytes_text(page.size())));
+}
+
+}  // namespace bellows::cli
