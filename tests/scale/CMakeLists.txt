@@ -1,0 +1,12 @@
+find_package(nlohmann_json REQUIRED)
+
+add_library(bellows_stories STATIC director.cpp meter.cpp story.cpp)
+target_link_libraries(bellows_stories PUBLIC bellows_simulator nlohmann_json::nlohmann_json)
+
+add_executable(bellows-story main.cpp)
+target_link_libraries(bellows-story bellows_stories)
+
+add_executable(scale_test scale_test.cpp)
+target_link_libraries(scale_test bellows_stories GTest::gtest_main)
+add_test(NAME scale COMMAND scale_test)
+set_tests_properties(scale PROPERTIES LABELS slow)

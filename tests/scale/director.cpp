@@ -1,0 +1,193 @@
+#include "scale/director.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace bellows::sim {
+namespace {
+
+constexpr Seconds kWithin = 120;
+constexpr Seconds kLongestAct = 400;
+/// The first node has this long to become the coordinator, so that the coordinator is a timed one.
+constexpr Seconds kHeadStart = 0.1;
+
+}  // namespace
+
+Director::Director(Cluster& cluster, const Story& story)
+    : cluster_(cluster), story_(story), meter_(cluster), client_(cluster, false) {
+  cluster.add(*this);
+  cluster.start(cluster.machines()[next_machine_++]);
+  while (std::cmp_less(next_machine_, story.nodes)) {
+    cluster.timeline().after(
+        kHeadStart + cluster.random().unit(),
+        [&cluster, index = next_machine_++] { cluster.start(cluster.machines()[index]); });
+  }
+}
+
+// ---- Acting.
+
+void Director::begin(const Act& act, const Superstep& before) {
+  resting_ = false;
+  const Seconds now = cluster_.now();
+  scene_ = Scene{.began_at = now,
+                 .cues_end_at = now + std::max(act.over_s, act.crash_after_s) + 1,
+                 .before = before};
+  grant(act);
+  signal(act);
+  if (act.crash_after_s >= 0) cluster_.timeline().after(act.crash_after_s, [this] { crash(); });
+  if (act.release > 0) {
+    wire::Request request;
+    request.mutable_release()->set_any(act.release);
+    request.mutable_release()->set_within_s(kWithin);
+    cluster_.timeline().after(0, [this, request] { client_.ask(request); });
+  }
+  cluster_.timeline().after(kLongestAct, [this, act = next_act_] {
+    if (!resting_ && act == next_act_) cluster_.fail("story: act {} never came to rest", act);
+  });
+}
+
+void Director::grant(const Act& act) {
+  for (int i = 0; i < act.grant; ++i) {
+    Machine& machine = cluster_.machines()[next_machine_++];
+    cluster_.timeline().after(cluster_.random().uniform(0, act.over_s), [this, &machine] {
+      cluster_.start(machine);
+      scene_->newcomers.push_back(machine.process);
+    });
+  }
+}
+
+void Director::signal(const Act& act) {
+  auto victims = cluster_.alive();
+  cluster_.random().shuffle(victims);
+  victims.resize(act.sigterm);
+  for (Process* victim : victims) {
+    cluster_.timeline().after(cluster_.random().uniform(0, act.over_s),
+                              [victim] { victim->demand_release(kWithin); });
+  }
+}
+
+void Director::crash() {
+  // Those who stay come next after the coordinator.
+  cluster_.process(cluster_.record().members(1).info().id()).crash();
+  scene_->crashed_at = cluster_.now();
+}
+
+// ---- Timing.
+
+void Director::on_event(const wire::Event& event) {
+  const std::string& kind = event.event();
+  if (story_.verbose && !event.has_node()) {
+    fmt::print(stderr, "{:9.3f} {}\n", cluster_.now(), event.ShortDebugString());
+  }
+  if (kind == "started") figures_["start"]["stepping_s"] = cluster_.now();
+  if (kind == "step") step_ended(event);
+  if (kind == "rollback") last_end_.reset();
+  if (!scene_) return;
+
+  auto& figures = scene_->figures;
+  const auto count = [&](const char* name) { figures[name] = figures[name].get<int>() + 1; };
+  if (kind == "resize_begin") count("resizes");
+  if (kind == "resize_abort") count("aborts");
+  if (kind == "switch") cluster_.timeline().after(0, [this] { note_newcomers_in_use(); });
+  if (kind != "rollback") return;
+  count("rollbacks");
+  figures["recovery_s"] = cluster_.now() - scene_->crashed_at;
+}
+
+void Director::note_newcomers_in_use() {
+  std::erase_if(scene_->newcomers, [&](const Process* process) {
+    if (!process->alive()) return true;
+    if (process->gauges().tiles == 0) return false;
+    auto& figures = scene_->figures;
+    figures["in_use_s"] =
+        std::max(figures.value("in_use_s", 0.0), cluster_.now() - process->started_at());
+    return true;
+  });
+}
+
+void Director::on_reply(const wire::Request& /*asked*/, const wire::Reply& reply,
+                        Seconds /*asked_at*/) {
+  scene_->figures["estimate_s"] = reply.estimate_s();
+}
+
+void Director::on_exit(const Process& process, const protocol::Outcome& outcome) {
+  if (outcome.kind != protocol::Outcome::Kind::kDone) {
+    cluster_.fail("story: {} stopped, as {}", process.machine().name, outcome.why);
+  }
+  if (!resting_) scene_->releases.push_back(cluster_.now() - scene_->began_at);
+}
+
+void Director::step_ended(const wire::Event& event) {
+  const auto last_end = std::exchange(last_end_, event.t());
+  if (event.step() == 1 && !scene_) figures_["start"].update(meter_.take());
+  if (!last_end || cluster_.scenario().workload.has_end()) return;
+
+  const Superstep step{event.t() - *last_end, event.nodes()};
+  (resting_ ? rest_ : scene_->steps).push_back(step);
+  if (!resting_ && is_at_rest(event)) end_scene();
+  if (std::ssize(rest_) == story_.rest_steps) end_rest();
+}
+
+bool Director::is_at_rest(const wire::Event& step) const {
+  const auto& record = cluster_.record();
+  const auto is_settled = [](const auto& member) {
+    return member.working() && !member.has_deadline();
+  };
+  // After a recovery, the load is balanced only once a few supersteps have measured it.
+  const bool is_even =
+      scene_->crashed_at == 0 || scene_->figures["resizes"] > 0 || scene_->steps.size() > 3;
+  return cluster_.now() > scene_->cues_end_at && !client_.waiting() && is_even &&
+         record.state() == wire::RUNNING && record.resizes().empty() &&
+         step.layout() == record.layout().number() &&
+         std::ssize(cluster_.alive()) == record.members_size() &&
+         std::ranges::all_of(record.members(), is_settled);
+}
+
+void Director::end_scene() {
+  resting_ = true;
+  auto& figures = scene_->figures;
+  figures.update(meter_.take());
+  figures["took_s"] = cluster_.now() - scene_->began_at;
+  const auto& releases = scene_->releases;
+  if (releases.empty()) return;
+  figures["release_s"] = releases.back();
+  figures["release_mean_s"] =
+      std::reduce(releases.begin(), releases.end()) / static_cast<double>(releases.size());
+}
+
+void Director::end_rest() {
+  std::ranges::sort(rest_, {}, &Superstep::took);
+  const Superstep usual = rest_[rest_.size() / 2];
+  auto costs = meter_.take(story_.rest_steps);
+  costs["superstep_s"] = usual.took;
+  costs["nodes"] = usual.nodes;
+  rest_.clear();
+  if (scene_) {
+    judge_stalls(usual);
+    scene_->figures["rest"] = costs;
+    figures_["acts"].push_back(scene_->figures);
+  } else {
+    figures_["rest"] = costs;
+  }
+  if (next_act_ < story_.acts.size()) return begin(story_.acts[next_act_++], usual);
+  cluster_.scenario().workload.end_soon();
+}
+
+/// A size at which the job never rested is taken to be as efficient as the one before the act.
+void Director::judge_stalls(const Superstep& after) {
+  const Superstep& before = scene_->before;
+  Seconds longest = 0;
+  Seconds strict = 0;
+  Seconds last_baseline = before.took;
+  for (const Superstep& step : scene_->steps) {
+    const Seconds baseline =
+        step.nodes == after.nodes ? after.took : before.took * before.nodes / step.nodes;
+    longest = std::max(longest, step.took);
+    strict = std::max(strict, step.took - std::max(baseline, last_baseline));
+    last_baseline = baseline;
+  }
+  scene_->figures["stall_s"] = std::max(0.0, longest - std::max(before.took, after.took));
+  scene_->figures["strict_stall_s"] = strict;
+}
+
+}  // namespace bellows::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <vector>
+
+#include "scale/meter.hpp"
+#include "scale/story.hpp"
+#include "sim/actors/client.hpp"
+
+namespace bellows::sim {
+
+/// Plays a story's acts, with a rest before and after each, and times them.
+class Director : public Watcher {
+ public:
+  Director(Cluster& cluster, const Story& story);
+
+  const nlohmann::json& figures() const { return figures_; }
+
+  void on_event(const wire::Event& event) override;
+  void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds asked_at) override;
+  void on_exit(const Process& process, const protocol::Outcome& outcome) override;
+
+ private:
+  struct Superstep {
+    Seconds took = 0;
+    std::uint32_t nodes = 0;
+  };
+  /// The act under way, or the one before this rest.
+  struct Scene {
+    Seconds began_at = 0;
+    Seconds cues_end_at = 0;
+    Seconds crashed_at = 0;
+    Superstep before;  ///< The median at rest.
+    std::vector<Superstep> steps;
+    std::vector<Seconds> releases;
+    std::vector<Process*> newcomers;  ///< Those that own nothing yet.
+    nlohmann::json figures = {{"resizes", 0}, {"aborts", 0}, {"rollbacks", 0}};
+  };
+
+  void begin(const Act& act, const Superstep& before);
+  void grant(const Act& act);
+  void signal(const Act& act);
+  void crash();
+  void step_ended(const wire::Event& event);
+  void note_newcomers_in_use();
+  bool is_at_rest(const wire::Event& step) const;
+  void end_scene();
+  void end_rest();
+  void judge_stalls(const Superstep& after);
+
+  Cluster& cluster_;
+  const Story& story_;
+  Meter meter_;
+  Client client_;
+  nlohmann::json figures_;
+
+  std::size_t next_act_ = 0;
+  std::size_t next_machine_ = 0;
+  std::optional<Scene> scene_;
+  bool resting_ = true;
+  std::vector<Superstep> rest_;
+  std::optional<Seconds> last_end_;
+};
+
+}  // namespace bellows::sim

@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "scale/story.hpp"
+
+namespace bellows::sim {
+namespace {
+
+/// Each node has the same share, whatever their number.
+nlohmann::json play_on(int nodes, std::vector<Act> acts) {
+  constexpr int kTilesPerNode = 27;
+  auto figures = play({.nodes = nodes,
+                       .tiles = static_cast<TileId>(nodes * kTilesPerNode),
+                       .state_bytes = nodes * 6e12 / 256,
+                       .rest_steps = acts.empty() ? 8 : 3,
+                       .acts = std::move(acts)});
+  EXPECT_EQ(figures["failure"], "");
+  return figures;
+}
+
+TEST(Scale, NoCostOfASuperstepGrowsFasterThanTheLogarithmOfTheNodeCount) {
+  // The fewest at which some node has both a parent and a full set of children.
+  constexpr int kFew = 27;
+  const auto few = play_on(kFew, {})["rest"];
+  for (const int nodes : {216, 1000}) {
+    const auto many = play_on(nodes, {})["rest"];
+    for (const char* cost : {"messages", "control_messages", "control_bytes", "ledger_requests",
+                             "reduction_s", "barrier_s"}) {
+      EXPECT_GT(few[cost].get<double>(), 0) << cost;
+      EXPECT_LE(many[cost].get<double>(),
+                few[cost].get<double>() * std::log(nodes) / std::log(kFew))
+          << cost << " on " << nodes << " nodes";
+    }
+  }
+}
+
+TEST(Scale, HundredsOfNodesInOneSecondMakeFewResizesAndNoStall) {
+  const auto figures = play_on(300, {{.grant = 300, .over_s = 1}, {.sigterm = 300, .over_s = 1}});
+  ASSERT_EQ(figures["acts"].size(), 2);
+  for (const auto& act : figures["acts"]) {
+    EXPECT_LE(act["resizes"], 2);
+    EXPECT_EQ(act["rollbacks"], 0);
+    EXPECT_LT(act["stall_s"], 0.5);
+  }
+  EXPECT_EQ(figures["acts"][0]["rest"]["nodes"], 600);
+  EXPECT_EQ(figures["acts"][1]["rest"]["nodes"], 300);
+  EXPECT_LT(figures["acts"][1]["release_s"], 120);
+}
+
+}  // namespace
+}  // namespace bellows::sim

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "sim/scenario.hpp"
+
+namespace bellows::sim {
+
+/// One thing that happens to a job at rest. The next waits until it is at rest again.
+struct Act {
+  int grant = 0;
+  int release = 0;             ///< The job chooses which.
+  int sigterm = 0;             ///< Drawn at random.
+  Seconds over_s = 0;          ///< Grants and signals are spread over this long.
+  Seconds crash_after_s = -1;  ///< A working node is killed, unless this is negative.
+};
+
+/// A job on a modelled site, and what happens to it. The defaults are the assumed hardware.
+struct Story {
+  int nodes = 256;
+  TileId tiles = 25'600;
+  double state_bytes = 6e12;
+  Seconds superstep_s = 4;  ///< On the first nodes.
+  double link_mbit = 25'000;
+  Seconds latency_s = 5e-5;
+  Seconds plan_s = 0.5;
+  int rest_steps = 5;  ///< Before the first act, and after each.
+  std::vector<Act> acts;
+  bool verbose = false;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, sigterm, over_s, crash_after_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
+                                                link_mbit, latency_s, plan_s, rest_steps, acts,
+                                                verbose)
+
+/// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that
+/// docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was lost.
+nlohmann::json play(const Story& story);
+
+}  // namespace bellows::sim
