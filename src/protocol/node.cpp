@@ -157,11 +157,10 @@ void Node::Parts::follow_view() {
     return leave(record);
   }
   if (previous) {
-    for (const auto& member : previous->record().members()) {
-      const NodeId node = member.info().id();
-      const bool is_lost = context_.view().member(node) == nullptr &&
-                           why_departed(record, node) != wire::Departure::RELEASED;
-      if (is_lost) context_.world().disconnect(node);
+    for (const auto& departure : record.departures()) {
+      const bool is_lost = departure.why() != wire::Departure::RELEASED &&
+                           previous->member(departure.id()) != nullptr;
+      if (is_lost) context_.world().disconnect(departure.id());
     }
   }
   if (!previous || previous->record().term() != record.term()) election_.reset();

@@ -33,6 +33,7 @@ nlohmann::json Meter::take(double per) {
           {"control_bytes", most(costs.loads, &Load::control_bytes) / per},
           {"ledger_requests", costs.ledger_requests / per},
           {"connections", costs.connections},
+          {"connections_after", cluster_.network().most_open_connections()},
           {"record_bytes", costs.record_bytes},
           {"news_bytes", costs.news_bytes},
           {"reduction_s", median(costs.reductions)},

@@ -41,7 +41,7 @@ Fabric make_fabric(const Story& story, const grid::Engine& engine) {
 }
 
 Scenario make_scenario(const Story& story) {
-  constexpr double kCopyBytesPerS = 5e9;
+  constexpr double kCopyBytesPerS = 20e9;  // The one simulated thread stands for all of a node's.
   Scenario scenario{.workload = Workload(story.tiles), .machines = make_machines(story)};
   const TileId tiles = scenario.workload.engine().tiling().tile_count();
   scenario.settings.set_job_id("simulated");

@@ -154,7 +154,10 @@ void Coordinator::read_reports() {
       recovery_.begin(seeding.mismatch());
     }
     office_.file(std::move(report));
-    office_.needs_review = true;
+    // Reports come in proportion to the members, and a review looks at them all.
+    constexpr Seconds kGapPerMember = 2e-5;
+    next_review_ =
+        std::min(next_review_, reviewed_at_ + kGapPerMember * office_.draft().members_size());
   }
 }
 
@@ -213,6 +216,7 @@ void Coordinator::step() {
 /// The rest looks at every member, so it is done only when something has changed, or time passed.
 void Coordinator::review() {
   if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
+  reviewed_at_ = context_.now();
   for (const NodeId node : recovery_.overdue()) detector_.probe(node);
   detector_.review();
   recovery_.review();

@@ -71,6 +71,7 @@ class Coordinator {
   Desk desk_;
   Stage stage_ = Stage::kOpening;
   bool has_published_ = false;
+  Seconds reviewed_at_ = 0;
   Seconds next_review_ = 0;
 };
 

@@ -153,8 +153,24 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
     layout->set_number(office_.next_layout_number());
     *office_.scribe.edit().mutable_layout() = std::move(*layout);
     *office_.scribe.edit().mutable_restore() = restore;
+    if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();
   };
   tasks_.run(Pool::kPlan, "plan", {}, std::move(work), done);
+}
+
+/// Those who came after the save have no tiles now. As newcomers they get some in the next wave; as
+/// working members they would have to wait until no more arrive.
+void Recovery::discharge_the_empty_handed() {
+  auto& record = office_.scribe.edit();
+  const auto is_of_save = [&](const wire::Inventory::Save& save) {
+    return save.step() == record.restore().cursor().step() && !save.tiles().empty();
+  };
+  for (auto& member : *record.mutable_members()) {
+    const NodeId node = member.info().id();
+    if (node == office_.context.self() || takes_part(record.layout(), node)) continue;
+    if (std::ranges::none_of(office_.report_of(node).inventory().saves(), is_of_save))
+      member.set_working(false);
+  }
 }
 
 void Recovery::restore_from_memory(Situation situation, Save save) {

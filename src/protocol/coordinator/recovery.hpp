@@ -42,6 +42,7 @@ class Recovery {
   bool enlist_everyone();
   void check_restore();
   std::optional<Save> find_save(const Situation& situation) const;
+  void discharge_the_empty_handed();
   void restore_from_memory(Situation situation, Save save);
   void restore_from_disk();
   void restore_from_start();

@@ -47,6 +47,7 @@ class Scribe {
   bool is_ledger_away() const { return away_; }
 
  private:
+  bool is_worth_writing();
   void begin_write();
   void write();
   void audit();
@@ -69,6 +70,7 @@ class Scribe {
   bool busy_ = false;
   bool away_ = false;
   bool deposed_ = false;
+  Seconds began_writing_at_ = -kNever;
   Seconds next_try_ = 0;
   Seconds next_audit_ = 0;
 };

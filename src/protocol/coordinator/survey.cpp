@@ -42,7 +42,7 @@ wire::Layout make_layout(const Situation& situation, const plan::Assignment& own
   return layout;
 }
 
-Survey::Survey(Office& office) : office_(office), model_(office.context.engine().tiling()) {
+Survey::Survey(Office& office) : office_(office), prices_(office.context) {
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     bytes_.push_back(office.context.engine().packed_bytes(tile));
     live_bytes_.push_back(office.context.engine().live_bytes(tile));
@@ -54,7 +54,7 @@ Situation Survey::situation() const {
 }
 
 Situation Survey::situation(const std::function<bool(const wire::Member&)>& counts) const {
-  Situation situation{{office_.context.engine().tiling(), model_.work(), bytes_, live_bytes_}};
+  Situation situation{{office_.context.engine().tiling(), prices_.work(), bytes_, live_bytes_}};
   auto& problem = situation.problem;
   problem.keep_across_racks = !office_.context.settings().saves_within_rack();
   std::map<std::string, std::uint32_t> hosts;
@@ -66,7 +66,7 @@ Situation Survey::situation(const std::function<bool(const wire::Member&)>& coun
     node.threads = std::max(1U, info.threads());
     const auto handicap = handicaps_.find(info.id());
     node.speed =
-        node.threads * (handicap != handicaps_.end() ? handicap->second : model_.speed(info.id()));
+        node.threads * (handicap != handicaps_.end() ? handicap->second : prices_.speed(info.id()));
     node.capacity_bytes = capacity_of(info.memory_bytes());
     node.host = number_of(hosts, info.host());
     node.rack = number_of(racks, info.rack());
@@ -89,11 +89,16 @@ void Survey::step_ended(const wire::StepTally& tally) {
   const Seconds mean = tally.busy_sum_s() / layout->nodes_size();
   const bool looks_uneven = tally.busy_max_s() > 1.06 * mean + 0.01;
   const Seconds age = office_.context.now() - census_at_;
-  const bool is_stale = age > 60 || (looks_uneven && age > 2 && tally.step() >= census_step_ + 4);
+  // A census brings every tile's cost to this node, so a large job takes them less often.
+  constexpr double kLargeJob = 256;
+  const double spacing = std::max(1.0, layout->nodes_size() / kLargeJob);
+  const auto steps = static_cast<double>(tally.step()) - static_cast<double>(census_step_);
+  const bool is_stale = age > 60 * spacing || (looks_uneven && age > 2 && steps >= 4 * spacing);
   if (layout->number() != census_layout_ || is_stale) take_census();
 }
 
 void Survey::take_census() {
+  prices_.learn([] {});  // From the last one, if it was never complete.
   const auto& cursor = office_.order().cursor();
   census_layout_ = cursor.layout();
   census_step_ = cursor.step();
@@ -102,7 +107,7 @@ void Survey::take_census() {
   office_.edit_order().set_census(office_.next_id());
   std::erase_if(answered_, [&](const auto& entry) {
     if (office_.context.view().member(entry.first) != nullptr) return false;
-    model_.forget(entry.first);
+
     busy_.erase(entry.first);
     return true;
   });
@@ -117,11 +122,14 @@ void Survey::observe(NodeId node, const wire::Costs& costs) {
       std::ranges::all_of(costs.tiles(), [&](TileId tile) { return tile < bytes_.size(); });
   if (!is_sound || awaited_ == 0 || costs.census() != office_.order().census()) return;
   if (std::exchange(answered_[node], costs.census()) == costs.census()) return;
-  model_.observe(node, {costs.tiles().data(), costs.tiles().data() + costs.tiles_size()},
-                 {costs.seconds().data(), costs.seconds().data() + costs.seconds_size()});
+  prices_.observe(node, costs);
   busy_[node] = std::accumulate(costs.seconds().begin(), costs.seconds().end(), 0.0);
   handicaps_.erase(node);
-  if (--awaited_ == 0) ++censuses_;
+  if (--awaited_ > 0) return;
+  prices_.learn([this] {
+    ++censuses_;
+    office_.needs_review = true;
+  });
 }
 
 void Survey::advance() {
@@ -135,11 +143,13 @@ void Survey::advance() {
 
 bool Survey::is_informed() const {
   constexpr Seconds kPatience = 0.3;
-  return censuses_ > 0 || awaited_ == 0 || office_.context.due(census_at_ + kPatience);
+  if (censuses_ > 0) return true;
+  return !prices_.is_learning() && (awaited_ == 0 || office_.context.due(census_at_ + kPatience));
 }
 
 bool Survey::is_current() const {
-  return awaited_ == 0 && census_layout_ == office_.draft().layout().number();
+  return awaited_ == 0 && !prices_.is_learning() &&
+         census_layout_ == office_.draft().layout().number();
 }
 
 Seconds Survey::busy_s(NodeId node) const {

@@ -4,9 +4,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "plan/cost_model.hpp"
 #include "plan/problem.hpp"
 #include "protocol/coordinator/office.hpp"
+#include "protocol/coordinator/prices.hpp"
 
 namespace bellows::protocol {
 
@@ -54,7 +54,7 @@ class Survey {
   void take_census();
 
   Office& office_;
-  plan::CostModel model_;
+  Prices prices_;
   std::vector<std::uint64_t> bytes_;
   std::vector<std::uint64_t> live_bytes_;
   std::map<NodeId, double> handicaps_;

@@ -74,6 +74,7 @@ class Context {
   /// What this node has to tell the coordinator. Editing it sends it.
   const wire::Report& report() const { return report_; }
   wire::Report& edit_report();
+  void drop_reported_costs() { report_.clear_costs(); }
 
   wire::Traffic& sent() { return sent_; }
   std::uint64_t unique_number() { return ++last_number_; }

@@ -49,6 +49,10 @@ void Election::look_up() {
     return Files{store::read_head(*disk), store::read_final_status(*disk)};
   };
   tasks_.run(Pool::kHistory, "look up", {}, read_files, [this](Result<Files> files) {
+    // Hundreds may join at once. The history names the coordinator, and is usually right.
+    const bool tries_without_ledger = is_joining() && highest_term_ == 0 && files.value &&
+                                      files.value->head && !files.value->final_status;
+    if (tries_without_ledger) return found(std::nullopt, *files.value);
     context_.world().read_ledger(tasks_.guard([this, files = files.value.value_or(Files{})](
                                                   auto entry) { found(std::move(entry), files); }));
   });

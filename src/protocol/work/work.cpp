@@ -295,6 +295,10 @@ bool Work::should_wait_for_shadows() {
 // ---- Telling the coordinator.
 
 void Work::report_costs() {
+  // They have arrived by now, and would otherwise ride on every later report.
+  constexpr Seconds kDelivery = 2;
+  if (context_.report().has_costs() && context_.now() > costs_reported_at_ + kDelivery)
+    context_.drop_reported_costs();
   if (context_.order().census() == census_ || owned_.empty() || !context_.is_stepping()) return;
   const auto is_measured = [&](TileId tile) {
     const auto* replica = replicas_.find(tile);
@@ -302,6 +306,7 @@ void Work::report_costs() {
   };
   if (!share_.tally() && !std::ranges::all_of(owned_, is_measured)) return;
   census_ = context_.order().census();
+  costs_reported_at_ = context_.now();
   wire::Costs costs;
   costs.set_census(census_);
   costs.set_layout(layout_->number());

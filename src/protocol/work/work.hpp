@@ -83,6 +83,7 @@ class Work : private Replicas::Rules {
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t prepared_for_ = 0;
   std::uint64_t census_ = 0;
+  Seconds costs_reported_at_ = 0;
   std::optional<wire::Tally> told_;
 };
 

@@ -1,0 +1,45 @@
+#include "protocol/coordinator/prices.hpp"
+
+#include <utility>
+
+namespace bellows::protocol {
+
+Prices::Prices(Context& context)
+    : context_(context),
+      tasks_(context.world()),
+      model_(std::make_shared<plan::CostModel>(context.engine().tiling())),
+      learned_{model_->work()} {}
+
+void Prices::learn(std::function<void()> done) {
+  if (observed_.empty()) return done();
+  if (learning_) return void(next_ = std::move(done));
+  learning_ = true;
+  auto work = [model = model_, view = context_.shared_view(), speeds = learned_.speeds,
+               observed = std::exchange(observed_, {})]() mutable {
+    std::erase_if(speeds, [&](const auto& entry) {
+      if (view->member(entry.first) != nullptr) return false;
+      model->forget(entry.first);
+      return true;
+    });
+    for (const auto& [node, costs] : observed) {
+      model->observe(node, {costs.tiles().data(), costs.tiles().data() + costs.tiles_size()},
+                     {costs.seconds().data(), costs.seconds().data() + costs.seconds_size()});
+      speeds.try_emplace(node);
+    }
+    for (auto& [node, speed] : speeds) speed = model->speed(node);
+    return Learned{model->work(), std::move(speeds)};
+  };
+  tasks_.run(Pool::kPlan, "learn costs", {}, std::move(work), [this, done](auto learned) {
+    learning_ = false;
+    learned_ = std::move(learned.value.value());
+    done();
+    if (next_) learn(std::exchange(next_, nullptr));
+  });
+}
+
+double Prices::speed(NodeId node) const {
+  const auto found = learned_.speeds.find(node);
+  return found == learned_.speeds.end() ? 1 : found->second;
+}
+
+}  // namespace bellows::protocol
