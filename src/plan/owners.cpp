@@ -97,6 +97,41 @@ void employ_idle_nodes(Draft& draft) {
   }
 }
 
+/// A node's threads take its tiles in rounds, and those that have none in the last still wait for
+/// it.
+Seconds time_in_rounds(const Node& node, double work, double tiles) {
+  return tiles == 0 ? 0
+                    : work * (std::ceil(tiles / node.threads) * node.threads / tiles) / node.speed;
+}
+
+/// One tile more than a node has threads for costs it a whole round. While that is what makes the
+/// slowest node slow, the tile goes to a node with a thread to spare.
+void trim_last_rounds(Draft& draft) {
+  const Problem& problem = draft.problem();
+  std::vector<double> tiles(draft.node_count());
+  for (const NodeIndex owner : draft.owners()) ++tiles[owner];
+  const auto nodes = std::views::iota(NodeIndex{0}, draft.node_count());
+  const auto time = [&](NodeIndex node, double more_work = 0, double more_tiles = 0) {
+    return time_in_rounds(problem.nodes[node], draft.load(node) + more_work,
+                          tiles[node] + more_tiles);
+  };
+  for (NodeIndex moves = 0; moves < 2 * draft.node_count(); ++moves) {
+    const NodeIndex slowest = std::ranges::max(nodes, {}, time);
+    if (problem.nodes[slowest].threads == 1 || draft.movable(slowest).empty()) return;
+    const auto work = [&](TileId tile) { return draft.work()[tile]; };
+    const TileId tile = std::ranges::min(draft.movable(slowest), {}, work);
+    const auto time_with_it = [&](NodeIndex node) {
+      const bool can = draft.accepts(node, tile) && draft.has_room(node, problem.live_bytes[tile]);
+      return can ? time(node, work(tile), 1) : std::numeric_limits<Seconds>::infinity();
+    };
+    const NodeIndex taker = std::ranges::min(nodes, {}, time_with_it);
+    if (time_with_it(taker) > 0.9 * time(slowest)) return;
+    draft.assign(tile, taker);
+    --tiles[slowest];
+    ++tiles[taker];
+  }
+}
+
 std::optional<Assignment> balance(const Problem& problem) {
   Draft draft(problem);
   const bool even = is_even(problem);
@@ -108,6 +143,7 @@ std::optional<Assignment> balance(const Problem& problem) {
     level(draft, even ? kAllowance * needed_bytes : std::numeric_limits<double>::max());
   }
   if (!fits_memory(problem, draft.owners())) return std::nullopt;
+  trim_last_rounds(draft);
   employ_idle_nodes(draft);
   return draft.owners();
 }
@@ -128,12 +164,17 @@ std::optional<Assignment> choose_owners(const Problem& problem) {
 
 Seconds step_time(const Problem& problem, const Assignment& owners) {
   std::vector<double> work(problem.nodes.size());
+  std::vector<double> tiles(problem.nodes.size());
   Seconds slowest = 0;
   for (TileId tile = 0; tile < owners.size(); ++tile) {
     if (owners[tile] == kNobody) continue;
     const Node& node = problem.nodes[owners[tile]];
-    const double sum = work[owners[tile]] += problem.work[tile];
-    slowest = std::max(slowest, std::max(sum, problem.work[tile] * node.threads) / node.speed);
+    work[owners[tile]] += problem.work[tile];
+    ++tiles[owners[tile]];
+    slowest = std::max(slowest, problem.work[tile] * node.threads / node.speed);
+  }
+  for (std::size_t index = 0; index < work.size(); ++index) {
+    slowest = std::max(slowest, time_in_rounds(problem.nodes[index], work[index], tiles[index]));
   }
   return slowest;
 }

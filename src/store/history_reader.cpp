@@ -83,6 +83,20 @@ Summary summarise(Disk& job) {
   return tip ? tip->summary : Summary{};
 }
 
+std::set<std::uint64_t> open_resizes(Disk& job) {
+  std::set<std::uint64_t> open;
+  HistoryReader(job).read_new([&](std::string_view line) {
+    const auto event = line.find("resize_") == line.npos ? std::nullopt : parse_event(line);
+    if (!event || !event->has_resize()) return;
+    if (event->event() == "resize_begin") {
+      open.insert(event->resize());
+    } else {
+      open.erase(event->resize());
+    }
+  });
+  return open;
+}
+
 std::vector<std::uint64_t> list_layouts(Disk& job) {
   std::vector<std::uint64_t> layouts;
   for (const std::string& name : job.list(kLayoutFolder)) {

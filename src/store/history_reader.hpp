@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,9 @@ class HistoryReader {
 
 /// Of all that a reader would give now. It reads only the history's end.
 Summary summarise(Disk& job);
+
+/// The resizes that have begun and not ended. It reads the whole history.
+std::set<std::uint64_t> open_resizes(Disk& job);
 
 /// The numbers of the layouts that were kept, ascending.
 std::vector<std::uint64_t> list_layouts(Disk& job);

@@ -1,6 +1,7 @@
 #include "protocol/coordinator/chronicle.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "store/history_reader.hpp"
@@ -19,6 +20,7 @@ constexpr std::size_t kMaxEntrustedOutputBytes = 256 << 10;
 Chronicle::Chronicle(Context& context, const wire::Record& record)
     : context_(context),
       term_(record.term()),
+      first_version_(record.version()),
       tasks_(context.world()),
       bequeathed_(record.events().begin(), record.events().end()),
       unsynced_(bequeathed_),
@@ -103,15 +105,16 @@ void Chronicle::open() {
   busy_ = true;
   const store::Head head{term_, {context_.self(), context_.config().info.address()}};
   // A full disk can still be read.
-  const auto summary = std::make_shared<store::Summary>();
-  const auto work = [head, summary, disk = context_.config().job_disk] {
-    *summary = store::summarise(*disk);
+  const auto past = std::make_shared<std::pair<store::Summary, std::set<std::uint64_t>>>();
+  const auto work = [head, past, version = first_version_, disk = context_.config().job_disk] {
+    past->first = store::summarise(*disk);
+    if (past->first.version >= version) past->second = store::open_resizes(*disk);
     return std::shared_ptr(store::open_history(disk, head));
   };
-  tasks_.run(Pool::kHistory, "open history", {}, work, [this, summary](auto writer) {
+  tasks_.run(Pool::kHistory, "open history", {}, work, [this, past](auto writer) {
     busy_ = false;
     tried_ = true;
-    inherited_ = *summary;
+    std::tie(inherited_, forgotten_resizes_) = *past;
     if (!writer.value) return failed(writer.error);
     writer_ = std::move(*writer.value);
     deposed_ = writer_ == nullptr;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,8 @@ class Chronicle {
   bool is_deposed() const { return deposed_; }
   /// What earlier coordinators logged; nothing if their files could not be read.
   const store::Summary& inherited() const { return inherited_; }
+  /// If the history has gone further than the record, the resizes that it leaves open.
+  const std::set<std::uint64_t>& forgotten_resizes() const { return forgotten_resizes_; }
 
  private:
   struct Waiter {
@@ -61,9 +64,11 @@ class Chronicle {
 
   Context& context_;
   const std::uint64_t term_;
+  const std::uint64_t first_version_;
   Tasks tasks_;
   std::shared_ptr<store::HistoryWriter> writer_;
   store::Summary inherited_;
+  std::set<std::uint64_t> forgotten_resizes_;
   std::optional<Step> last_step_;
   std::vector<wire::Event> bequeathed_;
   std::vector<wire::Event> pending_;

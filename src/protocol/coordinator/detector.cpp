@@ -27,8 +27,7 @@ void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
       open(is_self ? accuser : node,
            has_waited && !is_self ? kProbePatience : office_.context.failure_timeout());
   if (sign == wire::Suspicion::QUIET || suspicion.era() != draft.era()) return;
-  auto& worst = open_case.accusers[is_self ? node : accuser];
-  worst = std::max(worst, sign);
+  open_case.accusers[is_self ? node : accuser] = sign;
   open_case.era = draft.era();
 }
 
@@ -44,6 +43,7 @@ Detector::Case& Detector::open(NodeId node, Seconds patience) {
 }
 
 void Detector::review() {
+  if (office_.scribe.is_ledger_away()) ledger_away_at_ = office_.context.now();
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
@@ -61,7 +61,7 @@ bool Detector::review(NodeId node, Case& open_case) {
   if (contacts_.answered_at(node) > open_case.opened_at) {
     if (open_case.era != office_.draft().era()) return true;
     for (const auto& [accuser, sign] : open_case.accusers) {
-      bad_links_.push_back({accuser, node, context.now(), sign != wire::Suspicion::RESET});
+      note({accuser, node, context.now(), sign != wire::Suspicion::RESET});
     }
     return true;
   }
@@ -76,6 +76,14 @@ bool Detector::review(NodeId node, Case& open_case) {
   return true;
 }
 
+/// Accusations are repeated, and the last is the best informed.
+void Detector::note(const Link& link) {
+  const auto known = std::ranges::find_if(
+      bad_links_, [&](const Link& other) { return other.a == link.a && other.b == link.b; });
+  if (known == bad_links_.end()) return bad_links_.push_back(link);
+  known->timed_out = link.timed_out;
+}
+
 bool Detector::may_convict(NodeId node, Case& open_case) {
   auto& context = office_.context;
   if (!context.due(open_case.verdict_at - kProbePatience)) return false;
@@ -85,10 +93,12 @@ bool Detector::may_convict(NodeId node, Case& open_case) {
     open_case.sample = sample_for(node);
   }
   if (!context.due(open_case.sampled_at + kProbePatience)) return false;
-  // If we are the ones who are cut off, the others will have replaced us by then.
+  // If we are the ones who are cut off, the others will have replaced us by then. They may not
+  // know of a coordinator that has only just joined, so it waits longer.
+  const Seconds since = std::max({open_case.opened_at, contacts_.running_since(), ledger_away_at_});
+  const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
   const bool has_waited_for_rival =
-      context.now() >=
-      std::max(open_case.opened_at, contacts_.running_since()) + context.failure_timeout() + 3;
+      context.now() >= since + timeouts * context.failure_timeout() + 3;
   if (has_waited_for_rival || contacts_.is_in_touch(*open_case.sample, open_case.sampled_at)) {
     return true;
   }
@@ -139,7 +149,7 @@ void Detector::judge_links() {
     if (a == nullptr || b == nullptr) continue;
     const auto resets = std::ranges::count_if(earlier, [&](const Link& past) {
       return std::minmax(past.a, past.b) == std::minmax(link.a, link.b) &&
-             past.at > now - office_.context.failure_timeout();
+             past.at > now - 5 * office_.context.failure_timeout();
     });
     constexpr int kMaxResets = 3;
     if (a->working() && b->working() && !link.timed_out && resets < kMaxResets) {

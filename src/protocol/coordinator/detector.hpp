@@ -48,6 +48,7 @@ class Detector {
   Case& open(NodeId node, Seconds patience);
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
+  void note(const Link& link);
   bool may_convict(NodeId node, Case& open_case);
   std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
   std::vector<NodeId> sample_for(NodeId node);
@@ -60,6 +61,7 @@ class Detector {
   Contacts& contacts_;
   Recovery& recovery_;
   Checkpointer& checkpointer_;
+  Seconds ledger_away_at_ = -kNever;
   std::map<NodeId, Case> cases_;
   std::vector<Link> bad_links_;  ///< Between nodes that both answer, and not yet dealt with.
   std::deque<Link> past_links_;

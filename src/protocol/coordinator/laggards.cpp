@@ -21,7 +21,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     unready.push_back(node);
     if (view.is_working(node) || !is_current || !seeding.seeded()) continue;
     const Seconds waited = now - progress.seeded_at.try_emplace(node, now).first->second;
-    if (auto slow = review_seeded(node, seeding, waited)) why = slow;
+    if (auto slow = review_seeded(resize, node, waited)) why = slow;
   }
   if (why) return why;
 
@@ -38,13 +38,39 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
   return why;
 }
 
-/// A newcomer that has its seeds but cannot keep up is slower than the plan took it to be.
-std::optional<std::string> Laggards::review_seeded(NodeId node, const wire::Seeding& seeding,
+/// The longest superstep that a newcomer may have, and not be slower than the plan took it to be.
+Seconds Laggards::allowance(const wire::Resize& resize) const {
+  const auto& order = office_.order();
+  if (resize.step_s() == 0 && !resize.wave()) return kNever;
+  const bool is_paced = order.pace_s() > 0 && resize.step_s() > 0;
+  return 1.05 * std::max(resize.step_s(), is_paced ? 0 : order.step_s()) + 0.2;
+}
+
+Seconds Laggards::pace_for(const wire::Resize& resize) {
+  const auto& seeded_at = progress_[resize.id()].seeded_at;
+  const Seconds allowed = allowance(resize);
+  Seconds pace = 0;
+  for (const NodeId node : resize.nodes()) {
+    const auto& seeding = office_.report_of(node).seeding();
+    if (office_.context.view().is_working(node) || seeding.resize() != resize.id()) continue;
+    // In a wave they usually have time to spare. If not, the job waits a little longer each time.
+    const Seconds waited =
+        seeded_at.contains(node) ? office_.context.job_time() - seeded_at.at(node) : 0;
+    const Seconds overdue = std::max(0.0, waited - 2 * seeding.load_s() - 1);
+    if (resize.wave() && (overdue == 0 || seeding.load_s() > allowed)) continue;
+    const Seconds catch_up = seeding.ready() ? 0 : std::min(0.2 + 0.1 * overdue, 1.0);
+    pace = std::max(pace, std::min(seeding.load_s(), allowed) + catch_up);
+  }
+  return pace;
+}
+
+std::optional<std::string> Laggards::review_seeded(const wire::Resize& resize, NodeId node,
                                                    Seconds waited) {
   const Seconds step_s = office_.order().step_s();
-  const bool is_too_slow = seeding.load_s() > 1.1 * step_s + 0.2;
-  if (waited < (is_too_slow ? step_s : 4 * step_s + 12)) return std::nullopt;
-  const double factor = is_too_slow ? 1.1 * seeding.load_s() / std::max(step_s, 1e-3) : 1.5;
+  const Seconds load_s = office_.report_of(node).seeding().load_s();
+  const bool is_too_slow = load_s > allowance(resize);
+  if (waited < (is_too_slow ? step_s : 10 * step_s + 20)) return std::nullopt;
+  const double factor = is_too_slow ? 1.15 * load_s / allowance(resize) : 1.5;
   constexpr double kUseless = 0.1;
   if (survey_.handicap(node, factor) < kUseless) try_again_later(node);
   return fmt::format("node {} cannot keep up with its share",

@@ -18,6 +18,10 @@ class Laggards {
   /// Gives the reason, if the resize should be planned again.
   std::optional<std::string> review(const wire::Resize& resize);
 
+  /// How long supersteps must take for the newcomers to keep up. They stay out of the barrier, so
+  /// that one which dies or crawls costs no more than this.
+  Seconds pace_for(const wire::Resize& resize);
+
   /// If the node has been found slow, sets it aside with a clean slate, as it may yet recover.
   bool try_again_later(NodeId node);
 
@@ -37,8 +41,8 @@ class Laggards {
     int times = 0;
   };
 
-  std::optional<std::string> review_seeded(NodeId node, const wire::Seeding& seeding,
-                                           Seconds waited);
+  Seconds allowance(const wire::Resize& resize) const;
+  std::optional<std::string> review_seeded(const wire::Resize& resize, NodeId node, Seconds waited);
 
   Office& office_;
   Survey& survey_;

@@ -37,13 +37,18 @@ std::uint64_t Office::next_layout_number() {
 
 const wire::Report& Office::report_of(NodeId node) const {
   const auto found = reports_.find(node);
-  const bool is_current = found != reports_.end() && found->second.era() == draft().era();
-  return is_current ? found->second : wire::Report::default_instance();
+  const bool is_current = found != reports_.end() && found->second.report.era() == draft().era();
+  return is_current ? found->second.report : wire::Report::default_instance();
+}
+
+bool Office::has_just_reported(NodeId node) const {
+  return reports_.contains(node) &&
+         context.now() < reports_.at(node).at + 1.5 * context.heartbeat_interval();
 }
 
 void Office::file(wire::Report report) {
   auto& filed = reports_[report.node()];
-  if (report.serial() >= filed.serial()) filed = std::move(report);
+  if (report.serial() >= filed.report.serial()) filed = {std::move(report), context.now()};
 }
 
 void Office::forget_old_reports() {

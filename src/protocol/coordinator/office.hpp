@@ -37,6 +37,8 @@ class Office {
 
   /// A member's latest report of this era; an empty one if there is none.
   const wire::Report& report_of(NodeId node) const;
+  /// Reports that matter are repeated, so one that is not may be from a node that has died since.
+  bool has_just_reported(NodeId node) const;
   void file(wire::Report report);
   void forget_old_reports();
 
@@ -67,7 +69,11 @@ class Office {
  private:
   wire::Order order_;
   bool order_edited_ = true;
-  std::map<NodeId, wire::Report> reports_;
+  struct Filed {
+    wire::Report report;
+    Seconds at = 0;
+  };
+  std::map<NodeId, Filed> reports_;
 };
 
 }  // namespace bellows::protocol

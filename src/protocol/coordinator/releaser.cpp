@@ -155,7 +155,10 @@ void Releaser::review() {
   }
   for (const auto& [node, deadline] : asking) mark(node, deadline);
   for (const NodeId node : free) {
-    office_.announce("released", *find_member(office_.draft(), node));
+    const auto& member = *find_member(office_.draft(), node);
+    if (member.working() && office_.order().has_kept())
+      saver_.report_if_exposed(office_.order().kept());
+    office_.announce("released", member);
     remove_member(office_.scribe.edit(), node, wire::Departure::RELEASED);
   }
   if (office_.is_running()) watch_deadline(earliest);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/coordinator/roster.hpp"
@@ -41,6 +42,7 @@ void Resizer::review() {
   // From here on the view can stand for the draft.
   if (busy_ || !office_.scribe.is_settled() || abort_on_mismatch()) return;
   laggards_.forget_old();
+  set_pace();
   if (!fault_) find_fault();
   if (!fault_) commit_if_ready();
   if (busy_ || !office_.scribe.is_settled()) return;
@@ -59,6 +61,16 @@ bool Resizer::wants_job_stopped() const {
 }
 
 // ---- Resizes under way.
+
+void Resizer::set_pace() {
+  Seconds pace = 0;
+  for (const auto& resize : office_.draft().resizes())
+    pace = std::max(pace, laggards_.pace_for(resize));
+  // Those who have just been committed have counted on it, up to the switch.
+  const Seconds current = office_.order().pace_s();
+  if (!office_.has_switched()) pace = std::max(pace, current);
+  if (std::abs(pace - current) > 0.03 * current) office_.edit_order().set_pace_s(pace);
+}
 
 bool Resizer::abort_on_mismatch() {
   for (const auto& resize : office_.context.record().resizes()) {
@@ -102,7 +114,7 @@ void Resizer::commit_if_ready() {
   for (const auto& resize : office_.context.record().resizes()) {
     const bool is_ready = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
       const auto& seeding = office_.report_of(node).seeding();
-      return seeding.resize() == resize.id() && seeding.ready();
+      return seeding.resize() == resize.id() && seeding.ready() && office_.has_just_reported(node);
     });
     if (!is_ready) continue;
     if (!resize.wave()) return commit(resize.id(), resize.target());
@@ -154,11 +166,12 @@ bool Resizer::are_leavers_left_with_tiles() const {
 
 std::set<NodeId> Resizer::waiting_newcomers() const {
   const auto& record = office_.draft();
+  const bool are_spares_known = spares_standing_ == standing();
   std::set<NodeId> waiting;
   for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
     if (member.working() || member.has_deadline() || laggards_.is_set_aside(node)) continue;
-    if (spares_layout_ != record.layout().number() || !spares_.contains(node)) waiting.insert(node);
+    if (!are_spares_known || !spares_.contains(node)) waiting.insert(node);
   }
   for (const auto& resize : record.resizes()) {
     for (const NodeId node : resize.nodes()) waiting.erase(node);
@@ -234,27 +247,26 @@ void Resizer::plan(Aim aim) {
   first_change_ = kNever;
   if (aim == Aim::kBalance) balanced_census_ = survey_.censuses();
   const auto work = [situation = situation_for(aim), aim] { return propose(situation, aim); };
-  const auto done = [this, aim, made_for = premise(), newcomers = waiting_newcomers()](auto made) {
+  const auto done = [this, aim, made_for = standing(), newcomers = waiting_newcomers()](auto made) {
     busy_ = false;
     office_.needs_review = true;
     auto& proposal = made.value.value();
-    if (made_for != premise() || !office_.is_running()) return;
+    if (made_for.first != premise() || !office_.is_running()) return;
     const auto available = [this](NodeId node) { return is_available(node); };
     if (proposal && !std::ranges::all_of(proposal->resize.nodes(), available)) return;
-    if (aim == Aim::kWave) note_spares(newcomers, proposal ? proposal->resize : wire::Resize{});
+    const bool moves_nothing = !proposal || proposal->resize.tiles().empty();
+    if (aim == Aim::kWave && moves_nothing) note_spares(newcomers, made_for);
     planned(aim, std::move(proposal));
   };
   tasks_.run(Pool::kPlan, "plan", {}, work, done);
 }
 
-void Resizer::note_spares(std::set<NodeId> newcomers, const wire::Resize& resize) {
-  for (const NodeId node : resize.nodes()) newcomers.erase(node);
+void Resizer::note_spares(std::set<NodeId> newcomers, Standing made_for) {
   std::erase_if(newcomers, [&](NodeId node) { return laggards_.try_again_later(node); });
-  const auto layout = office_.draft().layout().number();
   const bool are_new = !std::ranges::includes(spares_, newcomers);
-  if (std::exchange(spares_layout_, layout) != layout) spares_.clear();
+  if (std::exchange(spares_standing_, made_for) != made_for) spares_.clear();
   spares_.merge(newcomers);
-  if (!are_new) return;
+  if (!are_new || !office_.has_switched() || !office_.draft().resizes().empty()) return;
   office_.chronicle.warn(fmt::format(
       "spare nodes for now: {}; none of the job's {} tiles would gain by moving to them",
       spares_.size(), office_.context.tile_count()));
@@ -291,10 +303,8 @@ void Resizer::begin(Proposal proposal) {
   resize.set_id(record.last_resize());
   resize.set_began_at(office_.context.job_time());
   if (!resize.wave()) resize.mutable_target()->set_number(office_.next_layout_number());
-  // If the job is to slow down, newcomers can keep up only from inside the barrier.
-  if (!resize.wave() && proposal.step_after > 1.05 * proposal.step_before) {
-    for (const NodeId node : resize.nodes()) find_member(record, node)->set_working(true);
-  }
+  if (survey_.censuses() > 0)
+    resize.set_step_s(std::max(proposal.step_before, proposal.step_after));
 
   auto event = office_.chronicle.event("resize_begin");
   event.set_resize(resize.id());

@@ -38,8 +38,13 @@ class Resizer {
     bool operator==(const Premise&) const = default;
   };
 
+  /// Also the layout in force, as tiles that are about to change owner cannot be given away.
+  using Standing = std::pair<Premise, std::uint64_t>;
+
   Premise premise() const;
+  Standing standing() const { return {premise(), office_.order().cursor().layout()}; }
   bool is_available(NodeId node) const;
+  void set_pace();
   bool abort_on_mismatch();
   void find_fault();
   void commit_if_ready();
@@ -52,7 +57,7 @@ class Resizer {
   std::set<NodeId> waiting_newcomers() const;
   Situation situation_for(Aim aim) const;
   void plan(Aim aim);
-  void note_spares(std::set<NodeId> newcomers, const wire::Resize& resize);
+  void note_spares(std::set<NodeId> newcomers, Standing made_for);
   void planned(Aim aim, std::optional<Proposal> proposal);
   bool is_worth_balancing(const Proposal& proposal);
   void begin(Proposal proposal);
@@ -68,8 +73,8 @@ class Resizer {
   Seconds last_change_ = -kNever;
   Seconds not_before_ = 0;
   int mismatches_ = 0;
-  std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles in `spares_layout_`.
-  std::uint64_t spares_layout_ = 0;
+  std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles, as things stood.
+  std::optional<Standing> spares_standing_;
   std::uint64_t balanced_census_ = 0;
   bool is_uneven_ = false;  ///< For a reason that is not noise.
   Seconds balance_pause_ = 0;

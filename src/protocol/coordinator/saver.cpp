@@ -7,6 +7,7 @@ namespace bellows::protocol {
 
 void Saver::reset() {
   final_digest_.reset();
+  exposed_after_.reset();
   retry_at_ = 0;
 }
 
@@ -79,19 +80,18 @@ void Saver::keep(wire::SaveLevel level) {
   save.set_level(level);
   if (level >= wire::SAVE_SAFE) report_saved(save);
   keeping_ = true;
-  office_.scribe.when_output_is_safe([this, save] {
+  const auto replace_kept = [this, save] {
     keeping_ = false;
     if (office_.order().save().id() != save.id()) return;
-    const bool was_on_two = office_.order().has_kept() && is_on_two_nodes(office_.order().kept());
     *office_.edit_order().mutable_kept() = save;
     office_.edit_order().set_saved_step(office_.saved_step);
     office_.needs_review = true;
-    if (save.level() < wire::SAVE_SAFE) {
-      mark_exposed();
-    } else if (was_on_two && !is_on_two_nodes(save)) {
-      report_exposed();
-    }
-  });
+  };
+  const auto secure_output = [this, replace_kept] {
+    office_.scribe.when_output_is_safe(replace_kept);
+  };
+  const bool exposes = office_.saved_step > 0 && report_if_exposed(save);
+  exposes ? office_.scribe.when_published(secure_output) : secure_output();
 }
 
 bool Saver::is_on_two_nodes(const wire::SaveOrder& save) const {
@@ -114,13 +114,15 @@ void Saver::accept_one_copy() {
 
 void Saver::mark_exposed() {
   office_.edit_order().mutable_kept()->set_level(wire::SAVE_PINNED);
-  report_exposed();
 }
 
-void Saver::report_exposed() {
+bool Saver::report_if_exposed(const wire::SaveOrder& save) {
+  if (save.level() >= wire::SAVE_SAFE && is_on_two_nodes(save)) return false;
+  if (std::exchange(exposed_after_, office_.saved_step) == office_.saved_step) return false;
   auto event = office_.chronicle.event("exposed");
-  event.set_step(office_.order().kept().step());
-  office_.chronicle.log(std::move(event));
+  event.set_step(save.step());
+  office_.scribe.announce(std::move(event));
+  return true;
 }
 
 void Saver::drop() {

@@ -25,6 +25,8 @@ class Saver {
   /// A deadline has come: the save under way will do with one copy, and the job is exposed.
   void accept_one_copy();
   void mark_exposed();
+  /// If a tile of this save has one copy only, says so, once for each save that was reported.
+  bool report_if_exposed(const wire::SaveOrder& save);
 
   /// Of the final state, once the job has finished and that has been pinned.
   std::optional<std::uint64_t> final_digest() const { return final_digest_; }
@@ -38,7 +40,6 @@ class Saver {
   void progressed(const wire::SaveTally& tally);
   void keep(wire::SaveLevel level);
   void report_saved(const wire::SaveOrder& save);
-  void report_exposed();
   bool is_on_two_nodes(const wire::SaveOrder& save) const;
   void drop();
 
@@ -51,6 +52,7 @@ class Saver {
   Checkpointer& checkpointer_;
   bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
   std::uint64_t one_copy_will_do_ = 0;
+  std::optional<Step> exposed_after_;
   Seconds ordered_at_ = -kNever;
   Seconds retry_at_ = 0;
   std::optional<std::uint64_t> final_digest_;

@@ -58,6 +58,12 @@ void Scribe::reconcile(const store::Summary& history) {
   record.set_last_number(std::max(record.last_number(), history.layout) + kLeap);
   record.set_last_resize(std::max(record.last_resize(), history.resize) + kLeap);
   record.clear_resizes();
+  for (const auto resize : chronicle_.forgotten_resizes()) {
+    auto event = chronicle_.event("resize_abort");
+    event.set_resize(resize);
+    event.set_why("the ledger has forgotten it");
+    announce(std::move(event));
+  }
 }
 
 void Scribe::advance() {
@@ -123,7 +129,7 @@ void Scribe::answered(std::optional<LedgerEntry> entry) {
   const auto found = wire::unpack_record(entry->value);
   if (found && found->term() >= term_ && found->coordinator() != context_.self()) {
     deposed_ = true;
-  } else {
+  } else if (!is_knock(entry->stamp)) {
     chronicle_.warn("the ledger has gone back to an older state; writing the current one over it");
   }
 }

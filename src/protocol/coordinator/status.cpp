@@ -95,7 +95,8 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   if (record.state() == wire::SUSPENDED) status.set_step(order.checkpoint_step());
   status.set_saved_step(order.saved_step());
   status.set_checkpoint_step(order.checkpoint_step());
-  status.set_layout(record.layout().number());
+  // A ledger that was restored from an old copy has an older one than clients have seen.
+  status.set_layout(std::max(record.layout().number(), office.chronicle.inherited().layout));
   status.set_coordinator(view.member(record.coordinator())->info().name());
   status.set_step_s(order.step_s());
   status.set_expected_steps(office.context.engine().expected_steps());
@@ -109,7 +110,8 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
     *status.add_resizes() = describe(office, survey, resize);
   }
   describe_nodes(survey, view, status);
-  if (with_layout && record.has_layout() && has_whole_layout(view)) {
+  const bool is_newest = record.has_layout() && status.layout() == record.layout().number();
+  if (with_layout && is_newest && has_whole_layout(view)) {
     for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
       status.add_owners(
           static_cast<std::uint32_t>(*view.position(owner_of(record.layout(), tile))));

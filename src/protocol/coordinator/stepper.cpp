@@ -16,6 +16,8 @@ bool Stepper::is_barrier_reached() const {
   const Step awaited =
       order.has_cursor() ? order.cursor().step() + 1 : record.restore().cursor().step();
   if (total->step().step() != awaited) return false;
+  const Seconds early = order.cursor().issued_at() + order.pace_s() - office_.context.job_time();
+  if (order.pace_s() > 0 && !office_.context.due(office_.context.now() + early)) return false;
   // Fewer means that an owner has been lost, and the recovery is on its way.
   BELLOWS_CHECK(total->step().tiles() <= office_.context.tile_count());
   return total->step().tiles() == office_.context.tile_count();
@@ -77,6 +79,7 @@ void Stepper::start_step() {
   cursor.set_issued_at(office_.context.job_time());
   if (switches && in_force != 0) {
     office_.layout_handing_over = in_force;
+    office_.edit_order().clear_pace_s();
     auto event = office_.chronicle.event("switch");
     event.set_step(cursor.step());
     event.set_layout(committed);

@@ -55,8 +55,11 @@ void Contacts::note_running() {
 }
 
 void Contacts::forget_strangers() {
-  std::erase_if(contacts_,
-                [&](const auto& entry) { return context_.view().member(entry.first) == nullptr; });
+  // One that has just spoken may be about to become a member.
+  std::erase_if(contacts_, [&](const auto& entry) {
+    return context_.view().member(entry.first) == nullptr &&
+           entry.second.heard_at < context_.now() - context_.failure_timeout();
+  });
 }
 
 }  // namespace bellows::protocol

@@ -47,6 +47,11 @@ std::optional<wire::Departure::Why> why_departed(const wire::Record& record, Nod
 /// What the ledger's swap compares. No two records share one.
 std::string stamp_of(const wire::Record& record);
 
+/// The stamp of one who asks, through the ledger, whether the coordinator is alive.
+inline bool is_knock(const std::string& stamp) {
+  return stamp.starts_with("knock.");
+}
+
 inline wire::Peer peer_of(const wire::Member& member) {
   return {member.info().id(), member.info().address()};
 }

@@ -1,5 +1,7 @@
 #include "protocol/member/election.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +11,9 @@ namespace bellows::protocol {
 namespace {
 
 constexpr Seconds kRoundInterval = 0.5;
+
+/// Enough for a live coordinator to look at the ledger twice.
+constexpr Seconds kKnockPatience = 5;
 
 }  // namespace
 
@@ -60,10 +65,14 @@ void Election::look_up() {
 
 void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
   ledger_stamp_.reset();
+  if (!entry) knocked_at_ = kNever;  // The coordinator may not have been able to answer.
   if (entry) {
     ledger_stamp_ = entry->stamp;
     const auto record = wire::unpack_record(entry->value);
-    if (record && is_newer(*record, record_)) record_ = *record;
+    if (record && is_newer(*record, record_)) {
+      record_ = *record;
+      if (std::exchange(knocked_at_, kNever) != kNever) unanswered_since_ = kNever;
+    }
   }
   // A ledger that was restored from an old copy knows less than we do.
   if (!is_joining() && is_newer(context_.record(), record_)) record_ = context_.record();
@@ -80,7 +89,7 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
   }
   if (head.term > head_.term && !head.coordinator.address.empty()) {
     head_ = head;
-    unanswered_since_ = kNever;
+    unanswered_since_ = knocked_at_ = kNever;
   }
 
   if (is_over(files)) {
@@ -125,14 +134,20 @@ void Election::ask() {
 void Election::judge() {
   const NodeId coordinator = head_.coordinator.id;
   if (contacts_.coordinated_at(coordinator) >= asked_at_) {
-    unanswered_since_ = kNever;
+    unanswered_since_ = knocked_at_ = kNever;
     wait(is_joining() ? 2 * kRoundInterval : 4 * kRoundInterval);
   } else if (is_joining() && contacts_.answered_at(coordinator) >= asked_at_ && !sample_) {
     wait(kRoundInterval / 10);  // It is about to take office.
-  } else if (may_depose()) {
+  } else if (!may_depose()) {
+    if (context_.due(asked_at_ + kProbePatience + 0.01)) {
+      wait(is_joining() ? kRoundInterval : turn() / 4);
+    }
+  } else if (is_sure() || asked_at_ > knocked_at_ + kKnockPatience) {
     claim();
-  } else if (context_.due(asked_at_ + kProbePatience + 0.01)) {
-    wait(is_joining() ? kRoundInterval : turn() / 4);
+  } else if (knocked_at_ == kNever) {
+    knock();
+  } else {
+    wait(kRoundInterval);
   }
 }
 
@@ -152,12 +167,34 @@ bool Election::may_depose() {
   if (is_joining()) {
     // A newcomer knows nothing that a member does not, so any live member goes first.
     const auto alive = [&](NodeId node) { return contacts_.answered_at(node) >= asked_at_; };
-    return silence >= 3 * timeout && std::ranges::none_of(*sample_, alive);
+    return silence >= 2 * timeout && std::ranges::none_of(*sample_, alive);
   }
-  // One that holds nothing cannot tell whether it is the one cut off, and nobody misses it.
-  const bool is_sure =
-      context_.view().is_working(context_.self()) && contacts_.is_in_touch(*sample_, asked_at_);
-  return silence >= (is_sure ? timeout : 2 * timeout + 3);
+  return silence >= (is_sure() ? timeout : 2 * timeout);
+}
+
+/// Otherwise this node may be the one that is cut off. One that holds nothing can never tell.
+bool Election::is_sure() const {
+  if (contacts_.is_gone(head_.coordinator.id)) return true;
+  return !is_joining() && context_.view().is_working(context_.self()) &&
+         contacts_.is_in_touch(*sample_, asked_at_);
+}
+
+/// Changes the ledger's stamp and nothing else. A live coordinator answers with a new version.
+void Election::knock() {
+  if (!ledger_stamp_) return wait(kRoundInterval);
+  // One knock serves all who are waiting.
+  if (is_knock(*ledger_stamp_)) {
+    knocked_at_ = context_.now();
+    return wait(kRoundInterval);
+  }
+  stage_ = Stage::kBusy;
+  const LedgerEntry entry{fmt::format("knock.{:x}.{}", context_.self(), context_.unique_number()),
+                          wire::pack_record(record_)};
+  const auto swapped = [this](std::optional<LedgerEntry> now) {
+    if (now && is_knock(now->stamp)) knocked_at_ = context_.now();
+    wait(kRoundInterval);
+  };
+  context_.world().swap_ledger(*ledger_stamp_, entry, tasks_.guard(swapped));
 }
 
 void Election::claim() {

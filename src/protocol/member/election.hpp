@@ -47,6 +47,8 @@ class Election {
   void ask();
   void judge();
   bool may_depose();
+  bool is_sure() const;
+  void knock();
   void claim();
   void wait(Seconds delay);
 
@@ -62,6 +64,7 @@ class Election {
   std::uint64_t highest_term_ = 0;
   Seconds unanswered_since_ = kNever;
   Seconds asked_at_ = 0;
+  Seconds knocked_at_ = kNever;
   std::optional<std::vector<NodeId>> sample_;
   bool asked_to_join_ = false;
   bool claiming_ = false;

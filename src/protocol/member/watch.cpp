@@ -27,7 +27,7 @@ void Watch::view_changed() {
 void Watch::link_failed(NodeId node, wire::Suspicion::Sign sign) {
   if (!context_.has_view() || context_.view().member(node) == nullptr) return;
   auto& suspect = suspects_[node];
-  if (sign > suspect.sign) suspect = {sign};
+  if (sign > suspect.sign) suspect = {sign, context_.now()};
 }
 
 void Watch::advance() {
@@ -41,7 +41,14 @@ void Watch::advance() {
     }
   }
   for (auto& [node, suspect] : suspects_) {
+    // A link that works again has only lost messages, and neither end need go.
+    const bool timed_out = suspect.sign == wire::Suspicion::UNREACHABLE;
+    if (timed_out && contacts_.answered_at(node) > suspect.since)
+      suspect = {wire::Suspicion::RESET};
     if (!context_.due(suspect.next_accusation)) continue;
+    if (suspect.sign == wire::Suspicion::UNREACHABLE) {
+      contacts_.ping(peer_of(*context_.view().member(node)));
+    }
     suspect.next_accusation = context_.after(context_.heartbeat_interval());
     wire::Suspicion suspicion;
     suspicion.set_node(node);

@@ -13,7 +13,7 @@ class Watch {
  public:
   using Accuse = std::function<void(const wire::Suspicion&)>;
 
-  Watch(Context& context, const Contacts& contacts, Accuse accuse)
+  Watch(Context& context, Contacts& contacts, Accuse accuse)
       : context_(context), contacts_(contacts), accuse_(std::move(accuse)) {}
 
   void view_changed();
@@ -26,11 +26,12 @@ class Watch {
  private:
   struct Suspect {
     wire::Suspicion::Sign sign = wire::Suspicion::QUIET;
+    Seconds since = 0;
     Seconds next_accusation = 0;
   };
 
   Context& context_;
-  const Contacts& contacts_;
+  Contacts& contacts_;
   Accuse accuse_;
   std::map<NodeId, Seconds> neighbours_since_;
   std::map<NodeId, Suspect> suspects_;

@@ -8,18 +8,16 @@ namespace bellows::protocol {
 
 Load Shadows::full_load() const {
   Load load(context_.config().info.threads());
-  Seconds all = 0;
-  double all_count = 0;
+  Seconds cheapest = kNever;  // A guess that was too high would stall the job.
   auto unmeasured = static_cast<double>(shadows_.size() - switched_.size());
   replicas_.for_each([&](const Replica& replica) {
     if (replica.samples == 0) return;
-    all += replica.cost;
-    ++all_count;
+    cheapest = std::min(cheapest, replica.cost);
     if (!contains(replica.id) || shadows_.at(replica.id).switched_at != kNoStep) return;
     load.add_steps(replica.cost, 1);
     --unmeasured;
   });
-  if (all_count > 0) load.add_tiles(unmeasured * all / all_count, unmeasured);
+  if (cheapest != kNever) load.add_tiles(unmeasured * cheapest, unmeasured);
   return load;
 }
 
@@ -32,19 +30,23 @@ Seconds Shadows::expected_stall() const {
     if (replica.step > latest_.step()) return;
     backlog.add_steps(replica.cost, static_cast<double>(latest_.step() + 1 - replica.step));
   });
-  // A working node holds the barrier for its shadows, so the job goes at its pace.
-  const bool is_working = context_.view().is_working(context_.self());
-  const Seconds step_s = std::max(context_.order().step_s(), is_working ? each_step.seconds() : 0);
+  const Seconds usual =
+      std::max(context_.order().step_s(), holds_barrier_ ? each_step.seconds() : 0);
+  const Seconds step_s = std::max(usual, context_.order().pace_s());
   const Seconds elapsed = std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
   const Seconds late = std::max(0.0, elapsed + backlog.seconds() - step_s);
-  return is_working ? late : late + each_step.seconds() - step_s;
+  // After a wave, time that the newcomer has to spare makes up for some of it.
+  const Seconds spare = step_s - each_step.seconds();
+  return purpose_ == wire::GROW && context_.order().pace_s() == 0 ? late - spare : late;
 }
 
-bool Shadows::keeps_up() const {
-  // The longer it takes, the more stall is worth paying to be done with it.
-  const Seconds step_s = context_.order().step_s();
-  const Seconds waited = std::max(0.0, context_.now() - seeded_since_ - 2 * step_s);
-  return expected_stall() <= std::min(0.1 + 0.1 * waited, 1.0);
+Seconds Shadows::tolerance() const {
+  const Seconds waited = context_.now() - seeded_since_ - 2 * context_.order().step_s();
+  return std::clamp(0.1 + 0.1 * waited, 0.1, 1.0);
+}
+
+Seconds Shadows::time_to_catch_up() const {
+  return std::clamp(expected_stall() / 5, tolerance(), 1.1);
 }
 
 void Shadows::report() {
@@ -71,7 +73,8 @@ void Shadows::report() {
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
   const bool job_waits = context_.settings().move_by() == wire::MOVE_BY_STOPPING;
   seeding.set_seeded(seeded);
-  seeding.set_ready(seeded && mismatch_.empty() && (job_waits || (checked && keeps_up())));
+  seeding.set_ready(seeded && mismatch_.empty() &&
+                    (job_waits || (checked && expected_stall() <= tolerance())));
   seeding.set_load_s(load.seconds());
 
   // Mere progress is worth only a report or two a second.

@@ -92,6 +92,7 @@ void Shadows::update_plan() {
 
 void Shadows::add(const std::map<TileId, NodeId>& sources) {
   const auto& engine = context_.engine();
+  const auto in_force = context_.layout_in_force();
   for (const TileId tile : interleave(sources)) {
     auto& shadow = shadows_[tile];
     shadow.source = sources.at(tile);
@@ -99,7 +100,11 @@ void Shadows::add(const std::map<TileId, NodeId>& sources) {
     for (grid::Side side = 0; side < engine.side_count(); ++side) {
       const auto neighbour = engine.neighbour(tile, side);
       const auto* supplier = neighbour ? replicas_.find(*neighbour) : nullptr;
-      if (supplier != nullptr) shadow.supplied_from[side] = supplier->step + 1;
+      // One that was handed over a moment ago is still here, but will compute no more.
+      const bool goes_on =
+          supplier != nullptr && (contains(*neighbour) ||
+                                  (in_force && owner_of(*in_force, *neighbour) == context_.self()));
+      if (goes_on) shadow.supplied_from[side] = supplier->step + 1;
     }
     pull(tile);
   }

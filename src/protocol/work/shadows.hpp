@@ -44,6 +44,10 @@ class Shadows {
   bool any_short_of(Step step) const;
   /// What replaying one superstep will take once all are seeded.
   Load full_load() const;
+  /// How much longer than that a superstep may wait for shadows that are behind.
+  Seconds time_to_catch_up() const;
+  /// Whether the superstep under way will wait for these shadows.
+  void set_holds_barrier(bool holds) { holds_barrier_ = holds; }
 
  private:
   enum class Stage : std::uint8_t { kWanted, kPulling, kSeeded };
@@ -75,7 +79,8 @@ class Shadows {
   void tell_owners();
   void report();
   Seconds expected_stall() const;
-  bool keeps_up() const;
+  /// The stall that is worth paying to be done with the resize. It grows as that drags on.
+  Seconds tolerance() const;
 
   Context& context_;
   Replicas& replicas_;
@@ -95,6 +100,7 @@ class Shadows {
   Seconds next_report_ = 0;
   Seconds next_progress_ = 0;
   bool changed_ = false;
+  bool holds_barrier_ = false;
   bool awaits_old_tiles_ = false;
 };
 

@@ -13,6 +13,7 @@ namespace {
 
 /// The order in which tiles compute.
 enum class Precedence : std::uint8_t {
+  kOwed,  // A shadow that the superstep is waiting for.
   kLong,  // Started late, it would keep one thread busy while the others had nothing to do.
   kFed,   // Its hash and faces are awaited by a shadow.
   kOwned,
@@ -51,6 +52,7 @@ Work::Work(Context& context, Copies& copies)
 std::optional<wire::Tally> Work::advance() {
   follow_record_and_order();
   feeds_.advance();
+  shadows_.set_holds_barrier(!share_.tally() && context_.view().is_working(context_.self()));
   shadows_.advance();
   arrivals_.advance();
   saves_.advance();
@@ -130,7 +132,8 @@ void Work::start_step() {
   const auto& cursor = context_.order().cursor();
   cursor_step_ = cursor.step();
   if (context_.config().info.threads() > 1 && share_.cost() > 0) {
-    long_cost_ = 1.3 * share_.mean_cost();
+    const bool are_few = owned_.size() < 4 * context_.config().info.threads();
+    long_cost_ = are_few ? 0 : 1.3 * share_.mean_cost();
   }
   if (!cursor.finished()) share_.begin(cursor_step_ + 1, owned_.size());
   shadow_deadline_.reset();
@@ -200,7 +203,10 @@ std::optional<Turn> Work::turn(const Replica& replica) const {
   if (!shadows_.contains(tile)) return std::nullopt;
   // One that the current superstep is waiting for comes before all else.
   const bool is_owed = layout_ && owner_of(*layout_, tile) == context_.self();
-  const auto precedence = is_owed                     ? Precedence::kFed
+  // So does the rest of the last superstep, or threads would run dry while its faces are awaited.
+  const bool is_left_over = shadows_.is_checked(tile) && replica.step + 1 == cursor_step_ &&
+                            context_.config().info.threads() > 1;
+  const auto precedence = is_owed || is_left_over     ? Precedence::kOwed
                           : shadows_.is_checked(tile) ? Precedence::kChecked
                                                       : Precedence::kUnchecked;
   return Turn{cursor, rank(precedence, static_cast<std::int64_t>(replica.step)), false, true};
@@ -283,11 +289,11 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
 bool Work::should_wait_for_shadows() {
   if (shadows_.size() == 0 || !context_.view().is_working(context_.self())) return false;
   if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
-  if (!shadow_deadline_) {
-    constexpr Seconds kCatchUp = 0.1;
+  // By the time that it comes, more may have been measured.
+  if (!shadow_deadline_ || context_.due(*shadow_deadline_)) {
     auto load = shadows_.full_load();
     load.add_tiles(share_.cost(), static_cast<double>(owned_.size()));
-    shadow_deadline_ = share_.began_at() + load.seconds() + kCatchUp;
+    shadow_deadline_ = share_.began_at() + load.seconds() + shadows_.time_to_catch_up();
   }
   return !context_.due(*shadow_deadline_);
 }

@@ -36,6 +36,7 @@ class ReleaseCheck : public Watcher {
     for (const wire::Member& member : written.members()) {
       if (member.has_deadline()) leavers_.insert(member.info().id());
     }
+    check_exposure(before, written);
     for (const wire::Receipt& receipt : written.receipts()) {
       leavers_.insert(receipt.ids().begin(), receipt.ids().end());
     }
@@ -64,6 +65,23 @@ class ReleaseCheck : public Watcher {
   }
 
  private:
+  /// Being exposed excuses the loss of a save, so the job may be only if it has no choice.
+  void check_exposure(const wire::Record& before, const wire::Record& written) {
+    constexpr Seconds kExitMargin = 1;
+    for (const wire::Record* record : {&before, &written}) {
+      if (record->layout().nodes_size() == 1) may_be_exposed_ = true;
+      for (const wire::Member& member : record->members()) {
+        if (!member.has_deadline()) continue;
+        if (member.deadline() <= written.written_at() + kExitMargin) may_be_exposed_ = true;
+      }
+    }
+    for (const wire::Event& event : written.events()) {
+      if (event.event() != "exposed" || event.version() != written.version()) continue;
+      if (std::exchange(may_be_exposed_, false)) continue;
+      cluster_.fail("releases: the job was exposed, with two nodes and no deadline due");
+    }
+  }
+
   void on_demand(NodeId id, Seconds asked_at, Seconds within) {
     leavers_.insert(id);
     if (cluster_.scenario().weather != Weather::kCalm) return;
@@ -77,6 +95,7 @@ class ReleaseCheck : public Watcher {
   Cluster& cluster_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
   std::set<NodeId> leavers_;
+  bool may_be_exposed_ = false;
   Seconds last_stop_ = -1;  ///< Nodes from before the job last stood still may leave late.
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/core/view.hpp"
+
 namespace bellows::sim {
 namespace {
 
@@ -22,7 +24,7 @@ void Ledger::swap(bool reachable, std::string expected, protocol::LedgerEntry ne
   auto effect = [this, expected = std::move(expected), next = std::move(next)] {
     if (entry_.stamp != expected) return;
     old_entries_.push_back(std::exchange(entry_, next));
-    watcher_(entry_.value);
+    if (!protocol::is_knock(entry_.stamp)) watcher_(entry_.value);
   };
   call(reachable, std::move(effect), std::move(callback));
 }

@@ -21,7 +21,7 @@ class Ledger {
   };
   using Watcher = std::function<void(const Bytes&)>;
 
-  /// `watcher` sees each value that a swap writes.
+  /// `watcher` sees each new record that a swap writes.
   Ledger(Timeline& timeline, Random& random, Seconds latency, Watcher watcher);
 
   void read(bool reachable, protocol::LedgerCallback callback);
