@@ -206,6 +206,7 @@ void Node::Parts::seek_coordinator() {
   if (!election_) {
     election_.emplace(context_, contacts_,
                       Election::Hooks{[this](const auto& record) { leave(record); },
+                                      [this](auto record) { broadcast_.adopt(std::move(record)); },
                                       [this](auto record) { take_office(std::move(record), {}); }});
   }
   election_->advance();

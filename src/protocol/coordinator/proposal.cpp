@@ -12,6 +12,25 @@ std::uint32_t owner_count(const plan::Assignment& owners) {
   return static_cast<std::uint32_t>(std::set(owners.begin(), owners.end()).size());
 }
 
+/// Until the switch a node computes what it gives away as well as what it gets. Leaves out the
+/// moves that would stall the job that way; a later round can make them.
+void limit_overlap(const plan::Problem& problem, plan::Assignment& owners) {
+  constexpr Seconds kLongestStall = 0.7;
+  const Seconds limit = plan::step_time(problem, problem.owners) + kLongestStall;
+  std::vector<double> work(problem.nodes.size());
+  for (TileId tile = 0; tile < owners.size(); ++tile)
+    work[problem.owners[tile]] += problem.work[tile];
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    const auto to = owners[tile];
+    if (to == problem.owners[tile]) continue;
+    if ((work[to] + problem.work[tile]) / problem.nodes[to].speed > limit) {
+      owners[tile] = problem.owners[tile];
+    } else {
+      work[to] += problem.work[tile];
+    }
+  }
+}
+
 }  // namespace
 
 void replace_resizes(Situation& situation,
@@ -38,8 +57,9 @@ void add_to_waves(Situation& situation,
 
 std::optional<Proposal> propose(const Situation& situation, Aim aim) {
   const auto& problem = situation.problem;
-  const auto owners = plan::choose_owners(problem);
+  auto owners = plan::choose_owners(problem);
   if (!owners) return std::nullopt;
+  if (aim == Aim::kBalance) limit_overlap(problem, *owners);
   Proposal proposal{
       {}, plan::step_time(problem, problem.owners), plan::step_time(problem, *owners)};
   auto& resize = proposal.resize;

@@ -25,15 +25,16 @@ wire::Reply Releaser::request(std::uint64_t id, const wire::Request::Release& re
   const Seconds within = release.within_s();
   const auto& receipts = office_.draft().receipts();
   const auto earlier = std::ranges::find(receipts, id, &wire::Receipt::request);
+  const bool is_new = earlier == receipts.end();
   wire::Receipt receipt;
   try {
     if (!std::isfinite(within) || within < 0) throw Error("the deadline must not be negative");
-    receipt = earlier != receipts.end() ? *earlier : choose(release);
+    receipt = is_new ? choose(release) : *earlier;
   } catch (const Error& error) {
     reply.set_error(error.what());
     return reply;
   }
-  if (earlier == receipts.end()) {
+  if (is_new) {
     for (const NodeId node : receipt.ids()) mark(node, office_.context.job_time() + within);
     receipt.set_request(id);
     auto& kept = *office_.scribe.edit().mutable_receipts();
@@ -48,6 +49,7 @@ wire::Reply Releaser::request(std::uint64_t id, const wire::Request::Release& re
     }
   }
   estimate(reply, within);
+  if (is_new && !reply.warning().empty()) office_.chronicle.warn(reply.warning());
   return reply;
 }
 
@@ -131,7 +133,6 @@ void Releaser::estimate(wire::Reply& reply, Seconds within) const {
                     "and at the deadline let go of the nodes whose data has a copy elsewhere",
                     within, *drain));
   }
-  if (!reply.warning().empty()) office_.chronicle.warn(reply.warning());
 }
 
 // ---- Letting go.

@@ -92,12 +92,16 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
     unanswered_since_ = knocked_at_ = kNever;
   }
 
+  const bool is_member = find_member(record_, context_.self()) != nullptr;
   if (is_over(files)) {
     record_.set_state(files.final_status->state());
     record_.set_outcome(files.final_status->outcome());
     hooks_.leave(record_);
-  } else if (!is_joining() && find_member(record_, context_.self()) == nullptr) {
+  } else if (why_departed(record_, context_.self()) || (!is_joining() && !is_member)) {
     hooks_.leave(record_);
+  } else if (is_joining() && is_member && !has_ended(record_) &&
+             head_.coordinator.id != context_.self()) {
+    hooks_.admitted(record_);
   } else if (head_.term == 0 || head_.coordinator.id == context_.self() ||
              (files.final_status && files.final_status->term() == head_.term)) {
     claim();  // A new job, a claim of ours whose answer was lost, or a suspended job.

@@ -19,6 +19,8 @@ class Election {
   struct Hooks {
     /// The ledger says that this node is out, or that the job is over.
     std::function<void(const wire::Record&)> leave;
+    /// This node has joined, and the news has not come.
+    std::function<void(wire::Record)> admitted;
     /// This record, which names this node, is in the ledger.
     std::function<void(wire::Record)> won;
   };

@@ -20,7 +20,8 @@ class StallCheck : public Watcher {
 
   void on_fault(const Fault& fault) override {
     const Machine* machine = fault.machines[0];
-    struck_[machine] = {cluster_.now(), cluster_.now() + fault.lasts};
+    Span& span = struck_[machine];
+    span = {cluster_.now(), std::max(span.until, cluster_.now() + fault.lasts)};
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
