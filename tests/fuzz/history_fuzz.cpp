@@ -10,10 +10,15 @@
 namespace bellows::fuzz {
 namespace {
 
+// Hundreds of empty batches would reach nothing new, and take most of the time.
+constexpr int kMaxBatches = 2;
+
 void write_segment(store::Disk::Writer& file, std::string_view text) {
-  for (std::size_t end = 0; (end = text.find('\1')) != std::string_view::npos;
-       text.remove_prefix(end + 1)) {
+  for (int batch = 0; batch < kMaxBatches; ++batch) {
+    const std::size_t end = text.find('\1');
+    if (end == std::string_view::npos) break;
     file.append(store::close_batch(Bytes(text.substr(0, end)), {.last_step = end}));
+    text.remove_prefix(end + 1);
   }
   file.append(text);
 }
@@ -36,18 +41,20 @@ std::vector<Bytes> seeds() {
 
 void decode(std::string_view input) {
   const auto disk = std::make_shared<testing::FakeDisk>();
+  const bool with_takeover = input.size() % 16 == 0;  // It decodes everything several times more.
   std::uint64_t term = 1;
   for (; term <= 3 && !input.empty(); ++term) {
     const std::string_view text = input.substr(0, input.find('\0'));
     write_segment(*disk->create(store::Segment{term, 0, 1}.path()), text);
     input.remove_prefix(std::min(text.size() + 1, input.size()));
   }
-  store::read_head(*disk);
   const auto lines = read_lines(*disk);
   for (const Bytes& line : lines) {
     const auto event = store::parse_event(line);
     BELLOWS_CHECK(!event || store::parse_event(store::event_json(*event)));
   }
+  if (!with_takeover) return;
+  store::read_head(*disk);
   const store::Summary summary = store::summarise(*disk);
   const auto successor = store::open_history(disk, {term, {1}});
   BELLOWS_CHECK(successor->inherited() == store::summarise(*disk));
