@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxTransfers = 12;
 /// The second is prepared while the first crosses.
 constexpr std::size_t kMaxFromOneSource = 2;
+constexpr std::size_t kMaxInTurn = 3 * kMaxFromOneSource;
 
 /// Well under the 20 ms or so that a switch with short queues holds.
 constexpr Seconds kTargetDelay = 0.005;
@@ -67,6 +68,7 @@ void Receiver::start_pulls() {
   for (auto& [purpose, queue] : queued_) {
     for (auto next = queue.begin(); next != queue.end();) {
       if (is_paced() && transfers_.size() + delivering_ >= kMaxTransfers) return;
+      if (is_paced() && next->errand.in_turn && count_in_turn() >= kMaxInTurn) return;
       for (std::size_t i = 0; i < next->errand.sources.size(); ++i) {
         if (context_.view().member(next->source()) == nullptr) ++next->attempts;
       }
@@ -89,6 +91,18 @@ void Receiver::start_pulls() {
     // Whatever is less urgent waits until these are all under way.
     if (!queue.empty()) return;
   }
+}
+
+std::size_t Receiver::count_in_turn() const {
+  return static_cast<std::size_t>(std::ranges::count_if(transfers_, [](const auto& entry) {
+    return entry.second.queued.errand.in_turn && !entry.second.verifying;
+  }));
+}
+
+bool Receiver::any_out_of_turn() const {
+  return std::ranges::any_of(transfers_, [](const auto& entry) {
+    return !entry.second.queued.errand.in_turn && !entry.second.granted.empty();
+  });
 }
 
 bool Receiver::has_room_at(NodeId source) const {
@@ -135,8 +149,11 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
 
   const auto [bytes, granted_at] = transfer.granted.front();
   transfer.granted.pop_front();
-  windows_[from].arrived(bytes, granted_at, context_.now(),
-                         context_.order().hurry() ? kHurriedDelay : kTargetDelay);
+  const Seconds target = context_.order().hurry() ? kHurriedDelay : kTargetDelay;
+  // Where two flows share a queue, the one that tolerates less delay gives way.
+  const bool gives_way = transfer.queued.errand.in_turn && any_out_of_turn();
+  windows_[from].arrived({bytes, granted_at, chunk.sent_at(), context_.now()},
+                         gives_way ? target / 2 : target);
   measure(bytes, granted_at);
 
   for (std::string_view data = chunk.data(); !data.empty();) {

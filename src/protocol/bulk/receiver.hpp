@@ -17,6 +17,9 @@ namespace bellows::protocol {
 struct Errand {
   wire::Pull pull;              ///< Its tile, purpose, and step if it is a save's.
   std::vector<NodeId> sources;  ///< Tried in turn, for as long as it takes.
+  /// Its source gains by being done with early. So few such sources are asked at once, and they
+  /// give way to the errands before them.
+  bool in_turn = false;
   /// Fills in the rest of the pull, each time that it is about to be sent.
   std::function<void(wire::Pull&)> prepare;
   /// Given only cargo that matches its checksums. It must call `done` once it has let go of it.
@@ -66,6 +69,8 @@ class Receiver {
 
   bool is_paced() const { return context_.settings().move_by() != wire::MOVE_BY_STORM; }
   void start_pulls();
+  std::size_t count_in_turn() const;
+  bool any_out_of_turn() const;
   bool has_room_at(NodeId source) const;
   void grant(std::uint64_t id, Transfer& transfer);
   void measure(std::uint64_t bytes, Seconds granted_at);

@@ -123,6 +123,7 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
 
   wire::Message message;
   message.mutable_chunk()->set_transfer(grant.transfer());
+  message.mutable_chunk()->set_sent_at(context_.now());
   auto& data = *message.mutable_chunk()->mutable_data();
   bool more = true;
   while (more && data.size() < grant.bytes()) {

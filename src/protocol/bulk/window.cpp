@@ -21,8 +21,12 @@ void Window::granted(std::uint64_t bytes, Seconds now) {
   was_full_ = was_full_ || static_cast<double>(in_flight_ + bytes) > bytes_;
 }
 
-void Window::arrived(std::uint64_t bytes, Seconds granted_at, Seconds now, Seconds target_delay) {
+void Window::arrived(const Arrival& chunk, Seconds target_delay) {
+  const auto [bytes, granted_at, sent_at, now] = chunk;
   in_flight_ -= bytes;
+  constexpr double kClockDrift = 5e-5;
+  base_transit_ =
+      std::min(base_transit_ + kClockDrift * std::abs(now - last_arrival_), now - sent_at);
   last_arrival_ = now;
   // A chunk larger than the window is paid for by a rest, which keeps the mean within it.
   resting_until_ = granted_at + (now - granted_at) * static_cast<double>(bytes) / bytes_;
@@ -30,16 +34,23 @@ void Window::arrived(std::uint64_t bytes, Seconds granted_at, Seconds now, Secon
   // The least of a round is the standing queue. The rest is noise, such as a busy processor.
   round_trip_ = std::min(round_trip_, now - granted_at);
   base_round_trip_ = std::min(base_round_trip_, round_trip_);
+  transit_ = std::min(transit_, now - sent_at);
   if (granted_at < round_began_) return;
+
+  // Grants wait behind others' chunks, which is no reason to leave this direction idle. But they
+  // may then arrive in a bunch, so only so much of their wait is forgiven.
+  const Seconds queueing =
+      std::max(transit_ - base_transit_, round_trip_ - base_round_trip_ - 2 * target_delay);
 
   // The measurement is a round old, so going only half way avoids oscillation. The small constant
   // step makes flows that share a queue converge on equal shares.
   constexpr double kStep = 256;
-  const double ratio = (base_round_trip_ + target_delay) / std::max(round_trip_, 1e-6);
+  const double ratio =
+      std::max(round_trip_ - queueing + target_delay, 0.0) / std::max(round_trip_, 1e-6);
   const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + kStep;
   if (next < bytes_ || was_full_) bytes_ = std::clamp(next, kMin, kMax);
   round_began_ = now;
-  round_trip_ = kUnknown;
+  round_trip_ = transit_ = kUnknown;
   was_full_ = false;
 }
 

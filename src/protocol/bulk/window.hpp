@@ -12,6 +12,13 @@ namespace bellows::protocol {
 /// Delay counts wherever it arises: at either end, on a rack's uplink, or behind another job.
 class Window {
  public:
+  struct Arrival {
+    std::uint64_t bytes = 0;
+    Seconds granted_at = 0;
+    Seconds sent_at = 0;  ///< By the sender's clock, which has another origin.
+    Seconds now = 0;
+  };
+
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
   bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }
 
@@ -22,7 +29,7 @@ class Window {
   Seconds resting_until() const { return resting_until_; }
 
   void granted(std::uint64_t bytes, Seconds now);
-  void arrived(std::uint64_t bytes, Seconds granted_at, Seconds now, Seconds target_delay);
+  void arrived(const Arrival& chunk, Seconds target_delay);
   void cancelled(std::uint64_t bytes) { in_flight_ -= bytes; }
 
  private:
@@ -38,11 +45,13 @@ class Window {
   double bytes_ = kInitial;
   std::uint64_t in_flight_ = 0;
   Seconds base_round_trip_ = kUnknown;
+  Seconds base_transit_ = kUnknown;  ///< Includes the difference between the two clocks.
   Seconds last_arrival_ = 0;
   Seconds resting_until_ = 0;
   // A round ends when a chunk arrives that was granted after it began.
   Seconds round_began_ = 0;
   Seconds round_trip_ = kUnknown;
+  Seconds transit_ = kUnknown;
   bool was_full_ = false;
 };
 

@@ -134,6 +134,7 @@ void Saves::pull(TileId tile) {
   errand.pull.set_purpose(duty.order.repair()          ? wire::REPAIR
                           : duty.source != duty.target ? wire::RECLAIM
                                                        : wire::SAVE);
+  errand.in_turn = duty.missing.at(tile) == wire::SAVE_WHOLE;
   // The old owner comes first: if it is leaving, its link is idle.
   errand.sources = {owner_of(*duty.source, tile), owner_of(*duty.target, tile)};
   std::erase(errand.sources, context_.self());
