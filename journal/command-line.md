@@ -32,6 +32,9 @@ the status once it has checked that nothing is running, and no other command has
   test. `suspend` now notices, and `cancel` asks again.
 - `add --listen nosuchif` said "started", and the node died into its log. `add` now checks the addresses, the
   scratch folder and the binary first. It still returns in a fraction of a second.
+- A node that was still joining when the job was suspended took the suspension as its cue to resume the job.
+  With `add` and `suspend` sent within 80 ms of each other, 19 of 24 jobs did not stay suspended. The command
+  now tells each node whether the job was suspended when it was started.
 
 ## Tests that do not race the job
 

@@ -101,9 +101,11 @@ Job create_job(const std::string& folder, JobOptions options) {
   describe_program(settings, options.tile);
   settings.set_job_id(new_job_id());
 
+  catch_stop_signals();  // So that no half-made folder is left.
   Draft draft(folder);
   net::create_credentials(draft.path());
   if (!settings.etcd().empty()) check_ledger_answers(draft.path(), settings);
+  if (stop_signal() != 0) throw Error("interrupted before the job was created");
   store::write_settings(*store::posix_disk(draft.path()), settings);
   draft.keep();
 

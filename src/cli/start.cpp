@@ -40,7 +40,8 @@ wire::JobStatus status_for_joining(const Job& job) {
     const wire::JobStatus& status = sighting.status;
     const bool over = status.state() == wire::FINISHED || status.state() == wire::FAILED;
     const bool suspended = status.state() == wire::SUSPENDED;
-    if (over || (suspended && !coordinator.read_record())) {
+    // The `run` of a suspended job is about to take its ledger away.
+    if (over || (suspended && (tether_is_held(job.path) || !coordinator.read_record()))) {
       throw Error("{}", job.explain_end(status));
     }
     if (sighting.nodes_answer || !status.ledger_away() || tether_is_held(job.path)) return status;
@@ -54,6 +55,7 @@ void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool jso
   check_node_options(node);
   check_program_is_unchanged(job);
   const wire::JobStatus status = status_for_joining(job);
+  node.may_resume = status.state() == wire::SUSPENDED;
   imitate_local_node(status, node);
   share_machine(node, std::max(count, job.settings.nodes()));
 
@@ -75,9 +77,9 @@ void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool jso
 void become_node(const Job& job, node::Options node) {
   check_node_options(node);
   net::load_credentials(job.path);
-  if (const auto last = job.final_status(); last && last->state() == wire::FAILED) {
-    throw Error("{}", job.explain_end(*last));
-  }
+  const auto last = job.final_status();
+  if (last && last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
+  node.may_resume = last.has_value();
   become(node_launch(job, std::move(node)));
 }
 

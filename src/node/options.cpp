@@ -8,7 +8,7 @@ namespace bellows::node {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Options, job, name, listen, bulk_listen, host_id,
                                                 rack, scratch, threads, memory_bytes, link_mbit,
-                                                preemptible, metrics, trace)
+                                                preemptible, metrics, trace, may_resume)
 
 std::string encode_options(const Options& options) {
   try {

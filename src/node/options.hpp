@@ -20,8 +20,9 @@ struct Options {
   std::uint64_t memory_bytes = 0;  ///< Default: the cgroup's limit, or the machine's memory.
   double link_mbit = 0;
   bool preemptible = false;
-  std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file to keep them in.
-  std::string trace;    ///< A file for a Chrome trace.
+  std::string metrics;     ///< HOST:PORT to serve Prometheus metrics on, or a file to keep them in.
+  std::string trace;       ///< A file for a Chrome trace.
+  bool may_resume = true;  ///< As in protocol::NodeConfig.
 };
 
 /// A program that finds this variable set to encode_options() runs as a node.

@@ -89,6 +89,7 @@ class Process {
                                 engine_,
                                 job_disk_,
                                 shelf};
+    config.may_resume = options_.may_resume;
     ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads},
                        std::move(transport),
                        std::make_unique<ledger::Etcd>(options_.job, settings_));

@@ -118,6 +118,24 @@ def test_a_job_starts_when_enough_nodes_have_joined(job, reference):
     assert [node.wait() for node in job.nodes.values()] == [0, 0]
 
 
+def test_only_a_node_started_after_a_suspension_resumes_the_job(job, tmp_path):
+    # The wrapper holds a node between its start and its first look at the job.
+    gate = tmp_path / "gate"
+    wrapper = f'while [ -e {gate} ]; do touch {gate}.held; sleep 0.02; done; exec "$@"'
+    job.start(["a"], ("bash", "-c", wrapper, "-", *GAUNTLET.command(pace=0.05)))
+    job.events.wait("step")
+    gate.touch()
+    early = job.node("early")
+    wait_until((tmp_path / "gate.held").exists, "the node to start")
+    job.command("suspend")
+    gate.unlink()
+    assert early.wait(timeout=30) == 0
+    assert job.status()["state"] == "suspended"
+    mark = job.events.mark()
+    job.node("late")
+    job.events.wait("step", after=mark)
+
+
 def test_a_job_in_the_sites_etcd(job, reference, tmp_path):
     client, peer = (f"http://127.0.0.1:{port}" for port in free_ports(2))
     etcd = ["etcd", f"--data-dir={tmp_path}/etcd", f"--listen-peer-urls={peer}"]

@@ -113,7 +113,9 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
 /// For a node that is joining, a suspended job is one to resume.
 bool Election::is_over(const Files& files) const {
   if (!files.final_status || files.final_status->term() < record_.term()) return false;
-  return !is_joining() || files.final_status->state() != wire::SUSPENDED;
+  if (!is_joining() || files.final_status->state() != wire::SUSPENDED) return true;
+  return files.final_status->outcome() == wire::kSuspendedOnRequest &&
+         !context_.config().may_resume;
 }
 
 void Election::ask() {
