@@ -34,7 +34,10 @@ the status once it has checked that nothing is running, and no other command has
   scratch folder and the binary first. It still returns in a fraction of a second.
 - A node that was still joining when the job was suspended took the suspension as its cue to resume the job.
   With `add` and `suspend` sent within 80 ms of each other, 19 of 24 jobs did not stay suspended. The command
-  now tells each node whether the job was suspended when it was started.
+  now tells each node whether the job was suspended when it was started. I guessed that what was left of
+  the race was tiny, but 13 of 24 still failed: a node read the ledger before the final status was on disk, then
+  found the coordinator gone and took over. It now looks once more before it does.
+  After that, 48 of 48 stayed suspended.
 
 ## Tests that do not race the job
 

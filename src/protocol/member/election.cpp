@@ -204,6 +204,10 @@ void Election::knock() {
 }
 
 void Election::claim() {
+  // The coordinator may have left its final status since we looked.
+  const bool is_suspended = record_.state() == wire::SUSPENDED && !context_.config().may_resume;
+  if (is_suspended && std::exchange(rechecked_term_, record_.term()) != record_.term())
+    return wait(0);
   if (!ledger_stamp_) return wait(kRoundInterval);
   stage_ = Stage::kBusy;
   claiming_ = true;

@@ -69,6 +69,7 @@ class Election {
   Seconds knocked_at_ = kNever;
   std::optional<std::vector<NodeId>> sample_;
   bool asked_to_join_ = false;
+  std::uint64_t rechecked_term_ = 0;
   bool claiming_ = false;
 };
 

@@ -4,7 +4,16 @@ from .events import History
 from .job import Job
 from .processes import Process, children_of, is_alive, wait_until
 from .programs import BIN, program
-from .workloads import BALLAST, CONVERGE, GAUNTLET, HEAT, KESTREL, Workload, bring_to_an_end, put_end_near
+from .workloads import (
+    BALLAST,
+    CONVERGE,
+    GAUNTLET,
+    HEAT,
+    KESTREL,
+    Workload,
+    bring_to_an_end,
+    put_end_near,
+)
 
 __all__ = [
     "BALLAST",
