@@ -44,6 +44,9 @@ class Namespace:
             _check(_libc.unshare(_CLONE_NEWNET))
             return cls.current()
 
+    def close(self):
+        os.close(self._descriptor)
+
     @contextlib.contextmanager
     def entered(self):
         """Sockets and processes that this thread makes meanwhile belong to the namespace."""

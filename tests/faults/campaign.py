@@ -1,0 +1,83 @@
+#!/usr/bin/python3
+"""Random faults under load, amid overlapping grows and releases, judged on every promise.
+
+A campaign is a series of rounds, each a job of its own with the next seed. A seed fixes what is
+drawn, but not how the processes race.
+"""
+
+import argparse
+import shutil
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checker import TIMED_PROMISES, Record, judge
+from checker.figures import describe, figures_of
+from rig.job import Job
+from rig.network import why_no_namespaces
+from rig.programs import ROOT
+from rig.storm import SITES, Storm
+
+FAULTS_A_ROUND = 20
+
+
+def play(seed, faults, program, options):
+    """Returns the round's record, and the promises that it broke."""
+    folder = options.out / f"{program}-{seed}"
+    shutil.rmtree(folder, ignore_errors=True)
+    site = SITES[program] | ({"mbit": None} if options.loopback else {})
+    job, breaches = Job(folder, program, **site), []
+    try:
+        Storm(job, seed).blow(faults)
+        job.finish()
+    except AssertionError as error:
+        breaches.append(f"the round stopped: {error}")
+    finally:
+        job.close()
+    record = Record.load(job.notes.path)
+    breaches += judge(record)
+    late = judge(record, TIMED_PROMISES)
+    breaches += late if options.timed else []
+    lines = [f"{folder}: {'BROKEN' if breaches else 'kept every promise'}", *breaches[:8]]
+    print("\n    ".join(lines + [f"(not judged) {line}" for line in late if not options.timed]))
+    if not breaches:
+        shutil.rmtree(job.path / "checkpoints")
+    return figures_of(record), breaches
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1, help="of the first round")
+    parser.add_argument("--faults", type=int, default=500)
+    parser.add_argument("--program", choices=SITES, help="default: each in turn, by seed")
+    parser.add_argument("--jobs", type=int, default=4, help="rounds at once")
+    parser.add_argument("--timed", action="store_true", help="judge stalls and recovery times too")
+    parser.add_argument("--loopback", action="store_true", help="no root, and no network faults")
+    parser.add_argument(
+        "--out", type=Path, default=ROOT / "out" / time.strftime("faults/%F-%H%M%S")
+    )
+    options = parser.parse_args()
+    if not options.loopback and (why := why_no_namespaces()):
+        parser.error(f"{why}; or give --loopback")
+    options.out = options.out.resolve()
+    return options
+
+
+def main():
+    options = parse_options()
+    sys.stdout.reconfigure(line_buffering=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        rounds = []
+        for seed, done in enumerate(range(0, options.faults, FAULTS_A_ROUND), options.seed):
+            faults = min(FAULTS_A_ROUND, options.faults - done)
+            program = options.program or list(SITES)[seed % len(SITES)]
+            rounds.append(pool.submit(play, seed, faults, program, options))
+    figures, breaches = zip(*(played.result() for played in rounds))
+    print(*describe(figures), sep="\n")
+    print(f"{sum(map(bool, breaches))} of {len(rounds)} rounds broke a promise")
+    return 1 if any(breaches) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

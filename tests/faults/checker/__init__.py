@@ -1,0 +1,37 @@
+"""Judges a record of what clients saw against docs/promises.md. It knows nothing of the runtime."""
+
+from . import answers, layouts, losses, releases, timing
+from .record import Record
+
+PROMISES = (
+    answers.result_is_exact,
+    answers.output_appears_once,
+    answers.supersteps_run_in_order,
+    answers.history_is_never_rewritten,
+    answers.commands_tell_the_truth,
+    answers.job_makes_progress,
+    answers.job_computes_without_its_ledger,
+    losses.save_is_on_two_hosts,
+    losses.rollback_keeps_the_save,
+    losses.fallback_is_the_newest_checkpoint,
+    losses.only_the_faulty_are_lost,
+    losses.rollback_has_a_cause,
+    layouts.layouts_are_whole,
+    layouts.layouts_never_go_back,
+    layouts.resize_commits_or_aborts,
+    releases.released_node_is_not_needed,
+    releases.release_is_in_time,
+    releases.deadline_never_moves,
+    releases.exit_codes_are_true,
+)
+
+# A busy machine can break these by itself, so they are judged only on request.
+TIMED_PROMISES = (timing.resize_does_not_stall, timing.recovery_is_prompt)
+
+
+def judge(record, promises=PROMISES):
+    """One line for each time that a promise was broken."""
+    return [f"{promise.__name__}: {breach}" for promise in promises for breach in promise(record)]
+
+
+__all__ = ["PROMISES", "TIMED_PROMISES", "Record", "judge"]

@@ -1,0 +1,64 @@
+"""Resizes are all or nothing."""
+
+from collections import Counter
+
+
+def layouts_are_whole(record):
+    """A layout's number stands for one committed map, with one owner for every tile."""
+    committed = {e["layout"] for e in record.events("resize_commit", "rollback", "started")}
+    maps = {}
+    for poll in record.answers("layout"):
+        number, owners = poll["answer"]["layout"], poll["answer"]["owners"]
+        if not owners and not record.events("started", before=poll["began"]):
+            continue
+        if number in maps:
+            if maps[number] != owners:
+                yield f"layout {number} has other owners {record.when(poll['t'])}"
+            continue
+        if not owners or not all(owners) or any(len(m) != len(owners) for m in maps.values()):
+            yield f"layout {number} does not give every tile an owner"
+        if number not in committed and not _is_a_recoverys_attempt(record, number, poll["t"]):
+            yield f"layout {number} was shown {record.when(poll['t'])}, but never committed"
+        maps[number] = owners
+
+
+def _is_a_recoverys_attempt(record, number, t):
+    """A recovery that meets a bad copy commits another layout, and logs only its last."""
+    step, lost = record.last("step", before=t), record.last("lost", before=t)
+    if not step or not lost or lost["t"] < step["t"]:
+        return False
+    outcome = record.first("rollback", "started", after=lost["t"])
+    return outcome is not None and step["layout"] < number < outcome["layout"]
+
+
+def layouts_never_go_back(record):
+    """Nobody is shown an older layout after a newer, and no superstep runs under one."""
+    polls = record.answers("layout")
+    newest, ended = 0, 0
+    for poll in sorted(polls, key=lambda poll: poll["began"]):
+        while polls[ended]["t"] < poll["began"]:
+            newest = max(newest, polls[ended]["answer"]["layout"])
+            ended += 1
+        if poll["answer"]["layout"] < newest:
+            yield f"layout {poll['answer']['layout']} came after {newest} {record.when(poll['t'])}"
+    steps = record.events("step")
+    for before, after in zip(steps, steps[1:]):
+        if after["layout"] < before["layout"]:
+            yield f"superstep {after['step']} went back to layout {after['layout']}"
+
+
+def resize_commits_or_aborts(record):
+    """Every resize that begins has one outcome, and no two commits share a layout."""
+    begun = Counter(event["resize"] for event in record.events("resize_begin"))
+    ended = Counter(event["resize"] for event in record.events("resize_commit", "resize_abort"))
+    for resize in sorted(begun | ended):
+        if begun[resize] != 1 or ended[resize] > 1:
+            yield f"resize {resize} began {begun[resize]} times and ended {ended[resize]} times"
+    for begin in record.events("resize_begin"):
+        # A resize ends with its job, and needs no event for that.
+        end = record.first("finished", "suspended", "started", "rollback", after=begin["t"])
+        if not ended[begin["resize"]] and end and end["event"] == "rollback":
+            yield f"resize {begin['resize']} neither committed nor aborted"
+    for layout, count in Counter(e["layout"] for e in record.events("resize_commit")).items():
+        if count > 1:
+            yield f"layout {layout} was committed {count} times"

@@ -1,0 +1,171 @@
+"""Saves, and what a loss may cost."""
+
+import math
+from typing import NamedTuple
+
+from .record import FATAL, SILENCING, SLACK_S
+
+
+class Claim(NamedTuple):
+    """The job's word that a superstep is on two hosts."""
+
+    t: float
+    step: int
+    holders: list | None
+
+
+def _on_two_hosts(record, holders):
+    return bool(holders) and all(len(record.hosts_of(names)) >= 2 for names in holders)
+
+
+def _last_claim(record, t):
+    since = record.last("started", before=t)
+    span = {"after": since["t"] if since else -math.inf, "before": t}
+    claims = [Claim(event["t"], event["step"], None) for event in record.events("saved", **span)]
+    for poll in reversed(record.answers("layout")):
+        answer = poll["answer"]
+        if span["after"] < poll["began"] and poll["t"] < t and answer["saved_step"]:
+            if _on_two_hosts(record, answer["holders"]):
+                claims.append(Claim(poll["began"], answer["saved_step"], answer["holders"]))
+                break
+    return max(claims, key=lambda claim: claim.t, default=None)
+
+
+def _gone(record, since, until):
+    """The nodes whose copies may have been counted at `since`, and were no use at `until`."""
+    gone = {event["node"] for event in record.events("lost", after=since, before=until)}
+    for fault in record.faults(*FATAL, "corrupt_spill", before=until):
+        gone.update(
+            node
+            for node in fault.nodes
+            if not record.events("lost", "released", node=node, after=fault.began, before=since)
+        )
+    return {node for node in gone if not _was_lost_as_newcomer(record, node, since, until)}
+
+
+def _was_lost_as_newcomer(record, node, since, until):
+    losses = record.events("lost", node=node, after=since, before=until)
+    return bool(losses) and all(record.is_newcomer(node, lost["t"]) for lost in losses)
+
+
+def save_is_on_two_hosts(record):
+    """A saved superstep has every tile on two hosts, until a loss or a deadline takes one."""
+    for poll in record.answers("layout"):
+        answer = poll["answer"]
+        saved = record.last("saved", step=answer["saved_step"], before=poll["t"])
+        if not saved or len(record.hosts_of(answer["owners"])) < 2:
+            continue
+        span = {"after": saved["t"], "before": poll["t"] + SLACK_S}
+        if record.events("lost", "exposed", "rollback", "started", "suspended", "finished", **span):
+            continue
+        if not _on_two_hosts(record, answer["holders"]):
+            yield f"superstep {saved['step']} is not on two hosts {record.when(poll['t'])}"
+
+
+def rollback_keeps_the_save(record):
+    """While every tile has a copy, a rollback is from memory, to no earlier than the last save."""
+    for rollback in record.events("rollback"):
+        claim = _last_claim(record, rollback["t"])
+        if not claim:
+            continue
+        gone = _gone(record, claim.t, rollback["t"])
+        owed = len(record.hosts_of(gone)) <= 1 and not _was_alone(record, claim.t)
+        owed = owed or (claim.holders and all(set(names) - gone for names in claim.holders))
+        owed = owed and not record.events("exposed", after=claim.t - SLACK_S, before=rollback["t"])
+        in_memory = rollback["source"] == "memory"
+        if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):
+            yield (
+                f"superstep {claim.step} was saved and {sorted(gone)} went, but the job went back "
+                f"to {rollback['step']} from {rollback['source']} {record.when(rollback['t'])}"
+            )
+
+
+def _was_alone(record, t):
+    step = record.last("step", before=t)
+    return step is not None and step["nodes"] < 2
+
+
+def fallback_is_the_newest_checkpoint(record):
+    """Without a save, the job goes on from the newer of its two checkpoints that is whole."""
+    for event in record.events("rollback", "started"):
+        if event["source"] == "memory":
+            continue
+        damage = record.faults("damage_checkpoint", before=event["t"])
+        damaged = {
+            step
+            for step, since in ((fault.details["step"], fault.began) for fault in damage)
+            if not record.events("checkpoint", step=step, after=since, before=event["t"])
+        }
+        kept = [e["step"] for e in record.events("checkpoint", before=event["t"])][-2:]
+        whole = [step for step in kept if step not in damaged]
+        went = f"the job went on from {event['source']} {event['step']} {record.when(event['t'])}"
+        if event["source"] == "checkpoint" and event["step"] in damaged:
+            yield f"{went}, which is damaged"
+        elif whole and event["step"] < whole[-1]:
+            yield f"{went}, though checkpoint {whole[-1]} is whole"
+
+
+def _outnumbered(record, partition, t):
+    """Whether other losses had left the far side of a partition no larger than the near one."""
+    status = record.status_before(partition.began)
+    working = {node["name"] for node in status["nodes"] if node["tiles"]} if status else set()
+    since = partition.began - 3 * record.failure_timeout
+    hit = {node for fault in record.faults(after=since, before=t) for node in fault.nodes}
+    hit.update(event["node"] for event in record.events("released", after=since, before=t))
+    return len(working - hit) <= len(partition.nodes)
+
+
+def only_the_faulty_are_lost(record):
+    """A node is evicted only if it was killed or silenced, or is at one end of a bad link."""
+    for lost in record.events("lost"):
+        node, t = lost["node"], lost["t"]
+        if any(node in fault.nodes for fault in record.faults(*FATAL, before=t)):
+            continue
+        if any(entry["node"] == node and entry["t"] <= t + SLACK_S for entry in _exits(record)):
+            continue
+        if _was_left_by_run(record, node, t):
+            continue
+        # A verdict needs the ledger, so it can come long after the silence.
+        step = record.last("step", before=t - 3 * record.failure_timeout)
+        since = step["t"] if step else -math.inf
+        for outage in reversed(record.faults("ledger_pause", "ledger_kill", before=t)):
+            since = min(since, outage.began) if outage.ended >= since else since
+        faults = record.faults(*SILENCING, after=since, before=t)
+        if any(node in fault.nodes for fault in faults):
+            continue
+        if not any(f.what == "partition" and _outnumbered(record, f, t) for f in faults):
+            yield f"{node} was healthy, but was lost {record.when(t)}: {lost.get('why')}"
+
+
+def _exits(record):
+    return [entry for entry in record.entries("node_exit") if entry["code"] != 0]
+
+
+def _was_left_by_run(record, node, t):
+    """Whether the node belonged to a `bellows run` that has been killed since."""
+    joined = record.last("joined", node=node, before=t)
+    return bool(joined and record.faults("kill_run", after=joined["t"], before=t))
+
+
+def rollback_has_a_cause(record):
+    """Only the loss of a working node rolls back: never a newcomer's, a release or the ledger."""
+    for rollback in record.events("rollback"):
+        t = rollback["t"]
+        step = record.last("step", before=t)
+        earlier = record.last("rollback", "started", before=step["t"]) if step else None
+        since = earlier["t"] if earlier else -math.inf
+        losses = record.events("lost", after=since, before=t)
+        if any(not record.is_newcomer(lost["node"], lost["t"]) for lost in losses):
+            continue
+        if not _took_over_from_a_faulty_node(record, since, t):
+            names = [lost["node"] for lost in losses]
+            yield f"a rollback {record.when(t)}, though only newcomers were lost: {names}"
+
+
+def _took_over_from_a_faulty_node(record, since, until):
+    terms = record.events("coordinator", before=until)
+    return any(
+        new["t"] >= since and (old["node"] in fault.nodes or fault.what == "partition")
+        for old, new in zip(terms, terms[1:])
+        for fault in record.faults(*FATAL, *SILENCING, after=old["t"], before=new["t"])
+    )

@@ -1,0 +1,139 @@
+"""A record, read back. docs/promises.md describes its entries."""
+
+import json
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+# How far apart two notes of the same moment may be.
+SLACK_S = 1
+
+FATAL = ("kill", "restart")
+NETWORK = ("partition", "bad_link")
+SILENCING = ("pause", "crawl", *NETWORK)
+LEDGER = ("ledger_pause", "ledger_kill")
+ENDINGS = ("finished", "suspended", "failed")
+
+
+@dataclass(frozen=True)
+class Fault:
+    what: str
+    nodes: tuple
+    began: float
+    ended: float  # When it was healed. A kill ends at once.
+    details: dict
+
+
+class Record:
+    def __init__(self, entries):
+        self._entries = sorted(entries, key=lambda entry: entry["t"])
+        self.job = self.entries("job")[0]
+        self.failure_timeout = self.job["failure_timeout"]
+        self.history = self._tell_resumptions_apart(self._read_history())
+
+    @classmethod
+    def load(cls, path):
+        return cls(map(json.loads, Path(path).read_text().splitlines()))
+
+    def entries(self, kind):
+        return [entry for entry in self._entries if entry["kind"] == kind]
+
+    def answers(self, verb):
+        """The polls of `status` or `layout` that were answered."""
+        return [poll for poll in self.entries(verb) if poll["code"] == 0]
+
+    def commands(self, verb):
+        return [command for command in self.entries("command") if command["verb"] == verb]
+
+    def events(self, *kinds, after=-math.inf, before=math.inf, **fields):
+        return [
+            event
+            for kind in kinds
+            for event in self._by_kind.get(kind, ())
+            if after <= event["t"] <= before and fields.items() <= event.items()
+        ]
+
+    def last(self, *kinds, **where):
+        return max(self.events(*kinds, **where), key=lambda event: event["t"], default=None)
+
+    def first(self, *kinds, **where):
+        return min(self.events(*kinds, **where), key=lambda event: event["t"], default=None)
+
+    def faults(self, *kinds, after=-math.inf, before=math.inf):
+        """Those of the kinds, or of any, that were in force at some time in the span."""
+        return [
+            fault
+            for fault in self._faults
+            if (not kinds or fault.what in kinds) and fault.ended >= after and fault.began <= before
+        ]
+
+    def host_of(self, node):
+        return self._hosts.get(node, node)
+
+    def hosts_of(self, nodes):
+        return {self.host_of(node) for node in nodes}
+
+    def status_before(self, t):
+        """The last status that a coordinator gave before then."""
+        polls = [p for p in self.answers("status") if p["t"] <= t and not p["answer"]["note"]]
+        return polls[-1]["answer"] if polls else None
+
+    def is_newcomer(self, node, t):
+        """Whether no layout can have given the node a tile since it last joined."""
+        joined = self.last("joined", node=node, before=t)
+        layouts = ("resize_commit", "rollback", "started")
+        return not joined or not self.events(*layouts, after=joined["t"], before=t)
+
+    def when(self, t):
+        return f"at {t:.3f} (+{t - self.job['t']:.1f} s)"
+
+    @cached_property
+    def _by_kind(self):
+        kinds = {}
+        for event in self.history:
+            kinds.setdefault(event["event"], []).append(event)
+        return kinds
+
+    @cached_property
+    def _hosts(self):
+        polled = (node for poll in self.answers("status") for node in poll["answer"]["nodes"])
+        hosts = {node["name"]: node["host"] for node in polled}
+        return hosts | {start["node"]: start["host"] for start in self.entries("node_start")}
+
+    @cached_property
+    def _faults(self):
+        healed = {entry["fault"]: entry["t"] for entry in self.entries("healed")}
+        return [
+            Fault(
+                entry["what"],
+                tuple(entry.get("nodes", ())),
+                entry["t"],
+                healed.get(entry["id"], math.inf) if "id" in entry else entry["t"],
+                entry,
+            )
+            for entry in self.entries("fault")
+        ]
+
+    def _read_history(self):
+        followed, readings = self.entries("event"), self.entries("history")
+        events = readings[-1]["events"] if readings else [entry["event"] for entry in followed]
+        if not self.job.get("clocks_differ"):
+            return events
+        seen = {entry["index"]: entry["t"] for entry in followed}
+        return [
+            {**event, "t": seen.get(i, self._entries[-1]["t"])} for i, event in enumerate(events)
+        ]
+
+    def _tell_resumptions_apart(self, events):
+        """A job that was stopped as a whole goes on with a `rollback`. Here that is a start."""
+        stops = [event["t"] for event in events if event["event"] == "suspended"]
+        stops += [fault.began for fault in self.faults("kill_run")]
+        told, last_start = [], -math.inf
+        for event in events:
+            if event["event"] in ("rollback", "started"):
+                if any(last_start < t <= event["t"] for t in stops):
+                    event = {**event, "event": "started"}
+                last_start = event["t"]
+            told.append(event)
+        return told

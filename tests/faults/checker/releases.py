@@ -1,0 +1,131 @@
+"""Giving nodes back."""
+
+import json
+from typing import NamedTuple
+
+from .record import ENDINGS, FATAL, SLACK_S
+
+DEFAULT_WITHIN_S = 120
+
+
+class Demand(NamedTuple):
+    node: str
+    t: float
+    deadline: float
+    warned: bool
+
+
+def _requests(record):
+    for command in record.commands("release"):
+        if not command["out"]:
+            continue
+        reply, args = json.loads(command["out"].splitlines()[0]), command["args"]
+        within = float(args[args.index("--within") + 1]) if "--within" in args else DEFAULT_WITHIN_S
+        for node in reply["names"]:
+            # The clock starts when the request arrives, which is before the answer to it.
+            heard = record.first("release_requested", node=node, after=command["began"])
+            t = min(command["t"], heard["t"]) if heard else command["t"]
+            yield Demand(node, command["began"], t + within, bool(reply["warning"]))
+
+
+def _signals(record):
+    for entry in record.entries("sigterm"):
+        yield Demand(entry["node"], entry["t"], entry["t"] + DEFAULT_WITHIN_S, False)
+
+
+def released_node_is_not_needed(record):
+    """A released node owns nothing, and every tile of the save is on a node that stays."""
+    for poll in record.answers("layout"):
+        answer = poll["answer"]
+        gone = {
+            event["node"]
+            for event in record.events("released", before=poll["began"])
+            if not record.events("joined", node=event["node"], after=event["t"], before=poll["t"])
+        }
+        last = record.last("started", *ENDINGS, before=poll["t"] + SLACK_S)
+        if not last or last["event"] != "started" or last["t"] > poll["began"]:
+            continue
+        if owners := gone.intersection(answer["owners"]):
+            yield f"{sorted(owners)} own tiles after their release {record.when(poll['t'])}"
+        if any(names and gone.issuperset(names) for names in answer["holders"]):
+            yield f"a tile is only on released nodes {record.when(poll['t'])}"
+    for command in record.commands("release"):
+        if "--wait" not in command["args"] or command["code"] != 0:
+            continue
+        for node in json.loads(command["out"].splitlines()[0])["names"]:
+            span = {"before": command["t"] + SLACK_S}
+            if not record.events("released", node=node, **span) + record.events(*ENDINGS, **span):
+                yield f"release --wait returned {record.when(command['t'])} without {node}"
+
+
+def release_is_in_time(record):
+    """A node that is asked for is given back by its deadline, unless the answer warned of it."""
+    end = max((event["t"] for event in record.history), default=0)
+    for demand in (*_requests(record), *_signals(record)):
+        span = {"after": demand.t - SLACK_S, "before": demand.deadline + SLACK_S}
+        if demand.warned:
+            span["before"] = max(span["before"], demand.t + DEFAULT_WITHIN_S)
+        if span["before"] > end or record.events(*ENDINGS, **span):
+            continue
+        if any(
+            demand.node in fault.nodes for fault in record.faults(*FATAL, before=span["before"])
+        ):
+            continue
+        left = record.last("released", "lost", "joined", node=demand.node, before=span["before"])
+        if (
+            left
+            and left["event"] == "joined"
+            and not record.events("lost", node=demand.node, **span)
+        ):
+            yield f"{demand.node} was asked for {record.when(demand.t)}, and not given back in time"
+
+
+def deadline_never_moves(record):
+    """A leaver stays a leaver, with no later a deadline, whoever coordinates."""
+    polls = [poll for poll in record.answers("status") if not poll["answer"]["note"]]
+    for demand in _requests(record):
+        heard = record.first("release_requested", node=demand.node, after=demand.t)
+        if not heard:
+            continue
+        left = record.first("released", "lost", node=demand.node, after=heard["t"])
+        for poll in polls:
+            if poll["began"] < heard["t"] + SLACK_S or (left and poll["t"] > left["t"]):
+                continue
+            for node in poll["answer"]["nodes"]:
+                if node["name"] == demand.node and (breach := _moved(demand, node, poll)):
+                    yield f"{demand.node} {breach} {record.when(poll['t'])}"
+                    return
+
+
+def _moved(demand, node, poll):
+    if node["state"] != "leaving":
+        return "is no longer leaving"
+    late = poll["began"] + node["deadline_in_s"] - demand.deadline
+    if node["deadline_in_s"] > 0 and late > SLACK_S:
+        return f"has a deadline {late:.1f} s later than it was given"
+    return None
+
+
+def exit_codes_are_true(record):
+    """A node exits with 0 when released or done, and only then. It never crashes."""
+    for entry in record.entries("node_exit"):
+        node, code, t = entry["node"], entry["code"], entry["t"]
+        began = max(
+            e["t"] for e in record.entries("node_start") if e["node"] == node and e["t"] < t
+        )
+        span = {"after": began, "before": t + SLACK_S}
+        if code == -9 and any(node in f.nodes for f in record.faults(*FATAL, "wipe", **span)):
+            continue
+        free = record.events("released", node=node, **span)
+        free += record.events("finished", "suspended", **span)
+        if code == 0 and not free and not _gave_itself_back(record, node, span):
+            yield f"{node} exited with 0 {record.when(t)}, but was not released"
+        if code < 0 or (code > 0 and (free or not record.events("lost", node=node, **span))):
+            yield f"{node} exited with {code} {record.when(t)}: {entry.get('err')}"
+
+
+def _gave_itself_back(record, node, span):
+    """A node that is asked for, but is fenced off or not yet a member, has nothing to drain."""
+    asked = any(d.node == node for d in (*_requests(record), *_signals(record)))
+    last = record.last("joined", "lost", node=node, **span)
+    return asked and (not last or last["event"] == "lost")

@@ -1,0 +1,167 @@
+"""Ways to break a job. Each is noted first. One that lasts returns the function that heals it."""
+
+import itertools
+import shutil
+import signal
+import threading
+
+
+def flip_a_bit(path):
+    with path.open("r+b") as file:
+        middle = file.seek(0, 2) // 2
+        file.seek(middle)
+        byte = file.read(1)
+        file.seek(middle)
+        file.write(bytes([byte[0] ^ 4]))
+
+
+def truncate(path):
+    with path.open("r+b") as file:
+        file.truncate(file.seek(0, 2) // 2)
+
+
+class Faults:
+    def __init__(self, job):
+        self._job = job
+        self._ids = itertools.count(1)
+
+    def kill(self, *names):
+        """Returns a time by which they had all been sent the signal."""
+        self._note("kill", nodes=names)
+        for name in names:
+            self._process(name).signal(signal.SIGKILL)
+        sent = self._job.notes.add("killed", nodes=names)["t"]
+        for name in names:
+            self._process(name).kill()
+        return sent
+
+    def kill_when_saved(self, name):
+        """Kills a node the moment that the next save is reported, and returns that event."""
+        client, saves, done = self._job.client, [], threading.Event()
+
+        def react(event):
+            if event["event"] == "saved" and not saves:
+                saves.append(event)
+                self.kill(name)
+                done.set()
+
+        client.on_event.append(react)
+        try:
+            client.wait_until(done.is_set, "a save")
+        finally:
+            client.on_event.remove(react)
+        return saves[0]
+
+    def wipe(self, name):
+        """What a scheduler may do to a node that it has been given back."""
+        self._note("wipe", nodes=[name])
+        self._process(name).kill()
+        shutil.rmtree(self._job.nodes[name].scratch, ignore_errors=True)
+
+    def restart(self, name, *, keep_scratch):
+        """Kills a node, and starts it again at once under the same name and address."""
+        node = self._job.nodes[name]
+        self._note("restart", nodes=[name], keep_scratch=keep_scratch)
+        node.process.kill()
+        if not keep_scratch:
+            shutil.rmtree(node.scratch, ignore_errors=True)
+        self._job.launch(node)
+
+    def pause(self, name):
+        return self._stop("pause", self._process(name), nodes=[name])
+
+    def crawl(self, name, mbit):
+        network, address = self._job.network, self._address(name)
+
+        def slow_down():
+            network.cap(address, mbit)
+            return lambda: network.cap(address, network.mbit)
+
+        return self._lasting("crawl", slow_down, nodes=[name], mbit=mbit)
+
+    def partition(self, names, *, mute=True, deaf=True, from_core=False):
+        """Cuts nodes off from the rest; with `from_core`, also from the ledger and the clients."""
+        side = [self._address(name) for name in names]
+        how = {"mute": mute, "deaf": deaf, "from_core": from_core}
+        split = self._job.network.split
+        return self._lasting("partition", lambda: split(side, **how), nodes=names, **how)
+
+    def bad_link(self, one, other, *, both_ways=True):
+        pair = self._address(one), self._address(other)
+        pairs = [pair, pair[::-1]] if both_ways else [pair]
+        drop = self._job.network.drop
+        return self._lasting("bad_link", lambda: drop(pairs), nodes=[one, other], both=both_ways)
+
+    def pause_ledger(self, member="first"):
+        return self._stop("ledger_pause", self._job.ledgers[member], member=member)
+
+    def kill_ledger(self, member="first"):
+        """The cure starts it again, from whatever data it then has."""
+
+        def kill():
+            self._job.ledgers[member].kill()
+            return lambda: self._job.start_ledger(member)
+
+        return self._lasting("ledger_kill", kill, member=member)
+
+    def kill_run(self):
+        self._note("kill_run")
+        self._job.runner.kill()
+        self._job.runner = None
+
+    def damage_checkpoint(self, step, pattern, spoil):
+        """Spoils one file of a checkpoint, and returns it."""
+        path = sorted(self._job.path.glob(f"checkpoints/{step:012}-*/{pattern}"))[-1]
+        self._note("damage_checkpoint", step=step, file=str(path))
+        spoil(path)
+        return path
+
+    def corrupt_spill(self, name):
+        """Flips a bit in each file of a node's scratch folder, and returns how many there were."""
+        self._note("corrupt_spill", nodes=[name])
+        files = [p for p in self._job.nodes[name].scratch.rglob("*") if p.is_file()]
+        files = [path for path in files if path.stat().st_size]
+        for path in files:
+            flip_a_bit(path)
+        return len(files)
+
+    def fill_disk(self, folder):
+        def fill():
+            filler = folder / "filler"
+            with filler.open("wb", buffering=0) as file:
+                for size in (1 << 20, 1 << 12):
+                    try:
+                        while file.write(bytes(size)):
+                            pass
+                    except OSError:
+                        continue
+            return filler.unlink
+
+        return self._lasting("full_disk", fill)
+
+    def _stop(self, what, process, **details):
+        def stop():
+            process.signal(signal.SIGSTOP)
+            return lambda: process.signal(signal.SIGCONT)
+
+        return self._lasting(what, stop, **details)
+
+    def _lasting(self, what, inflict, **details):
+        number = next(self._ids)
+        self._note(what, id=number, **details)
+        cure = inflict()
+
+        def heal():
+            cure()
+            self._job.notes.add("healed", fault=number)
+
+        return heal
+
+    def _note(self, what, **details):
+        self._job.notes.add("fault", what=what, **details)
+
+    def _process(self, name):
+        return self._job.nodes[name].process
+
+    def _address(self, name):
+        return self._job.nodes[name].place.address

@@ -1,0 +1,199 @@
+"""One job, run as a scheduler would run it, with everything written down."""
+
+import json
+import shutil
+import signal
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from .faults import Faults
+from .network import Loopback, Network, Place
+from .processes import Process
+from .programs import BIN, PROGRAMS
+from .recorder import Notes, Recorder
+
+
+@dataclass
+class Node:
+    name: str
+    host: str
+    place: Place
+    scratch: Path
+    options: tuple
+    process: Process = None
+
+
+class Job:
+    """`mbit` caps every link; without it nodes share loopback, and nothing needs root."""
+
+    def __init__(self, folder, program="kestrel", *, pace=2, mbit=None, failure_timeout=10):
+        self.folder, self.path = folder, folder / "job"
+        folder.mkdir(parents=True, exist_ok=True)
+        self.program, self._pace = PROGRAMS[program], pace
+        self.failure_timeout = failure_timeout
+        self.network = Network(mbit) if mbit else Loopback()
+        self.notes = Notes(folder / "record.jsonl")
+        self.notes.add("job", failure_timeout=failure_timeout, program=program, mbit=mbit)
+        self.client = Recorder(self.path, self.notes, self.network.core.launcher)
+        self.faults = Faults(self)
+        self.nodes, self.ledgers, self.runner = {}, {}, None
+        self.client.on_event.append(self._wipe_if_released)
+
+    def create(self, nodes, *options, members=("first",), **length):
+        command = self.program.command(pace=self._pace, **length)
+        options += ("--failure-timeout", self.failure_timeout)
+        options += ("--tile", self.program.tile) if self.program.tile else ()
+        self.must("create", "--nodes", nodes, *options, "--", *command)
+        for member in members:
+            self.start_ledger(member)
+        self.client.watch()
+
+    def start(self, nodes, *options, **how):
+        """Returns once a superstep is saved on so many nodes."""
+        self.create(nodes, *options, **how)
+        self.grant(nodes)
+        self.client.wait("saved")
+        return self
+
+    def start_ledger(self, member="first"):
+        log = self.folder / f"ledger-{member}.log"
+        served = log.read_text().count(" is at ") if log.exists() else 0
+        line = self.client.line("ledger", "--listen", self.network.core.address, "--name", member)
+        ledger = self.ledgers[member] = Process(line, log)
+        self.client.wait_until(
+            lambda: log.read_text().count(" is at ") > served or not ledger.running, "the ledger"
+        )
+        assert ledger.running, f"the ledger did not start: {ledger.last_words()}"
+
+    def grant(self, count, *options, host=None, prepare=None):
+        """Starts nodes, and returns their names. `prepare` sees each before it starts."""
+        nodes = []
+        for _ in range(count):
+            name = f"node{len(self.nodes) + 1}"
+            scratch = self.folder / "scratch" / name
+            self.nodes[name] = Node(name, host or name, self.network.place(), scratch, options)
+            nodes.append(self.nodes[name])
+        for node in nodes:
+            if prepare:
+                prepare(node.name)
+            self.launch(node)
+        return [node.name for node in nodes]
+
+    def launch(self, node):
+        def note_exit(process):
+            self.notes.add("node_exit", node=node.name, code=process.code, err=process.last_words())
+
+        node.scratch.mkdir(parents=True, exist_ok=True)
+        line = [*node.place.launcher, BIN / "bellows", "node", self.path, "--name", node.name]
+        line += ["--listen", node.place.address, "--host-id", node.host, "--threads", 1]
+        line += ["--scratch", node.scratch, *node.options]
+        self.notes.add("node_start", node=node.name, host=node.host)
+        node.process = Process(line, self.folder / f"{node.name}.log", note_exit)
+
+    def run(self, nodes):
+        """Resumes the job with `bellows run`."""
+        line = self.client.line("run", "--nodes", nodes, "--threads", 1)
+        self.runner = Process(line, self.folder / "run.log")
+
+    def must(self, verb, *args):
+        done = self.client.command(verb, *args)
+        assert done["code"] == 0, f"bellows {verb} {args}: {done['err']}"
+        return done["out"]
+
+    def release(self, names, *options):
+        return json.loads(self.must("release", "--names", ",".join(names), "--json", *options))
+
+    def sigterm(self, name):
+        self.notes.add("sigterm", node=name)
+        self.nodes[name].process.signal(signal.SIGTERM)
+
+    def checkpoint(self):
+        """Returns its step."""
+        return int(self.must("checkpoint").split()[-1])
+
+    def alive(self):
+        nodes = list(self.nodes.values())
+        return [node.name for node in nodes if node.process and node.process.running]
+
+    def coordinator(self):
+        return self.client.wait_status(lambda s: s["coordinator"], "a coordinator")["coordinator"]
+
+    def followers(self):
+        """The live nodes but for the coordinator."""
+        coordinator = self.coordinator()
+        return [name for name in self.alive() if name != coordinator]
+
+    def layout(self):
+        return self.client.wait_until(lambda: self.client.poll("layout"), "a layout")
+
+    def steps(self, count):
+        """Waits for so many more supersteps."""
+        now = time.time()
+        self.client.wait_until(lambda: len(self.client.events("step", now)) >= count, "supersteps")
+
+    def resumed_from(self, after):
+        """Waits for a job that had stopped to go on, and returns (source, step)."""
+        rollback = self.client.wait("rollback", after)
+        self.client.wait("step", rollback["t"])
+        return rollback["source"], rollback["step"]
+
+    def settle(self):
+        """Waits until every live node works, every leaver has gone and every tile is safe."""
+
+        def steady(status):
+            working = {(n["name"], n["pid"]) for n in status["nodes"] if n["state"] == "active"}
+            alive = {(name, self.nodes[name].process.pid) for name in self.alive()}
+            troubles = (status[key] for key in ("resize", "exposed", "ledger_away", "note"))
+            whole = working == alive and len(working) == len(status["nodes"])
+            return status["state"] == "running" and whole and not any(troubles)
+
+        self.client.wait_status(steady, "the job to settle")
+        self.steps(1)
+        self.client.wait_status(steady, "the job to settle")
+
+    def suspend(self):
+        self.must("suspend")
+        self.wait_for_exits()
+
+    def wait_for_exits(self):
+        self.client.wait_until(lambda: not self.alive(), "every node to exit")
+        if self.runner:
+            self.client.wait_until(lambda: not self.runner.running, "`run` to exit")
+            assert self.runner.code == 0, self.runner.last_words()
+
+    def finish(self):
+        """Ends an endless job, by suspending it and resuming it with its last superstep near.
+
+        So no test races the job to its end, however slow the machine.
+        """
+        self.suspend()
+        steps = max(event["step"] for event in self.client.events("step")) + 5
+        path = self.path / "settings.json"
+        settings = json.loads(path.read_text()) | {"command": self.program.command(steps)}
+        draft = self.folder / "settings.json"
+        draft.write_text(json.dumps(settings))
+        shutil.move(shutil.copy(draft, path.with_suffix(".new")), path)
+        self.run(2)
+        self.await_the_end()
+
+    def await_the_end(self):
+        finished = self.client.wait("finished")
+        self.wait_for_exits()
+        self.notes.add("reference", **self.program.reference(finished["step"]))
+
+    def close(self):
+        self.client.close()
+        if self.alive():
+            self.faults.kill(*self.alive())
+        for process in (self.runner, *self.ledgers.values()):
+            if process:
+                process.kill()
+        self.network.close()
+        # Each member of the ledger has set aside 128 MB.
+        for log in self.path.glob("ledger/*/data/member/wal"):
+            shutil.rmtree(log, ignore_errors=True)
+
+    def _wipe_if_released(self, event):
+        if event["event"] == "released" and event["node"] in self.nodes:
+            self.faults.wipe(event["node"])

@@ -1,0 +1,112 @@
+"""Where nodes live: on loopback, or each in a namespace behind a capped link that can be cut.
+
+    node --link-- router, where the ledger and the clients are
+"""
+
+import itertools
+import shutil
+import threading
+from typing import NamedTuple
+
+from bench.harness.namespace import Namespace
+
+_NODES = "10.1.0.0/16"
+# With one hardware address everywhere there is no ARP, which would make a one-way cut two-way.
+_CABLE_END = "address 02:00:00:00:00:01 mtu 1500 gso_max_size 6000"
+
+
+class Place(NamedTuple):
+    address: str
+    launcher: tuple
+
+
+def why_no_namespaces():
+    """None if this process can build a `Network`."""
+    if not shutil.which("tc"):
+        return "needs tc and ip, from iproute2"
+    try:
+        Namespace.create().close()
+    except OSError as error:
+        return f"needs root, for network namespaces: {error.strerror}"
+    return None
+
+
+class Loopback:
+    core = Place("127.0.0.1", ())
+
+    def place(self):
+        return self.core
+
+    def close(self):
+        pass
+
+
+class Network:
+    def __init__(self, mbit):
+        self.mbit = mbit
+        self._lock = threading.Lock()
+        self._preferences = itertools.count(100)
+        self._nodes = {}
+        self._router = Namespace.create()
+        self._router.set("ipv4/ip_forward", 1)
+        for device in ("all", "default"):
+            self._router.set(f"ipv4/conf/{device}/rp_filter", 0)
+        # Cuts are rules, and must come before the rule that delivers to the router itself.
+        rules = ["rule add pref 32000 lookup local", "rule del pref 0"]
+        self._router.batch("ip", ["link set lo up", "addr add 10.0.0.1/32 dev lo", *rules])
+        self.core = Place("10.0.0.1", ("nsenter", f"--net={self._router.path}"))
+
+    def place(self):
+        node = Namespace.create()
+        with self._lock:
+            number = len(self._nodes)
+            address, port = f"10.1.{number // 250}.{1 + number % 250}", f"port{number}"
+            self._nodes[address] = node, port
+        far_end = f"peer name eth0 {_CABLE_END} netns {node.path}"
+        self._router.batch(
+            "ip",
+            [
+                f"link add {port} {_CABLE_END} type veth {far_end}",
+                f"link set {port} arp off up",
+                f"route add {address}/32 dev {port} src {self.core.address}",
+            ],
+        )
+        node.batch(
+            "ip",
+            [
+                "link set lo up",
+                "link set eth0 arp off up",
+                f"addr add {address}/32 dev eth0",
+                "route add default dev eth0",
+            ],
+        )
+        self.cap(address, self.mbit)
+        return Place(address, ("nsenter", f"--net={node.path}"))
+
+    def cap(self, address, mbit):
+        node, port = self._nodes[address]
+        shape = f"root tbf rate {int(mbit * 1e6)}bit burst 12000 limit 50000"
+        node.batch("tc", [f"qdisc replace dev eth0 {shape}"])
+        self._router.batch("tc", [f"qdisc replace dev {port} {shape}"])
+
+    def drop(self, pairs):
+        """Silently loses what is sent from the first of each pair to the second. Returns a cure."""
+        return self._add_rules([f"from {source} to {to} blackhole" for source, to in pairs])
+
+    def split(self, side, *, mute, deaf, from_core):
+        """Cuts some addresses off from all other nodes, present and future. Returns a cure."""
+        rules = [f"from {a} to {b} lookup main" for a, b in itertools.permutations(side, 2)]
+        for address in side:
+            rules += [f"from {address} to {_NODES} blackhole"] * mute
+            rules += [f"from {_NODES} to {address} blackhole"] * deaf
+            rules += [f"from {address} to {self.core.address} blackhole"] * from_core
+        return self._add_rules(rules)
+
+    def close(self):
+        for namespace in (self._router, *(node for node, _ in self._nodes.values())):
+            namespace.close()
+
+    def _add_rules(self, rules):
+        numbered = [(next(self._preferences), rule) for rule in rules]
+        self._router.batch("ip", [f"rule add pref {number} {rule}" for number, rule in numbered])
+        return lambda: self._router.batch("ip", [f"rule del pref {n}" for n, _ in numbered])

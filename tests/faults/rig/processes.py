@@ -1,0 +1,55 @@
+"""Processes that die with whoever started them."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+# The kernel ties a child's life to the thread that started it, so one lasting thread starts all.
+_parent = ThreadPoolExecutor(1)
+
+
+def spawn(command, **options):
+    tied = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
+    options |= {"stdin": subprocess.DEVNULL, "start_new_session": True}
+    return _parent.submit(subprocess.Popen, tied, **options).result()
+
+
+class Process:
+    """A command in the background. Signals go to its children too."""
+
+    def __init__(self, command, log, on_exit=None):
+        self.log = log
+        with log.open("a") as file:
+            self._popen = spawn(command, stdout=file, stderr=file)
+        self.pid = self._popen.pid
+        self._on_exit = on_exit
+        self._waiter = threading.Thread(target=self._wait, daemon=True)
+        self._waiter.start()
+
+    @property
+    def code(self):
+        return self._popen.returncode
+
+    @property
+    def running(self):
+        return self._waiter.is_alive()
+
+    def signal(self, number):
+        if self.code is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.pid, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        self._waiter.join()
+
+    def last_words(self):
+        return "".join(self.log.read_text(errors="replace").splitlines()[-1:])
+
+    def _wait(self):
+        self._popen.wait()
+        if self._on_exit:
+            self._on_exit(self)

@@ -1,0 +1,41 @@
+"""The programs that are run, each for as long as it is needed."""
+
+import os
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[3]
+BIN = Path(os.environ.get("BELLOWS_BIN", ROOT / "build" / "bin")).resolve()
+ENDLESS = 10**9
+
+
+@dataclass(frozen=True)
+class Program:
+    line: str
+    can_pace: bool = True
+    tile: str = None
+
+    def command(self, steps=ENDLESS, pace=0):
+        """`pace` is in node-seconds a superstep. It changes no result."""
+        name, *args = self.line.format(steps=steps).split()
+        return [str(BIN / name), *args, *(["--pace", str(pace)] if pace and self.can_pace else [])]
+
+    def reference(self, steps):
+        """The digest and output of one process, with no nodes, network or ledger."""
+        env = os.environ | ({"BELLOWS_TILE": self.tile} if self.tile else {})
+        *output, last = subprocess.check_output(
+            self.command(steps), env=env, text=True
+        ).splitlines()
+        return {"digest": last.split()[-1], "output": output}
+
+
+PROGRAMS = {
+    # Dense, incompressible state that all changes in every superstep.
+    "kestrel": Program("kestrel --state-mib 12 --noise 7 --steps {steps}"),
+    # Every feature of the API, and output in every superstep.
+    "gauntlet": Program("gauntlet --steps {steps}"),
+    # Its control flow depends on a reduction.
+    "converge": Program("converge 40 {steps} 0", can_pace=False),
+    "four-tiles": Program("kestrel --grid 32,32,64 --noise 7 --steps {steps}", tile="32,32,16"),
+}

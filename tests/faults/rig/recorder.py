@@ -1,0 +1,134 @@
+"""A job's client, which writes down all that it sends and gets back."""
+
+import json
+import subprocess
+import threading
+import time
+
+from .processes import spawn
+from .programs import BIN
+
+# How long anything may take before it counts as hung. Tests wait for conditions, never for this.
+PATIENCE_S = 150
+POLL_EVERY_S = 0.3
+
+
+class GaveUp(AssertionError):
+    pass
+
+
+class Notes:
+    """The record's file: one JSON object a line. Several processes may add to it."""
+
+    def __init__(self, path):
+        self.path = path
+
+    def add(self, kind, **fields):
+        entry = {"t": time.time(), "kind": kind, **fields}
+        with self.path.open("ab", buffering=0) as file:
+            file.write(json.dumps(entry).encode() + b"\n")
+        return entry
+
+
+class Recorder:
+    def __init__(self, job, notes, launcher=()):
+        self.job = job
+        self.notes = notes
+        self.on_event = []  # Called from the follower's thread, the moment an event is seen.
+        self._launcher = launcher
+        self._events = []
+        self._closing = threading.Event()
+        self._threads = []
+        self._clients = set()
+
+    def line(self, verb, *args):
+        return [*self._launcher, BIN / "bellows", verb, self.job, *args]
+
+    def command(self, verb, *args):
+        """Runs a command to its end, whether or not it succeeds."""
+        return self.notes.add("command", **self._run(verb, *args))
+
+    def poll(self, verb):
+        """The answer to `status` or `layout`, or None."""
+        done = self._run(verb, "--json")
+        out = done.pop("out")
+        answer = json.loads(out) if done["code"] == 0 else None
+        if not self._closing.is_set():
+            self.notes.add(verb, **done, answer=answer)
+        return answer
+
+    def watch(self):
+        """Polls and follows, until `close`."""
+        for task in (lambda: self.poll("status"), lambda: self.poll("layout"), self._follow):
+            self._threads.append(threading.Thread(target=self._repeat, args=[task], daemon=True))
+            self._threads[-1].start()
+
+    def events(self, kind, after=0, **fields):
+        """Those seen so far that happened after a time."""
+        return [
+            event
+            for event in list(self._events)
+            if event["event"] == kind and event["t"] > after and fields.items() <= event.items()
+        ]
+
+    def wait(self, kind, after=0, **fields):
+        what = f"a {kind} event {fields or ''}"
+        return self.wait_until(lambda: self.events(kind, after, **fields), what, every=0.005)[0]
+
+    def wait_status(self, condition, what):
+        def met():
+            status = self.poll("status")
+            return status if status and condition(status) else None
+
+        return self.wait_until(met, what, every=0.1)
+
+    def wait_until(self, condition, what, every=0.02, timeout=PATIENCE_S):
+        deadline = time.monotonic() + timeout
+        while not (value := condition()):
+            if time.monotonic() > deadline or self.events("failed"):
+                self.notes.add("gave_up", what=what)
+                raise GaveUp(f"gave up waiting for {what}")
+            time.sleep(every)
+        return value
+
+    def close(self):
+        self._closing.set()
+        while any(thread.is_alive() for thread in self._threads):
+            for client in list(self._clients):
+                client.kill()
+            time.sleep(0.02)
+        done = self._run("events")
+        events = [json.loads(line) for line in done["out"].splitlines()]
+        self.notes.add("history", began=done["began"], events=events)
+
+    def _run(self, verb, *args):
+        began, args = time.time(), [str(arg) for arg in args]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        with spawn(self.line(verb, *args), **pipes) as client:
+            self._clients.add(client)
+            try:
+                out, err = client.communicate(timeout=2 * PATIENCE_S)
+            except subprocess.TimeoutExpired:
+                client.kill()
+                out, err = client.communicate()
+            self._clients.discard(client)
+        code = client.returncode
+        return {"began": began, "verb": verb, "args": args, "code": code, "out": out, "err": err}
+
+    def _repeat(self, task):
+        while not self._closing.is_set():
+            task()
+            self._closing.wait(POLL_EVERY_S)
+
+    def _follow(self):
+        # Following ends at a suspension, and the next follower starts from the first event.
+        with spawn(self.line("events", "--follow"), stdout=subprocess.PIPE) as client:
+            self._clients.add(client)
+            for index, line in enumerate(client.stdout):
+                if index == len(self._events) and line.endswith(b"\n"):
+                    event = json.loads(line)
+                    for react in list(self.on_event):
+                        react(event)
+                    self.notes.add("event", index=index, event=event)
+                    self._events.append(event)
+            self._clients.discard(client)

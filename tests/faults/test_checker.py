@@ -1,0 +1,218 @@
+"""Each check passes a good record, and fails the same record with its one promise broken."""
+
+import json
+
+import pytest
+from checker import PROMISES, TIMED_PROMISES, Record, judge, losses
+
+
+class Story:
+    """A job on a, b and c. d joins and dies as a newcomer, b crashes, and c is released."""
+
+    def __init__(self):
+        self.entries, self.history = [], []
+        self.note(0, "job", failure_timeout=2)
+        for name in "abcde":
+            self.note(0, "node_start", node=name, host=name)
+        self.event(0.1, "coordinator", node="a")
+        for name in "abce":
+            self.event(0.2, "joined", node=name)
+        self.event(0.3, "started", step=0, layout=1, source="start")
+        self.steps(1, range(1, 21), layout=1, nodes=4)
+        self.event(1.1, "output", step=1, text="hello")
+        self.event(2.5, "checkpoint", step=2)
+        self.checkpoint = self.command(2.6, "checkpoint", [], "checkpoint at step 2\n")
+        self.outage = self.fault(3, "ledger_pause", id=1)
+        self.note(9, "healed", fault=1)
+        self._lose_a_newcomer()
+        self._lose_a_worker()
+        self._release_a_worker()
+        self.finished = self.event(300, "finished", step=40, digest="good")
+        self.note(301, "reference", digest="good", output=["hello"])
+
+    def _lose_a_newcomer(self):
+        self.event(10.2, "joined", node="d")
+        self.event(10.4, "resize_begin", resize=1, to=5, **{"from": 4})
+        self.fault(11.2, "kill", nodes=["d"])
+        self.event(11.3, "lost", node="d")
+        self.abort = self.event(11.4, "resize_abort", resize=1)
+
+    def _lose_a_worker(self):
+        self.event(17.5, "saved", step=16)
+        self.saved = self.layout(18, 1, "abce", 16, ["ab", "bc", "ce", "ea"])
+        self.again = self.layout(19, 1, "abce", 16, ["ab", "bc", "ce", "ea"])
+        self.kill = self.fault(20.5, "kill", nodes=["b"])
+        self.lost = self.event(20.6, "lost", node="b")
+        self.rollback = self.event(21, "rollback", step=16, source="memory", layout=2)
+        self.later_steps = self.steps(22, range(17, 31), layout=2, nodes=3)
+
+    def _release_a_worker(self):
+        self.event(30.1, "release_requested", node="c")
+        reply = json.dumps({"names": ["c"], "warning": None})
+        self.release = self.command(30.2, "release", ["--within", "20"], reply)
+        self.event(30.5, "resize_begin", resize=2, to=2, **{"from": 3})
+        self.leaver = {"name": "c", "host": "c", "state": "leaving", "deadline_in_s": 17}
+        self.status = self.poll(33, "status", note=None, nodes=[self.leaver])
+        self.commit = self.event(34.5, "resize_commit", resize=2, layout=3, step=29)
+        self.last_steps = self.steps(36, range(31, 41), layout=3, nodes=2)
+        self.event(37.5, "saved", step=31)
+        self.released = self.event(38.5, "released", node="c")
+        self.exit = self.note(38.6, "node_exit", node="c", code=0)
+        self.shrunk = self.layout(41, 3, "aaee", 31, ["ae"] * 4)
+
+    def note(self, t, kind, **fields):
+        self.entries.append({"t": t, "kind": kind, **fields})
+        return self.entries[-1]
+
+    def event(self, t, event, **fields):
+        self.history.append({"t": t, "event": event, **fields})
+        return self.history[-1]
+
+    def steps(self, t, numbers, **fields):
+        return [self.event(t + i, "step", step=step, **fields) for i, step in enumerate(numbers)]
+
+    def fault(self, t, what, **fields):
+        return self.note(t, "fault", what=what, **fields)
+
+    def command(self, t, verb, args, out):
+        return self.note(t, "command", began=t - 0.2, verb=verb, args=args, code=0, out=out, err="")
+
+    def poll(self, t, verb, **answer):
+        return self.note(t, verb, began=t - 0.1, verb=verb, code=0, err="", answer=answer)
+
+    def layout(self, t, number, owners, saved_step, holders):
+        answer = {"owners": [*owners], "saved_step": saved_step, "holders": [*map(list, holders)]}
+        return self.poll(t, "layout", layout=number, **answer)["answer"]
+
+    def record(self):
+        events = sorted(self.history, key=lambda event: event["t"])
+        return Record(
+            [*self.entries, {"t": 302, "kind": "history", "began": 302, "events": events}]
+        )
+
+
+def delay(events, seconds):
+    for event in events:
+        event["t"] += seconds
+
+
+def lose_both_copies(story, **rollback):
+    story.kill["nodes"] = ["b", "a"]
+    story.rollback.update(rollback)
+
+
+def use_a_damaged_checkpoint(story):
+    story.fault(5, "damage_checkpoint", step=2)
+    lose_both_copies(story, source="checkpoint", step=2)
+
+
+def stop_in_the_outage(story):
+    story.history = [event for event in story.history if not 3.5 < event["t"] < 9.5]
+
+
+BREACHES = {
+    "result_is_exact": [
+        lambda s: s.finished.update(digest="bad"),
+        lambda s: s.history.remove(s.finished),
+        lambda s: s.entries.pop(),
+        lambda s: s.event(50, "failed", why="it broke"),
+    ],
+    "output_appears_once": [
+        lambda s: s.event(22.1, "output", step=1, text="hello"),
+        lambda s: s.entries[-1]["output"].append("goodbye"),
+    ],
+    "supersteps_run_in_order": [
+        lambda s: s.history.remove(s.last_steps[3]),
+        lambda s: s.history.remove(s.rollback),
+    ],
+    "history_is_never_rewritten": [
+        lambda s: s.note(1, "event", index=0, event={"t": 0.1, "event": "saved", "step": 9}),
+    ],
+    "commands_tell_the_truth": [
+        lambda s: s.checkpoint.update(out="checkpoint at step 3"),
+        lambda s: s.checkpoint.update(code=1, err="two\nlines\n"),
+        lambda s: s.checkpoint.update(code=-11, err="one line\n"),
+        lambda s: s.status.update(code=1, err="no answer\n"),
+        lambda s: s.command(25, "suspend", [], "suspended"),
+    ],
+    "job_makes_progress": [lambda s: s.note(50, "gave_up", what="a save")],
+    "job_computes_without_its_ledger": [stop_in_the_outage],
+    "save_is_on_two_hosts": [
+        lambda s: s.saved["holders"][2].pop(),
+        lambda s: s.note(0.1, "node_start", node="b", host="a"),
+    ],
+    "rollback_keeps_the_save": [
+        lambda s: s.rollback.update(step=12),
+        lambda s: s.rollback.update(source="checkpoint", step=18),
+        lambda s: (s.kill.update(nodes=["b", "e"]), s.rollback.update(source="checkpoint")),
+    ],
+    "fallback_is_the_newest_checkpoint": [
+        lambda s: lose_both_copies(s, source="start", step=0),
+        use_a_damaged_checkpoint,
+    ],
+    "only_the_faulty_are_lost": [
+        lambda s: s.event(25, "lost", node="e"),
+        lambda s: s.kill.update(what="pause", nodes=["c"], id=2),
+        lambda s: s.kill.update(what="bad_link", nodes=["a", "c"], id=2),
+    ],
+    "rollback_has_a_cause": [
+        lambda s: s.event(11.5, "rollback", step=11, source="memory", layout=1),
+        lambda s: s.event(39.5, "rollback", step=31, source="memory", layout=4),
+    ],
+    "layouts_are_whole": [
+        lambda s: s.again.update(owners=[*"abca"]),
+        lambda s: s.shrunk["owners"].pop(),
+        lambda s: s.shrunk.update(owners=["a", "a", "", "e"]),
+        lambda s: s.shrunk.update(layout=7),
+    ],
+    "layouts_never_go_back": [
+        lambda s: s.layout(42, 1, "abce", 31, ["ae"] * 4),
+        lambda s: s.last_steps[4].update(layout=2),
+    ],
+    "resize_commits_or_aborts": [
+        lambda s: s.history.remove(s.abort),
+        lambda s: s.event(35, "resize_abort", resize=2),
+        lambda s: s.abort.update(event="resize_commit", layout=3),
+    ],
+    "released_node_is_not_needed": [
+        lambda s: s.shrunk.update(owners=[*"acee"]),
+        lambda s: s.shrunk.update(holders=[["c"], *s.shrunk["holders"][1:]]),
+        lambda s: s.release["args"].append("--wait"),
+    ],
+    "release_is_in_time": [
+        lambda s: s.released.update(t=52),
+        lambda s: s.note(40, "sigterm", node="e"),
+    ],
+    "deadline_never_moves": [
+        lambda s: s.leaver.update(deadline_in_s=20),
+        lambda s: s.leaver.update(state="active"),
+    ],
+    "exit_codes_are_true": [
+        lambda s: s.exit.update(code=1),
+        lambda s: s.exit.update(t=31),
+        lambda s: s.note(25, "node_exit", node="e", code=-6),
+        lambda s: s.note(25, "node_exit", node="e", code=0),
+    ],
+    "resize_does_not_stall": [lambda s: delay(s.last_steps, 3)],
+    "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],
+}
+EVERY_PROMISE = PROMISES + TIMED_PROMISES
+
+
+def test_a_good_record_keeps_every_promise():
+    assert judge(Story().record(), EVERY_PROMISE) == []
+
+
+def test_two_losses_may_fall_back_to_the_checkpoint():
+    story = Story()
+    lose_both_copies(story, source="checkpoint", step=2)
+    checks = [losses.rollback_keeps_the_save, losses.fallback_is_the_newest_checkpoint]
+    assert judge(story.record(), checks) == []
+
+
+@pytest.mark.parametrize("promise", EVERY_PROMISE, ids=lambda promise: promise.__name__)
+def test_each_check_can_fail(promise):
+    for number, break_it in enumerate(BREACHES[promise.__name__]):
+        story = Story()
+        break_it(story)
+        assert judge(story.record(), [promise]), f"breach {number} went unnoticed"

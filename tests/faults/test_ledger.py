@@ -1,0 +1,91 @@
+"""etcd goes away, forgets, and loses a disk."""
+
+import shutil
+import time
+
+import pytest
+from checker.answers import LONG_OUTAGE_S
+
+
+def data_of(job, member="first"):
+    return job.path / "ledger" / member / "data"
+
+
+@pytest.mark.parametrize("how", ["pause_ledger", "kill_ledger"])
+def test_the_job_computes_and_saves_without_it_and_catches_up(new_job, how):
+    job = new_job(pace=1, failure_timeout=4).start(4)
+    leaver = job.followers()[0]
+    heal = getattr(job.faults, how)()
+    away = time.time()
+    job.grant(2)
+    job.sigterm(leaver)
+    job.client.wait("saved", away + 2 * LONG_OUTAGE_S)
+    heal()
+    job.client.wait("released", node=leaver)
+    job.settle()
+    assert not job.client.events("rollback")
+
+
+@pytest.mark.parametrize("how", ["pause_ledger", "kill_ledger"])
+def test_it_goes_away_in_mid_move(new_job, how):
+    job = new_job(mbit=10, pace=1).start(4)
+    job.grant(1)
+    job.client.wait("resize_begin")
+    heal = getattr(job.faults, how)()
+    away = time.time()
+    job.client.wait("step", away + LONG_OUTAGE_S + 1)
+    assert not job.client.events("resize_commit"), "the fault came after the commit"
+    heal()
+    job.settle()
+    assert not job.client.events("rollback")
+
+
+@pytest.mark.parametrize("victim", ["follower", "coordinator"])
+def test_a_loss_while_it_is_away(new_job, victim):
+    job = new_job("gauntlet", pace=0.5, failure_timeout=4).start(4)
+    name = job.coordinator() if victim == "coordinator" else job.followers()[0]
+    heal = job.faults.kill_ledger()
+    job.faults.kill(name)
+    time.sleep(LONG_OUTAGE_S)
+    heal()
+    assert job.client.wait("rollback")["source"] == "memory"
+    job.settle()
+
+
+@pytest.mark.parametrize("also", ["nothing", "coordinator", "everyone"])
+def test_an_old_copy_is_not_believed(new_job, also):
+    job = new_job("gauntlet", pace=0.5, failure_timeout=4).start(4)
+    restart = job.faults.kill_ledger()
+    old = shutil.copytree(data_of(job), job.folder / "old-ledger")
+    restart()
+    job.grant(2)
+    job.settle()
+    job.release(job.followers()[:2], "--wait")
+    job.settle()
+    step, newest, coordinator = job.checkpoint(), job.layout()["layout"], job.coordinator()
+
+    restart = job.faults.kill_ledger()
+    shutil.rmtree(data_of(job))
+    old.rename(data_of(job))
+    if also != "nothing":
+        job.faults.kill(*([coordinator] if also == "coordinator" else job.alive()))
+    restart()
+    job.grant(4 if also == "everyone" else 1)
+    job.settle()
+    assert job.layout()["layout"] > newest
+    assert job.client.events("step")[-1]["step"] > step
+
+
+def test_three_members_outlive_a_lost_disk(new_job):
+    job = new_job(pace=1).start(4, members=("first", "second", "third"))
+    replace = job.faults.kill_ledger("first")
+    shutil.rmtree(data_of(job))
+    job.grant(1)
+    job.settle()
+    replace()
+    # Only if the replacement votes is there now a majority.
+    restart = job.faults.kill_ledger("second")
+    job.release(job.followers()[:1], "--wait")
+    job.faults.kill(job.coordinator())
+    job.settle()
+    restart()

@@ -1,0 +1,51 @@
+"""A newcomer that fails before its commit costs the job nothing, and holds up no other."""
+
+import time
+
+import pytest
+
+MBIT = 8
+
+
+@pytest.mark.parametrize("how", ["dies", "hangs", "crawls", "is cut off"])
+def test_the_others_still_join(new_job, how):
+    job = new_job(mbit=MBIT, failure_timeout=5).start(3)
+    heals = []
+
+    def slow_down(name):
+        # Enough for heartbeats, but its tiles would take minutes.
+        heals.append(job.faults.crawl(name, 0.1))
+
+    asked = time.time()
+    (bad,) = job.grant(1, prepare=slow_down if how == "crawls" else None)
+    good = job.grant(2)
+    job.client.wait("joined", node=bad)
+    job.client.wait("resize_begin", asked)
+    if how == "dies":
+        job.faults.kill(bad)
+    elif how == "hangs":
+        heals.append(job.faults.pause(bad))
+    elif how == "is cut off":
+        heals.append(job.faults.partition([bad]))
+    assert bad not in job.layout()["owners"], "the fault came after the commit"
+
+    job.client.wait_until(
+        lambda: set(good) <= set(job.layout()["owners"]), "the others to own tiles", every=0.3
+    )
+    job.steps(2)
+    for heal in heals:
+        heal()
+    job.settle()
+    assert not job.client.events("rollback")
+
+
+def test_a_newcomer_asked_back_before_it_owns_anything(new_job):
+    job = new_job(mbit=MBIT).start(3)
+    asked_back, kept = job.grant(2)
+    job.client.wait("joined", node=asked_back)
+    job.client.wait("resize_begin")
+    job.sigterm(asked_back)
+    job.client.wait("released", node=asked_back)
+    job.settle()
+    assert kept in job.layout()["owners"]
+    assert not job.client.events("rollback")

@@ -1,0 +1,85 @@
+"""Releases under faults and deadlines. Every node is killed and wiped the moment it is released."""
+
+import time
+
+import pytest
+
+MBIT = 16
+
+
+def test_the_survivors_of_a_deep_shrink_hold_two_copies(new_job):
+    job = new_job(mbit=2 * MBIT, pace=1).start(8)
+    leavers = job.followers()[:4] + [job.coordinator()]
+    job.release(leavers, "--wait")
+    for name in leavers:
+        job.faults.wipe(name)
+    assert not job.client.events("rollback")
+    job.faults.kill(job.alive()[0])
+    assert job.client.wait("rollback")["source"] == "memory"
+    job.settle()
+
+
+@pytest.mark.parametrize("way", ["command", "sigterm"])
+@pytest.mark.parametrize("fate", ["killed", "paused"])
+def test_a_release_survives_its_coordinator(new_job, way, fate):
+    job = new_job(mbit=MBIT / 2, failure_timeout=4).start(5)
+    coordinator, leaver = job.coordinator(), job.followers()[0]
+    if way == "command":
+        job.release([leaver], "--within", 100)
+    else:
+        job.sigterm(leaver)
+    asked = job.client.wait("release_requested", node=leaver)
+    if fate == "killed":
+        job.faults.kill(coordinator)
+    else:
+        heal = job.faults.pause(coordinator)
+    released = job.client.wait("released", node=leaver)
+    if fate == "paused":
+        heal()
+    job.settle()
+    assert job.client.wait("lost", node=coordinator)["t"] < released["t"]
+    assert released["deadline"] == pytest.approx(asked["deadline"], abs=1)
+
+
+def test_a_coordinator_that_dies_as_it_leaves(new_job):
+    job = new_job(mbit=MBIT).start(5)
+    coordinator, other = job.coordinator(), job.followers()[0]
+    job.release([coordinator, other])
+    job.faults.kill(coordinator)
+    job.client.wait("released", node=other)
+    job.settle()
+
+
+def test_an_impossible_deadline_is_warned_of_and_met_with_one_copy(new_job):
+    job = new_job(mbit=MBIT / 2, pace=1).start(5)
+    leavers = job.followers()[:3]
+    assert job.release(leavers, "--within", 1)["warning"]
+    for name in leavers:
+        job.client.wait("released", node=name)
+    assert job.client.events("exposed")
+    job.settle()
+    assert not job.client.events("rollback")
+
+
+def test_a_job_that_cannot_fit_suspends_until_nodes_return(new_job):
+    job = new_job(pace=1)
+    job.create(4)
+    job.grant(4, "--memory", "20M")
+    job.client.wait("saved")
+    assert job.release(job.followers())["warning"]
+    suspended = job.client.wait("suspended")
+    job.client.wait_until(lambda: len(job.alive()) <= 1, "the leavers to exit")
+    job.grant(4, "--memory", "20M")
+    assert job.resumed_from(suspended["t"]) == ("checkpoint", suspended["step"])
+    job.settle()
+
+
+def test_every_node_is_asked_back_at_once(new_job):
+    job = new_job("gauntlet", pace=0.5).start(4)
+    for name in job.alive():
+        job.sigterm(name)
+    job.wait_for_exits()
+    ended = time.time()
+    job.grant(4)
+    assert job.resumed_from(ended)[0] == "checkpoint"
+    job.settle()

@@ -1,0 +1,96 @@
+"""Pauses, partitions and bad links, and slowness that must not be taken for them."""
+
+import time
+
+import pytest
+
+MBIT = 40
+TIMEOUT_S = 4
+VICTIMS = ["follower", "coordinator"]
+
+
+def choose(job, victim):
+    return job.coordinator() if victim == "coordinator" else job.followers()[0]
+
+
+def assert_goes_on_without(job, names, heal):
+    """The job evicts the nodes and computes; healed, they are fenced off and join again."""
+    for name in names:
+        job.client.wait("lost", node=name)
+    job.client.wait("rollback")
+    job.steps(3)
+    heal()
+    job.settle()
+    assert {event["node"] for event in job.client.events("lost")} == set(names)
+    assert set(names) <= set(job.layout()["owners"])
+
+
+@pytest.mark.parametrize("victim", VICTIMS)
+def test_a_paused_node_is_fenced_off(new_job, victim):
+    job = new_job("gauntlet", pace=0.5, failure_timeout=TIMEOUT_S).start(5)
+    name = choose(job, victim)
+    assert_goes_on_without(job, [name], job.faults.pause(name))
+
+
+@pytest.mark.parametrize("victim", VICTIMS)
+def test_a_short_pause_is_no_loss(new_job, victim):
+    job = new_job(pace=1, failure_timeout=20).start(4)
+    heal = job.faults.pause(choose(job, victim))
+    time.sleep(3)
+    heal()
+    job.settle()
+    assert not job.client.events("lost")
+
+
+CUTS = {
+    "from-nodes": {},
+    "from-everything": {"from_core": True},
+    "mute": {"deaf": False},
+    "deaf": {"mute": False},
+}
+
+
+@pytest.mark.parametrize("victim", VICTIMS)
+@pytest.mark.parametrize("cut", CUTS)
+def test_a_node_that_is_cut_off(new_job, victim, cut):
+    job = new_job(mbit=MBIT, pace=1, failure_timeout=TIMEOUT_S).start(5)
+    name = choose(job, victim)
+    assert_goes_on_without(job, [name], job.faults.partition([name], **CUTS[cut]))
+
+
+@pytest.mark.parametrize("victim", VICTIMS)
+def test_the_larger_side_of_a_partition_wins(new_job, victim):
+    job = new_job(mbit=MBIT, pace=1, failure_timeout=TIMEOUT_S).start(7)
+    job.checkpoint()
+    side = [choose(job, victim), job.followers()[-1]]
+    assert_goes_on_without(job, side, job.faults.partition(side))
+
+
+@pytest.mark.parametrize("victim", VICTIMS)
+@pytest.mark.parametrize("both_ways", [True, False], ids=["both-ways", "one-way"])
+def test_one_bad_link_starts_no_chain_of_evictions(new_job, victim, both_ways):
+    job = new_job(mbit=MBIT, pace=1, failure_timeout=TIMEOUT_S).start(5)
+    one = choose(job, victim)
+    # They share copies of a save, so the link is in use.
+    other = next(n for names in job.layout()["holders"] if one in names for n in names if n != one)
+    heal = job.faults.bad_link(one, other, both_ways=both_ways)
+    lost = job.client.wait("lost")
+    # The evicted node comes back while its link is still bad, and must not unseat anyone.
+    job.client.wait("saved", lost["t"] + 3 * TIMEOUT_S)
+    heal()
+    job.settle()
+    assert len({event["node"] for event in job.client.events("lost")}) == 1
+    assert {event["source"] for event in job.client.events("rollback")} == {"memory"}
+
+
+def test_a_long_kernel_is_no_death(new_job):
+    job = new_job("four-tiles", pace=4 * 1.5 * TIMEOUT_S, failure_timeout=TIMEOUT_S).start(4)
+    job.steps(1)
+    assert not job.client.events("lost")
+
+
+def test_a_full_link_is_no_death(new_job):
+    job = new_job(mbit=5, pace=1, failure_timeout=TIMEOUT_S).start(4, "--save-every", 1)
+    job.grant(2)
+    job.settle()
+    assert not job.client.events("lost")
