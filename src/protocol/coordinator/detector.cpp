@@ -99,9 +99,10 @@ bool Detector::may_convict(NodeId node, Case& open_case) {
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
   const bool has_waited_for_rival =
       context.now() >= since + timeouts * context.failure_timeout() + 3;
-  if (has_waited_for_rival || contacts_.is_in_touch(*open_case.sample, open_case.sampled_at)) {
-    return true;
-  }
+  // When we are back in touch, the suspect has had no more time to answer than the rest.
+  const bool is_in_touch = contacts_.is_in_touch(*open_case.sample, open_case.sampled_at);
+  const bool was_in_touch = std::exchange(open_case.was_in_touch, is_in_touch);
+  if (is_in_touch ? was_in_touch : has_waited_for_rival) return true;
   open_case.sample.reset();
   return false;
 }

@@ -27,6 +27,8 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
 
   // Links differ, so the rest are given twice as long again as the first half took.
   if (2 * std::ssize(unready) > resize.nodes_size()) return std::nullopt;
+  // Those that have their seeds have been judged above.
+  std::erase_if(unready, [&](NodeId node) { return progress.seeded_at.contains(node); });
   if (!progress.most_ready_at) progress.most_ready_at = now;
   const Seconds took = *progress.most_ready_at - resize.began_at();
   if (now < *progress.most_ready_at + 2 * took + step_s + 2) return std::nullopt;
@@ -53,12 +55,13 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
   for (const NodeId node : resize.nodes()) {
     const auto& seeding = office_.report_of(node).seeding();
     if (office_.context.view().is_working(node) || seeding.resize() != resize.id()) continue;
-    // In a wave they usually have time to spare. If not, the job waits a little longer each time.
-    const Seconds waited =
-        seeded_at.contains(node) ? office_.context.job_time() - seeded_at.at(node) : 0;
-    const Seconds overdue = std::max(0.0, waited - 2 * seeding.load_s() - 1);
-    if (resize.wave() && (overdue == 0 || seeding.load_s() > allowed)) continue;
-    const Seconds catch_up = seeding.ready() ? 0 : std::min(0.2 + 0.1 * overdue, 1.0);
+    // In a wave they usually have time to spare, and catch up by themselves.
+    const bool is_overdue =
+        seeded_at.contains(node) &&
+        office_.context.job_time() > seeded_at.at(node) + 2 * seeding.load_s() + 1;
+    if (resize.wave() && (!is_overdue || seeding.load_s() > allowed)) continue;
+    const Seconds catch_up =
+        resize.wave() ? std::min(seeding.catch_up_s(), 1.0) : seeding.catch_up_s();
     pace = std::max(pace, std::min(seeding.load_s(), allowed) + catch_up);
   }
   return pace;

@@ -213,6 +213,8 @@ void Releaser::watch_deadline(Seconds earliest) {
   constexpr Seconds kNear = 15;
   const bool hurry =
       expected_at_ && (*expected_at_ > earliest || (now > *expected_at_ && now > earliest - kNear));
+  const Seconds release_by = earliest == kNever ? 0 : earliest;
+  if (release_by != office_.order().release_by()) office_.edit_order().set_release_by(release_by);
   if (hurry != office_.order().hurry()) office_.edit_order().set_hurry(hurry);
 }
 

@@ -205,8 +205,13 @@ std::optional<Aim> Resizer::choose_aim() {
       (resizes[0].wave() && resizes.size() < (max_waves > 0 ? max_waves : kDefaultWaves));
   if (has_room && !waiting_newcomers().empty()) return Aim::kWave;
 
-  const bool may_balance = resizes.empty() && office_.has_switched() && survey_.is_current() &&
-                           (is_uneven_ || !office_.context.settings().no_balancing());
+  const auto workers = std::ranges::count_if(record.members(), [](const auto& member) {
+    return member.working() && !member.has_deadline();
+  });
+  const bool has_reason = is_uneven_ || workers > record.layout().nodes_size() ||
+                          !office_.context.settings().no_balancing();
+  const bool may_balance =
+      has_reason && resizes.empty() && office_.has_switched() && survey_.is_current();
   if (may_balance && survey_.censuses() != balanced_census_ && office_.context.due(next_balance_)) {
     return Aim::kBalance;
   }

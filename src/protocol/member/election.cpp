@@ -11,6 +11,7 @@ namespace bellows::protocol {
 namespace {
 
 constexpr Seconds kRoundInterval = 0.5;
+constexpr int kSuccessionRounds = 5;
 
 /// Enough for a live coordinator to look at the ledger twice.
 constexpr Seconds kKnockPatience = 5;
@@ -102,6 +103,9 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
   } else if (is_joining() && is_member && !has_ended(record_) &&
              head_.coordinator.id != context_.self()) {
     hooks_.admitted(record_);
+  } else if (head_.coordinator.id == context_.self() && !has_claimed_ &&
+             ++awaited_rounds_ < kSuccessionRounds) {
+    wait(kRoundInterval);  // It has been named as successor, and the order is on its way.
   } else if (head_.term == 0 || head_.coordinator.id == context_.self() ||
              (files.final_status && files.final_status->term() == head_.term)) {
     claim();  // A new job, a claim of ours whose answer was lost, or a suspended job.
@@ -211,6 +215,7 @@ void Election::claim() {
   if (!ledger_stamp_) return wait(kRoundInterval);
   stage_ = Stage::kBusy;
   claiming_ = true;
+  has_claimed_ = true;
   wire::Record record = record_;
   // A job that ended, but whose coordinator did not live to say so, is only wound up.
   if (record.state() == wire::SUSPENDED && is_joining()) {

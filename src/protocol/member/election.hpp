@@ -67,6 +67,8 @@ class Election {
   Seconds unanswered_since_ = kNever;
   Seconds asked_at_ = 0;
   Seconds knocked_at_ = kNever;
+  int awaited_rounds_ = 0;
+  bool has_claimed_ = false;
   std::optional<std::vector<NodeId>> sample_;
   bool asked_to_join_ = false;
   std::uint64_t rechecked_term_ = 0;

@@ -22,9 +22,14 @@ const store::Copy* Copies::find(Step step, TileId tile) const {
 
 store::Copy Copies::newest(TileId tile) const {
   for (auto save = saves_.rbegin(); save != saves_.rend(); ++save) {
-    if (const auto* copy = find(save->first, tile)) return *copy;
+    const auto* copy = find(save->first, tile);
+    if (copy != nullptr && save->second.is_trusted) return *copy;
   }
   return {};
+}
+
+void Copies::distrust() {
+  for (auto& [step, save] : saves_) save.is_trusted = false;
 }
 
 void Copies::keep_only(std::optional<Step> kept, std::optional<Step> under_way) {

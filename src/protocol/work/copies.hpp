@@ -18,6 +18,9 @@ class Copies {
   /// The newest copy of a tile, whose unchanged fields the next can share; empty if there is none.
   store::Copy newest(TileId tile) const;
 
+  /// Some blob is damaged, so the next copies are to share nothing with these.
+  void distrust();
+
   void set_cursor(const wire::Cursor& cursor) { saves_[cursor.step()].cursor = cursor; }
   bool has_cursor(Step step) const { return saves_.contains(step) && saves_.at(step).cursor; }
 
@@ -30,6 +33,7 @@ class Copies {
   struct Save {
     std::optional<wire::Cursor> cursor;
     std::map<TileId, store::Copy> tiles;
+    bool is_trusted = true;
   };
 
   std::map<Step, Save> saves_;

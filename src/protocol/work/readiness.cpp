@@ -2,23 +2,23 @@
 
 #include <algorithm>
 
+#include "protocol/work/load.hpp"
 #include "protocol/work/shadows.hpp"
 
 namespace bellows::protocol {
 
-Load Shadows::full_load() const {
+Seconds Shadows::full_step() const {
   Load load(context_.config().info.threads());
   Seconds cheapest = kNever;  // A guess that was too high would stall the job.
-  auto unmeasured = static_cast<double>(shadows_.size() - switched_.size());
+  auto unmeasured = shadows_.size();
   replicas_.for_each([&](const Replica& replica) {
     if (replica.samples == 0) return;
     cheapest = std::min(cheapest, replica.cost);
-    if (!contains(replica.id) || shadows_.at(replica.id).switched_at != kNoStep) return;
     load.add_steps(replica.cost, 1);
-    --unmeasured;
+    if (contains(replica.id)) --unmeasured;
   });
-  if (cheapest != kNever) load.add_tiles(unmeasured * cheapest, unmeasured);
-  return load;
+  if (cheapest != kNever) load.add_tiles(cheapest, unmeasured);
+  return load.seconds();
 }
 
 /// How much longer than usual the first superstep after a switch would take.
@@ -28,7 +28,7 @@ Seconds Shadows::expected_stall() const {
   replicas_.for_each([&](const Replica& replica) {
     each_step.add_steps(replica.cost, 1);
     if (replica.step > latest_.step()) return;
-    backlog.add_steps(replica.cost, static_cast<double>(latest_.step() + 1 - replica.step));
+    backlog.add_steps(replica.cost, latest_.step() + 1 - replica.step);
   });
   const Seconds usual =
       std::max(context_.order().step_s(), holds_barrier_ ? each_step.seconds() : 0);
@@ -46,7 +46,19 @@ Seconds Shadows::tolerance() const {
 }
 
 Seconds Shadows::time_to_catch_up() const {
-  return std::clamp(expected_stall() / 5, tolerance(), 1.1);
+  constexpr Seconds kGentle = 1.1;
+  const Seconds behind = expected_stall();
+  // A leaver that misses its deadline is killed with its tiles, which is worse than any stall.
+  constexpr Seconds kNear = 60;
+  constexpr double kStepsToLeave = 3;
+  const auto& order = context_.order();
+  const Seconds left = order.release_by() - context_.job_time();
+  if (order.release_by() > 0 && left < kNear) {
+    const Seconds needed =
+        behind / std::max(1.0, left / (order.step_s() + kGentle) - kStepsToLeave);
+    if (needed > kGentle) return needed;
+  }
+  return std::clamp(behind / 5, tolerance(), kGentle);
 }
 
 void Shadows::report() {
@@ -76,6 +88,7 @@ void Shadows::report() {
   seeding.set_ready(seeded && mismatch_.empty() &&
                     (job_waits || (checked && expected_stall() <= tolerance())));
   seeding.set_load_s(load.seconds());
+  if (!seeding.ready()) seeding.set_catch_up_s(time_to_catch_up());
 
   // Mere progress is worth only a report or two a second.
   const auto& sent = context_.report().seeding();

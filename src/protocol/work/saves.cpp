@@ -244,6 +244,7 @@ void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
   tasks_.run(Pool::kCopy, "fetch", pull.tile(), work, [this, pull, loaded](Result<Cargo> cargo) {
     if (!cargo.value) {
       copies_.remove(pull.step(), pull.tile());
+      copies_.distrust();
       if (duty_) duty_->error = cargo.error;
     }
     loaded(std::move(cargo.value));
@@ -275,6 +276,7 @@ void Saves::write_checkpoint() {
     if (!tiles.empty()) store::Checkpoints(disk).write_part(name, self, tiles);
   };
   tasks_.run(Pool::kCheckpoint, "checkpoint", {}, work, [this, name](auto result) {
+    if (!result.value) copies_.distrust();
     if (name != checkpoint_started_) return;
     checkpoint_done_.set_name(name);
     checkpoint_done_.set_error(result.error);

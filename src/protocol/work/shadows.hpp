@@ -8,7 +8,6 @@
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/core/tasks.hpp"
 #include "protocol/work/inbox.hpp"
-#include "protocol/work/load.hpp"
 #include "protocol/work/replicas.hpp"
 
 namespace bellows::protocol {
@@ -42,8 +41,8 @@ class Shadows {
 
   /// Whether any has yet to replay superstep `step`.
   bool any_short_of(Step step) const;
-  /// What replaying one superstep will take once all are seeded.
-  Load full_load() const;
+  /// What a superstep will take this node once all are seeded, its own tiles included.
+  Seconds full_step() const;
   /// How much longer than that a superstep may wait for shadows that are behind.
   Seconds time_to_catch_up() const;
   /// Whether the superstep under way will wait for these shadows.

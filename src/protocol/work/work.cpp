@@ -102,7 +102,10 @@ void Work::follow_record_and_order() {
 }
 
 void Work::take_stock() {
-  if (!context_.view().is_working(context_.self()) || context_.report().has_inventory()) return;
+  // The coordinator's share counts in the barrier even if it holds nothing.
+  const NodeId self = context_.self();
+  const bool counts = context_.view().is_working(self) || context_.record().coordinator() == self;
+  if (!counts || context_.report().has_inventory()) return;
   *context_.edit_report().mutable_inventory() = copies_.inventory();
 }
 
@@ -291,9 +294,7 @@ bool Work::should_wait_for_shadows() {
   if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
   // By the time that it comes, more may have been measured.
   if (!shadow_deadline_ || context_.due(*shadow_deadline_)) {
-    auto load = shadows_.full_load();
-    load.add_tiles(share_.cost(), static_cast<double>(owned_.size()));
-    shadow_deadline_ = share_.began_at() + load.seconds() + shadows_.time_to_catch_up();
+    shadow_deadline_ = share_.began_at() + shadows_.full_step() + shadows_.time_to_catch_up();
   }
   return !context_.due(*shadow_deadline_);
 }

@@ -16,12 +16,20 @@ class EvictionCheck : public Watcher {
     using enum FaultKind;
     const bool cuts_off = fault.kind == kPause || fault.kind == kCutLink ||
                           fault.kind == kIsolation || fault.kind == kPartition;
-    // What was seen during the fault may be acted on a little after it.
     const Seconds timeout = cluster_.scenario().settings.failure_timeout_s();
+    const Seconds over = cluster_.now() + fault.lasts + 2 * timeout;
+    if (fault.kind == kIsolation || fault.kind == kPartition) {
+      links_cut_until_ = std::max(links_cut_until_, over);
+    }
+    if (fault.kind == kLedgerAway || fault.kind == kLedgerFailing) {
+      if (ledger_back_at_ < cluster_.now()) ledger_left_at_ = cluster_.now();
+      ledger_back_at_ = std::max(ledger_back_at_, over);
+    }
+    // What was seen during the fault may be acted on a little after it.
     for (const Machine* machine : fault.machines) {
       if (!cuts_off && !(fault.kind == kReset && may_go_after_reset(*machine))) continue;
       Seconds& until = suspect_until_[machine];
-      until = std::max(until, cluster_.now() + fault.lasts + 2 * timeout);
+      until = std::max(until, over);
     }
   }
 
@@ -38,6 +46,8 @@ class EvictionCheck : public Watcher {
       const auto was = std::ranges::find(before.members(), departure.id(),
                                          [](auto& member) { return member.info().id(); });
       if (departure.why() == wire::Departure::RELEASED || was == before.members().end()) continue;
+      // Of the two ends of a cut link, a newcomer is the one to go.
+      if (!was->working() && decided_since() < links_cut_until_) continue;
       if (healthy(departure.id())) cluster_.fail("evictions: {} was healthy", was->info().name());
     }
   }
@@ -60,16 +70,25 @@ class EvictionCheck : public Watcher {
     return ++resets_[&machine] > 3 || member == nullptr || !member->working();
   }
 
+  /// A verdict waits for the ledger.
+  Seconds decided_since() const {
+    return cluster_.now() < ledger_back_at_ ? ledger_left_at_ : cluster_.now();
+  }
+
   bool healthy(NodeId id) {
     const Process& process = cluster_.process(id);
     const auto suspect = suspect_until_.find(&process.machine());
-    return process.alive() && (suspect == suspect_until_.end() || suspect->second < cluster_.now());
+    return process.alive() &&
+           (suspect == suspect_until_.end() || suspect->second < decided_since());
   }
 
   Cluster& cluster_;
   std::map<const Machine*, Seconds> suspect_until_;
   std::map<const Machine*, int> resets_;
   std::set<NodeId> evicted_;
+  Seconds links_cut_until_ = -1;
+  Seconds ledger_left_at_ = 0;
+  Seconds ledger_back_at_ = -1;
 };
 
 }  // namespace

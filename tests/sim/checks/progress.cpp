@@ -38,6 +38,7 @@ class ProgressCheck : public Watcher {
     if (waiting_for.empty()) {
       cluster_.note("all is settled, so the job may end");
       cluster_.scenario().workload.end_soon();
+      return;
     }
     // No fault lasts half as long as this.
     if (cluster_.now() > quiet_since_.value_or(scenario.busy_s + 500) + patience) {

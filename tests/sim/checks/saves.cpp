@@ -36,7 +36,7 @@ class SaveCheck : public Watcher {
     if (event.has_layout()) layouts_since_save_.insert(event.layout());
     if (kind == "step") layout_of_step_[event.step()] = event.layout();
     if (kind == "saved") on_saved(event.step());
-    if (kind == "lost" && !harmless_.contains({event.node(), event.version()})) on_lost(event);
+    if (kind == "lost" && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
     if (kind == "exposed") saved_.reset();
     if (kind == "suspended") saved_.reset();
     if (kind == "rollback") on_rollback(event);

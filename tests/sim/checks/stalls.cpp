@@ -9,6 +9,7 @@ namespace bellows::sim {
 namespace {
 
 constexpr Seconds kLongestStall = 2;
+constexpr Seconds kHurryWithin = 60;
 
 /// Applies only while no working node has been struck.
 class StallCheck : public Watcher {
@@ -31,7 +32,17 @@ class StallCheck : public Watcher {
     for (const wire::Resize& resize : written.resizes()) {
       if (resize.has_target()) times_[resize.target().number()] = undisturbed(resize.target());
     }
+    for (const wire::Resize& resize : written.resizes()) {
+      // Leavers' tiles have to go somewhere, and a node that crawls looks like one that is slow.
+      const auto crawls = [&](NodeId node) {
+        return cluster_.process(node).machine().slowdown > 1;
+      };
+      if (!resize.wave() && std::ranges::any_of(resize.nodes(), crawls)) excused_ = true;
+    }
     for (const wire::Member& member : written.members()) {
+      if (member.working() && member.has_deadline()) {
+        deadlines_[member.info().id()] = cluster_.now() + member.deadline() - written.written_at();
+      }
       const auto id = member.info().id();
       const auto was =
           std::ranges::find(before.members(), id, [](auto& m) { return m.info().id(); });
@@ -58,7 +69,10 @@ class StallCheck : public Watcher {
     // The other designs exist to show what stalls they cause.
     if (cluster_.scenario().settings.move_by() != wire::MOVE_BY_SHADOWS) return;
     const Seconds stall = cluster_.now() - *last_end - baseline();
-    if (stall > kLongestStall) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
+    if (stall > kLongestStall && !must_hurry())
+      cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
+    std::erase_if(deadlines_,
+                  [&](const auto& entry) { return cluster_.member(entry.first) == nullptr; });
   }
 
  private:
@@ -74,6 +88,13 @@ class StallCheck : public Watcher {
     if (struck == struck_.end()) return;
     if (process.alive() && struck->second.until < cluster_.now()) return;
     if (!by_resize || cluster_.now() - struck->second.from < 2 * baseline() + 2) excused_ = true;
+  }
+
+  /// The first thing to give when a deadline is near is the pacing.
+  bool must_hurry() const {
+    return std::ranges::any_of(deadlines_, [&](const auto& entry) {
+      return entry.second < cluster_.now() + kHurryWithin;
+    });
   }
 
   /// Of the layouts in force and being moved to, whichever is slower.
@@ -92,6 +113,7 @@ class StallCheck : public Watcher {
   bool resuming_ = false;
   std::map<const Machine*, Span> struck_;
   std::map<std::uint64_t, Seconds> times_;  ///< By layout.
+  std::map<NodeId, Seconds> deadlines_;
   std::uint64_t last_layout_ = 0;
   std::optional<Seconds> last_end_;
 };
