@@ -7,6 +7,9 @@ import subprocess
 import threading
 import time
 
+# Put before a command, makes it end when we do, by whatever signal.
+TETHERED = ["setpriv", "--pdeathsig", "KILL"]
+
 
 class RunFailed(Exception):
     """The run cannot go on. The message is one line."""
@@ -20,7 +23,9 @@ class Process:
         self.usage = None
         with open(log, "ab") as output:
             self._child = subprocess.Popen(
-                command,
+                [*TETHERED, *command],
+                # Linux shares busy cores by session, and each node stands for a machine.
+                start_new_session=True,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -73,7 +78,7 @@ def output_of(command):
 def follow_lines(command, on_line, environment=None):
     """Starts a command, and hands each line that it prints to `on_line`, on another thread."""
     child = subprocess.Popen(
-        command,
+        [*TETHERED, *command],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         text=True,

@@ -10,24 +10,15 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from .answers import References
-from .processes import RunFailed
+from .processes import TETHERED, RunFailed
 from .scenario import Scenario
 
 COPIES_IN_MEMORY = 5.5  # Live state with its halos, the last save's pair and the next one's.
 NODE_OVERHEAD_MIB = 16
 
 # The trial is the first process of a PID namespace, so the kernel ends everything that it started
-# when it ends, or when we do, by whatever signal. Its networks go with the processes.
-CONTAINED = [
-    "setpriv",
-    "--pdeathsig",
-    "KILL",
-    "unshare",
-    "--net",
-    "--pid",
-    "--mount-proc",
-    "--kill-child",
-]
+# when it ends. Its networks go with the processes.
+CONTAINED = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 
 
 @dataclass(frozen=True)
@@ -104,6 +95,7 @@ class Runner:
         }
         (folder / "trial.json").write_text(json.dumps(order))
         command = [
+            *TETHERED,
             *([] if self._hosts else CONTAINED),
             sys.executable,
             "-m",
