@@ -128,8 +128,9 @@ def test_an_extra_that_crashes_is_replaced(job, slurm, reference):
 def test_extras_do_not_outlive_a_core_that_is_killed(job, slurm):
     submit(job, extras=7)
     nodes = job.wait_steady(6)["nodes"]
-    slurm.run("scancel", "--full", "--signal=KILL", core_of(slurm))
+    os.kill(slurm.batch_script_of(core_of(slurm)), signal.SIGKILL)
     wait_for_empty_queue(slurm)
+    assert not job.events.all("suspended")
     wait_until(lambda: not any(is_alive(node["pid"]) for node in nodes), "the nodes to end")
 
 

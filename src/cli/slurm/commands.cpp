@@ -59,8 +59,8 @@ void submit(Arguments& args, const Submission& submission) {
   store::write_settings(*job.disk, job.settings);
   write_submission(job, submission);
   const std::string id = request_core(job, submission, "");
-  print_line(fmt::format("submitted as Slurm job {}: a core of {}, and up to {} more", id,
-                         counted(submission.core, "node"), submission.extras));
+  print_line(fmt::format("submitted as Slurm job {}: a core of {}, and {}", id,
+                         counted(submission.core, "node"), counted(submission.extras, "extra")));
 }
 
 void add_submit_options(CLI::App& command, Wishes& wishes) {

@@ -4,11 +4,12 @@ import getpass
 import os
 import shutil
 import socket
+import struct
 import subprocess
 import tempfile
 from pathlib import Path
 
-from .processes import PATIENCE_S, Process, wait_until
+from .processes import PATIENCE_S, Process, children_of, wait_until
 
 GRACE_S = 120
 CPUS = 2
@@ -107,13 +108,20 @@ class Slurm:
         fields = self.run("scontrol", "--oneliner", "show", "job", job).split()
         return dict(field.split("=", 1) for field in fields if "=" in field)
 
+    def batch_script_of(self, job):
+        """Its process id. `scancel --signal=KILL` is no substitute: it sends SIGTERM first."""
+        (spool,) = self.folder.glob(f"spool/*/*_{job}.*[0-9][0-9]")
+        with socket.socket(socket.AF_UNIX) as link:
+            link.connect(str(spool))
+            keeper = struct.unpack("3i", link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+        return children_of(keeper[0])[0]
+
     def clear(self):
         """Ends every job. Their processes are not our children, so only Slurm can."""
 
         def emptied():
             if jobs := self.queue():
                 subprocess.run(["scancel", "--quiet", *jobs], capture_output=True)
-                subprocess.run(["scancel", "--full", "--signal=KILL", *jobs], capture_output=True)
             return not jobs
 
         wait_until(emptied, "Slurm's jobs to end")

@@ -113,9 +113,9 @@ class Charts {
   }
 
   fillBand(context, band, top, height) {
-    const x = this.xAt(band.from);
+    const x = Math.floor(this.xAt(band.from));
     context.fillStyle = MARKS[band.kind];
-    context.fillRect(x, top, Math.max(1.5, this.xAt(band.to) - x), height);
+    context.fillRect(x, top, Math.max(2, Math.round(this.xAt(band.to) - x)), height);
   }
 
   drawStrip(bands) {
@@ -139,15 +139,15 @@ class Charts {
       context.fillStyle = "#5a6672";
       context.fillText(chart.label(line * gap), LEFT - 6, yAt(line * gap) + 4);
     }
+    for (const [, colour, value] of chart.layers) {
+      context.fillStyle = colour;
+      columns.forEach((at, x) => at && context.fillRect(LEFT + x, yAt(value(at)), 1, floor - yAt(value(at))));
+    }
     for (const band of bands.length <= MAX_BANDS ? bands : []) {
       context.globalAlpha = band.kind === "loss" ? 0.8 : 0.18;
       this.fillBand(context, band, TOP, floor - TOP);
     }
     context.globalAlpha = 1;
-    for (const [, colour, value] of chart.layers) {
-      context.fillStyle = colour;
-      columns.forEach((at, x) => at && context.fillRect(LEFT + x, yAt(value(at)), 1, floor - yAt(value(at))));
-    }
     this.drawTimeAxis(context, floor);
   }
 

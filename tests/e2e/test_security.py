@@ -1,0 +1,342 @@
+"""What other users of the machine and the network can do to a running job: nothing."""
+
+import base64
+import contextlib
+import json
+import os
+import random
+import re
+import resource
+import shutil
+import signal
+import socket
+import ssl
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import BIN, GAUNTLET, Process, children_of, wait_until
+
+ALICE, BOB = 61001, 61002
+LISTENING = "0A"
+
+
+def address_of(text):
+    host, port = text.removeprefix("https://").rsplit(":", 1)
+    return host, int(port)
+
+
+def status_field(pid, name):
+    return int(re.search(rf"{name}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
+def descriptors(pid):
+    links = []
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            links.append(os.readlink(path))
+    return links
+
+
+def processes_of(job):
+    """`run`, its etcd, and every node."""
+    nodes = [node["pid"] for node in job.status()["nodes"]]
+    return {job.runner.pid, *children_of(job.runner.pid), *nodes}
+
+
+def take_some_steps(job):
+    job.events.wait("step", after=job.events.mark())
+
+
+# ---- Two Unix users
+
+
+class User:
+    """Has a home that others can look into, and the laxest umask that is common."""
+
+    def __init__(self, uid, folder):
+        self.home = folder / str(uid)
+        self.home.mkdir(0o755)
+        os.chown(self.home, uid, uid)
+        self.job = self.home / "job"
+        self._prefix = ["setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups"]
+        self._prefix += ["env", f"--chdir={self.home}", f"PATH={folder}:/usr/bin:/bin"]
+        self._prefix += [f"TMPDIR={self.home}", "sh", "-c", 'umask 022 && exec "$@"', "sh"]
+        self._log = folder / f"run-{uid}"
+        self.runner = None
+
+    def attempt(self, *command):
+        command = [*self._prefix, *map(str, command)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+    def bellows(self, verb, *args):
+        result = self.attempt("bellows", verb, self.job, *args)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def status(self):
+        return json.loads(self.bellows("status", "--json"))
+
+    def start(self):
+        command = ["bellows", "run", self.job, "--nodes=2", "--threads=1", "--failure-timeout=5"]
+        command += ["--", "gauntlet", *GAUNTLET.command(pace=0.1)[1:]]
+        self.runner = Process([*self._prefix, *map(str, command)], self._log)
+        wait_until(lambda: self.runner.stdout or not self.runner.running, "`run` to begin")
+        wait_until(lambda: self.status()["step"] > 0, "a superstep")
+
+    def assert_undisturbed(self):
+        step = self.status()["step"]
+        wait_until(lambda: self.status()["step"] > step, "another superstep")
+        kinds = [json.loads(line)["event"] for line in self.bellows("events").splitlines()]
+        assert kinds.count("joined") == 2
+        assert not {"release_requested", "lost", "rollback", "suspended", "failed"} & set(kinds)
+
+
+@pytest.fixture
+def users():
+    """Alice and Bob, each with a running job."""
+    if os.geteuid() != 0:
+        pytest.skip("only root can act as two other users")
+    # They may be unable to reach the build folder, or pytest's.
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as runners:
+        folder = Path(name)
+        folder.chmod(0o755)
+        for program in ("bellows", "gauntlet"):
+            shutil.copy(BIN / program, folder)
+        pair = User(ALICE, folder), User(BOB, folder)
+        for user in pair:
+            runners.callback(lambda user=user: user.runner and stop(user.runner))
+            user.start()
+        yield pair
+
+
+def stop(runner):
+    runner.signal(signal.SIGINT)
+    runner.wait()
+
+
+COMMANDS = [
+    ["node"],
+    ["add", "--nodes=1"],
+    ["run", "--nodes=1"],
+    ["ledger", "--name=spy"],
+    ["status"],
+    ["layout"],
+    ["events"],
+    ["export", "stolen.h5"],
+    ["report", "stolen.html"],
+    ["release", "--any=1"],
+    ["checkpoint"],
+    ["suspend"],
+    ["cancel"],
+]
+
+
+def test_another_user_is_refused_every_command(users):
+    alice, bob = users
+    for verb, *args in COMMANDS:
+        result = bob.attempt("bellows", verb, alice.job, *args)
+        assert result.returncode == 1 and "permission denied" in result.stderr, verb
+    assert bob.attempt("find", alice.job, "-readable").stdout == ""
+    alice.assert_undisturbed()
+
+
+def test_an_open_folder_still_keeps_its_credentials(users):
+    alice, bob = users
+    alice.job.chmod(0o755)
+    for verb, *args in COMMANDS:
+        if verb != "events":  # The history follows the umask.
+            assert bob.attempt("bellows", verb, alice.job, *args).returncode == 1, verb
+    assert bob.attempt("grep", "-rl", "PRIVATE KEY", alice.job).stdout == ""
+    alice.assert_undisturbed()
+
+
+def test_all_but_the_credentials_is_of_no_use(users):
+    """Bob knows the job's id and addresses, and brings the credentials of his own job."""
+    alice, bob = users
+    forged = bob.home / "forged"
+    forged.mkdir()
+    shutil.copy(alice.job / "settings.json", forged)
+    shutil.copytree(alice.job / "events", forged / "events")
+    shutil.copytree(bob.job / "credentials", forged / "credentials")
+    (forged / "ledger").mkdir()
+    shutil.copy(alice.job / "ledger" / "first.json", forged / "ledger")
+    subprocess.run(["chown", "-R", f"{BOB}:{BOB}", forged], check=True)
+
+    bob.attempt("timeout", "--signal=KILL", 5, "bellows", "node", forged, "--name=spy")
+    assert json.loads(bob.attempt("bellows", "status", forged, "--json").stdout)["nodes"] == []
+    for verb, *args in (["layout"], ["release", "--any=1"], ["checkpoint"], ["suspend"]):
+        assert bob.attempt("bellows", verb, forged, *args).returncode == 1, verb
+    bob.attempt("bellows", "cancel", forged)  # Finding no node, it marks his own copy as cancelled.
+    alice.assert_undisturbed()
+
+
+# Unlike `bellows`, it does not mind whom it talks to.
+ASK_ETCD = """
+import ssl, sys, urllib.request as web
+context = ssl._create_unverified_context()
+if sys.argv[2:]:
+    context.load_cert_chain(*sys.argv[2:])
+opener = web.build_opener(web.ProxyHandler({}), web.HTTPSHandler(context=context))
+query = b'{"key": "AA==", "range_end": "AA=="}' if sys.argv[1].endswith("range") else None
+print(opener.open(sys.argv[1], query, timeout=60).read())
+"""
+
+
+def credentials_of(job):
+    return [job / "credentials" / name for name in ("certificate.pem", "key.pem")]
+
+
+def test_another_user_cannot_read_the_ledger(users):
+    alice, bob = users
+    member = json.loads((alice.job / "ledger" / "first.json").read_text())
+    for url in (member["client_url"] + "/v3/kv/range", member["peer_url"] + "/members"):
+        ask = ["python3", "-c", ASK_ETCD]
+        assert alice.attempt(*ask, url, *credentials_of(alice.job)).returncode == 0
+        for result in (
+            bob.attempt(*ask, url, *credentials_of(bob.job)),
+            bob.attempt(*ask, url),
+            bob.attempt(*ask, url.replace("https", "http")),
+        ):
+            assert result.returncode == 1 and result.stdout == ""
+
+
+# ---- What a job shows of itself
+
+
+def test_keys_are_in_no_argument_variable_log_or_event(job, monkeypatch):
+    monkeypatch.setenv("SPDLOG_LEVEL", "debug")
+    job.run(3, GAUNTLET.command(pace=0.1))
+    job.events.wait("step")
+    job.add(1)
+    job.wait_steady(4)
+    job.release(any=1)
+    job.command("checkpoint")
+    job.command("report", job.folder / "report.html")
+    shown = {"events": job.command("events").encode(), "status": str(job.status()).encode()}
+    for pid in processes_of(job):
+        for name in ("cmdline", "environ"):
+            shown[f"{name} of {pid}"] = Path(f"/proc/{pid}/{name}").read_bytes()
+    job.command("suspend")
+    job.runner.wait()
+
+    files = {path: path.read_bytes() for path in job.folder.rglob("*") if path.is_file()}
+    keys = {path: files.pop(path) for path in list(files) if path.name.endswith("key.pem")}
+    assert len(keys) >= 3
+    for path, pem in keys.items():
+        assert path.stat().st_mode & 0o077 == 0, path
+        lines = pem.splitlines()[1:-1]
+        secret = base64.b64decode(b"".join(lines))[36:68]  # The scalar of a P-256 key in PKCS #8.
+        for form in (b"PRIVATE KEY", lines[1], secret, secret.hex().encode()):
+            assert not [where for where, text in {**shown, **files}.items() if form in text]
+
+
+def test_a_local_job_listens_on_loopback_only(running):
+    job = running(2)
+    job.add(1)
+    job.wait_steady(3)
+    owned = {link for pid in processes_of(job) for link in descriptors(pid)}
+    listening = []
+    for table in map(Path("/proc/net").joinpath, ("tcp", "tcp6", "udp", "udp6")):
+        for row in map(str.split, table.read_text().splitlines()[1:] if table.exists() else []):
+            if f"socket:[{row[9]}]" in owned and (row[3] == LISTENING or "udp" in table.name):
+                listening.append(row[1].split(":")[0])
+    assert len(listening) >= 3 + 2  # The nodes, and etcd's two ports.
+    assert set(listening) == {"0100007F"}
+
+
+# ---- Abuse
+
+
+def tls_context(job=None):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if job:
+        context.load_cert_chain(*credentials_of(job.path))
+    return context
+
+
+def client_hello():
+    outgoing = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        tls_context().wrap_bio(ssl.MemoryBIO(), outgoing).do_handshake()
+    return outgoing.read()
+
+
+def frame(body, claimed=None):
+    return struct.pack("<I", claimed or len(body)) + body
+
+
+def assert_is_dropped(address, payload, context=None):
+    """A wait that times out is not among the errors that are allowed."""
+    with contextlib.suppress(ConnectionError, ssl.SSLError), contextlib.ExitStack() as stack:
+        link = stack.enter_context(socket.create_connection(address, timeout=60))
+        link = stack.enter_context(context.wrap_socket(link)) if context else link
+        link.sendall(payload)
+        while link.recv(65536):
+            pass
+
+
+def assert_unharmed(job, before, growth_mib):
+    take_some_steps(job)
+    assert not job.events.all("lost") and not job.events.all("rollback")
+    if BIN.parent.name == "build":  # A sanitizer holds on to freed memory.
+        for pid, kib in before.items():
+            assert status_field(pid, "VmHWM") - kib < growth_mib * 1024
+
+
+def peaks_of(nodes):
+    return {node["pid"]: status_field(node["pid"], "VmHWM") for node in nodes}
+
+
+@pytest.mark.sanitize
+def test_garbage_and_oversized_frames_do_no_harm(running, new_job, assert_exact):
+    job, other = running(3), new_job()
+    other.create(1, GAUNTLET.command())
+    nodes = job.wait_steady(3)["nodes"]
+    before, chance = peaks_of(nodes), random.Random(1)
+    hello = frame(b"\x09" + struct.pack("<Q", 12345))
+    for address in [address_of(node["address"]) for node in nodes]:
+        for _ in range(100):
+            assert_is_dropped(address, chance.randbytes(chance.choice([9000, 200_000])))
+        for cut in range(0, len(client_hello()), 16):
+            assert_is_dropped(address, client_hello()[:cut] + chance.randbytes(20_000))
+        assert_is_dropped(address, b"GET / HTTP/1.1\r\n\r\n")
+        assert_is_dropped(address, frame(bytes(50 << 20), claimed=2**32 - 1))
+        for context in (tls_context(), tls_context(other)):
+            assert_is_dropped(address, hello, context)
+        # Only the job's own credentials reach the reader of frames.
+        for payload in (frame(bytes(50 << 20), claimed=2**32 - 1), frame(b"\xff" * 1000)):
+            assert_is_dropped(address, payload, tls_context(job))
+            assert_is_dropped(address, hello + payload, tls_context(job))
+    assert_unharmed(job, before, growth_mib=8)
+    assert_exact(job)
+
+
+def test_a_flood_of_idle_connections_locks_no_one_out(running, assert_exact):
+    silent, stuck = 2000, 600
+    _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if limit < 2 * (silent + stuck) + 100:
+        pytest.skip("this process may not open enough files")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+    job = running(2, failure_timeout=60)  # Which is also how long a stranger may linger.
+    nodes = job.wait_steady(2)["nodes"]
+    before = peaks_of(nodes)
+    usual = {pid: len(descriptors(pid)) for pid in before}
+    with contextlib.ExitStack() as flood:
+        for node in nodes:
+            for payload in [b""] * silent + [client_hello()] * stuck:
+                link = flood.enter_context(socket.create_connection(address_of(node["address"])))
+                with contextlib.suppress(ConnectionError):
+                    link.sendall(payload)
+        job.add(2)
+        job.wait_steady(4)
+        for pid, count in usual.items():
+            assert 256 < len(descriptors(pid)) - count < 512 + 256 + 32
+        job.release(any=2)
+        assert_unharmed(job, before, growth_mib=32)
+    for pid, count in usual.items():
+        wait_until(lambda: len(descriptors(pid)) < count + 16, "the flood to be forgotten")
+    assert_exact(job)
