@@ -54,7 +54,7 @@ void Receiver::view_changed() {
     const bool is_cut_off = has_left(next->second.queued.source()) && !next->second.verifying;
     next = is_cut_off ? retry(next) : std::next(next);
   }
-  std::erase_if(windows_, [&](const auto& entry) { return has_left(entry.first); });
+  std::erase_if(windows_, [&](const auto& entry) { return has_left(entry.first.first); });
   may_start_ = true;
 }
 
@@ -68,14 +68,16 @@ void Receiver::start_pulls() {
   for (auto& [purpose, queue] : queued_) {
     for (auto next = queue.begin(); next != queue.end();) {
       if (is_paced() && transfers_.size() + delivering_ >= kMaxTransfers) return;
-      if (is_paced() && next->errand.in_turn && count_in_turn() >= kMaxInTurn) return;
+      // Those in turn come last, but for any that are being tried again.
+      const bool must_wait = next->errand.in_turn && !has_room_in_turn();
+      if (must_wait && next->attempts == 0) return;
       for (std::size_t i = 0; i < next->errand.sources.size(); ++i) {
         if (context_.view().member(next->source()) == nullptr) ++next->attempts;
       }
       if (!context_.due(next->not_before)) {
         next_start_ = std::min(next_start_, next->not_before);
         ++next;
-      } else if (!has_room_at(next->source())) {
+      } else if (must_wait || !has_room_at(next->source(), purpose)) {
         ++next;
       } else {
         const auto id = context_.unique_number();
@@ -93,22 +95,24 @@ void Receiver::start_pulls() {
   }
 }
 
-std::size_t Receiver::count_in_turn() const {
-  return static_cast<std::size_t>(std::ranges::count_if(transfers_, [](const auto& entry) {
-    return entry.second.queued.errand.in_turn && !entry.second.verifying;
-  }));
+/// While others are under way, one is enough to fill the gaps that they leave.
+bool Receiver::has_room_in_turn() const {
+  std::size_t in_turn = 0;
+  bool any_other = false;
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer.verifying) continue;
+    any_other = any_other || !transfer.queued.errand.in_turn;
+    if (transfer.queued.errand.in_turn) ++in_turn;
+  }
+  return !is_paced() || in_turn < (any_other ? 1 : kMaxInTurn);
 }
 
-bool Receiver::any_out_of_turn() const {
-  return std::ranges::any_of(transfers_, [](const auto& entry) {
-    return !entry.second.queued.errand.in_turn && !entry.second.granted.empty();
-  });
-}
-
-bool Receiver::has_room_at(NodeId source) const {
+bool Receiver::has_room_at(NodeId source, wire::Purpose purpose) const {
   if (context_.view().member(source) == nullptr) return false;
   const auto count = std::ranges::count_if(transfers_, [&](const auto& entry) {
-    return entry.second.queued.source() == source && !entry.second.verifying;
+    const auto& queued = entry.second.queued;
+    return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
+           !entry.second.verifying;
   });
   return !is_paced() || static_cast<std::size_t>(count) < kMaxFromOneSource;
 }
@@ -126,7 +130,7 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
 
 void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   if (transfer.ungranted == 0) return;
-  auto& window = windows_[transfer.queued.source()];
+  auto& window = window_of(transfer);
   if (is_paced() && !context_.due(window.resting_until())) return;
   while (const auto bytes = std::min(transfer.ungranted,
                                      is_paced() ? window.room(window_bytes()) : kUnpacedChunk)) {
@@ -150,10 +154,7 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
   const auto [bytes, granted_at] = transfer.granted.front();
   transfer.granted.pop_front();
   const Seconds target = context_.order().hurry() ? kHurriedDelay : kTargetDelay;
-  // Where two flows share a queue, the one that tolerates less delay gives way.
-  const bool gives_way = transfer.queued.errand.in_turn && any_out_of_turn();
-  windows_[from].arrived({bytes, granted_at, chunk.sent_at(), context_.now()},
-                         gives_way ? target / 2 : target);
+  window_of(transfer).arrived({bytes, granted_at, chunk.sent_at(), context_.now()}, target);
   measure(bytes, granted_at);
 
   for (std::string_view data = chunk.data(); !data.empty();) {
@@ -215,7 +216,7 @@ Receiver::Transfers::iterator Receiver::retry(Transfers::iterator transfer) {
 
 Receiver::Transfers::iterator Receiver::drop(Transfers::iterator transfer) {
   for (const auto& granted : transfer->second.granted) {
-    windows_[transfer->second.queued.source()].cancelled(granted.bytes);
+    window_of(transfer->second).cancelled(granted.bytes);
   }
   may_start_ = true;
   return transfers_.erase(transfer);

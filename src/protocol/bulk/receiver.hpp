@@ -68,10 +68,12 @@ class Receiver {
   using Transfers = std::map<std::uint64_t, Transfer>;
 
   bool is_paced() const { return context_.settings().move_by() != wire::MOVE_BY_STORM; }
+  Window& window_of(const Transfer& transfer) {
+    return windows_[{transfer.queued.source(), transfer.queued.errand.pull.purpose()}];
+  }
   void start_pulls();
-  std::size_t count_in_turn() const;
-  bool any_out_of_turn() const;
-  bool has_room_at(NodeId source) const;
+  bool has_room_in_turn() const;
+  bool has_room_at(NodeId source, wire::Purpose purpose) const;
   void grant(std::uint64_t id, Transfer& transfer);
   void measure(std::uint64_t bytes, Seconds granted_at);
   void verify(Transfers::iterator transfer);
@@ -85,7 +87,8 @@ class Receiver {
   std::size_t delivering_ = 0;
   bool may_start_ = false;
   Seconds next_start_ = kNever;
-  std::map<NodeId, Window> windows_;
+  /// One for each purpose, as a sender may sit on the grants of the less urgent.
+  std::map<std::pair<NodeId, wire::Purpose>, Window> windows_;
   double measured_bytes_ = 0;
   Seconds measured_time_ = 0;
   Seconds last_arrival_ = 0;

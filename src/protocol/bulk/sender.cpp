@@ -11,9 +11,6 @@ constexpr std::size_t kMaxTransfers = 2 * kSlots;
 /// A transfer that has been idle this long gives up its slot, so a hung receiver blocks nobody.
 constexpr Seconds kIdle = 0.5;
 
-/// Bridges the gap between one urgent tile and the pull for the next.
-constexpr Seconds kPrecedence = 0.1;
-
 wire::Message missing(std::uint64_t transfer) {
   wire::Message message;
   message.mutable_offer()->set_transfer(transfer);
@@ -39,6 +36,9 @@ void Sender::view_changed() {
 }
 
 void Sender::advance() {
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    next = serve_grants(next->first, next->second) ? std::next(next) : transfers_.erase(next);
+  }
   for (auto next = waiting_.begin();
        next != waiting_.end() && has_slot_for(next->second.purpose());) {
     const auto& [receiver, pull] = *next;
@@ -56,11 +56,14 @@ void Sender::advance() {
   }
 }
 
+bool Sender::may_send(wire::Purpose purpose) {
+  return context_.settings().move_by() == wire::MOVE_BY_STORM ||
+         context_.due(right_of_way_.waits_until(purpose));
+}
+
 bool Sender::has_slot_for(wire::Purpose purpose) {
   if (context_.settings().move_by() == wire::MOVE_BY_STORM) return true;
-  for (const auto& [other, served_at] : last_served_) {
-    if (other < purpose && !context_.due(served_at + kPrecedence)) return false;
-  }
+  if (!may_send(purpose)) return false;
   const auto busy = std::ranges::count_if(transfers_, [&](const auto& entry) {
     return entry.second.pull.purpose() <= purpose && !context_.due(entry.second.active_at + kIdle);
   });
@@ -70,7 +73,7 @@ bool Sender::has_slot_for(wire::Purpose purpose) {
 void Sender::start(NodeId receiver, const wire::Pull& pull) {
   const Key key{receiver, pull.transfer()};
   transfers_[key] = {pull, context_.now()};
-  last_served_[pull.purpose()] = context_.now();
+  right_of_way_.started(pull.purpose(), context_.now());
   supply(pull).load(receiver, pull, [this, key](auto cargo) { offer(key, std::move(cargo)); });
 }
 
@@ -118,17 +121,28 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
     return;
   }
   const auto found = transfers_.find({from, grant.transfer()});
-  if (found == transfers_.end() || !found->second.cargo) return;
-  auto& transfer = found->second;
+  if (found != transfers_.end() && found->second.cargo)
+    found->second.grants.push_back(grant.bytes());
+}
 
+/// Returns whether anything is left.
+bool Sender::serve_grants(const Key& key, Transfer& transfer) {
+  for (; !transfer.grants.empty() && may_send(transfer.pull.purpose());
+       transfer.grants.pop_front()) {
+    if (!send_chunk(key, transfer, transfer.grants.front())) return false;
+  }
+  return true;
+}
+
+bool Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t granted) {
   wire::Message message;
-  message.mutable_chunk()->set_transfer(grant.transfer());
+  message.mutable_chunk()->set_transfer(key.second);
   message.mutable_chunk()->set_sent_at(context_.now());
   auto& data = *message.mutable_chunk()->mutable_data();
   bool more = true;
-  while (more && data.size() < grant.bytes()) {
+  while (more && data.size() < granted) {
     const auto& bytes = *transfer.cargo->pieces[transfer.piece].bytes;
-    const auto size = std::min(bytes.size() - transfer.offset, grant.bytes() - data.size());
+    const auto size = std::min(bytes.size() - transfer.offset, granted - data.size());
     data.append(bytes, transfer.offset, size);
     transfer.offset += size;
     more = skip_what_is_sent(transfer);
@@ -140,9 +154,10 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
   } else {
     sent.set_seed_bytes(sent.seed_bytes() + data.size());
   }
-  transfer.active_at = last_served_[transfer.pull.purpose()] = context_.now();
-  context_.send(from, wire::Lane::kBulk, std::move(message));
-  if (!more) transfers_.erase(found);
+  transfer.active_at = context_.now();
+  right_of_way_.sent(transfer.pull.purpose(), data.size(), context_.now());
+  context_.send(key.first, wire::Lane::kBulk, std::move(message));
+  return more;
 }
 
 }  // namespace bellows::protocol

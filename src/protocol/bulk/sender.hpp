@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -7,6 +8,7 @@
 #include <utility>
 
 #include "protocol/bulk/cargo.hpp"
+#include "protocol/bulk/right_of_way.hpp"
 #include "protocol/core/context.hpp"
 
 namespace bellows::protocol {
@@ -45,12 +47,16 @@ class Sender {
     std::optional<Cargo> cargo;
     std::size_t piece = 0;
     std::size_t offset = 0;
+    std::deque<std::uint64_t> grants;  ///< Not served yet. The receiver's window bounds them.
   };
 
   Supply& supply(const wire::Pull& pull) const { return pull.has_step() ? saves_ : seeds_; }
+  bool may_send(wire::Purpose purpose);
   bool has_slot_for(wire::Purpose purpose);
   void start(NodeId receiver, const wire::Pull& pull);
   void offer(const Key& key, std::optional<Cargo> cargo);
+  bool serve_grants(const Key& key, Transfer& transfer);
+  bool send_chunk(const Key& key, Transfer& transfer, std::uint64_t granted);
   static bool skip_what_is_sent(Transfer& transfer);
 
   Context& context_;
@@ -58,7 +64,7 @@ class Sender {
   Supply& saves_;
   std::list<std::pair<NodeId, wire::Pull>> waiting_;  ///< By urgency. Receivers bound their share.
   std::map<Key, Transfer> transfers_;
-  std::map<wire::Purpose, Seconds> last_served_;
+  RightOfWay right_of_way_;
 };
 
 }  // namespace bellows::protocol
