@@ -97,13 +97,6 @@ void employ_idle_nodes(Draft& draft) {
   }
 }
 
-/// A node's threads take its tiles in rounds, and those that have none in the last still wait for
-/// it.
-Seconds time_in_rounds(const Node& node, double work, double tiles) {
-  return tiles == 0 ? 0
-                    : work * (std::ceil(tiles / node.threads) * node.threads / tiles) / node.speed;
-}
-
 /// One tile more than a node has threads for costs it a whole round. While that is what makes the
 /// slowest node slow, the tile goes to a node with a thread to spare.
 void trim_last_rounds(Draft& draft) {
@@ -160,6 +153,11 @@ std::optional<Assignment> choose_owners(const Problem& problem) {
   if (!owners) owners = pack(problem);
   if (owners && gains_nothing(problem, *owners)) return problem.owners;
   return owners;
+}
+
+Seconds time_in_rounds(const Node& node, double work, double tiles) {
+  return tiles == 0 ? 0
+                    : work * (std::ceil(tiles / node.threads) * node.threads / tiles) / node.speed;
 }
 
 Seconds step_time(const Problem& problem, const Assignment& owners) {

@@ -28,6 +28,10 @@ Assignment choose_owners_among(const Problem& problem,
 /// The `count` nodes, not leaving already, that are cheapest to drain; `spared` only if it must be.
 std::vector<NodeIndex> choose_leavers(const Problem& problem, std::size_t count, NodeIndex spared);
 
+/// A node's threads take its tiles in rounds, and those that have none in the last still wait for
+/// it.
+Seconds time_in_rounds(const Node& node, double work, double tiles);
+
 /// How long the slowest node would compute in a superstep.
 Seconds step_time(const Problem& problem, const Assignment& owners);
 

@@ -246,7 +246,7 @@ void Coordinator::hand_over_if_leaving() {
   const auto& self = record.members(0);
   if (!office_.scribe.is_settled() || !self.has_deadline() || !detector_.is_idle()) return;
   const bool is_steady = office_.is_running() && !office_.order().cursor().finished() &&
-                         !record.suspending() && !office_.next_cursor;
+                         !record.suspending() && !office_.next_cursor && office_.has_switched();
   if (self.working() && !is_steady) return;
   // The oldest is the most likely to know every layout that a save still rests on.
   const wire::Member* successor = nullptr;

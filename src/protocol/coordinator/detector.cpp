@@ -61,7 +61,7 @@ bool Detector::review(NodeId node, Case& open_case) {
   if (contacts_.answered_at(node) > open_case.opened_at) {
     if (open_case.era != office_.draft().era()) return true;
     for (const auto& [accuser, sign] : open_case.accusers) {
-      note({accuser, node, context.now(), sign != wire::Suspicion::RESET});
+      note({accuser, node, context.now(), sign != wire::Suspicion::RESET, open_case.era});
     }
     return true;
   }
@@ -136,6 +136,8 @@ std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds sin
 /// enough. If the link stays bad one end has to go, and with it the link, so no chain can follow.
 void Detector::judge_links() {
   const Seconds now = office_.context.now();
+  // A new era needs nothing that was lost, and a link that is still bad will show it again.
+  std::erase_if(bad_links_, [&](const Link& link) { return link.era != office_.draft().era(); });
   if (bad_links_.empty()) return;
   // A node that is cut off from many is accused by them all at about the same time.
   const bool any_timed_out = std::ranges::any_of(bad_links_, &Link::timed_out);

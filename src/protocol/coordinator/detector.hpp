@@ -44,6 +44,7 @@ class Detector {
     NodeId b = 0;
     Seconds at = 0;
     bool timed_out = false;
+    std::uint64_t era = 0;
   };
 
   Case& open(NodeId node, Seconds patience);

@@ -1,5 +1,6 @@
 #include "protocol/coordinator/prices.hpp"
 
+#include <set>
 #include <utility>
 
 namespace bellows::protocol {
@@ -16,8 +17,11 @@ void Prices::learn(std::function<void()> done) {
   learning_ = true;
   auto work = [model = model_, view = context_.shared_view(), speeds = learned_.speeds,
                observed = std::exchange(observed_, {})]() mutable {
+    const auto& nodes = view->record().layout().nodes();
+    const std::set<NodeId> owners(nodes.begin(), nodes.end());
     std::erase_if(speeds, [&](const auto& entry) {
-      if (view->member(entry.first) != nullptr) return false;
+      // One that has lost its tiles for being slow would otherwise never get another chance.
+      if (owners.contains(entry.first)) return false;
       model->forget(entry.first);
       return true;
     });

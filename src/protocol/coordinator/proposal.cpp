@@ -1,5 +1,6 @@
 #include "protocol/coordinator/proposal.hpp"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -13,22 +14,48 @@ std::uint32_t owner_count(const plan::Assignment& owners) {
 }
 
 /// Until the switch a node computes what it gives away as well as what it gets. Leaves out the
-/// moves that would stall the job that way; a later round can make them.
-void limit_overlap(const plan::Problem& problem, plan::Assignment& owners) {
+/// moves that would make a superstep much longer than `step_s` that way, and says if there were
+/// any.
+bool limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignment& owners) {
   constexpr Seconds kLongestStall = 0.7;
-  const Seconds limit = plan::step_time(problem, problem.owners) + kLongestStall;
   std::vector<double> work(problem.nodes.size());
-  for (TileId tile = 0; tile < owners.size(); ++tile)
+  std::vector<double> tiles(problem.nodes.size());
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
     work[problem.owners[tile]] += problem.work[tile];
+    ++tiles[problem.owners[tile]];
+  }
+  bool left_out = false;
   for (TileId tile = 0; tile < owners.size(); ++tile) {
     const auto to = owners[tile];
     if (to == problem.owners[tile]) continue;
-    if ((work[to] + problem.work[tile]) / problem.nodes[to].speed > limit) {
+    const auto more = work[to] + problem.work[tile];
+    if (plan::time_in_rounds(problem.nodes[to], more, tiles[to] + 1) > step_s + kLongestStall) {
       owners[tile] = problem.owners[tile];
+      left_out = true;
     } else {
-      work[to] += problem.work[tile];
+      work[to] = more;
+      ++tiles[to];
     }
   }
+  return left_out;
+}
+
+std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim) {
+  auto owners = plan::choose_owners(problem);
+  if (!owners) return std::nullopt;
+  const Seconds before = plan::step_time(problem, problem.owners);
+  const Seconds after = plan::step_time(problem, *owners);
+  if (aim == Aim::kWave) return after > 1.05 * before ? problem.owners : *owners;
+  auto limited = *owners;
+  if (!limit_overlap(problem, std::max(before, after), limited)) return owners;
+  // A later round of balancing can make the rest of the moves. A drain must make all of its own.
+  if (aim == Aim::kBalance) return limited;
+  auto no_trades = problem;
+  no_trades.frozen.resize(problem.owners.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    if (!problem.nodes[problem.owners[tile]].leaving) no_trades.frozen[tile] = true;
+  }
+  return plan::choose_owners(no_trades).value_or(*owners);
 }
 
 }  // namespace
@@ -57,9 +84,8 @@ void add_to_waves(Situation& situation,
 
 std::optional<Proposal> propose(const Situation& situation, Aim aim) {
   const auto& problem = situation.problem;
-  auto owners = plan::choose_owners(problem);
+  const auto owners = choose_owners(problem, aim);
   if (!owners) return std::nullopt;
-  if (aim == Aim::kBalance) limit_overlap(problem, *owners);
   Proposal proposal{
       {}, plan::step_time(problem, problem.owners), plan::step_time(problem, *owners)};
   auto& resize = proposal.resize;

@@ -169,7 +169,9 @@ bool Election::may_depose() {
   if (!sample_) return false;
 
   const auto dead = [&](NodeId node) { return contacts_.is_gone(node); };
-  if (is_gone && std::ranges::all_of(*sample_, dead)) return true;
+  // A ledger that has gone back may not list the members that there are.
+  const bool knows_members = record_.term() >= head_.term;
+  if (is_gone && knows_members && std::ranges::all_of(*sample_, dead)) return true;
   if (!context_.due(asked_at_ + kProbePatience)) return false;
 
   const Seconds silence = context_.now() - std::max(unanswered_since_, contacts_.running_since());

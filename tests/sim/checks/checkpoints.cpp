@@ -20,7 +20,10 @@ class CheckpointCheck : public Watcher {
   }
 
   void on_event(const wire::Event& event) override {
-    if (event.event() == "checkpoint") on_checkpoint(event.step());
+    // After a rollback to a save, the newest checkpoint can be of an earlier step than the last.
+    if (event.event() == "checkpoint" && event.step() != newest_) {
+      previous_ = std::exchange(newest_, event.step());
+    }
     if (event.event() != "rollback" && event.event() != "started") return;
     if (event.source() != "memory" && event.step() < floor()) {
       cluster_.fail("checkpoints: step {} was on disk, but it went back to {} from {}", floor(),

@@ -37,11 +37,14 @@ class EvictionCheck : public Watcher {
     for (const wire::Departure& departure : written.departures()) evicted_.insert(departure.id());
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) return;
     int healthy_lead = 0;
+    int healthy_owners_lead = 0;
+    for (const NodeId owner : before.layout().nodes())
+      healthy_owners_lead += healthy(owner) ? 1 : -1;
     for (const wire::Member& member : before.members()) {
       if (member.working()) healthy_lead += healthy(member.info().id()) ? 1 : -1;
     }
     // Unless most are healthy, nobody can tell which side of a fault is the wrong one.
-    if (healthy_lead <= 0) return;
+    if (healthy_lead <= 0 || healthy_owners_lead <= 0) return;
     for (const wire::Departure& departure : written.departures()) {
       const auto was = std::ranges::find(before.members(), departure.id(),
                                          [](auto& member) { return member.info().id(); });

@@ -19,6 +19,12 @@ class SaveCheck : public Watcher {
       if (member.working() || cluster_.member(member.info().id()) != nullptr) continue;
       harmless_.emplace(member.info().name(), written.version());
     }
+    // A ledger that went back cannot name those who died with the only newer record.
+    const auto is_dead = [&](const wire::Member& member) {
+      return !cluster_.process(member.info().id()).alive();
+    };
+    if (written.version() <= before.version() && std::ranges::all_of(before.members(), is_dead))
+      saved_.reset();
     std::set<std::uint32_t> hosts;
     for (const auto owner : written.layout().owners()) {
       hosts.insert(

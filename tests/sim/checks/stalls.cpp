@@ -105,7 +105,13 @@ class StallCheck : public Watcher {
   }
 
   Seconds undisturbed(const wire::Layout& layout) {
-    return step_time(cluster_, holdings_of(layout));
+    // With several threads the order counts, and the costliest tile may be the last to be ready.
+    Holdings holdings = holdings_of(layout);
+    for (auto& [node, tiles] : holdings) {
+      std::ranges::stable_sort(tiles, {},
+                               [&](TileId tile) { return cluster_.scenario().kernel_s[tile]; });
+    }
+    return step_time(cluster_, holdings);
   }
 
   Cluster& cluster_;
