@@ -22,6 +22,8 @@ MAX_VISITORS = 4
 
 # How much more the last quarter of the soak may use than the second; the first warms up.
 LIMITS = {"mib": 1.0, "descriptors": 2, "threads": 0}
+# etcd grows until it holds 6,000 records, which takes longer than the soak (journal/soak.md).
+ETCD_MIB = 64
 
 
 def measure(pid):
@@ -73,8 +75,11 @@ def judge(samples):
         for key, limit in LIMITS.items():
             medians = [statistics.median(sample[key] for sample in part) for part in parts]
             line += f"{' '.join(f'{round(median, 1):5g}' for median in medians):>28}"
-            # etcd's collector makes its memory swing by more than our limit.
-            if medians[3] > medians[1] + limit and (name != "etcd" or key == "descriptors"):
+            if name == "etcd":
+                most = {"mib": ETCD_MIB, "descriptors": medians[1] + limit}.get(key, medians[3])
+            else:
+                most = medians[1] + limit
+            if medians[3] > most:
                 grown.append(f"{key} of {name}")
         print(line)
     return grown
@@ -110,7 +115,9 @@ def main():
                 problems.append("the digest")
             job.command("report", options.out / "report.html")
     problems += ["too few resizes"] * (commits < options.resizes) + ["lost nodes"] * (losses > 0)
-    sys.exit(f"Failed: {', '.join(problems)}." if problems else 0)
+    if problems:
+        sys.exit(f"Failed: {', '.join(problems)}.")
+    print(f"Nothing grew, and the digest is right. The samples and a report are in {options.out}.")
 
 
 if __name__ == "__main__":

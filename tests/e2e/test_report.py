@@ -81,7 +81,11 @@ def test_a_job_that_has_not_begun_has_a_page_too(job):
 
 
 def test_names_are_only_ever_text(job):
-    names = ["</script><script>console.log(1)</script>", "<!--<img/src=x>&amp;\"'\\", "ネ\u2028@PAGE@"]
+    names = [
+        "</script><script>console.log(1)</script>",
+        "<!--<img/src=x>&amp;\"'\\",
+        "ネ\u2028@PAGE@",
+    ]
     job.create(3, GAUNTLET.command(pace=0.1))
     job.ledger()
     for name in names:

@@ -1,7 +1,7 @@
 """A private Slurm cluster on this machine: loopback only, on free ports, for any user."""
 
-import getpass
 import os
+import pwd
 import shutil
 import socket
 import struct
@@ -129,7 +129,7 @@ class Slurm:
     def _configure(self):
         host = socket.gethostname().split(".")[0]
         port, *ports = _free_ports(1 + len(self.names))
-        values = dict(folder=self.folder, host=host, port=port, user=getpass.getuser())
+        values = dict(folder=self.folder, host=host, port=port, user=pwd.getpwuid(os.getuid())[0])
         lines = [
             f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} "
             f"CPUs={CPUS} RealMemory={MEMORY_MIB}\n"
