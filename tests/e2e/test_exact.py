@@ -40,8 +40,9 @@ def test_the_digest_tells_results_apart(reference):
             ["mix", "wave", "before"],
             marks=pytest.mark.sanitize,
         ),
+        (program("gauntlet", "--grid", 5003), ["gauntlet", 2, 40, 5003], ["mix", "wave", "before"]),
     ],
-    ids=["heat", "converge", "gauntlet"],
+    ids=["heat", "converge", "gauntlet", "one dimension"],
 )
 def test_exported_fields_match_a_plain_serial_loop(job, command, plain, fields):
     job.run(3, command, threads=2)
@@ -88,6 +89,23 @@ def test_same_digest_through_random_resizes(job, assert_exact, workload, pace, r
     assert len(job.events.all("resize_commit")) >= resizes
     assert not job.events.all("rollback") + job.events.all("lost")
     assert_exact(job, workload)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"move_by": "stopping"},
+        {"move_by": "storm"},
+        {"move_by": "handover"},
+        {"no_encryption": True, "max_waves": 1, "save_every": 1, "checkpoint_every": 0.2},
+    ],
+    ids=["stopping", "storm", "handover", "others"],
+)
+def test_job_options_change_no_result(running, assert_exact, options):
+    job = running(2, **options)
+    resize(job, 2, 5)
+    resize(job, 5, 2)
+    assert_exact(job)
 
 
 @pytest.mark.sanitize

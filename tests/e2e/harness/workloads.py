@@ -15,7 +15,7 @@ class Workload:
     line: str
 
     def command(self, steps=ENDLESS, *, pace=0):
-        """`pace` is in node-seconds a superstep, for programs that take it. It changes no result."""
+        """`pace` is in node-seconds a superstep, where a program takes it. No result changes."""
         return program(*self.line.format(steps=steps).split(), *(["--pace", pace] if pace else []))
 
 
