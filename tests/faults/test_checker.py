@@ -157,6 +157,10 @@ BREACHES = {
     ],
     "rollback_has_a_cause": [
         lambda s: s.event(11.5, "rollback", step=11, source="memory", layout=1),
+        lambda s: (
+            s.fault(10.5, "pause", nodes=["d"], id=2),
+            s.event(11.25, "rollback", step=11, source="memory", layout=1),
+        ),
         lambda s: s.event(39.5, "rollback", step=31, source="memory", layout=4),
     ],
     "layouts_are_whole": [

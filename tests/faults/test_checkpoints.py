@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from rig.faults import flip_a_bit, truncate
@@ -130,3 +131,42 @@ def test_a_full_disk_is_reported_and_the_job_goes_on(small_disk, tmp_path, new_j
     job.grant(1)
     job.settle()
     job.checkpoint()
+
+
+def test_a_disk_too_full_for_the_history(small_disk, tmp_path, new_job):
+    disk = tmp_path / "disk"
+    small_disk(disk)
+    job = new_job("gauntlet", pace=0.3)
+    job.create(4)
+    for name in ("events", "layouts", "checkpoints"):
+        (disk / name).mkdir()
+        if (job.path / name).exists():
+            (job.path / name).rmdir()
+        (job.path / name).symlink_to(disk / name)
+    job.grant(4)
+    step = job.client.wait("saved")["step"]
+
+    heal = job.faults.fill_disk(disk)
+    job.client.wait_status(lambda status: status["step"] > step + 60, "supersteps")
+    heal()
+    job.client.wait("step", time.time())
+    job.settle()
+    assert not job.client.events("rollback")
+
+
+@pytest.mark.parametrize("victim", ["follower", "coordinator"])
+def test_a_kill_during_a_suspension(new_job, victim):
+    job = new_job("gauntlet", pace=4).start(4)
+    name = job.coordinator() if victim == "coordinator" else job.followers()[0]
+    asked = time.time()
+    with ThreadPoolExecutor(1) as pool:
+        suspension = pool.submit(job.client.command, "suspend")
+        job.client.wait_until(lambda: [*job.path.glob("checkpoints/*")], "a checkpoint", every=5e-4)
+        job.faults.kill(name)
+        suspended = suspension.result()["code"] == 0
+    if suspended:
+        job.wait_for_exits()
+        step = job.client.wait("suspended", asked)
+        job.grant(4)
+        assert job.resumed_from(step["t"]) == ("checkpoint", step["step"])
+    job.settle()

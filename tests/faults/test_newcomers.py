@@ -49,3 +49,22 @@ def test_a_newcomer_asked_back_before_it_owns_anything(new_job):
     job.settle()
     assert kept in job.layout()["owners"]
     assert not job.client.events("rollback")
+
+
+def test_what_was_copied_is_not_copied_again(new_job):
+    job = new_job(mbit=MBIT).start(3)
+
+    def seeded(after=0):
+        return sum(step["seed_bytes"] for step in job.client.events("step", after))
+
+    bad, good = job.grant(2)
+    job.client.wait("resize_begin", to=5)
+    planned = sum(begin["bytes"] for begin in job.client.events("resize_begin"))
+    job.client.wait_until(lambda: seeded() > planned / 2, "half of the seeds to cross")
+    before, killed = seeded(), job.faults.kill(bad)
+    job.settle()
+    owners = job.layout()["owners"]
+    share = planned * 5 / 2 * owners.count(good) / len(owners)
+    # Half of what had crossed had gone to the good one. Tiles in flight may be lost.
+    assert seeded(killed) < share - before / 4
+    assert not job.client.events("rollback")

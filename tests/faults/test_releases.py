@@ -1,6 +1,8 @@
 """Releases under faults and deadlines. Every node is killed and wiped the moment it is released."""
 
+import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -83,3 +85,19 @@ def test_every_node_is_asked_back_at_once(new_job):
     job.grant(4)
     assert job.resumed_from(ended)[0] == "checkpoint"
     job.settle()
+
+
+def test_a_request_that_is_retried_is_acted_on_once(new_job):
+    job = new_job(mbit=MBIT, failure_timeout=4).start(6)
+    coordinator = job.coordinator()
+    # The request is then in the ledger's socket, and its coordinator dies before it can answer.
+    heal = job.faults.pause_ledger()
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(job.must, "release", "--any", 2, "--json")
+        job.steps(2)
+        job.faults.kill(coordinator)
+        heal()
+        names = json.loads(answer.result())["names"]
+    job.settle()
+    assert len(names) == 2
+    assert {event["node"] for event in job.client.events("released")} == {*names} - {coordinator}

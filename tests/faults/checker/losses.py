@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from .record import FATAL, SILENCING, SLACK_S
+from .record import FATAL, LEDGER, SILENCING, SLACK_S
 
 
 class Claim(NamedTuple):
@@ -57,6 +57,9 @@ def save_is_on_two_hosts(record):
             continue
         span = {"after": saved["t"], "before": poll["t"] + SLACK_S}
         if record.events("lost", "exposed", "rollback", "started", "suspended", "finished", **span):
+            continue
+        # A new coordinator knows of no copies until their holders have reported.
+        if record.last("step", "coordinator", before=poll["t"])["event"] == "coordinator":
             continue
         if not _on_two_hosts(record, answer["holders"]):
             yield f"superstep {saved['step']} is not on two hosts {record.when(poll['t'])}"
@@ -115,6 +118,15 @@ def _outnumbered(record, partition, t):
     return len(working - hit) <= len(partition.nodes)
 
 
+def _silences_count_since(record, t):
+    """A verdict needs a coordinator and the ledger, so it can come long after the silence."""
+    step = record.last("step", before=t - 3 * record.failure_timeout)
+    since = step["t"] if step else -math.inf
+    for outage in reversed(record.faults(*LEDGER, before=t)):
+        since = min(since, outage.began) if outage.ended >= since else since
+    return since
+
+
 def only_the_faulty_are_lost(record):
     """A node is evicted only if it was killed or silenced, or is at one end of a bad link."""
     for lost in record.events("lost"):
@@ -125,12 +137,7 @@ def only_the_faulty_are_lost(record):
             continue
         if _was_left_by_run(record, node, t):
             continue
-        # A verdict needs the ledger, so it can come long after the silence.
-        step = record.last("step", before=t - 3 * record.failure_timeout)
-        since = step["t"] if step else -math.inf
-        for outage in reversed(record.faults("ledger_pause", "ledger_kill", before=t)):
-            since = min(since, outage.began) if outage.ended >= since else since
-        faults = record.faults(*SILENCING, after=since, before=t)
+        faults = record.faults(*SILENCING, after=_silences_count_since(record, t), before=t)
         if any(node in fault.nodes for fault in faults):
             continue
         if not any(f.what == "partition" and _outnumbered(record, f, t) for f in faults):
@@ -148,7 +155,7 @@ def _was_left_by_run(record, node, t):
 
 
 def rollback_has_a_cause(record):
-    """Only the loss of a working node rolls back: never a newcomer's, a release or the ledger."""
+    """Only a working node's fault rolls back: never a newcomer's, a release or the ledger."""
     for rollback in record.events("rollback"):
         t = rollback["t"]
         step = record.last("step", before=t)
@@ -157,9 +164,18 @@ def rollback_has_a_cause(record):
         losses = record.events("lost", after=since, before=t)
         if any(not record.is_newcomer(lost["node"], lost["t"]) for lost in losses):
             continue
+        if _silenced_a_working_node(record, t):
+            continue
         if not _took_over_from_a_faulty_node(record, since, t):
             names = [lost["node"] for lost in losses]
             yield f"a rollback {record.when(t)}, though only newcomers were lost: {names}"
+
+
+def _silenced_a_working_node(record, t):
+    """Its connections may then have broken, and lost faces, though it is not counted as lost."""
+    faults = record.faults(*SILENCING, after=_silences_count_since(record, t), before=t)
+    just_before = math.nextafter(t, 0)
+    return any(not record.is_newcomer(node, just_before) for f in faults for node in f.nodes)
 
 
 def _took_over_from_a_faulty_node(record, since, until):

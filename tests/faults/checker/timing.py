@@ -1,6 +1,7 @@
 """Stalls and recovery times: as figures, and as promises."""
 
 import math
+from collections import defaultdict
 from statistics import median
 from typing import NamedTuple
 
@@ -40,14 +41,17 @@ def _undisturbed_steps(record):
 
 def stalls(record):
     """(time, seconds) for each superstep of a resize, against the slower of the two sizes."""
-    resizes, moving, work = list(_resizes(record)), [], []
+    resizes, moving, work = list(_resizes(record)), [], defaultdict(list)
     for began, step in _undisturbed_steps(record):
         sizes = [size for first, last, size in resizes if first < step["t"] and began < last]
+        # A job may be resumed on other machines, or at another pace.
+        run = len(record.events("started", before=step["t"]))
         if sizes:
-            moving.append((step["t"], step["t"] - began, min(step["nodes"], *sizes)))
+            moving.append((run, step["t"], step["t"] - began, max(1, min(step["nodes"], *sizes))))
         else:
-            work.append((step["t"] - began) * step["nodes"])
-    return [(t, took - median(work) / max(size, 1)) for t, took, size in moving if work]
+            work[run].append((step["t"] - began) * step["nodes"])
+    usual = {run: median(node_seconds) for run, node_seconds in work.items()}
+    return [(t, took - usual[run] / size) for run, t, took, size in moving if run in usual]
 
 
 def recoveries(record):

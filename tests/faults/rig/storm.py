@@ -84,7 +84,7 @@ class Storm:
         return len(names) >= 3 and kind(names)
 
     def _victims(self):
-        """The healthy nodes in a random order, with the coordinator first one time in three."""
+        """The healthy nodes in a random order, in which the coordinator is often first."""
         names = [name for name in self._job.alive() if name not in self._busy]
         random.Random(self._draw.random()).shuffle(names)
         coordinator = self._job.client.events("coordinator")[-1]["node"]
