@@ -43,13 +43,13 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
 /// The longest superstep that a newcomer may have, and not be slower than the plan took it to be.
 Seconds Laggards::allowance(const wire::Resize& resize) const {
   const auto& order = office_.order();
-  if (resize.step_s() == 0 && !resize.wave()) return kNever;
   const bool is_paced = order.pace_s() > 0 && resize.step_s() > 0;
   return 1.05 * std::max(resize.step_s(), is_paced ? 0 : order.step_s()) + 0.2;
 }
 
 Seconds Laggards::pace_for(const wire::Resize& resize) {
   const auto& seeded_at = progress_[resize.id()].seeded_at;
+  if (resize.step_s() == 0 && !resize.wave()) return 0;
   const Seconds allowed = allowance(resize);
   Seconds pace = 0;
   for (const NodeId node : resize.nodes()) {
@@ -72,7 +72,8 @@ std::optional<std::string> Laggards::review_seeded(const wire::Resize& resize, N
   const Seconds step_s = office_.order().step_s();
   const Seconds load_s = office_.report_of(node).seeding().load_s();
   const bool is_too_slow = load_s > allowance(resize);
-  if (waited < (is_too_slow ? step_s : 10 * step_s + 20)) return std::nullopt;
+  const bool can_tell = resize.wave() ? step_s > 0 : resize.step_s() > 0;
+  if (!can_tell || waited < (is_too_slow ? step_s : 10 * step_s + 20)) return std::nullopt;
   const double factor = is_too_slow ? 1.15 * load_s / allowance(resize) : 1.5;
   constexpr double kUseless = 0.1;
   if (survey_.handicap(node, factor) < kUseless) try_again_later(node);

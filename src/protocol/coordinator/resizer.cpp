@@ -104,6 +104,12 @@ void Resizer::find_fault() {
         fault_ = fmt::format("node {} was reclaimed", member->info().name());
       }
     }
+    const bool needs_pace =
+        !resize.wave() &&
+        !std::ranges::all_of(resize.nodes(), [&](NodeId node) { return view.is_working(node); });
+    if (!fault_ && needs_pace && resize.step_s() == 0 && survey_.censuses() > 0) {
+      fault_ = "it was planned before any superstep had been timed";
+    }
     if (!fault_) fault_ = laggards_.review(resize);
     if (fault_) return;
   }

@@ -106,6 +106,9 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
   } else if (head_.coordinator.id == context_.self() && !has_claimed_ &&
              ++awaited_rounds_ < kSuccessionRounds) {
     wait(kRoundInterval);  // It has been named as successor, and the order is on its way.
+  } else if (head_.term == 0 && highest_term_ > 0 &&
+             context_.now() < knocked_at_ + kKnockPatience) {
+    knocked_at_ == kNever ? knock() : wait(kRoundInterval);  // There was one, and nothing names it.
   } else if (head_.term == 0 || head_.coordinator.id == context_.self() ||
              (files.final_status && files.final_status->term() == head_.term)) {
     claim();  // A new job, a claim of ours whose answer was lost, or a suspended job.

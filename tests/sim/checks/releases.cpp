@@ -7,13 +7,17 @@
 namespace bellows::sim {
 namespace {
 
-/// Shorter deadlines may be out of reach of the wire. Every scenario can meet this one.
-constexpr Seconds kPromised = 120;
+/// The promise is 120 s where the wire allows it. Seeds, the shadows' replay of what they missed
+/// meanwhile, and second copies each take about as long as the seeds.
+Seconds promised(const Scenario& scenario) {
+  return std::max(120.0, 3 * time_to_seed_all(scenario));
+}
 
 /// Whether a released node held a sole copy shows in the check of saves.
 class ReleaseCheck : public Watcher {
  public:
-  explicit ReleaseCheck(Cluster& cluster) : cluster_(cluster) {}
+  explicit ReleaseCheck(Cluster& cluster)
+      : cluster_(cluster), promised_(promised(cluster.scenario())) {}
 
   void on_sigterm(const Process& process, Seconds within) override {
     on_demand(process.id(), cluster_.now(), within);
@@ -91,7 +95,7 @@ class ReleaseCheck : public Watcher {
   void on_demand(NodeId id, Seconds asked_at, Seconds within) {
     leavers_.insert(id);
     if (cluster_.scenario().weather != Weather::kCalm) return;
-    cluster_.timeline().at(asked_at + std::max(within, kPromised), [this, id] {
+    cluster_.timeline().at(asked_at + std::max(within, promised_), [this, id] {
       const Process& process = cluster_.process(id);
       if (process.alive())
         cluster_.fail("releases: {} missed its deadline", process.machine().name);
@@ -99,6 +103,7 @@ class ReleaseCheck : public Watcher {
   }
 
   Cluster& cluster_;
+  Seconds promised_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
   std::set<NodeId> leavers_;
   bool may_be_exposed_ = false;
