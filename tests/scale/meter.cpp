@@ -32,8 +32,9 @@ nlohmann::json Meter::take(double per) {
           {"control_messages", most(costs.loads, &Load::control_messages) / per},
           {"control_bytes", most(costs.loads, &Load::control_bytes) / per},
           {"ledger_requests", costs.ledger_requests / per},
-          {"connections", costs.connections},
-          {"connections_after", cluster_.network().most_open_connections()},
+          {"connections", cluster_.network().most_open_connections()},
+          {"member_connections",
+           cluster_.network().most_open_connections(cluster_.record().coordinator())},
           {"record_bytes", costs.record_bytes},
           {"news_bytes", costs.news_bytes},
           {"reduction_s", median(costs.reductions)},
@@ -82,7 +83,6 @@ void Meter::on_superstep(Step /*ended*/) {
   if (step_computed_ > 0) costs_.barriers.push_back(last_told_ - step_computed_);
   step_computed_ = last_computed_;
   costs_.reductions.push_back(cluster_.now() - step_computed_);
-  costs_.connections = std::max(costs_.connections, cluster_.network().most_open_connections());
 }
 
 void Meter::on_record(const wire::Record& /*before*/, const wire::Record& written) {

@@ -40,7 +40,7 @@ class Meter : public Watcher {
   struct Costs {
     std::unordered_map<NodeId, Load> loads;
     double ledger_requests = 0;
-    std::size_t connections = 0;
+
     std::size_t record_bytes = 0;
     std::size_t news_bytes = 0;
     std::vector<Seconds> reductions;

@@ -71,14 +71,16 @@ void Network::disconnect(NodeId from, NodeId to) {
   }
 }
 
-std::size_t Network::most_open_connections() const {
+std::size_t Network::most_open_connections(NodeId apart_from) const {
   constexpr Seconds kIdle = 60;  // After which the real transport closes one.
   std::unordered_map<const Station*, std::size_t> counts;
   std::size_t most = 0;
   for (const auto& [key, connection] : connections_) {
     if (!connection.open || connection.from->state != Station::State::kUp) continue;
     if (connection.last_arrival > 0 && timeline_.now() > connection.last_arrival + kIdle) continue;
-    most = std::max({most, ++counts[connection.from], ++counts[connection.to]});
+    for (const Station* end : {connection.from, connection.to}) {
+      if (end->peer.id != apart_from) most = std::max(most, ++counts[end]);
+    }
   }
   return most;
 }

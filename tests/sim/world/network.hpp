@@ -57,7 +57,7 @@ class Network {
   void disconnect(NodeId from, NodeId to);
 
   /// At the node that has the most, whichever end opened them.
-  std::size_t most_open_connections() const;
+  std::size_t most_open_connections(NodeId apart_from = 0) const;
 
   /// Cuts nest, and are one-way.
   void cut(Port from, Port to) { cuts_.insert({from, to}); }

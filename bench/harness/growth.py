@@ -1,0 +1,93 @@
+"""How the control plane's costs grow with the node count, in the simulator."""
+
+from matplotlib.figure import Figure
+
+SIZES = [16, 32, 64, 128, 256, 500, 1000, 2400]
+TILES_PER_NODE = 16
+NODE_BYTES = 1e9
+COLOURS = ["#1b6ca8", "#e08e0b", "#2a9d8f"]
+
+
+def stories():
+    """Each starts at its size, gives back a quarter, gets it again, and loses a node."""
+    return {
+        f"growth-{nodes}": {
+            "nodes": nodes,
+            "tiles": nodes * TILES_PER_NODE,
+            "state_bytes": nodes * NODE_BYTES,
+            "rest_steps": 4,
+            "plan_s": 0.1,
+            "acts": [
+                {"sigterm": nodes // 4, "over_s": 1},
+                {"grant": nodes // 4, "over_s": 1},
+                {"crash_after_s": 0},
+            ],
+        }
+        for nodes in SIZES
+    }
+
+
+def _at_rest(key, scale=1):
+    return lambda figures: figures["rest"][key] * scale
+
+
+def _in_act(index, key, scale=1):
+    return lambda figures: figures["acts"][index][key] * scale
+
+
+def _in_resizes(key, scale=1):
+    return {"reclaim": _in_act(0, key, scale), "grow": _in_act(1, key, scale)}
+
+
+PANELS = {
+    "Latency of a superstep's end (ms)": {
+        "barrier": _at_rest("barrier_s", 1e3),
+        "reduction": _at_rest("reduction_s", 1e3),
+    },
+    "Messages a superstep, busiest node": {
+        "all": _at_rest("messages"),
+        "control": _at_rest("control_messages"),
+    },
+    "Control kB a superstep, busiest node": {"": _at_rest("control_bytes", 1e-3)},
+    "Control messages a resize, busiest node": _in_resizes("control_messages"),
+    "Control kB a resize, busiest node": _in_resizes("control_bytes", 1e-3),
+    "Open connections, busiest node": {
+        "coordinator, after joins": _at_rest("connections"),
+        "any other": _at_rest("member_connections"),
+    },
+    "etcd requests, whole job": _in_resizes("ledger_requests")
+    | {"a superstep": _at_rest("ledger_requests")},
+    "The record in etcd (kB)": {"during a reclaim": _in_act(0, "record_bytes", 1e-3)},
+    "Until stepping (s)": {
+        "from the start": lambda figures: figures["start"]["stepping_s"],
+        "from a crash": _in_act(2, "recovery_s"),
+    },
+}
+LOGARITHMIC = ("a resize", "connections", "etcd")
+
+
+def draw(sizes, path):
+    figure = Figure(figsize=(11, 8.5), layout="constrained")
+    nodes = [figures["story"]["nodes"] for figures in sizes]
+    for axes, (title, lines) in zip(figure.subplots(3, 3).flat, PANELS.items()):
+        for colour, (label, measure) in zip(COLOURS, lines.items()):
+            axes.plot(nodes, [measure(each) for each in sizes], "o-", color=colour, label=label)
+        axes.set_title(title, loc="left", fontsize=10)
+        axes.set_xscale("log")
+        axes.set_xticks(nodes, [str(count) for count in nodes], fontsize=8)
+        axes.tick_params(axis="x", which="minor", bottom=False)
+        if any(word in title for word in LOGARITHMIC):
+            axes.set_yscale("log")
+        else:
+            axes.set_ylim(0, 1.25 * axes.get_ylim()[1])
+        axes.spines[["top", "right"]].set_visible(False)
+        axes.grid(axis="y", alpha=0.25)
+        if any(lines):
+            axes.legend(fontsize=8, frameon=False)
+    figure.supxlabel("Nodes", fontsize=10)
+    figure.suptitle(
+        f"Simulated: the control plane against node count ({TILES_PER_NODE} tiles and 1 GB a node,"
+        " 25 Gbit/s, 4 s supersteps; a resize is a quarter of the nodes)",
+        fontsize=11,
+    )
+    figure.savefig(path, dpi=110)

@@ -1,0 +1,22 @@
+#!/bin/sh
+# Usage: check.sh EXPECTED [-DNAME=VALUE...]
+# Searches every state of the model. EXPECTED is "kept", or a pattern for the promise that must break.
+set -eu
+expected=$1
+shift
+
+folder=$(mktemp -d)
+trap 'rm -rf "$folder"' EXIT
+cp "$(dirname "$0")"/*.pml "$folder"
+cd "$folder"
+
+spin "$@" -a bellows.pml
+cc "${OPTIMISE:--O1}" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
+./pan -n >report
+grep -E 'violated|errors:|states, stored|elapsed' report
+
+if [ "$expected" = kept ]; then
+  grep -q 'errors: 0' report && ! grep -qE 'not completed|too small' report
+else
+  grep -qE "assertion violated ($expected) " report
+fi
