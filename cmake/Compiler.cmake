@@ -13,6 +13,10 @@ if(BELLOWS_SANITIZE)
   add_compile_options(-O1 -fsanitize=${BELLOWS_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${BELLOWS_SANITIZE})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+    # As a shared library beside ASan, UBSan ignores log_path, and its reports would be missed.
+    add_link_options(-static-libasan -static-libubsan)
+  endif()
 endif()
 
 find_program(CCACHE ccache)
