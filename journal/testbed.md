@@ -29,3 +29,24 @@ cost more than the idle time that it saves.
 
 A deep shrink is cheap in node-seconds for MPI: 1,129 from 64 to 14, with a stall of 47.6 s. Its
 leavers write in parallel and go after 12 s, and only 14 nodes wait for the slow read.
+
+## A busy machine
+The first full runs had supersteps of 7 to 8 s at rest, where 4 were asked for. We blamed the bulk
+lane's use of the processor, and `nice` did not help. The cause was that Linux shares busy cores by
+session, and all nodes were in one. With a session for each, supersteps took 4.1 s on a machine that
+was 99% busy. Each run now reports how busy the machine was.
+
+## What a saved byte costs the processor
+16 nodes at rest on 72 Mbit/s links, through two saves, on a busy machine. One run each.
+
+| Bulk lane | Processor seconds | Saved in a superstep |
+|---|---|---|
+| chunks of a third of one sender's window, down to 4 KiB | 82 (under `perf`) | 404 MB |
+| chunks of a third of all the receiver's windows, with rests | 66 | 397 MB |
+| the same with a target delay of 10 ms, not 5 | 59 | 389 MB |
+
+We guessed that the windows held the rate at three quarters of the links'. They did not. A log showed
+that a receiver often had only one sender at work: its six pulls were waiting for busy senders' slots.
+Twelve pulls and twelve slots gave 96 MB/s, against 87 with twelve pulls and four slots in a run beside
+it. That is near the noise. A node still wakes 700 times a second while it saves, and uses 0.13 of a
+core. No one function stands out in the profile.

@@ -7,6 +7,8 @@ from .job import Job
 from .processes import RunFailed, follow_lines
 from .storage import Storage
 
+OWN_SESSION = ["setsid", "--wait"]  # As the nodes of Bellows have.
+
 
 class MpiJob(Job):
     def start(self, slots):
@@ -75,6 +77,7 @@ class MpiJob(Job):
         return [
             "-n",
             str(self.scenario.threads),
+            *OWN_SESSION,
             *self.site.hosts[node.slot].launcher,
             self.programs["wave-mpi"],
             *self.scenario.answer_arguments(),
