@@ -197,6 +197,9 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
   if (!status.ParseFromString(without_checksum(std::move(*bytes), path))) {
     throw Error("{} is damaged", path);
   }
+  // It is written ahead of the events that end the job, so that both take effect at one moment.
+  const auto last = last_batch(job, whole(job, segments.back().path()));
+  if (status.closing_version() > (last ? last->summary.version : 0)) return std::nullopt;
   return status;
 }
 

@@ -95,6 +95,15 @@ void Receiver::start_pulls() {
   }
 }
 
+/// Of the flows that share a queue, those that tolerate the least delay give way. That is how a
+/// save yields to a resize on a rack's uplink, where neither end knows of the other.
+Seconds Receiver::target_delay(const Transfer& transfer) const {
+  if (transfer.queued.errand.pull.purpose() == wire::SAVE && !context_.record().resizes().empty()) {
+    return kTargetDelay / 4;
+  }
+  return context_.order().hurry() ? kHurriedDelay : kTargetDelay;
+}
+
 /// While others are under way, one is enough to fill the gaps that they leave.
 bool Receiver::has_room_in_turn() const {
   std::size_t in_turn = 0;
@@ -153,8 +162,8 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
 
   const auto [bytes, granted_at] = transfer.granted.front();
   transfer.granted.pop_front();
-  const Seconds target = context_.order().hurry() ? kHurriedDelay : kTargetDelay;
-  window_of(transfer).arrived({bytes, granted_at, chunk.sent_at(), context_.now()}, target);
+  window_of(transfer).arrived({bytes, granted_at, chunk.sent_at(), context_.now()},
+                              target_delay(transfer));
   measure(bytes, granted_at);
 
   for (std::string_view data = chunk.data(); !data.empty();) {

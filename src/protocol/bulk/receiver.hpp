@@ -72,6 +72,7 @@ class Receiver {
     return windows_[{transfer.queued.source(), transfer.queued.errand.pull.purpose()}];
   }
   void start_pulls();
+  Seconds target_delay(const Transfer& transfer) const;
   bool has_room_in_turn() const;
   bool has_room_at(NodeId source, wire::Purpose purpose) const;
   void grant(std::uint64_t id, Transfer& transfer);

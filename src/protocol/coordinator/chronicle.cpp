@@ -158,9 +158,9 @@ void Chronicle::write() {
   vetted_ = 0;
   const bool sync = std::exchange(wants_sync_, false);
   const auto work = [writer = writer_, events, sync, extras = std::exchange(extras_, {})] {
+    for (const auto& extra : extras) extra(*writer);
     writer->append(*events, sync);
     events->clear();
-    for (const auto& extra : extras) extra(*writer);
     // What is written after a successor's seal is never read, so nothing may rest on it.
     return sync && writer->is_deposed();
   };

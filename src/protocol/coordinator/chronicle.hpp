@@ -26,7 +26,7 @@ class Chronicle {
   void log(wire::Event event);
   void warn(std::string why);
 
-  /// Has something else written after the events so far.
+  /// Has something else written, just ahead of the events that are waiting.
   void also(Extra extra) { extras_.push_back(std::move(extra)); }
 
   /// Calls back, in order, once all so far is written, and synced if `durably`; or once the disk

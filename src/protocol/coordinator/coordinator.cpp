@@ -90,8 +90,11 @@ void Coordinator::take_office() {
 void Coordinator::committed(const wire::Record& record) {
   if (record.coordinator() != context_.self()) stage_ = Stage::kHandedOver;
   if (!has_ended(record)) return;
-  office_.chronicle.also([status = describe_job(office_, survey_, View(record), true)](
-                             auto& writer) { writer.write_final_status(status); });
+  auto status = describe_job(office_, survey_, View(record), true);
+  for (const auto& event : record.events()) {
+    status.set_closing_version(std::max(status.closing_version(), event.version()));
+  }
+  office_.chronicle.also([status](auto& writer) { writer.write_final_status(status); });
 }
 
 void Coordinator::publish(wire::Record record) {
