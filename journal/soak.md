@@ -27,8 +27,8 @@ So it is bounded by 6,000 records, which is more for a job with many nodes. The 
 visitors, none of its 40 largest sources of live memory was a table of nodes that had left, but for the record's
 own bounded list of departures. The 40th held 3.4 kB. We found no leak.
 
-**What does grow** is the time that `add` and `release --wait` take, since each reads the whole history once. The
-rounds took about twice as long at the end as at the start.
+**What does grow** is the time that `add` and `release --wait` take, since each reads the whole history once. That is
+probably why the first 155 rounds took 1.4 s each, and the last 95 took 2.0 s.
 
 ## Floods
 

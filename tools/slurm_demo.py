@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Starts a private Slurm cluster, on which Kestrel grows, gives way to an urgent job, and regrows."""
+"""On a private Slurm cluster, Kestrel grows, gives way to an urgent job, and grows again."""
 
 import signal
 import sys

@@ -18,7 +18,8 @@ const pixels = (canvas, top = 0, height = canvas.height) => {
   copy.drawImage(canvas, 0, -top);
   return new Uint32Array(copy.getImageData(0, 0, canvas.width, height).data.buffer);
 };
-const shows = (canvas, [r, g, b]) => pixels(canvas).includes((255 << 24 | b << 16 | g << 8 | r) >>> 0);
+const shows = (canvas, [r, g, b]) =>
+  pixels(canvas).includes((255 << 24 | b << 16 | g << 8 | r) >>> 0);
 const [strip, times, nodes, lanes] = document.querySelectorAll("#charts canvas");
 const [BLUE, RED, GREEN, ORANGE] = [[43, 123, 186], [209, 52, 43], [58, 165, 93], [232, 150, 46]];
 """
@@ -96,7 +97,8 @@ def test_names_are_only_ever_text(job):
     seen = look(
         job,
         """Object.assign(byId("epoch"), {value: 0}).oninput();
-        return [text("owners"), text("faults"), document.images.length, document.scripts.length];""",
+        const {images, scripts} = document;
+        return [text("owners"), text("faults"), images.length, scripts.length];""",
     )
     assert all(name in seen[0] for name in names) and names[0] in seen[1]
     assert seen[2:] == [0, 3]  # The data, the page's script, and this test's.

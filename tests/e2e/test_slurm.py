@@ -51,7 +51,7 @@ def assert_resumes_exactly(job, slurm, reference):
 
 
 def test_the_story():
-    """Grows into idle nodes, gives way within the grace time, regrows, and gets the digest right."""
+    """Grows into idle nodes, gives way within the grace time, regrows, and gets the digest."""
     story = subprocess.run([sys.executable, ROOT / "tools" / "slurm_demo.py"])
     assert story.returncode == 0
 
