@@ -95,7 +95,8 @@ bool Detector::may_convict(NodeId node, Case& open_case) {
   if (!context.due(open_case.sampled_at + kProbePatience)) return false;
   // If we are the ones who are cut off, the others will have replaced us by then. They may not
   // know of a coordinator that has only just joined, so it waits longer.
-  const Seconds since = std::max({open_case.opened_at, contacts_.running_since(), ledger_away_at_});
+  const Seconds since =
+      std::max({open_case.verdict_at, contacts_.running_since(), ledger_away_at_});
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
   const bool has_waited_for_rival =
       context.now() >= since + timeouts * context.failure_timeout() + 3;

@@ -17,18 +17,21 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
   for (const NodeId node : resize.nodes()) {
     const auto& seeding = office_.report_of(node).seeding();
     const bool is_current = seeding.resize() == resize.id();
-    if (is_current && seeding.ready()) continue;
-    unready.push_back(node);
-    if (view.is_working(node) || !is_current || !seeding.seeded()) continue;
-    const Seconds waited = now - progress.seeded_at.try_emplace(node, now).first->second;
-    if (auto slow = review_seeded(resize, node, waited)) why = slow;
+    if (!is_current || !seeding.ready()) unready.push_back(node);
+    if (!is_current || !seeding.seeded()) continue;
+    auto& follower = progress.followers.try_emplace(node, Follower{now, now}).first->second;
+    if (seeding.ready() || seeding.behind_s() < follower.behind_s - 0.5) follower.gained_at = now;
+    if (follower.gained_at == now)
+      follower.behind_s = seeding.ready() ? kNever : seeding.behind_s();
+    if (auto slow = seeding.ready() ? std::nullopt : review_seeded(resize, node, follower))
+      why = slow;
   }
   if (why) return why;
 
   // Links differ, so the rest are given twice as long again as the first half took.
   if (2 * std::ssize(unready) > resize.nodes_size()) return std::nullopt;
   // Those that have their seeds have been judged above.
-  std::erase_if(unready, [&](NodeId node) { return progress.seeded_at.contains(node); });
+  std::erase_if(unready, [&](NodeId node) { return progress.followers.contains(node); });
   if (!progress.most_ready_at) progress.most_ready_at = now;
   const Seconds took = *progress.most_ready_at - resize.began_at();
   if (now < *progress.most_ready_at + 2 * took + step_s + 2) return std::nullopt;
@@ -48,7 +51,7 @@ Seconds Laggards::allowance(const wire::Resize& resize) const {
 }
 
 Seconds Laggards::pace_for(const wire::Resize& resize) {
-  const auto& seeded_at = progress_[resize.id()].seeded_at;
+  const auto& followers = progress_[resize.id()].followers;
   if (resize.step_s() == 0 && !resize.wave()) return 0;
   const Seconds allowed = allowance(resize);
   Seconds pace = 0;
@@ -57,8 +60,8 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     if (office_.context.view().is_working(node) || seeding.resize() != resize.id()) continue;
     // In a wave they usually have time to spare, and catch up by themselves.
     const bool is_overdue =
-        seeded_at.contains(node) &&
-        office_.context.job_time() > seeded_at.at(node) + 2 * seeding.load_s() + 1;
+        followers.contains(node) &&
+        office_.context.job_time() > followers.at(node).seeded_at + 2 * seeding.load_s() + 1;
     if (resize.wave() && (!is_overdue || seeding.load_s() > allowed)) continue;
     const Seconds catch_up =
         resize.wave() ? std::min(seeding.catch_up_s(), 1.0) : seeding.catch_up_s();
@@ -68,15 +71,18 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
 }
 
 std::optional<std::string> Laggards::review_seeded(const wire::Resize& resize, NodeId node,
-                                                   Seconds waited) {
+                                                   const Follower& follower) {
   const Seconds step_s = office_.order().step_s();
   const Seconds load_s = office_.report_of(node).seeding().load_s();
-  const bool is_too_slow = load_s > allowance(resize);
+  const bool is_newcomer = !office_.context.view().is_working(node);
+  const bool is_too_slow = is_newcomer && load_s > allowance(resize);
   const bool can_tell = resize.wave() ? step_s > 0 : resize.step_s() > 0;
-  if (!can_tell || waited < (is_too_slow ? step_s : 10 * step_s + 20)) return std::nullopt;
+  const Seconds due =
+      is_too_slow ? follower.seeded_at + step_s : follower.gained_at + 8 * step_s + 16;
+  if (!can_tell || office_.context.job_time() < due) return std::nullopt;
   const double factor = is_too_slow ? 1.15 * load_s / allowance(resize) : 1.5;
-  constexpr double kUseless = 0.1;
-  if (survey_.handicap(node, factor) < kUseless) try_again_later(node);
+  constexpr double kUseless = 0.3;
+  if (is_newcomer && survey_.handicap(node, factor) < kUseless) try_again_later(node);
   return fmt::format("node {} cannot keep up with its share",
                      office_.context.view().member(node)->info().name());
 }

@@ -32,8 +32,14 @@ class Laggards {
   void forget_old();
 
  private:
+  /// A future owner that has its seeds.
+  struct Follower {
+    Seconds seeded_at = 0;
+    Seconds gained_at = 0;  ///< When it was last seen to be catching up.
+    Seconds behind_s = kNever;
+  };
   struct Progress {
-    std::map<NodeId, Seconds> seeded_at;
+    std::map<NodeId, Follower> followers;
     std::optional<Seconds> most_ready_at;
   };
   struct Aside {
@@ -42,7 +48,8 @@ class Laggards {
   };
 
   Seconds allowance(const wire::Resize& resize) const;
-  std::optional<std::string> review_seeded(const wire::Resize& resize, NodeId node, Seconds waited);
+  std::optional<std::string> review_seeded(const wire::Resize& resize, NodeId node,
+                                           const Follower& follower);
 
   Office& office_;
   Survey& survey_;

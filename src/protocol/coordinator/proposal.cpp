@@ -51,14 +51,18 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   // A later round of balancing can make the rest of the moves. A drain must make all of its own.
   if (aim == Aim::kBalance) return limited;
   auto no_trades = problem;
-  no_trades.frozen.resize(problem.owners.size());
-  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
-    if (!problem.nodes[problem.owners[tile]].leaving) no_trades.frozen[tile] = true;
-  }
+  forbid_trades(no_trades);
   return plan::choose_owners(no_trades).value_or(*owners);
 }
 
 }  // namespace
+
+void forbid_trades(plan::Problem& problem) {
+  problem.frozen.resize(problem.owners.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    if (!problem.nodes[problem.owners[tile]].leaving) problem.frozen[tile] = true;
+  }
+}
 
 void replace_resizes(Situation& situation,
                      const google::protobuf::RepeatedPtrField<wire::Resize>& resizes) {

@@ -20,6 +20,9 @@ struct Proposal {
   Seconds step_after = 0;
 };
 
+/// Only the leavers' tiles may move.
+void forbid_trades(plan::Problem& problem);
+
 /// Sets a situation up for a plan that replaces these resizes, and keeps their shadows if it can.
 void replace_resizes(Situation& situation,
                      const google::protobuf::RepeatedPtrField<wire::Resize>& resizes);

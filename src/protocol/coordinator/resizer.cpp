@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
+#include "plan/planner.hpp"
 #include "protocol/coordinator/roster.hpp"
 
 namespace bellows::protocol {
@@ -39,10 +39,10 @@ bool Resizer::is_available(NodeId node) const {
 
 void Resizer::review() {
   if (office_.order().cursor().finished() || office_.draft().suspending()) return;
+  set_pace();
   // From here on the view can stand for the draft.
   if (busy_ || !office_.scribe.is_settled() || abort_on_mismatch()) return;
   laggards_.forget_old();
-  set_pace();
   if (!fault_) find_fault();
   if (!fault_) commit_if_ready();
   if (busy_ || !office_.scribe.is_settled()) return;
@@ -62,14 +62,12 @@ bool Resizer::wants_job_stopped() const {
 
 // ---- Resizes under way.
 
+/// Within a superstep it only rises, since a newcomer that says it is ready has counted on it.
 void Resizer::set_pace() {
-  Seconds pace = 0;
-  for (const auto& resize : office_.draft().resizes())
-    pace = std::max(pace, laggards_.pace_for(resize));
-  // Those who have just been committed have counted on it, up to the switch.
-  const Seconds current = office_.order().pace_s();
-  if (!office_.has_switched()) pace = std::max(pace, current);
-  if (std::abs(pace - current) > 0.03 * current) office_.edit_order().set_pace_s(pace);
+  for (const auto& resize : office_.context.record().resizes()) {
+    const Seconds pace = laggards_.pace_for(resize);
+    if (pace > 1.03 * office_.order().pace_s()) office_.edit_order().set_pace_s(pace);
+  }
 }
 
 bool Resizer::abort_on_mismatch() {
@@ -230,12 +228,15 @@ Situation Resizer::situation_for(Aim aim) const {
     return aim != Aim::kBalance && !member.has_deadline() &&
            !laggards_.is_set_aside(member.info().id());
   });
+  // A slow node is better than suspending the job.
+  if (aim == Aim::kDrain && !plan::fits(situation.problem)) situation = survey_.situation();
   auto& problem = situation.problem;
   if (aim == Aim::kDrain || fault_) {
     replace_resizes(situation, office_.draft().resizes());
   } else {
     add_to_waves(situation, office_.draft().resizes());
   }
+  if (aim == Aim::kDrain && fault_) forbid_trades(problem);
   if (aim != Aim::kWave) return situation;
 
   for (std::size_t node = 0; node < problem.nodes.size(); ++node) {

@@ -79,13 +79,13 @@ void Stepper::start_step() {
   cursor.set_issued_at(office_.context.job_time());
   if (switches && in_force != 0) {
     office_.layout_handing_over = in_force;
-    office_.edit_order().clear_pace_s();
     auto event = office_.chronicle.event("switch");
     event.set_step(cursor.step());
     event.set_layout(committed);
     office_.chronicle.log(std::move(event));
   }
   *office_.edit_order().mutable_cursor() = std::move(cursor);
+  office_.edit_order().clear_pace_s();
 }
 
 }  // namespace bellows::protocol

@@ -7,18 +7,30 @@
 
 namespace bellows::protocol {
 
-Seconds Shadows::full_step() const {
-  Load load(context_.config().info.threads());
+Seconds Shadows::longest_step() const {
+  Load both(context_.config().info.threads());
+  Load after = both;
   Seconds cheapest = kNever;  // A guess that was too high would stall the job.
   auto unmeasured = shadows_.size();
+  const auto& record = context_.record();
+  const auto& target = record.resizes().empty() || record.resizes(0).wave()
+                           ? record.layout()
+                           : record.resizes(0).target();
   replicas_.for_each([&](const Replica& replica) {
     if (replica.samples == 0) return;
     cheapest = std::min(cheapest, replica.cost);
-    load.add_steps(replica.cost, 1);
+    both.add_steps(replica.cost, 1);
+    if (owner_of(target, replica.id) == context_.self()) after.add_steps(replica.cost, 1);
     if (contains(replica.id)) --unmeasured;
   });
-  if (cheapest != kNever) load.add_tiles(cheapest, unmeasured);
-  return load.seconds();
+  if (cheapest != kNever) {
+    both.add_tiles(cheapest, unmeasured);
+    after.add_tiles(cheapest, unmeasured);
+  }
+  // What this node is giving away is no excuse for a stall, whatever the plan took it to cost.
+  constexpr Seconds kMostOverlap = 0.6;
+  return std::min(both.seconds(), std::max(after.seconds(), step_before_) + kMostOverlap) +
+         time_to_catch_up();
 }
 
 /// How much longer than usual the first superstep after a switch would take.
@@ -88,7 +100,10 @@ void Shadows::report() {
   seeding.set_ready(seeded && mismatch_.empty() &&
                     (job_waits || (checked && expected_stall() <= tolerance())));
   seeding.set_load_s(load.seconds());
-  if (!seeding.ready()) seeding.set_catch_up_s(time_to_catch_up());
+  if (!seeding.ready()) {
+    seeding.set_behind_s(expected_stall());
+    seeding.set_catch_up_s(time_to_catch_up());
+  }
 
   // Mere progress is worth only a report or two a second.
   const auto& sent = context_.report().seeding();

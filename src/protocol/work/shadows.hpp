@@ -41,10 +41,9 @@ class Shadows {
 
   /// Whether any has yet to replay superstep `step`.
   bool any_short_of(Step step) const;
-  /// What a superstep will take this node once all are seeded, its own tiles included.
-  Seconds full_step() const;
-  /// How much longer than that a superstep may wait for shadows that are behind.
-  Seconds time_to_catch_up() const;
+  /// How long a superstep may be held for these shadows: as long as it will take this node once all
+  /// are seeded, and some more if they are behind.
+  Seconds longest_step() const;
   /// Whether the superstep under way will wait for these shadows.
   void set_holds_barrier(bool holds) { holds_barrier_ = holds; }
 
@@ -80,6 +79,7 @@ class Shadows {
   Seconds expected_stall() const;
   /// The stall that is worth paying to be done with the resize. It grows as that drags on.
   Seconds tolerance() const;
+  Seconds time_to_catch_up() const;
 
   Context& context_;
   Replicas& replicas_;
@@ -95,6 +95,7 @@ class Shadows {
   wire::Cursor latest_;
   std::string mismatch_;
   TileId mismatched_tile_ = 0;
+  Seconds step_before_ = 0;  ///< Before there were shadows here to hold it up.
   Seconds seeded_since_ = kNever;
   Seconds next_report_ = 0;
   Seconds next_progress_ = 0;

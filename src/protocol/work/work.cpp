@@ -188,14 +188,13 @@ std::optional<Turn> Work::turn(const Replica& replica) const {
   const auto& cursor = found->second;
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
+  const bool is_long = replica.cost > long_cost_ && replica.step == cursor_step_;
+  const auto long_rank = rank(Precedence::kLong, -static_cast<std::int64_t>(replica.cost * 1e6));
 
   if (layout && owner_of(*layout, tile) == context_.self()) {
     // A forwarded cursor can overtake the order, which may ask for a save of this step.
     if (replica.step != cursor_step_) return std::nullopt;
-    if (replica.cost > long_cost_) {
-      const auto within = -static_cast<std::int64_t>(replica.cost * 1e6);
-      return Turn{cursor, rank(Precedence::kLong, within), true, feeds_.is_fed(tile)};
-    }
+    if (is_long) return Turn{cursor, long_rank, true, feeds_.is_fed(tile)};
     if (feeds_.is_fed(tile)) return Turn{cursor, rank(Precedence::kFed, tile), true, true};
     // Seeds are pulled in rising order, so these are computed from the other end.
     if (feeds_.is_to_move(tile)) {
@@ -204,6 +203,7 @@ std::optional<Turn> Work::turn(const Replica& replica) const {
     return Turn{cursor, rank(Precedence::kOwned, tile), true};
   }
   if (!shadows_.contains(tile)) return std::nullopt;
+  if (is_long && shadows_.is_checked(tile)) return Turn{cursor, long_rank, false, true};
   // One that the current superstep is waiting for comes before all else.
   const bool is_owed = layout_ && owner_of(*layout_, tile) == context_.self();
   // So does the rest of the last superstep, or threads would run dry while its faces are awaited.
@@ -294,7 +294,7 @@ bool Work::should_wait_for_shadows() {
   if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
   // By the time that it comes, more may have been measured.
   if (!shadow_deadline_ || context_.due(*shadow_deadline_)) {
-    shadow_deadline_ = share_.began_at() + shadows_.full_step() + shadows_.time_to_catch_up();
+    shadow_deadline_ = share_.began_at() + shadows_.longest_step();
   }
   return !context_.due(*shadow_deadline_);
 }
