@@ -88,16 +88,21 @@ void Director::on_event(const wire::Event& event) {
   const auto count = [&](const char* name) { figures[name] = figures[name].get<int>() + 1; };
   if (kind == "resize_begin") count("resizes");
   if (kind == "resize_abort") count("aborts");
-  if (kind == "switch") cluster_.timeline().after(0, [this] { note_newcomers_in_use(); });
+  if (kind == "switch") note_newcomers_in_use(event.layout());
   if (kind != "rollback") return;
   count("rollbacks");
   figures["recovery_s"] = cluster_.now() - scene_->crashed_at;
 }
 
-void Director::note_newcomers_in_use() {
+void Director::on_record(const wire::Record& /*before*/, const wire::Record& written) {
+  for (const NodeId node : written.layout().nodes())
+    first_layouts_.try_emplace(node, written.layout().number());
+}
+
+void Director::note_newcomers_in_use(std::uint64_t layout) {
   std::erase_if(scene_->newcomers, [&](const Process* process) {
-    if (!process->alive()) return true;
-    if (process->gauges().tiles == 0) return false;
+    const auto first = first_layouts_.find(process->id());
+    if (first == first_layouts_.end() || first->second > layout) return false;
     auto& figures = scene_->figures;
     figures["in_use_s"] =
         std::max(figures.value("in_use_s", 0.0), cluster_.now() - process->started_at());
@@ -119,7 +124,9 @@ void Director::on_exit(const Process& process, const protocol::Outcome& outcome)
 
 void Director::step_ended(const wire::Event& event) {
   const auto last_end = std::exchange(last_end_, event.t());
-  if (event.step() == 1 && !scene_) figures_["start"].update(meter_.take());
+  // A layout's first census comes in its second superstep, and is a cost of the start.
+  if (event.step() == 2 && !scene_) figures_["start"].update(meter_.take());
+  if (event.step() <= 2 && !scene_) return;
   if (!last_end || cluster_.scenario().workload.has_end()) return;
 
   const Superstep step{event.t() - *last_end, event.nodes()};

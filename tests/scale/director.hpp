@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "scale/meter.hpp"
@@ -17,6 +18,7 @@ class Director : public Watcher {
 
   const nlohmann::json& figures() const { return figures_; }
 
+  void on_record(const wire::Record& before, const wire::Record& written) override;
   void on_event(const wire::Event& event) override;
   void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds asked_at) override;
   void on_exit(const Process& process, const protocol::Outcome& outcome) override;
@@ -43,7 +45,7 @@ class Director : public Watcher {
   void signal(const Act& act);
   void crash();
   void step_ended(const wire::Event& event);
-  void note_newcomers_in_use();
+  void note_newcomers_in_use(std::uint64_t layout);
   bool is_at_rest(const wire::Event& step) const;
   void end_scene();
   void end_rest();
@@ -61,6 +63,7 @@ class Director : public Watcher {
   bool resting_ = true;
   std::vector<Superstep> rest_;
   std::optional<Seconds> last_end_;
+  std::unordered_map<NodeId, std::uint64_t> first_layouts_;  ///< In which each node had tiles.
 };
 
 }  // namespace bellows::sim
