@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "protocol/bulk/pacing.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -66,10 +67,11 @@ void Receiver::advance() {
 void Receiver::start_pulls() {
   next_start_ = kNever;
   for (auto& [purpose, queue] : queued_) {
+    const bool rationed = is_rationed(context_.settings(), purpose);
     for (auto next = queue.begin(); next != queue.end();) {
-      if (is_paced() && transfers_.size() + delivering_ >= kMaxTransfers) return;
+      if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return;
       // Those in turn come last, but for any that are being tried again.
-      const bool must_wait = next->errand.in_turn && !has_room_in_turn();
+      const bool must_wait = rationed && next->errand.in_turn && !has_room_in_turn();
       if (must_wait && next->attempts == 0) return;
       for (std::size_t i = 0; i < next->errand.sources.size(); ++i) {
         if (context_.view().member(next->source()) == nullptr) ++next->attempts;
@@ -113,7 +115,7 @@ bool Receiver::has_room_in_turn() const {
     any_other = any_other || !transfer.queued.errand.in_turn;
     if (transfer.queued.errand.in_turn) ++in_turn;
   }
-  return !is_paced() || in_turn < (any_other ? 1 : kMaxInTurn);
+  return in_turn < (any_other ? 1 : kMaxInTurn);
 }
 
 bool Receiver::has_room_at(NodeId source, wire::Purpose purpose) const {
@@ -123,7 +125,8 @@ bool Receiver::has_room_at(NodeId source, wire::Purpose purpose) const {
     return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
            !entry.second.verifying;
   });
-  return !is_paced() || static_cast<std::size_t>(count) < kMaxFromOneSource;
+  return !is_rationed(context_.settings(), purpose) ||
+         static_cast<std::size_t>(count) < kMaxFromOneSource;
 }
 
 void Receiver::receive(NodeId from, const wire::Offer& offer) {
@@ -139,10 +142,11 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
 
 void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   if (transfer.ungranted == 0) return;
+  const bool paced = is_paced(context_.settings(), transfer.queued.errand.pull);
   auto& window = window_of(transfer);
-  if (is_paced() && !context_.due(window.resting_until())) return;
-  while (const auto bytes = std::min(transfer.ungranted,
-                                     is_paced() ? window.room(window_bytes()) : kUnpacedChunk)) {
+  if (paced && !context_.due(window.resting_until())) return;
+  while (const auto bytes =
+             std::min(transfer.ungranted, paced ? window.room(window_bytes()) : kUnpacedChunk)) {
     window.granted(bytes, context_.now());
     transfer.ungranted -= bytes;
     transfer.granted.push_back({bytes, context_.now()});

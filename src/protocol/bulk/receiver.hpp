@@ -67,7 +67,6 @@ class Receiver {
   };
   using Transfers = std::map<std::uint64_t, Transfer>;
 
-  bool is_paced() const { return context_.settings().move_by() != wire::MOVE_BY_STORM; }
   Window& window_of(const Transfer& transfer) {
     return windows_[{transfer.queued.source(), transfer.queued.errand.pull.purpose()}];
   }

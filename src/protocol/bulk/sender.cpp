@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/bulk/pacing.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -57,12 +59,12 @@ void Sender::advance() {
 }
 
 bool Sender::may_send(wire::Purpose purpose) {
-  return context_.settings().move_by() == wire::MOVE_BY_STORM ||
+  return !is_rationed(context_.settings(), purpose) ||
          context_.due(right_of_way_.waits_until(purpose));
 }
 
 bool Sender::has_slot_for(wire::Purpose purpose) {
-  if (context_.settings().move_by() == wire::MOVE_BY_STORM) return true;
+  if (!is_rationed(context_.settings(), purpose)) return true;
   if (!may_send(purpose)) return false;
   const auto busy = std::ranges::count_if(transfers_, [&](const auto& entry) {
     return entry.second.pull.purpose() <= purpose && !context_.due(entry.second.active_at + kIdle);
