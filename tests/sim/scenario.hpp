@@ -24,6 +24,7 @@ enum class Weather : std::uint8_t {
 struct Overrides {
   std::optional<int> nodes;  ///< How many machines there are.
   std::optional<Weather> weather;
+  double late_faces = 0;  ///< See Fabric.
   wire::MoveBy move_by = wire::MOVE_BY_SHADOWS;
   std::optional<double> chunk_scale;  ///< See Fabric.
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/roster.hpp"
 #include "protocol/coordinator/status.hpp"
 #include "wire/record_codec.hpp"
 
@@ -37,8 +38,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
                   "this node's program is not the binary that the job runs; use the same file");
   }
   if (!is_name_free(from, join.info().name())) return;
-  auto& member = *office_.scribe.edit().add_members();
-  *member.mutable_info() = join.info();
+  auto& member = add_member(office_.scribe.edit(), join.info());
   member.set_joined_at(office_.context.job_time());
   office_.announce("joined", member);
   parts_.resizer.nodes_changed();

@@ -28,9 +28,15 @@ void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Depa
   departure.set_id(node.id());
   departure.set_why(why);
   departure.set_name(node.name());
-  // Enough for all to leave at once, and small beside the member list.
+}
+
+wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node) {
+  // Only arrivals push out old departures, so however many leave at once, each can read why.
   const int limit = 128 + 4 * record.members_size();
   if (record.departures_size() > limit) record.mutable_departures()->DeleteSubrange(0, 2);
+  auto& member = *record.add_members();
+  *member.mutable_info() = node;
+  return member;
 }
 
 void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) {

@@ -8,6 +8,7 @@ namespace bellows::protocol {
 
 wire::Member* find_member(wire::Record& record, NodeId node);
 
+wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node);
 void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why);
 void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why);
 

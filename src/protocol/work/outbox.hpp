@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 
 #include "grid/engine.hpp"
 #include "protocol/core/context.hpp"
@@ -17,7 +19,30 @@ class Outbox {
   void send_halo(NodeId owner, const grid::Face& face) {
     auto& sent = context_.sent();
     sent.set_halo_bytes(sent.halo_bytes() + face.cells->size());
+    if (context_.view().member(owner) != nullptr) unconfirmed_.insert(owner);
     add(owner, face);
+  }
+
+  /// Whether every halo sent is known to have arrived; if not, asks. Nobody would send again what a
+  /// leaver took with it, and the superstep would never end.
+  bool confirm_halos() {
+    for (const NodeId node : std::exchange(unconfirmed_, {})) {
+      inputs_for(node).set_wants_receipt(true);
+      awaited_.insert(node);
+    }
+    flush();
+    return awaited_.empty();
+  }
+
+  void receive(NodeId from, const wire::Inputs& inputs) {
+    if (inputs.wants_receipt()) inputs_for(from).set_receipt(true);
+    if (inputs.receipt()) awaited_.erase(from);
+  }
+
+  void view_changed() {
+    const auto has_left = [&](NodeId node) { return context_.view().member(node) == nullptr; };
+    std::erase_if(unconfirmed_, has_left);
+    std::erase_if(awaited_, has_left);
   }
 
   void forward(NodeId future_owner, const grid::Face& face) {
@@ -53,6 +78,8 @@ class Outbox {
 
   Context& context_;
   std::map<NodeId, Pending> pending_;
+  std::set<NodeId> unconfirmed_;
+  std::set<NodeId> awaited_;
 };
 
 }  // namespace bellows::protocol

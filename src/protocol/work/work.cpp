@@ -78,6 +78,7 @@ void Work::follow_record_and_order() {
   if (new_view) {
     sender_.view_changed();
     receiver_.view_changed();
+    outbox_.view_changed();
   }
   if (!context_.record().has_restore()) return take_stock();
   if (context_.report().has_inventory()) {
@@ -285,6 +286,7 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
     deliver({face.tile(), face.side(), face.step(), share(std::move(*face.mutable_cells()))});
   }
   shadows_.receive(from, inputs);
+  outbox_.receive(from, inputs);
 }
 
 /// A working node has no idle time in which its shadows could keep up, so it holds the barrier for
@@ -328,7 +330,8 @@ void Work::report_costs() {
 void Work::report_idleness() {
   const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
                        context_.is_stepping() && owned_.empty() && replicas_.size() == 0 &&
-                       shadows_.size() == 0 && !saves_.is_writing_checkpoint();
+                       shadows_.size() == 0 && !saves_.is_writing_checkpoint() &&
+                       outbox_.confirm_halos();
   const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
   const auto& report = context_.report();
   if (report.idle() == is_idle && report.drained_of() == drained_of) return;

@@ -8,6 +8,10 @@ namespace {
 
 constexpr double kHeaderBytes = 80;
 
+bool has_faces(const wire::Message& message) {
+  return !message.inputs().faces().empty();
+}
+
 }  // namespace
 
 Port Network::add_port(std::uint32_t rack) {
@@ -23,7 +27,11 @@ void Network::close(NodeId node, bool crashed) {
   Station& station = stations_.at(node);
   station.state = Station::State::kClosed;
   for (auto& [key, connection] : connections_) {
-    if (connection.from == &station && crashed && random_.chance(0.5)) drop(connection);
+    // A scheduler may take a machine away the moment that it is released.
+    if (connection.from == &station &&
+        (crashed ? random_.chance(0.5) : std::ranges::any_of(connection.queue, has_faces))) {
+      drop(connection);
+    }
     if (connection.to != &station || !connection.open || is_cut(station, *connection.from))
       continue;
     fail(connection, wire::Suspicion::GONE);
@@ -147,6 +155,11 @@ void Network::enter(Connection& connection, double bytes, Seconds waited_to_leav
   time = cross(target.in, fabric_.link_bytes_per_s, bytes, lane, time);
   time += waited_to_leave + bytes / fabric_.link_bytes_per_s;
   time += fabric_.latency * random_.uniform(0.5, 1.5);
+  if (fabric_.late_faces > 0 && lane == wire::Lane::kHalo && has_faces(connection.queue.back()) &&
+      random_.chance(fabric_.late_faces)) {
+    constexpr Seconds kRetransmission = 0.6;
+    time += kRetransmission;
+  }
   connection.last_arrival = std::max(connection.last_arrival, time);
   timeline_.at(connection.last_arrival, [this, &connection, generation = connection.generation] {
     if (connection.generation != generation) return;

@@ -27,6 +27,7 @@ struct Fabric {
   Seconds queue = 0.05;  ///< The longest that bulk traffic can hold up the other lanes at one link.
   double chunk_scale = 1;  ///< Each byte of a Chunk's data costs this many on the wire.
   double face_scale = 1;   ///< The same for the cells of a Face.
+  double late_faces = 0;   ///< The chance that a message with faces has to be sent again.
   Seconds timeout = 10;    ///< A connection that makes no headway for this long fails.
 };
 

@@ -1,0 +1,81 @@
+#include "protocol/work/copies.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "support/fake_disk.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class CopiesTest : public ::testing::Test {
+ protected:
+  void add(Step step, TileId tile) {
+    const Bytes bytes(100, 'a');
+    copies_.add({tile, step, {{step, shelf_.put(share(bytes), hash_bytes(bytes))}}});
+  }
+
+  std::vector<Step> steps_held() const {
+    std::vector<Step> steps;
+    const auto inventory = copies_.inventory();
+    for (const auto& save : inventory.saves()) steps.push_back(save.step());
+    return steps;
+  }
+
+  const std::shared_ptr<testing::FakeDisk> disk_ = std::make_shared<testing::FakeDisk>();
+  store::Shelf shelf_{disk_, 0};  // Everything spills.
+  Copies copies_;
+};
+
+TEST_F(CopiesTest, KeepsTheOldSaveBesideTheNewAndFreesTheRest) {
+  for (const Step step : {0, 4, 8}) add(step, 1);
+  copies_.keep_only(0, 8);
+  EXPECT_THAT(steps_held(), ElementsAre(0, 8));
+  EXPECT_TRUE(copies_.inventory().has_kept_step());
+  copies_.keep_only(std::nullopt, std::nullopt);
+  EXPECT_THAT(steps_held(), IsEmpty());
+  EXPECT_FALSE(copies_.inventory().has_kept_step());
+  shelf_.sweep();
+  EXPECT_EQ(shelf_.bytes_on_disk(), 0);
+}
+
+TEST_F(CopiesTest, ListsOnlyWhatItHolds) {
+  for (const TileId tile : {5, 1, 3}) add(4, tile);
+  copies_.remove(4, 3);
+  copies_.remove(9, 1);
+  EXPECT_EQ(copies_.find(4, 3), nullptr);
+  ASSERT_THAT(steps_held(), ElementsAre(4));
+  EXPECT_THAT(copies_.inventory().saves(0).tiles(), ElementsAre(1, 5));
+  EXPECT_FALSE(copies_.inventory().saves(0).has_cursor());
+
+  wire::Cursor cursor;
+  cursor.set_step(4);
+  cursor.set_globals("globals");
+  copies_.set_cursor(cursor);
+  EXPECT_EQ(copies_.inventory().saves(0).cursor().globals(), "globals");
+}
+
+TEST_F(CopiesTest, FindsEachTilesNewestCopy) {
+  add(4, 1);
+  add(4, 2);
+  add(8, 1);
+  EXPECT_EQ(copies_.newest(1).step, 8);
+  EXPECT_EQ(copies_.newest(2).step, 4);
+  EXPECT_THAT(copies_.newest(3).fields, IsEmpty());
+}
+
+TEST_F(CopiesTest, BuildsOnNoCopyThatSharesADamagedField) {
+  add(4, 1);
+  copies_.add({1, 8, copies_.newest(1).fields});
+  disk_->contents("spill/" + disk_->list("spill").at(0))[5] = 'b';
+  EXPECT_THROW(copies_.find(8, 1)->fields[0].blob->fetch(), Error);
+  EXPECT_THAT(copies_.newest(1).fields, IsEmpty());
+  EXPECT_EQ(copies_.find_sound(4, 1), nullptr);
+}
+
+}  // namespace
+}  // namespace bellows::protocol

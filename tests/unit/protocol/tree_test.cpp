@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <vector>
+
+#include "protocol/coordinator/roster.hpp"
+#include "protocol/core/view.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+/// Working members 1 to `count`, with the first as coordinator.
+wire::Record record_of(NodeId count) {
+  wire::Record record;
+  record.set_coordinator(1);
+  record.set_shape(1);
+  for (NodeId id = 1; id <= count; ++id) {
+    auto& member = *record.add_members();
+    member.mutable_info()->set_id(id);
+    member.set_working(true);
+  }
+  return record;
+}
+
+std::vector<NodeId> ids_of(const wire::Record& record) {
+  std::vector<NodeId> ids;
+  for (const auto& member : record.members()) ids.push_back(member.info().id());
+  return ids;
+}
+
+RC_GTEST_PROP(View, ReachesEveryMemberOnceFromTheRoot, ()) {
+  const View view(record_of(*rc::gen::inRange<NodeId>(1, 700)));
+  std::vector<NodeId> reached{1};
+  for (std::size_t i = 0; i < reached.size(); ++i) {
+    const auto children = view.children(reached[i]);
+    RC_ASSERT(children.size() <= View::kFanOut);
+    for (const NodeId child : children) RC_ASSERT(view.parent(child) == reached[i]);
+    reached.insert(reached.end(), children.begin(), children.end());
+  }
+  RC_ASSERT(reached == ids_of(view.record()));
+}
+
+TEST(View, HasNoPlaceForAStranger) {
+  const View view(record_of(3));
+  EXPECT_EQ(view.parent(1), 0);
+  EXPECT_EQ(view.parent(99), 0);
+  EXPECT_THAT(view.children(99), IsEmpty());
+  EXPECT_EQ(view.member(99), nullptr);
+  EXPECT_FALSE(view.is_working(99));
+}
+
+TEST(InterimHolder, IsTheOldOwnerIfThatIsAsFarAwayAsTheKeeper) {
+  const auto layout = [](NodeId owner, NodeId keeper) {
+    wire::Layout made;
+    made.add_nodes(owner);
+    made.add_nodes(keeper);
+    made.add_owners(0);
+    made.add_keepers(1);
+    return made;
+  };
+  auto record = record_of(4);
+  for (const NodeId node : {1, 2, 3}) find_member(record, node)->mutable_info()->set_host("a");
+  find_member(record, 4)->mutable_info()->set_host("b");
+  const View view(record);
+  EXPECT_EQ(interim_holder(view, layout(4, 1), layout(2, 3), 0), 4);
+  EXPECT_EQ(interim_holder(view, layout(1, 4), layout(2, 3), 0), 1);
+  EXPECT_EQ(interim_holder(view, layout(1, 4), layout(2, 4), 0), 0) << "one host would hold both";
+  EXPECT_EQ(interim_holder(view, layout(2, 3), layout(2, 4), 0), 0) << "it does not move";
+  EXPECT_EQ(interim_holder(view, layout(99, 1), layout(2, 4), 0), 0) << "the old owner has left";
+}
+
+TEST(ArrangeTree, PutsTheCoordinatorFirstThenStayersLeaversAndNewcomers) {
+  auto record = record_of(6);
+  const auto previous = record;
+  record.set_coordinator(4);
+  find_member(record, 1)->set_working(false);
+  find_member(record, 2)->set_deadline(120);
+  arrange_tree(record, previous);
+  EXPECT_THAT(ids_of(record), ElementsAre(4, 3, 5, 6, 2, 1));
+  EXPECT_EQ(record.shape(), 2);
+}
+
+RC_GTEST_PROP(ArrangeTree, HangsNoWorkingMemberUnderANewcomer, (const std::vector<bool>& working)) {
+  auto record = record_of(working.size() + 1);
+  for (std::size_t i = 0; i < working.size(); ++i)
+    find_member(record, i + 2)->set_working(working[i]);
+  arrange_tree(record, {});
+  const View view(record);
+  for (const NodeId node : ids_of(record)) {
+    if (node != 1 && view.is_working(node)) RC_ASSERT(view.is_working(view.parent(node)));
+  }
+}
+
+TEST(ArrangeTree, CountsAShapeOnlyWhenOldTalliesWouldMislead) {
+  const auto previous = record_of(3);
+  const auto shape_after = [&](auto edit) {
+    auto record = previous;
+    edit(record);
+    arrange_tree(record, previous);
+    return record.shape();
+  };
+  EXPECT_EQ(shape_after([](auto& r) { r.add_members()->mutable_info()->set_id(9); }), 1);
+  EXPECT_EQ(shape_after([](auto& r) { find_member(r, 3)->set_deadline(120); }), 1);
+  EXPECT_EQ(shape_after([](auto& r) { find_member(r, 2)->set_deadline(120); }), 2);
+  EXPECT_EQ(shape_after([](auto& r) { remove_member(r, 3, wire::Departure::LOST); }), 2);
+  EXPECT_EQ(shape_after([](auto& r) { r.set_era(7); }), 2);
+}
+
+TEST(Roster, RemembersWhyEachLeftWhenAllLeaveAtOnce) {
+  constexpr NodeId kCount = 1000;
+  auto record = record_of(kCount);
+  for (NodeId node = 2; node <= kCount; ++node) {
+    remove_member(record, node, wire::Departure::RELEASED);
+  }
+  for (NodeId node = 2; node <= kCount; ++node) {
+    ASSERT_EQ(why_departed(record, node), wire::Departure::RELEASED) << node;
+  }
+}
+
+TEST(Roster, StaysSmallHoweverManyComeAndGo) {
+  auto record = record_of(2);
+  wire::NodeInfo node;
+  for (NodeId id = 3; id < 5000; ++id) {
+    node.set_id(id);
+    add_member(record, node);
+    remove_member(record, id, wire::Departure::LOST);
+  }
+  EXPECT_LT(record.departures_size(), 200);
+}
+
+}  // namespace
+}  // namespace bellows::protocol
