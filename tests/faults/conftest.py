@@ -1,5 +1,7 @@
 """Every job that a test starts is recorded, brought to its end, and judged on every promise."""
 
+import shutil
+
 import pytest
 from checker import Record, judge
 from checker.figures import describe, figures_of
@@ -36,6 +38,8 @@ def pytest_pyfunc_call(pyfuncitem):
         finally:
             breaches = _close_and_judge(pyfuncitem)
         assert not breaches, breaches[0]
+        if job:
+            shutil.rmtree(job.path, ignore_errors=True)
 
     pyfuncitem.obj = judged
     yield
