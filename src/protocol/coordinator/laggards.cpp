@@ -63,8 +63,8 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
         followers.contains(node) &&
         office_.context.job_time() > followers.at(node).seeded_at + 2 * seeding.load_s() + 1;
     if (resize.wave() && (!is_overdue || seeding.load_s() > allowed)) continue;
-    const Seconds catch_up =
-        resize.wave() ? std::min(seeding.catch_up_s(), 1.0) : seeding.catch_up_s();
+    const bool may_hurry = !resize.wave() && seeding.load_s() <= allowed;
+    const Seconds catch_up = may_hurry ? seeding.catch_up_s() : std::min(seeding.catch_up_s(), 1.0);
     pace = std::max(pace, std::min(seeding.load_s(), allowed) + catch_up);
   }
   return pace;

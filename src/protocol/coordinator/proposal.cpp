@@ -42,6 +42,11 @@ bool limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignmen
 
 std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim) {
   auto owners = plan::choose_owners(problem);
+  if (!owners && aim == Aim::kDrain) {
+    auto any_way = problem;
+    any_way.frozen.clear();
+    return plan::choose_owners(any_way);
+  }
   if (!owners) return std::nullopt;
   const Seconds before = plan::step_time(problem, problem.owners);
   const Seconds after = plan::step_time(problem, *owners);

@@ -263,7 +263,7 @@ void Resizer::plan(Aim aim) {
     busy_ = false;
     office_.needs_review = true;
     auto& proposal = made.value.value();
-    if (made_for.first != premise() || !office_.is_running()) return;
+    if (made_for.premise != premise() || !office_.is_running()) return;
     const auto available = [this](NodeId node) { return is_available(node); };
     if (proposal && !std::ranges::all_of(proposal->resize.nodes(), available)) return;
     const bool moves_nothing = !proposal || proposal->resize.tiles().empty();

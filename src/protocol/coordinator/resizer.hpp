@@ -38,11 +38,19 @@ class Resizer {
     bool operator==(const Premise&) const = default;
   };
 
-  /// Also the layout in force, as tiles that are about to change owner cannot be given away.
-  using Standing = std::pair<Premise, std::uint64_t>;
+  /// All that a node's being spare rests on. Tiles that are about to change owner cannot be given
+  /// away, and the next census may show a gain.
+  struct Standing {
+    Premise premise;
+    std::uint64_t in_force = 0;
+    std::uint64_t censuses = 0;
+    bool operator==(const Standing&) const = default;
+  };
 
   Premise premise() const;
-  Standing standing() const { return {premise(), office_.order().cursor().layout()}; }
+  Standing standing() const {
+    return {premise(), office_.order().cursor().layout(), survey_.censuses()};
+  }
   bool is_available(NodeId node) const;
   void set_pace();
   bool abort_on_mismatch();

@@ -68,7 +68,7 @@ Seconds Shadows::time_to_catch_up() const {
   if (order.release_by() > 0 && left < kNear) {
     const Seconds needed =
         behind / std::max(1.0, left / (order.step_s() + kGentle) - kStepsToLeave);
-    if (needed > kGentle) return needed;
+    if (needed > kGentle) return std::min(needed, kNear / 4);
   }
   return std::clamp(behind / 5, tolerance(), kGentle);
 }

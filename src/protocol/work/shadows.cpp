@@ -81,6 +81,7 @@ void Shadows::update_plan() {
     if (found == sources.end() || found->second != shadow.source) unwanted.insert(tile);
   }
   drop(unwanted);
+  if (shadows_.empty() || step_before_ == 0) step_before_ = context_.order().step_s();
   if (unwanted.contains(mismatched_tile_)) mismatch_.clear();
   std::erase_if(sources, [&](const auto& entry) { return contains(entry.first); });
   // A tile that is still here from an earlier layout has to be let go first.

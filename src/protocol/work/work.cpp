@@ -141,6 +141,7 @@ void Work::start_step() {
   }
   if (!cursor.finished()) share_.begin(cursor_step_ + 1, owned_.size());
   shadow_deadline_.reset();
+  replayed_.clear();
   learn(cursor);
   feeds_.forward(cursor);
   cursors_.erase(cursors_.begin(),
@@ -204,7 +205,8 @@ std::optional<Turn> Work::turn(const Replica& replica) const {
     return Turn{cursor, rank(Precedence::kOwned, tile), true};
   }
   if (!shadows_.contains(tile)) return std::nullopt;
-  if (is_long && shadows_.is_checked(tile)) return Turn{cursor, long_rank, false, true};
+  if (is_long && shadows_.is_checked(tile) && !replayed_.contains(tile))
+    return Turn{cursor, long_rank, false, true};
   // One that the current superstep is waiting for comes before all else.
   const bool is_owed = layout_ && owner_of(*layout_, tile) == context_.self();
   // So does the rest of the last superstep, or threads would run dry while its faces are awaited.
@@ -222,6 +224,7 @@ void Work::computed(const Replica& replica, Computed computed) {
     if (computed.turn.hashed) feeds_.forward_hash(replica.id, replica.step, computed.hash);
   } else {
     shadows_.replayed(replica, computed.hash);
+    if (context_.now() - computed.took > share_.began_at() - 0.05) replayed_.insert(replica.id);
   }
   saves_.pin_if_wanted(replica);
   route(computed.faces, computed.turn.as_owner);

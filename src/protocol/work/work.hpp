@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/bulk/receiver.hpp"
@@ -79,6 +80,8 @@ class Work : private Replicas::Rules {
   Step cursor_step_ = kNoStep;  ///< Of the order.
   std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
   Seconds long_cost_ = kNever;  ///< Tiles that cost more go first.
+  std::set<TileId>
+      replayed_;  ///< Shadows that have had a turn in this superstep, and wait for the rest.
   std::optional<Seconds> shadow_deadline_;
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t prepared_for_ = 0;

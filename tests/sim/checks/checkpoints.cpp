@@ -24,12 +24,19 @@ class CheckpointCheck : public Watcher {
     if (event.event() == "checkpoint" && event.step() != newest_) {
       previous_ = std::exchange(newest_, event.step());
     }
-    if (event.event() != "rollback" && event.event() != "started") return;
-    if (event.source() != "memory" && event.step() < floor()) {
-      cluster_.fail("checkpoints: step {} was on disk, but it went back to {} from {}", floor(),
-                    event.step(), event.source());
+  }
+
+  /// Judged from the ledger, since a full disk can hold the history back for long.
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (!written.has_restore() && (before.has_restore() || before.era() != written.era())) {
+      known_ = newest_;
     }
-    if (event.step() < newest_) newest_ = previous_ = std::min(previous_, event.step());
+    if (!written.has_restore() || before.has_restore()) return;
+    const Step step = written.restore().cursor().step();
+    if (written.restore().source() == wire::Restore::MEMORY) return;
+    if (step < std::min(known_, floor())) {
+      cluster_.fail("checkpoints: step {} was on disk, but it went back to {}", floor(), step);
+    }
   }
 
  private:
@@ -46,6 +53,7 @@ class CheckpointCheck : public Watcher {
   Cluster& cluster_;
   Step newest_ = 0;
   Step previous_ = 0;
+  Step known_ = 0;  ///< The newest when the recovery began.
   std::set<Step> damaged_;
 };
 

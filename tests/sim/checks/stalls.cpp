@@ -86,8 +86,9 @@ class StallCheck : public Watcher {
   void on_put_to_work(const Process& process, bool by_resize) {
     const auto struck = struck_.find(&process.machine());
     if (struck == struck_.end()) return;
-    if (process.alive() && struck->second.until < cluster_.now()) return;
-    if (!by_resize || cluster_.now() - struck->second.from < 2 * baseline() + 2) excused_ = true;
+    const bool is_over = process.alive() && struck->second.until < cluster_.now();
+    const bool is_recent = cluster_.now() - struck->second.from < 2 * baseline() + 2;
+    if (is_recent || (!by_resize && !is_over)) excused_ = true;
   }
 
   /// The first thing to give when a deadline is near is the pacing.
