@@ -26,7 +26,8 @@ void Network::attach(const wire::Peer& peer, Port port, Endpoint& endpoint) {
 void Network::close(NodeId node, bool crashed) {
   Station& station = stations_.at(node);
   station.state = Station::State::kClosed;
-  for (auto& [key, connection] : connections_) {
+  for (const Key& key : station.connections) {
+    Connection& connection = connections_.at(key);
     // A scheduler may take a machine away the moment that it is released.
     if (connection.from == &station &&
         (crashed ? random_.chance(0.5) : std::ranges::any_of(connection.queue, has_faces))) {
@@ -121,6 +122,8 @@ Network::Connection& Network::connection(NodeId from, NodeId to, wire::Lane lane
     found->second.from = &stations_.at(from);
     found->second.to = &stations_.at(to);
     found->second.lane = lane;
+    found->second.from->connections.insert(found->first);
+    found->second.to->connections.insert(found->first);
   }
   return found->second;
 }

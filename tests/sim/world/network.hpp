@@ -79,12 +79,14 @@ class Network {
     std::uint32_t rack = 0;
     Link out, in;
   };
+  using Key = std::tuple<NodeId, NodeId, wire::Lane>;
   struct Station {
     enum class State : std::uint8_t { kUp, kClosed, kSilent };
     wire::Peer peer;
     Port port = 0;
     Endpoint* endpoint = nullptr;
     State state = State::kUp;
+    std::set<Key> connections;  ///< From it and to it.
   };
   struct Connection {
     Station* from = nullptr;
@@ -115,7 +117,7 @@ class Network {
   std::deque<Socket> ports_;
   std::map<std::uint32_t, Socket> racks_;
   std::unordered_map<NodeId, Station> stations_;
-  std::map<std::tuple<NodeId, NodeId, wire::Lane>, Connection> connections_;
+  std::map<Key, Connection> connections_;
   std::multiset<std::pair<Port, Port>> cuts_;
   int chunks_to_corrupt_ = 0;
 };
