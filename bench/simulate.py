@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plays stories in the simulator, and writes JSON, tables and the growth plot. See docs/scale.md."""
+"""Plays stories in the simulator; writes JSON, a table and the growth plot. See docs/scale.md."""
 
 import argparse
 import json

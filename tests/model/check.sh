@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: check.sh EXPECTED [-DNAME=VALUE...]
-# Searches every state of the model. EXPECTED is "kept", or a pattern for the promise that must break.
+# Searches every state. EXPECTED is "kept", or a pattern for the promise that must break.
 set -eu
 expected=$1
 shift

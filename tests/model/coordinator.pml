@@ -31,7 +31,8 @@ inline swap() {
 
 #define HAS_COMPUTED(node, o) \
   (nodes[node].order.era == o.era && nodes[node].order.step == o.step)
-#define KNOWS_LAYOUTS(node, record) (nodes[node].era == record.era && nodes[node].knows >= NEWEST(record))
+#define KNOWS_LAYOUTS(node, record) \
+  (nodes[node].era == record.era && nodes[node].knows >= NEWEST(record))
 #define ALL_KNOW SUBSET(R.members, SET_OF(KNOWS_LAYOUTS, R))
 #define BARRIER_REACHED (O.step < LAST_STEP && SUBSET(OWNERS(O.layout), SET_OF(HAS_COMPUTED, O)))
 
@@ -90,10 +91,12 @@ inline plan() {
 
 #define DRAINS_INTO (O.layout != R.layout -> R.layout : R.target)
 #define WANTS_DRAINING_SAVE \
-  (HAS_LEAVERS(O.layout) && DRAINS_INTO != NONE && ALL_KNOW && EACH_TILE(IS_SEEDED, DRAINS_INTO) && \
+  (HAS_LEAVERS(O.layout) && DRAINS_INTO != NONE && ALL_KNOW && \
+   EACH_TILE(IS_SEEDED, DRAINS_INTO) && \
    (O.save.step == NONE || O.save.to != DRAINS_INTO))
 #define WANTS_SAVE \
-  (!HAS_LEAVERS(O.layout) && (O.save.step == NONE || (O.save.to == O.save.from && HAS_LEAVERS(O.save.to))))
+  (!HAS_LEAVERS(O.layout) && (O.save.step == NONE || (O.save.to == O.save.from && \
+   HAS_LEAVERS(O.save.to))))
 #define IS_FOR_ABORTED_PLAN \
   (O.save.step != NONE && O.save.to > O.layout && O.save.to != R.layout && O.save.to != R.target)
 
@@ -197,7 +200,10 @@ inline lay_out_on_holders() {
   last_layout++;
   for (tl : 0 .. TILES - 1) {
     pick = OWNER(R.layout, tl);
-    if :: !IN(SURVIVES(tl, R.restore), pick) -> next_of(SURVIVES(tl, R.restore), pick, pick) :: else fi;
+    if
+    :: !IN(SURVIVES(tl, R.restore), pick) -> next_of(SURVIVES(tl, R.restore), pick, pick)
+    :: else
+    fi;
     OWNER(last_layout, tl) = pick;
     bound = SURVIVES(tl, R.restore) & STAYERS & ~BIT(pick);
     if :: bound == 0 -> bound = STAYERS & ~BIT(pick) :: else fi;
@@ -252,13 +258,22 @@ end:
   :: d_step { RUNS && MAY_SWAP && MAY_PLAN -> plan(); swap() }
   :: d_step { RUNS && MAY_SWAP && IS_READY -> R.layout = R.target; R.target = NONE; swap() }
 
-  :: d_step { RUNS && O.step < LAST_STEP && WANTS_SAVE -> set_save(O.save, O.step + 1, O.layout, O.layout) }
-  :: d_step { RUNS && O.step < LAST_STEP && WANTS_DRAINING_SAVE -> set_save(O.save, O.step + 1, O.layout, DRAINS_INTO) }
+  :: d_step {
+       RUNS && O.step < LAST_STEP && WANTS_SAVE ->
+       set_save(O.save, O.step + 1, O.layout, O.layout)
+     }
+  :: d_step {
+       RUNS && O.step < LAST_STEP && WANTS_DRAINING_SAVE ->
+       set_save(O.save, O.step + 1, O.layout, DRAINS_INTO)
+     }
   :: d_step { RUNS && IS_FOR_ABORTED_PLAN -> set_save(O.save, NONE, 0, 0) }
   :: d_step { RUNS && SAVE_COUNTS && !IS_KEPT && EACH_TILE(SAFE, O.save) -> keep() }
   :: d_step { RUNS && SAVE_COUNTS && IS_KEPT && EACH_TILE(WHOLE, O.save) -> finish_save() }
 
-  :: d_step { RUNS && MAY_SWAP && R.leavers != LEAVERS && SUBSET(LEAVERS, R.members & ~BIT(C.node)) -> R.leavers = LEAVERS; swap() }
+  :: d_step {
+       RUNS && MAY_SWAP && R.leavers != LEAVERS && SUBSET(LEAVERS, R.members & ~BIT(C.node)) ->
+       R.leavers = LEAVERS; swap()
+     }
   FOR_NODE(RELEASING, release, 0)
   FOR_NODE(RELEASING, release, 1)
 
@@ -266,7 +281,10 @@ end:
   FOR_NODE(EVICTING, evict, 1)
   FOR_NODE(EVICTING, evict, 2)
   FOR_NODE(EVICTING, evict, 3)
-  :: d_step { ACTS && MAY_SWAP && R.restore == NONE && SUBSET(R.members, SET_OF(IS_IN_ERA, R)) -> choose_restore() }
+  :: d_step {
+       ACTS && MAY_SWAP && R.restore == NONE && SUBSET(R.members, SET_OF(IS_IN_ERA, R)) ->
+       choose_restore()
+     }
   :: d_step { ACTS && R.restore != NONE && O.step == NONE && ALL_KNOW -> resume_and_repair() }
 
   :: d_step { MAY_STAND(2) -> take_office(2) }

@@ -41,12 +41,15 @@ inline hear_record(news) {
    SAME_SAVE(a.kept, b.kept))
 /* An order changes nothing for a node that has no copy and no part in it, so it need not hear. */
 #define IS_CONCERNED(x, o) \
-  (nodes[x].copies[0] || nodes[x].copies[TILES - 1] || nodes[x].has[0] || nodes[x].has[TILES - 1] || \
+  (nodes[x].copies[0] || nodes[x].copies[TILES - 1] || nodes[x].has[0] || \
+   nodes[x].has[TILES - 1] || \
    IN(HOLDERS(o.layout) | HOLDERS(nodes[x].knows) | HOLDERS(nodes[x].order.layout), x) || \
    (o.save.step != NONE && IN(HOLDERS(o.save.to), x)))
 #define HAS_ORDER(x, c) \
-  (!IN(stopped, x) && IS_CONCERNED(x, coordinators[c].order) && c <= nodes[x].term && MAY_OBEY(x, c) && coordinators[c].order.step != NONE && \
-   coordinators[c].order.layout <= nodes[x].knows && !SAME_ORDER(nodes[x].order, coordinators[c].order))
+  (!IN(stopped, x) && IS_CONCERNED(x, coordinators[c].order) && c <= nodes[x].term && \
+   MAY_OBEY(x, c) && coordinators[c].order.step != NONE && \
+   coordinators[c].order.layout <= nodes[x].knows && \
+   !SAME_ORDER(nodes[x].order, coordinators[c].order))
 
 /* Owners compute the next superstep at once, and whoever has a tile pins it if a save wants it. */
 inline hear_order(heard) {

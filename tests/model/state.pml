@@ -96,7 +96,8 @@ inline next_of(set, start, result) {
 
 /* State that nothing will read again is cleared, or it would multiply the search. */
 #define forget_order(o) \
-  o.era = 0; o.step = NONE; o.layout = 0; set_save(o.save, NONE, 0, 0); o.kept.from = 0; o.kept.to = 0
+  o.era = 0; o.step = NONE; o.layout = 0; set_save(o.save, NONE, 0, 0); o.kept.from = 0; \
+   o.kept.to = 0
 
 inline stop(x) {
   stopped = stopped | BIT(x);
