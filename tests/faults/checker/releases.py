@@ -120,7 +120,8 @@ def exit_codes_are_true(record):
         free += record.events("finished", "suspended", **span)
         if code == 0 and not free and not _gave_itself_back(record, node, span):
             yield f"{node} exited with 0 {record.when(t)}, but was not released"
-        if code < 0 or (code > 0 and (free or not record.events("lost", node=node, **span))):
+        fate = record.last("joined", "released", "lost", node=node, **span)
+        if code < 0 or (code > 0 and (not fate or fate["event"] != "lost")):
             yield f"{node} exited with {code} {record.when(t)}: {entry.get('err')}"
 
 

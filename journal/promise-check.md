@@ -1,0 +1,44 @@
+# Checking the promises from outside
+
+**The problem.** The simulator runs the protocol, but shares its authors' assumptions and has no real
+sockets, etcd or disks. So `tests/faults/` was written from the documents alone, without reading `src/`.
+
+**Record first, judge later.** Assertions inside tests would hold only where someone thought to put
+them. Instead every test writes one record, and all checks judge it. Most bugs below were found by a
+check that its test was not written for, or by the campaign. Records can be judged again when a check changes.
+
+**Ending a job.** With a fixed number of supersteps, a slow machine ends the job before the fault. So jobs
+are endless. The test suspends its job, lowers `--steps` in the settings, resumes it on two nodes, and
+compares digest and output with one process. Wrong cells survive all that. Three tests
+run to a natural end.
+
+**Aiming.** Capped links make seeding, draining and saving last for seconds. A recovery lasts about 30 ms,
+so a bystander is paused to hold it open. Checkpoints were first aimed at with `--checkpoint-every 0.5`.
+Two shots in three missed, because no periodic checkpoint began while a save was crossing. Asking for one, with
+saves far apart, works. A miss is judged like any other kill, and another shot follows.
+
+**Cutting links.** This kernel has no netem. Policy rules with `blackhole` in a router's namespace drop
+packets silently and one way, and need only iproute2.
+
+## What it found
+
+| Symptom | How |
+|---|---|
+| A suspension reported its nodes released before it was durable. Killing them then left the job `recovering`, and once took back events that a follower had seen | Wiping every node at its release; 14 of 147 tests, whatever they tested |
+| On 5 Mbit/s links a grow never ended: healthy newcomers were judged too slow, and then starved | The test that a full link is no death |
+| With an old ledger and no node alive, released nodes were shown as active and then reported lost | `only_the_faulty_are_lost` |
+| A healthy newcomer was evicted when a paused peer woke in time for the probe | The campaign, seed 6 |
+| A coordinator behind a full link evicted a healthy newcomer | The campaign, seed 14 |
+
+## Where the checks were wrong
+
+Each was corrected from the record, and the limit went into `docs/promises.md`.
+
+- A resumed job logs `rollback`, not `started`. The checker took that for a lost save.
+- A recovery that meets a damaged checkpoint commits a layout that no event names.
+- A new coordinator lists too few holders until they have reported.
+- A silence of 2.8 s against a timeout of 4 s broke connections, and the job rolled back with nobody lost.
+  No document promises otherwise.
+- A leaver that was lost exits with 1, rightly, even if the job is suspended within the second.
+- A stall of 2.5 s was an artefact: the unpaced last supersteps had got into the baseline.
+- `converge 200` is 128 MB, not 0.6 MB: its grid has three dimensions. Its first save never crossed.
