@@ -300,7 +300,10 @@ void Resizer::planned(Aim aim, std::optional<Proposal> proposal) {
 bool Resizer::is_worth_balancing(const Proposal& proposal) {
   const double gain = 1 - proposal.step_after / proposal.step_before;
   const bool is_noticeable = gain * office_.order().step_s() > 0.02;
-  if (gain < 0.05 || (!std::exchange(is_uneven_, false) && !is_noticeable)) return false;
+  // Whoever granted a node expects to see it used, and costs are only estimates.
+  const bool employs = proposal.resize.to_count() > proposal.resize.from_count() && gain > -0.05;
+  if (!employs && (gain < 0.05 || (!std::exchange(is_uneven_, false) && !is_noticeable)))
+    return false;
   // If the measurements are noise, each round brings the next; so each waits longer than the last.
   constexpr Seconds kLongestPause = 600;
   next_balance_ = office_.context.now() + balance_pause_;

@@ -1,0 +1,119 @@
+#!/usr/bin/python3
+"""Shows that the simulator's checkers can fail: plants one bug at a time in a copy of the source,
+and expects some seed to catch it."""
+
+import argparse
+import collections
+import pathlib
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+
+ROOT = pathlib.Path(__file__).resolve().parents[2]
+
+# Each edit is a file under src/, a text in it, and what takes its place. Spacing does not count.
+BUGS = {
+    "early release": [
+        (
+            "protocol/coordinator/releaser.cpp",
+            "if (!office_.are_saves_on()) return true;",
+            "return true;",
+        )
+    ],
+    "a save reported with one copy": [
+        (
+            "protocol/coordinator/saver.cpp",
+            "if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) "
+            "keep(tally.level());",
+            "keep(std::max(tally.level(), wire::SAVE_SAFE));",
+        )
+    ],
+    "no fencing of a deposed coordinator": [
+        ("protocol/coordinator/scribe.cpp", "deposed_ = true;", ""),
+        ("protocol/coordinator/chronicle.cpp", "deposed_ = *written.value;", ""),
+    ],
+    "no fencing of an earlier era": [
+        ("protocol/node.cpp", "work_ && message.era() == work_->era()", "work_")
+    ],
+    "a halo dropped on its way to a shadow": [
+        (
+            "protocol/work/feeds.cpp",
+            "for (const auto& face : inbox_.peek_from(tile, step)) forward(face);",
+            "",
+        )
+    ],
+    "a halo dropped on its way to an owner": [
+        (
+            "protocol/work/work.cpp",
+            "outbox_.send_halo(owner, face);",
+            "outbox_.send_halo(owner, face.step == 7 && face.tile == 0 "
+            "? grid::Face{face.tile, face.side, face.step, share({})} : face);",
+        )
+    ],
+    "a superstep applied twice after a rollback": [
+        (
+            "protocol/coordinator/recovery.cpp",
+            "*restore.mutable_cursor() = save.cursor;",
+            "*restore.mutable_cursor() = save.cursor;"
+            "restore.mutable_cursor()->set_step(save.cursor.step() - 1);",
+        ),
+        ("protocol/work/restore.cpp", "copies.find(step, tile)", "copies.find(step + 1, tile)"),
+    ],
+    "a checkpoint published before fsync": [("store/files.cpp", "file->sync();", "")],
+}
+
+
+def plant(source, edits):
+    for name, old, new in edits:
+        path = source / "src" / name
+        pattern = r"\s+".join(map(re.escape, old.split()))
+        text, count = re.subn(pattern, new, path.read_text())
+        if count != 1:
+            sys.exit(f"{name} has `{old}` {count} times; bring the bug up to date")
+        path.write_text(text)
+
+
+def broken_promises(source, options):
+    """Builds the simulator, runs it, and counts the seeds that fail by their checker's name."""
+    jobs = str(options.jobs)
+    build = ["ninja", "-C", source / "build", "-j", jobs, "bellows-sim"]
+    subprocess.run(build, check=True, stdout=subprocess.DEVNULL)
+    run = [source / "build/bin/bellows-sim", "--seeds", f"1..{options.seeds}", "--jobs", jobs]
+    run += ["--most-failures", str(options.seeds)]
+    output = subprocess.run(run, capture_output=True, text=True, check=False).stdout
+    return collections.Counter(re.findall(r"^seed \d+: (\w+):", output, re.MULTILINE))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, default=1000)
+    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--only", default="", help="the bugs whose names contain this")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        source = pathlib.Path(folder) / "source"
+        shutil.copytree(ROOT, source, ignore=shutil.ignore_patterns(".git", "build*", "out"))
+        configure = ["cmake", "--preset", "release"]
+        subprocess.run(configure, cwd=source, check=True, stdout=subprocess.DEVNULL)
+        if broken_promises(source, options):
+            sys.exit("seeds fail with no bug planted")
+        missed = 0
+        for name, edits in BUGS.items():
+            if options.only not in name:
+                continue
+            paths = [source / "src" / edit[0] for edit in edits]
+            originals = {path: path.read_text() for path in paths}
+            plant(source, edits)
+            caught = broken_promises(source, options)
+            for path, text in originals.items():
+                path.write_text(text)
+            by = ", ".join(f"{checker} {count}" for checker, count in caught.most_common())
+            print(f"| {name} | {caught.total()} of {options.seeds} | {by} |", flush=True)
+            missed += not caught
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
