@@ -30,6 +30,9 @@ own bounded list of departures. The 40th held 3.4 kB. We found no leak.
 **What does grow** is the time that `add` and `release --wait` take, since each reads the whole history once. That is
 probably why the first 155 rounds took 1.4 s each, and the last 95 took 2.0 s.
 
+A second run, on commit 2a3277b, also passed: 197,764 supersteps and 500 resizes in 465 s. The coordinator had 5.1,
+5.3, 5.6 and 5.6 MiB, and the other nodes 4.1 to 4.3 MiB. Descriptors were as above.
+
 ## Floods
 
 Three nodes with 0.106 s supersteps, and one process that opened connections to all of them as fast as it could
