@@ -1,6 +1,5 @@
 #include "store/shelf.hpp"
 
-#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -165,23 +164,13 @@ class Shelf::Item final : public Blob {
 
   std::uint64_t size() const override { return size_; }
   std::uint64_t hash() const override { return hash_; }
-  bool is_damaged() const override { return damaged_; }
-
-  SharedBytes fetch() const override {
-    try {
-      return store_->fetch(key_, hash_);
-    } catch (const Error&) {
-      damaged_ = true;
-      throw;
-    }
-  }
+  SharedBytes fetch() const override { return store_->fetch(key_, hash_); }
 
  private:
   std::shared_ptr<Store> store_;
   std::uint64_t size_;
   std::uint64_t hash_;
   Store::Key key_;
-  mutable std::atomic<bool> damaged_ = false;
 };
 
 Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes)

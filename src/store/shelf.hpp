@@ -19,9 +19,6 @@ class Blob {
 
   /// May block. Throws Error if the bytes were spilled and come back damaged or not at all.
   virtual SharedBytes fetch() const = 0;
-
-  /// Whether a fetch has failed.
-  virtual bool is_damaged() const = 0;
 };
 
 /// One tile as of one superstep. Copies share the blobs of the fields that did not change.

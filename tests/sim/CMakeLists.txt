@@ -16,3 +16,8 @@ endif()
 add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage)
 add_test(NAME sim_regressions
          COMMAND bellows-sim --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
+# Each of these hangs if a leaver goes before its last faces have arrived.
+foreach(seed 254 404 441)
+  add_test(NAME sim_late_faces_${seed}
+           COMMAND bellows-sim --seed ${seed} --weather calm --nodes 9 --late-faces 0.05)
+endforeach()

@@ -1,6 +1,5 @@
 #include "protocol/work/copies.hpp"
 
-#include <algorithm>
 #include <utility>
 
 namespace bellows::protocol {
@@ -21,15 +20,9 @@ const store::Copy* Copies::find(Step step, TileId tile) const {
   return copy == save->second.tiles.end() ? nullptr : &copy->second;
 }
 
-const store::Copy* Copies::find_sound(Step step, TileId tile) const {
-  const auto* copy = find(step, tile);
-  const auto is_damaged = [](const store::Copy::Field& field) { return field.blob->is_damaged(); };
-  return copy == nullptr || std::ranges::any_of(copy->fields, is_damaged) ? nullptr : copy;
-}
-
 store::Copy Copies::newest(TileId tile) const {
   for (auto save = saves_.rbegin(); save != saves_.rend(); ++save) {
-    const auto* copy = find_sound(save->first, tile);
+    const auto* copy = find(save->first, tile);
     if (copy != nullptr && save->second.is_trusted) return *copy;
   }
   return {};

@@ -14,11 +14,8 @@ class Copies {
   void add(store::Copy copy);
   void remove(Step step, TileId tile);
   const store::Copy* find(Step step, TileId tile) const;
-  /// Passes over a copy that is known to be damaged. Were it built upon, a field that never changes
-  /// would carry the damage into every later save and checkpoint.
-  const store::Copy* find_sound(Step step, TileId tile) const;
 
-  /// The newest sound copy, whose unchanged fields the next can share; empty if there is none.
+  /// The newest copy of a tile, whose unchanged fields the next can share; empty if there is none.
   store::Copy newest(TileId tile) const;
 
   /// Some blob is damaged, so the next copies are to share nothing with these.

@@ -90,7 +90,7 @@ void Saves::begin(const wire::SaveOrder& order) {
     duty.is_keeper = duty.is_keeper || is_keeper;
     duty.missing[tile] = *level;
     ++duty.missing_count[*level];
-    if (const auto* copy = copies_.find_sound(order.step(), tile)) {
+    if (const auto* copy = copies_.find(order.step(), tile)) {
       count_as_held(*copy);
     } else if (is_owner || computes_it) {
       duty.to_pin.insert(tile);

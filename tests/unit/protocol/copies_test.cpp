@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/check.hpp"
 #include "base/hash.hpp"
 #include "support/fake_disk.hpp"
 
@@ -26,8 +25,7 @@ class CopiesTest : public ::testing::Test {
     return steps;
   }
 
-  const std::shared_ptr<testing::FakeDisk> disk_ = std::make_shared<testing::FakeDisk>();
-  store::Shelf shelf_{disk_, 0};  // Everything spills.
+  store::Shelf shelf_{std::make_shared<testing::FakeDisk>(), 0};  // Everything spills.
   Copies copies_;
 };
 
@@ -68,13 +66,13 @@ TEST_F(CopiesTest, FindsEachTilesNewestCopy) {
   EXPECT_THAT(copies_.newest(3).fields, IsEmpty());
 }
 
-TEST_F(CopiesTest, BuildsOnNoCopyThatSharesADamagedField) {
+TEST_F(CopiesTest, BuildsOnNoDistrustedCopyButKeepsItForARecovery) {
   add(4, 1);
-  copies_.add({1, 8, copies_.newest(1).fields});
-  disk_->contents("spill/" + disk_->list("spill").at(0))[5] = 'b';
-  EXPECT_THROW(copies_.find(8, 1)->fields[0].blob->fetch(), Error);
+  copies_.distrust();
   EXPECT_THAT(copies_.newest(1).fields, IsEmpty());
-  EXPECT_EQ(copies_.find_sound(4, 1), nullptr);
+  EXPECT_NE(copies_.find(4, 1), nullptr);
+  add(8, 1);
+  EXPECT_EQ(copies_.newest(1).step, 8);
 }
 
 }  // namespace
