@@ -236,7 +236,9 @@ Situation Resizer::situation_for(Aim aim) const {
   } else {
     add_to_waves(situation, office_.draft().resizes());
   }
-  if (aim == Aim::kDrain && fault_) forbid_trades(problem);
+  // A survivor would compute both the tiles that it gives and those that it gets, and stall the
+  // job.
+  if (aim == Aim::kDrain) forbid_trades(problem);
   if (aim != Aim::kWave) return situation;
 
   for (std::size_t node = 0; node < problem.nodes.size(); ++node) {
