@@ -66,6 +66,21 @@ void add_durability_options(CLI::App& command, wire::Settings& settings) {
       ->option_text("SECONDS");
 }
 
+void add_ports_option(CLI::App& command, wire::Settings& settings) {
+  using Ends = std::pair<std::uint32_t, std::uint32_t>;
+  const auto set_ports = [&settings](const Ends& ends) {
+    settings.set_lowest_port(ends.first);
+    settings.set_highest_port(ends.second);
+  };
+  command
+      .add_option_function<Ends>("--ports", set_ports,
+                                 "What nodes and a private etcd may listen on (default: any)")
+      ->delimiter('-')
+      ->check(between(1, 65535))
+      ->option_text("LOW-HIGH")
+      ->group(kJobOptions);
+}
+
 std::string option_words(const CLI::App& command) {
   std::vector<std::string> words;
   for (const CLI::Option* option : command.get_options()) {
@@ -109,6 +124,7 @@ CLI::Validator between(double least, double most) {
 void add_job_options(CLI::App& command, JobOptions& job) {
   wire::Settings& settings = job.settings;
   add_durability_options(command, settings);
+  add_ports_option(command, settings);
   command.add_option("--tile", job.tile, "The extent of a tile (default: chosen for the grid)")
       ->delimiter(',')
       ->allow_extra_args(false)

@@ -62,7 +62,7 @@ void Supervisor::ensure_ledger(const std::string& listen) {
   if (!job_.settings.etcd().empty()) {
     throw Error("etcd is unreachable at {}; try again when it is back", job_.settings.etcd(0));
   }
-  ledger::MemberOptions member{.job = job_.path};
+  ledger::MemberOptions member{.job = job_.path, .ports = net::ports_of(job_.settings)};
   if (!listen.empty()) member.listen = listen;
   ledger_.emplace(member);
 }

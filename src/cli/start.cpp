@@ -89,6 +89,7 @@ void serve_ledger(const Job& job, ledger::MemberOptions options) {
   }
   catch_stop_signals();
   options.job = job.path;
+  options.ports = net::ports_of(job.settings);
   LocalLedger member(options);
   if (stop_signal() != 0) return;
   print_line(fmt::format("the ledger of {} is at {}", job.name, member.endpoint()));

@@ -11,7 +11,6 @@
 #include <chrono>
 #include <cstdlib>
 #include <cstring>
-#include <random>
 #include <sstream>
 #include <thread>
 
@@ -27,9 +26,7 @@ namespace fs = std::filesystem;
 
 // Below the ports that the kernel hands out by itself, so that no outgoing connection takes one
 // before etcd binds it, or while etcd is down.
-constexpr std::uint16_t kLowestPort = 20000;
-constexpr std::uint16_t kHighestPort = 32000;
-constexpr int kPortsTried = 100;
+constexpr net::PortRange kUsualPorts{20000, 32000};
 constexpr std::string_view kScheme = "https://";
 
 /// Members that start together take turns, so that only one founds the ledger.
@@ -68,29 +65,21 @@ void check_name(const std::string& name) {
   }
 }
 
-asio::error_code try_port(const net::Endpoint& endpoint) {
-  asio::io_context io;
-  asio::ip::tcp::acceptor acceptor(io);
-  asio::error_code error;
-  acceptor.open(endpoint.protocol(), error);
-  if (!error) acceptor.set_option(asio::socket_base::reuse_address(true), error);
-  if (!error) acceptor.bind(endpoint, error);
-  return error;
-}
-
 // Keeps the port of `earlier_url` if it can, and never gives `taken_url`.
-std::string choose_url(const asio::ip::address& address, std::string_view earlier_url,
-                       std::string_view taken_url) {
+std::string choose_url(const asio::ip::address& address, net::PortRange range,
+                       std::string_view earlier_url, std::string_view taken_url) {
+  std::vector<std::uint16_t> ports = net::ports_to_try(range);
   if (earlier_url.starts_with(kScheme)) earlier_url.remove_prefix(kScheme.size());
-  const auto earlier = net::endpoint_of(earlier_url, wire::Lane::kControl);
-  std::random_device random;
-  std::uniform_int_distribution<std::uint16_t> ports(kLowestPort, kHighestPort);
+  if (const auto earlier = net::endpoint_of(earlier_url, wire::Lane::kControl)) {
+    ports.insert(ports.begin(), earlier->port());
+  }
+  asio::io_context io;
+  asio::ip::tcp::acceptor trial(io);
   asio::error_code error;
-  for (int tried = 0; tried < kPortsTried; ++tried) {
-    const net::Endpoint endpoint(address, tried == 0 && earlier ? earlier->port() : ports(random));
-    std::string url = std::string(kScheme) + net::format_endpoint(endpoint);
-    error = try_port(endpoint);
-    if (!error && url != taken_url) return url;
+  for (const std::uint16_t port : ports) {
+    std::string url = std::string(kScheme) + net::format_endpoint({address, port});
+    error = url == taken_url ? asio::error::address_in_use : net::listen_at(trial, {address, port});
+    if (!error) return url;
   }
   throw Error("cannot listen on {}: {}", address.to_string(), error.message());
 }
@@ -151,8 +140,9 @@ MemberLaunch prepare_member(const MemberOptions& options) {
                 found->client_url);
   }
   Member member = known ? *found : Member{options.name};
-  member.peer_url = choose_url(address, member.peer_url, member.client_url);
-  member.client_url = choose_url(address, member.client_url, member.peer_url);
+  const net::PortRange ports = options.ports.value_or(kUsualPorts);
+  member.peer_url = choose_url(address, ports, member.peer_url, member.client_url);
+  member.client_url = choose_url(address, ports, member.client_url, member.peer_url);
 
   const fs::path folder = ledger_folder(job) / member.name;
   const fs::path data = folder / "data";

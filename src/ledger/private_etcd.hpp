@@ -2,10 +2,12 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/types.hpp"
+#include "net/ports.hpp"
 
 namespace bellows::ledger {
 
@@ -13,6 +15,7 @@ struct MemberOptions {
   std::filesystem::path job;
   std::string name = "first";
   std::string listen = "127.0.0.1";
+  std::optional<net::PortRange> ports = std::nullopt;  ///< It takes two of them.
 };
 
 /// How to run one member of a job's private etcd.

@@ -15,7 +15,6 @@ constexpr std::size_t kMaxSpeakingStrangers = 256;
 // and does not push its own members out.
 constexpr int kAcceptsInATurn = 3;
 
-constexpr int kBacklog = 4096;
 constexpr Seconds kPauseAfterError = 0.05;
 
 }  // namespace
@@ -25,13 +24,14 @@ Listener::Listener(Station& station, const std::string& host)
       acceptor_(station.reactor.io()),
       pause_(station.reactor.io()),
       expiry_(station.reactor.io()) {
-  const Endpoint wanted(local_address(host), 0);
+  const asio::ip::address address = local_address(host);
   asio::error_code error;
-  acceptor_.open(wanted.protocol(), error);
-  if (!error) acceptor_.bind(wanted, error);
-  if (!error) acceptor_.listen(kBacklog, error);
+  for (const std::uint16_t port : ports_to_try(station.options.ports)) {
+    error = listen_at(acceptor_, {address, port});
+    if (!error) break;
+  }
   if (!error) acceptor_.non_blocking(true, error);
-  if (error) throw Error("cannot listen on {}: {}", wanted.address().to_string(), error.message());
+  if (error) throw Error("cannot listen on {}: {}", address.to_string(), error.message());
 }
 
 void Listener::start() {

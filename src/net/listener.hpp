@@ -18,7 +18,7 @@ class Listener final : public Reactor::Work,
                        public Connection::Owner,
                        public std::enable_shared_from_this<Listener> {
  public:
-  /// Listens on a free port. Throws Error.
+  /// Listens on a free port among the station's. Throws Error.
   Listener(Station& station, const std::string& host);
 
   void start();

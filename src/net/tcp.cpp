@@ -97,6 +97,7 @@ TcpOptions tcp_options(const Credentials& credentials, const wire::Settings& set
     BELLOWS_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&options.id), sizeof(NodeId)) == 1);
   }
   options.credentials = credentials;
+  options.ports = ports_of(settings).value_or(PortRange{});
   options.encrypt = !settings.no_encryption();
   if (settings.failure_timeout_s() > 0) options.failure_timeout = settings.failure_timeout_s();
   return options;

@@ -8,6 +8,7 @@
 #include "base/types.hpp"
 #include "net/credentials.hpp"
 #include "net/doorbell.hpp"
+#include "net/ports.hpp"
 #include "net/transport.hpp"
 #include "wire/job.pb.h"
 
@@ -19,7 +20,8 @@ struct TcpOptions {
   /// As for local_address(). Unset for a client, which listens nowhere.
   std::optional<std::string> listen;
   std::string bulk_listen;  ///< Empty: as `listen`.
-  bool encrypt = true;      ///< If not, connections go plain once both ends are authenticated.
+  PortRange ports;
+  bool encrypt = true;  ///< If not, connections go plain once both ends are authenticated.
   Seconds failure_timeout = 10;
   Seconds idle_timeout = 60;
   std::size_t max_queued_bytes = std::size_t{8} << 30;  ///< For one peer on one lane.

@@ -63,8 +63,9 @@ class Core {
 
 wire::JobStatus Core::run() {
   if (job_.settings.etcd().empty()) {
-    ledger_.emplace(
-        ledger::MemberOptions{.job = job_.path, .listen = describe_node(submission_.node).listen});
+    ledger_.emplace(ledger::MemberOptions{.job = job_.path,
+                                          .listen = describe_node(submission_.node).listen,
+                                          .ports = net::ports_of(job_.settings)});
   }
   srun_.emplace(srun_nodes(job_), nodes_log(job_));
   std::optional<wire::JobStatus> last;
