@@ -184,7 +184,7 @@ std::set<NodeId> Resizer::waiting_newcomers() const {
 }
 
 bool Resizer::has_settled() {
-  constexpr Seconds kQuiet = 0.25;
+  constexpr Seconds kQuiet = 0.15;
   constexpr Seconds kLongestWait = 1.5;
   return office_.context.due(std::min(last_change_ + kQuiet, first_change_ + kLongestWait));
 }

@@ -187,13 +187,14 @@ void Shadows::new_cursor(const wire::Cursor& cursor) {
   expect_seeds();
 }
 
-/// No shadow can use a face of the superstep under way before the next cursor, and by then its
-/// neighbour may have been seeded too. So such faces are asked for only if it has not. A newcomer
-/// has no tiles of its own to get on with while they come, so it asks at once.
+/// A face from a neighbour that is about to be seeded will be made here, and need not be sent. So it
+/// is asked for only once the superstep has ended without that seed. A working node has its own
+/// tiles to get on with while it comes, so it can afford to wait for it then; a newcomer lets the
+/// shadow fall one superstep behind instead.
 void Shadows::expect_seeds() {
-  if (!context_.view().is_working(context_.self())) return;
+  const Step from = latest_.step() + (context_.view().is_working(context_.self()) ? 1 : 0);
   for (const auto& [tile, shadow] : shadows_) {
-    if (shadow.stage != Stage::kSeeded) set_supplied(tile, latest_.step() + 1);
+    if (shadow.stage != Stage::kSeeded) set_supplied(tile, from);
   }
 }
 
