@@ -14,6 +14,11 @@ namespace {
 constexpr int kMinRetransmitOption = 45;
 constexpr int kMinRetransmitMicroseconds = 20'000;
 
+// TCP_RTO_MAX_MS, of the same age. Backing off for longer would outlast the queue or the partition
+// that caused the loss, and make a live node look silent.
+constexpr int kMaxRetransmitOption = 44;
+constexpr int kMaxRetransmitMilliseconds = 1000;
+
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbes = 6;
@@ -30,6 +35,7 @@ void tune_dialled(int socket, Seconds failure_timeout) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, milliseconds);
   set_option(socket, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds);
+  set_option(socket, IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMilliseconds);
 }
 
 void tune_accepted(int socket) {

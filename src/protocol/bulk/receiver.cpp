@@ -31,6 +31,10 @@ void Receiver::add(Errand errand) {
   may_start_ = true;
 }
 
+void Receiver::hold_back_waves(bool hold) {
+  if (std::exchange(waves_held_, hold) != hold) may_start_ = true;
+}
+
 void Receiver::cancel_if(const std::function<bool(const wire::Pull&)>& unwanted) {
   for (auto& [purpose, queue] : queued_) {
     std::erase_if(queue, [&](const Queued& queued) { return unwanted(queued.errand.pull); });
@@ -68,6 +72,7 @@ void Receiver::start_pulls() {
   next_start_ = kNever;
   for (auto& [purpose, queue] : queued_) {
     const bool rationed = is_rationed(context_.settings(), purpose);
+    if (purpose == wire::GROW && waves_held_) continue;
     for (auto next = queue.begin(); next != queue.end();) {
       if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return;
       // Those in turn come last, but for any that are being tried again.
@@ -103,7 +108,20 @@ Seconds Receiver::target_delay(const Transfer& transfer) const {
   if (transfer.queued.errand.pull.purpose() == wire::SAVE && !context_.record().resizes().empty()) {
     return kTargetDelay / 4;
   }
-  return context_.order().hurry() ? kHurriedDelay : kTargetDelay;
+  if (context_.order().hurry()) return kHurriedDelay;
+  // A flow that began behind a queue takes that for the empty path, and would starve older ones.
+  const bool is_oldest = &transfer == &transfers_.begin()->second;
+  return is_oldest ? 1.5 * kTargetDelay : kTargetDelay;
+}
+
+/// The delay that all running flows see, and so is most likely on this node's own link.
+Seconds Receiver::common_queue() const {
+  Seconds least = kNever;
+  for (const auto& [key, window] : windows_) {
+    if (!window.is_new() && window.is_in_use(context_.now()))
+      least = std::min(least, window.queueing());
+  }
+  return least == kNever ? 0 : std::min(least, kTargetDelay);
 }
 
 /// While others are under way, one is enough to fill the gaps that they leave.
@@ -166,6 +184,7 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
 
   const auto [bytes, granted_at] = transfer.granted.front();
   transfer.granted.pop_front();
+  if (window_of(transfer).is_new()) window_of(transfer).assume_queue(common_queue());
   window_of(transfer).arrived({bytes, granted_at, chunk.sent_at(), context_.now()},
                               target_delay(transfer));
   measure(bytes, granted_at);
@@ -236,16 +255,19 @@ Receiver::Transfers::iterator Receiver::drop(Transfers::iterator transfer) {
 }
 
 void Receiver::measure(std::uint64_t bytes, Seconds granted_at) {
-  constexpr Seconds kMemory = 8;
+  constexpr Seconds kSample = 0.5;
+  constexpr double kForgetting = 0.995;
   const Seconds now = context_.now();
   measured_time_ += now - std::max(granted_at, std::exchange(last_arrival_, now));
+  bytes_received_ += bytes;
   measured_bytes_ += static_cast<double>(bytes);
-  if (measured_time_ < kMemory) return;
-  measured_time_ /= 2;
-  measured_bytes_ /= 2;
+  if (measured_time_ < kSample) return;
+  best_rate_ = std::max(kForgetting * best_rate_, measured_bytes_ / measured_time_);
+  measured_time_ = measured_bytes_ = 0;
 }
 
 double Receiver::bytes_per_s() const {
+  if (best_rate_ > 0) return best_rate_;
   return measured_time_ > 0 ? measured_bytes_ / measured_time_ : 0;
 }
 

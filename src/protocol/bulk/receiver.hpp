@@ -33,6 +33,7 @@ class Receiver {
   explicit Receiver(Context& context) : context_(context), tasks_(context.world()) {}
 
   void add(Errand errand);
+  void hold_back_waves(bool hold);
   void cancel_if(const std::function<bool(const wire::Pull&)>& unwanted);
 
   void receive(NodeId from, const wire::Offer& offer);
@@ -41,8 +42,10 @@ class Receiver {
   void advance();
 
   std::size_t transfers() const { return transfers_.size(); }
+  std::uint64_t bytes_received() const { return bytes_received_; }
   std::uint64_t window_bytes() const;
-  /// What this node's link has carried while it was wanted; zero if that is not known yet.
+  /// The best that this node's link has carried of late; zero if that is not known yet. The mean
+  /// would say more about the neighbours' saves than about what a drain will get.
   double bytes_per_s() const;
 
  private:
@@ -72,6 +75,7 @@ class Receiver {
   }
   void start_pulls();
   Seconds target_delay(const Transfer& transfer) const;
+  Seconds common_queue() const;
   bool has_room_in_turn() const;
   bool has_room_at(NodeId source, wire::Purpose purpose) const;
   void grant(std::uint64_t id, Transfer& transfer);
@@ -86,9 +90,12 @@ class Receiver {
   Transfers transfers_;
   std::size_t delivering_ = 0;
   bool may_start_ = false;
+  bool waves_held_ = false;
+  std::uint64_t bytes_received_ = 0;
   Seconds next_start_ = kNever;
   /// One for each purpose, as a sender may sit on the grants of the less urgent.
   std::map<std::pair<NodeId, wire::Purpose>, Window> windows_;
+  double best_rate_ = 0;
   double measured_bytes_ = 0;
   Seconds measured_time_ = 0;
   Seconds last_arrival_ = 0;

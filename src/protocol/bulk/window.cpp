@@ -24,6 +24,7 @@ void Window::granted(std::uint64_t bytes, Seconds now) {
 void Window::arrived(const Arrival& chunk, Seconds target_delay) {
   const auto [bytes, granted_at, sent_at, now] = chunk;
   in_flight_ -= bytes;
+  if (is_new()) base_transit_ = now - sent_at - queueing_;
   constexpr double kClockDrift = 5e-5;
   base_transit_ =
       std::min(base_transit_ + kClockDrift * std::abs(now - last_arrival_), now - sent_at);
@@ -39,15 +40,15 @@ void Window::arrived(const Arrival& chunk, Seconds target_delay) {
 
   // Grants wait behind others' chunks, which is no reason to leave this direction idle. But they
   // may then arrive in a bunch, so only so much of their wait is forgiven.
-  const Seconds queueing =
-      std::max(transit_ - base_transit_, round_trip_ - base_round_trip_ - 2 * target_delay);
+  queueing_ = transit_ - base_transit_;
+  const Seconds queueing = std::max(queueing_, round_trip_ - base_round_trip_ - 2 * target_delay);
 
-  // The measurement is a round old, so going only half way avoids oscillation. The small constant
+  // The measurement is a round old, so going only half way avoids oscillation. The small
   // step makes flows that share a queue converge on equal shares.
-  constexpr double kStep = 256;
+  const double step = std::min(256.0, bytes_ / 16);
   const double ratio =
       std::max(round_trip_ - queueing + target_delay, 0.0) / std::max(round_trip_, 1e-6);
-  const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + kStep;
+  const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + step;
   if (next < bytes_ || was_full_) bytes_ = std::clamp(next, kMin, kMax);
   round_began_ = now;
   round_trip_ = transit_ = kUnknown;

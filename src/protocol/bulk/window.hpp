@@ -28,6 +28,11 @@ class Window {
   /// No grant may be made before this.
   Seconds resting_until() const { return resting_until_; }
 
+  bool is_new() const { return base_transit_ == kUnknown; }
+  Seconds queueing() const { return queueing_; }
+  /// The first chunk will have met a queue of this length.
+  void assume_queue(Seconds delay) { queueing_ = delay; }
+
   void granted(std::uint64_t bytes, Seconds now);
   void arrived(const Arrival& chunk, Seconds target_delay);
   void cancelled(std::uint64_t bytes) { in_flight_ -= bytes; }
@@ -35,17 +40,19 @@ class Window {
  private:
   static constexpr double kMinChunk = 4 << 10;
   static constexpr double kMaxChunk = 512 << 10;
-  static constexpr double kInitial = 4 * kMinChunk;
-  static constexpr double kMin = kMinChunk / 4;
+  static constexpr double kInitial = kMinChunk;
+  static constexpr double kMin = kMinChunk / 64;
   static constexpr double kMax = 16 << 20;
   static constexpr Seconds kIdle = 0.05;
-  static constexpr Seconds kLongestRest = 0.04;
+  /// A whole rack's flows, all at their slowest, must leave room on its uplink.
+  static constexpr Seconds kLongestRest = 0.3;
   static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
 
   double bytes_ = kInitial;
   std::uint64_t in_flight_ = 0;
   Seconds base_round_trip_ = kUnknown;
   Seconds base_transit_ = kUnknown;  ///< Includes the difference between the two clocks.
+  Seconds queueing_ = 0;             ///< On the way here, in the last round.
   Seconds last_arrival_ = 0;
   Seconds resting_until_ = 0;
   // A round ends when a chunk arrives that was granted after it began.

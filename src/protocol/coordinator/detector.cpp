@@ -23,9 +23,10 @@ void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
   const bool has_waited = sign == wire::Suspicion::QUIET || sign == wire::Suspicion::UNREACHABLE;
   // If we are the accused, we know that we are alive; what matters is whether the link works.
   const bool is_self = node == office_.context.self();
-  auto& open_case =
-      open(is_self ? accuser : node,
-           has_waited && !is_self ? kProbePatience : office_.context.failure_timeout());
+  // Nothing waits for a newcomer, so there is time to tell a full link from a death.
+  const bool is_urgent = has_waited && !is_self && find_member(draft, node)->working();
+  auto& open_case = open(is_self ? accuser : node,
+                         is_urgent ? kProbePatience : office_.context.failure_timeout());
   if (sign == wire::Suspicion::QUIET || suspicion.era() != draft.era()) return;
   open_case.accusers[is_self ? node : accuser] = sign;
   open_case.era = draft.era();

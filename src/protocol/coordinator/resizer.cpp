@@ -40,6 +40,7 @@ bool Resizer::is_available(NodeId node) const {
 void Resizer::review() {
   if (office_.order().cursor().finished() || office_.draft().suspending()) return;
   set_pace();
+  turns_.review();
   // From here on the view can stand for the draft.
   if (busy_ || !office_.scribe.is_settled() || abort_on_mismatch()) return;
   laggards_.forget_old();
@@ -318,6 +319,7 @@ void Resizer::begin(Proposal proposal) {
   auto& resize = *record.add_resizes() = std::move(proposal.resize);
   record.set_last_resize(record.last_resize() + 1);
   resize.set_id(record.last_resize());
+  resize.set_in_turns(resize.wave() && turns_.are_needed(resize));
   resize.set_began_at(office_.context.job_time());
   if (!resize.wave()) resize.mutable_target()->set_number(office_.next_layout_number());
   if (survey_.censuses() > 0)

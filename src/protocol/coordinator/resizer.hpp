@@ -8,6 +8,7 @@
 #include "protocol/coordinator/office.hpp"
 #include "protocol/coordinator/proposal.hpp"
 #include "protocol/coordinator/survey.hpp"
+#include "protocol/coordinator/turns.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -73,6 +74,7 @@ class Resizer {
   Office& office_;
   Survey& survey_;
   Laggards laggards_;
+  Turns turns_{office_, survey_};
   Tasks tasks_;
   bool busy_ = false;  ///< The planner is.
   bool waits_for_boundary_ = false;

@@ -161,7 +161,8 @@ double Survey::handicap(NodeId node, double factor) {
 }
 
 double Survey::link_bytes_per_s() const {
-  if (link_bytes_per_s_ > 0) return link_bytes_per_s_;
+  constexpr double kSustained = 0.9;
+  if (link_bytes_per_s_ > 0) return kSustained * link_bytes_per_s_;
   constexpr double kGoodput = 0.9;
   constexpr double kGigabit = 125e6;
   const double hint = office_.context.config().info.link_bytes_per_s();

@@ -97,6 +97,7 @@ void Shadows::report() {
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
   const bool job_waits = context_.settings().move_by() == wire::MOVE_BY_STOPPING;
   seeding.set_seeded(seeded);
+  seeding.set_bytes_per_s(bytes_per_s_);
   seeding.set_ready(seeded && mismatch_.empty() &&
                     (job_waits || (checked && expected_stall() <= tolerance())));
   seeding.set_load_s(load.seconds());

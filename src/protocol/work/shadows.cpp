@@ -46,6 +46,8 @@ std::map<TileId, NodeId> Shadows::wanted() {
   const NodeId self = context_.self();
   const auto& record = context_.record();
   const auto resize_before = std::exchange(resize_, 0);
+  place_in_turns_.reset();
+  if (shadows_.empty()) has_time_to_spare_ = false;
   std::map<TileId, NodeId> sources;
   for (const auto& [tile, shadow] : shadows_) {
     const bool is_ours = shadow.switched_at != kNoStep || owner_of(record.layout(), tile) == self;
@@ -54,6 +56,10 @@ std::map<TileId, NodeId> Shadows::wanted() {
   for (const auto& resize : record.resizes()) {
     if (std::ranges::find(resize.nodes(), self) == resize.nodes().end()) continue;
     resize_ = resize.id();
+    const auto place = std::ranges::find(resize.nodes(), self) - resize.nodes().begin();
+    if (resize.in_turns()) place_in_turns_ = static_cast<std::size_t>(place);
+    // It never falls, as neighbours' owners may be counting on what was expected.
+    has_time_to_spare_ = has_time_to_spare_ || 2 * resize.to_count() >= 3 * resize.from_count();
     purpose_ = resize.wave() ? wire::GROW : wire::RECLAIM;
     for_each_move(resize, [&](TileId tile, NodeId to) {
       if (to == self) sources.try_emplace(tile, owner_of(record.layout(), tile));
@@ -187,12 +193,14 @@ void Shadows::new_cursor(const wire::Cursor& cursor) {
   expect_seeds();
 }
 
-/// A face from a neighbour that is about to be seeded will be made here, and need not be sent. So it
-/// is asked for only once the superstep has ended without that seed. A working node has its own
-/// tiles to get on with while it comes, so it can afford to wait for it then; a newcomer lets the
-/// shadow fall one superstep behind instead.
+/// A face from a neighbour that is about to be seeded will be made here, and need not be sent. So
+/// it is asked for only once the superstep has ended without that seed. A working node has its own
+/// tiles to get on with while it comes. A newcomer lets the shadow fall a superstep behind instead,
+/// but only if it has the time to catch up.
 void Shadows::expect_seeds() {
-  const Step from = latest_.step() + (context_.view().is_working(context_.self()) ? 1 : 0);
+  const bool is_working = context_.view().is_working(context_.self());
+  if (!is_working && !has_time_to_spare_) return;
+  const Step from = latest_.step() + (is_working ? 1 : 0);
   for (const auto& [tile, shadow] : shadows_) {
     if (shadow.stage != Stage::kSeeded) set_supplied(tile, from);
   }
@@ -252,7 +260,27 @@ void Shadows::diverged(TileId tile, const std::string& why) {
   changed_ = true;
 }
 
+/// While it is this node's turn, the coordinator wants to know what rate it gets.
+void Shadows::wait_for_turn() {
+  const auto& turns = context_.order().turns();
+  const auto given = turns.find(resize_);
+  const bool may_seed =
+      !place_in_turns_ || (given != turns.end() && *place_in_turns_ < given->second.size() &&
+                           given->second[*place_in_turns_] != 0);
+  receiver_.hold_back_waves(!may_seed);
+  if (!place_in_turns_ || receiver_.transfers() == 0) return rate_sample_.reset();
+  constexpr Seconds kInterval = 0.4;
+  const std::pair now(context_.now(), receiver_.bytes_received());
+  if (!rate_sample_) rate_sample_ = now;
+  if (!context_.due(rate_sample_->first + kInterval)) return;
+  const auto [then, bytes_then] = *std::exchange(rate_sample_, now);
+  bytes_per_s_ = static_cast<double>(now.second - bytes_then) / (now.first - then);
+  changed_ = true;
+  next_progress_ = 0;
+}
+
 void Shadows::advance() {
+  wait_for_turn();
   take_over();
   tell_owners();
   constexpr Seconds kReportInterval = 0.004;

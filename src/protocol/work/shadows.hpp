@@ -72,6 +72,7 @@ class Shadows {
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
   void set_supplied(TileId supplier, Step from);
   void expect_seeds();
+  void wait_for_turn();
   void compare(TileId tile, Step step);
   void take_over();
   void tell_owners();
@@ -92,6 +93,9 @@ class Shadows {
   std::vector<TileId> switched_;
   std::uint64_t resize_ = 0;
   wire::Purpose purpose_ = wire::GROW;
+  std::optional<std::size_t> place_in_turns_;
+  std::optional<std::pair<Seconds, std::uint64_t>> rate_sample_;
+  double bytes_per_s_ = 0;
   wire::Cursor latest_;
   std::string mismatch_;
   TileId mismatched_tile_ = 0;
@@ -100,6 +104,7 @@ class Shadows {
   Seconds next_report_ = 0;
   Seconds next_progress_ = 0;
   bool changed_ = false;
+  bool has_time_to_spare_ = false;
   bool holds_barrier_ = false;
   bool awaits_old_tiles_ = false;
 };
