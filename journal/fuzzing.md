@@ -28,7 +28,12 @@ built without comparison tracing.
 
 No fault in a decoder. There was one failure, and it was the history target's own. It demanded that a
 reader's summary equal a successor's. But while the newest segment has no header, readers hold back the
-last batch on purpose. The target now allows for that case alone, and the input is kept.
+last batch on purpose. The input is kept.
+
+The first correction was too weak, as a review found. In that case it compared the successor only with
+itself, and to save time it tried the takeover on one input in 16. Now every input has a takeover. With a
+headless segment, the history after the seal must equal that of a copy without the segment, and before
+the seal readers may lack only the last batch. The long run above was made before this change.
 
 ## A wrong guess
 

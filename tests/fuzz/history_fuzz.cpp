@@ -1,8 +1,10 @@
 // The history's segments. In the input, NUL starts the next segment, and \1 closes a batch with a
-// true checksum. Whatever is there, a successor can seal it, and readers see the same before the
-// seal.
+// true checksum. Whatever is there, a successor can seal it, and the seal adds and drops nothing.
+
+#include <algorithm>
 
 #include "fuzz/target.hpp"
+#include "store/files.hpp"
 #include "store/history_reader.hpp"
 #include "store/segment.hpp"
 #include "support/fake_disk.hpp"
@@ -11,7 +13,7 @@ namespace bellows::fuzz {
 namespace {
 
 // Hundreds of empty batches would reach nothing new, and take most of the time.
-constexpr int kMaxBatches = 2;
+constexpr int kMaxBatches = 3;
 
 void write_segment(store::Disk::Writer& file, std::string_view text) {
   for (int batch = 0; batch < kMaxBatches; ++batch) {
@@ -29,6 +31,33 @@ std::vector<Bytes> read_lines(store::Disk& disk) {
   return lines;
 }
 
+/// What a seal must leave: the history as if no segment had been begun after the last with a
+/// header.
+struct Settled {
+  std::vector<Bytes> lines;
+  store::Summary summary;
+  std::optional<Bytes> last_batch;  ///< Of that segment, unless it has only its header.
+};
+
+Settled settled(store::Disk& disk) {
+  auto segments = store::list_segments(disk);
+  std::vector<Bytes> batches;
+  for (; !segments.empty(); segments.pop_back()) {
+    store::scan_batches(disk, store::whole(disk, segments.back().path()), 0,
+                        [&](const store::Batch& batch) {
+                          batches.push_back(batch.lines);
+                          return true;
+                        });
+    if (!batches.empty()) break;
+  }
+  testing::FakeDisk copy;
+  for (const store::Segment& segment : segments) {
+    copy.create(segment.path())->append(*store::read_file(disk, segment.path()));
+  }
+  return {read_lines(copy), store::summarise(copy),
+          batches.size() > 1 ? std::optional(batches.back()) : std::nullopt};
+}
+
 }  // namespace
 
 std::vector<Bytes> seeds() {
@@ -41,7 +70,6 @@ std::vector<Bytes> seeds() {
 
 void decode(std::string_view input) {
   const auto disk = std::make_shared<testing::FakeDisk>();
-  const bool with_takeover = input.size() % 16 == 0;  // It decodes everything several times more.
   std::uint64_t term = 1;
   for (; term <= 3 && !input.empty(); ++term) {
     const std::string_view text = input.substr(0, input.find('\0'));
@@ -53,14 +81,21 @@ void decode(std::string_view input) {
     const auto event = store::parse_event(line);
     BELLOWS_CHECK(!event || store::parse_event(store::event_json(*event)));
   }
-  if (!with_takeover) return;
-  store::read_head(*disk);
   const store::Summary summary = store::summarise(*disk);
-  const auto successor = store::open_history(disk, {term, {1}});
-  BELLOWS_CHECK(successor->inherited() == store::summarise(*disk));
-  // While the newest segment has no header, readers hold back the batch before it.
-  if (!store::last_batch(*disk, store::whole(*disk, store::Segment{term - 1, 0, 1}.path()))) return;
-  BELLOWS_CHECK(successor->inherited() == summary && read_lines(*disk) == lines);
+  const auto head = store::read_head(*disk);
+  const bool headless =
+      head &&
+      !store::last_batch(*disk, store::whole(*disk, store::Segment{head->term, 0, 1}.path()));
+  const Settled expected = headless ? settled(*disk) : Settled{lines, summary};
+  // While the newest segment has no header, readers hold back the batch before it. If that batch is
+  // a header, what they show instead may be something that no writer would have sealed off.
+  if (expected.last_batch) {
+    const auto [shown, held] = std::ranges::mismatch(lines, expected.lines);
+    BELLOWS_CHECK(shown == lines.end());
+    BELLOWS_CHECK(expected.lines.end() - held <= std::ranges::count(*expected.last_batch, '\n'));
+  }
+  BELLOWS_CHECK(store::open_history(disk, {term, {1}})->inherited() == expected.summary);
+  BELLOWS_CHECK(store::summarise(*disk) == expected.summary && read_lines(*disk) == expected.lines);
 }
 
 }  // namespace bellows::fuzz
