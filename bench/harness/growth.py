@@ -1,6 +1,7 @@
 """How the control plane's costs grow with the node count, in the simulator."""
 
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator, NullLocator
 
 SIZES = [16, 32, 64, 128, 256, 500, 1000, 2400]
 TILES_PER_NODE = 16
@@ -63,7 +64,7 @@ PANELS = {
         "from a crash": _in_act(2, "recovery_s"),
     },
 }
-LOGARITHMIC = ("a resize", "connections", "etcd")
+LOGARITHMIC = ("a resize", "connections", "The record")
 
 
 def draw(sizes, path):
@@ -78,8 +79,11 @@ def draw(sizes, path):
         axes.tick_params(axis="x", which="minor", bottom=False)
         if any(word in title for word in LOGARITHMIC):
             axes.set_yscale("log")
+            axes.yaxis.set_major_locator(LogLocator(subs=(1, 3)))
+            axes.yaxis.set_major_formatter("{x:,.0f}")
+            axes.yaxis.set_minor_locator(NullLocator())
         else:
-            axes.set_ylim(0, 1.25 * axes.get_ylim()[1])
+            axes.set_ylim(0, 1.35 * axes.get_ylim()[1])
         axes.spines[["top", "right"]].set_visible(False)
         axes.grid(axis="y", alpha=0.25)
         if any(lines):
