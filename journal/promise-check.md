@@ -29,6 +29,8 @@ packets silently and one way, and need only iproute2.
 | With an old ledger and no node alive, released nodes were shown as active and then reported lost | `only_the_faulty_are_lost` |
 | A healthy newcomer was evicted when a paused peer woke in time for the probe | The campaign, seed 6 |
 | A coordinator behind a full link evicted a healthy newcomer | The campaign, seed 14 |
+| After two losses the job went back to an older save that was still in memory, past a newer checkpoint | The campaign, seed 114: a kill 19 ms after a save was reported |
+| A sole leaver that stepped 60 times a second filled its link with faces for shadows, and was not released in 170 s | The campaign, seed 107 |
 
 ## Where the checks were wrong
 

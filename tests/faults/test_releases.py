@@ -101,3 +101,15 @@ def test_a_request_that_is_retried_is_acted_on_once(new_job):
     job.settle()
     assert len(names) == 2
     assert {event["node"] for event in job.client.events("released")} == {*names} - {coordinator}
+
+
+def test_a_leaver_whose_supersteps_outrun_its_link_keeps_its_deadline(new_job):
+    """Alone and unpaced, it makes faces for the shadows faster than its link can carry them."""
+    job = new_job("converge", mbit=8)
+    job.create(1)
+    (leaver,) = job.grant(1)
+    job.client.wait("step")
+    job.client.wait("joined", node=job.grant(6)[-1])
+    job.release([leaver], "--within", 30)
+    job.client.wait("released", node=leaver)
+    job.settle()

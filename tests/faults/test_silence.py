@@ -94,3 +94,16 @@ def test_a_full_link_is_no_death(new_job):
     job.grant(2)
     job.settle()
     assert not job.client.events("lost")
+
+
+@pytest.mark.parametrize("longer_s", [0.1, 0.3, 0.6])
+def test_a_node_that_wakes_just_in_time_has_no_peer_evicted(new_job, longer_s):
+    job = new_job(mbit=16, pace=1, failure_timeout=TIMEOUT_S).start(5)
+    name = job.followers()[0]
+    heal = job.faults.pause(name)
+    paused = time.time()
+    job.grant(2)
+    time.sleep(paused + TIMEOUT_S + longer_s - time.time())
+    heal()
+    job.settle()
+    assert {event["node"] for event in job.client.events("lost")} <= {name}
