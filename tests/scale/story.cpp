@@ -47,6 +47,7 @@ Scenario make_scenario(const Story& story) {
   scenario.settings.set_job_id("simulated");
   scenario.settings.set_binary_hash(1);
   scenario.settings.set_nodes(story.nodes);
+  scenario.settings.set_move_by(kWaysToMove.at(story.move_by));
   scenario.settings.set_failure_timeout_s(10);
   *scenario.settings.mutable_schema() = scenario.workload.schema();
   scenario.fabric = make_fabric(story, scenario.workload.engine());

@@ -47,12 +47,8 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
          "--weather", [&, weathers](const auto& name) { overrides.weather = weathers.at(name); },
          "These faults, whatever the seed")
       ->check(CLI::IsMember(weathers));
-  const std::map<std::string, wire::MoveBy> ways{{"shadows", wire::MOVE_BY_SHADOWS},
-                                                 {"stopping", wire::MOVE_BY_STOPPING},
-                                                 {"storm", wire::MOVE_BY_STORM},
-                                                 {"handover", wire::MOVE_BY_HANDOVER}};
   app.add_option("--move-by", overrides.move_by, "Only shadows are held to the promise on stalls")
-      ->transform(CLI::CheckedTransformer(ways));
+      ->transform(CLI::CheckedTransformer(kWaysToMove));
 }
 
 int simulate(int argc, char** argv) {

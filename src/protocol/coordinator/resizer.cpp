@@ -51,7 +51,17 @@ void Resizer::review() {
   const auto aim = choose_aim();
   const bool stops = office_.context.settings().move_by() == wire::MOVE_BY_STOPPING;
   waits_for_boundary_ = aim && stops && !office_.next_cursor;
+  if (aim == Aim::kWave && !fault_ && stops && has_stood_long()) return;
   if (aim && !waits_for_boundary_) plan(*aim);
+}
+
+/// Those who come later wait for the next stop, or a trickle of them would keep the job standing.
+bool Resizer::has_stood_long() const {
+  constexpr Seconds kGathering = 1.5;
+  const auto& order = office_.order();
+  const bool has_moves = !office_.draft().resizes().empty() || !office_.has_switched();
+  return office_.next_cursor && has_moves &&
+         office_.context.job_time() > order.cursor().issued_at() + order.step_s() + kGathering;
 }
 
 bool Resizer::wants_job_stopped() const {

@@ -52,6 +52,7 @@ class Resizer {
   Standing standing() const {
     return {premise(), office_.order().cursor().layout(), survey_.censuses()};
   }
+  bool has_stood_long() const;
   bool is_available(NodeId node) const;
   void set_pace();
   bool abort_on_mismatch();

@@ -165,6 +165,11 @@ bool Saver::is_due() const {
     return true;
   const auto& settings = office_.context.settings();
   const Step since = order.cursor().step() + 1 - kept.step();
+  // Supersteps wait for the tiles that are handed over, so a save stands aside for a while.
+  constexpr Step kLongestWait = 8;
+  const bool hands_over = settings.move_by() == wire::MOVE_BY_HANDOVER &&
+                          (!office_.has_switched() || office_.layout_handing_over != 0);
+  if (hands_over && since < kLongestWait) return false;
   if (settings.has_save_every()) return since >= settings.save_every();
   return since >= 4 && office_.context.now() >= ordered_at_ + 0.5;
 }
