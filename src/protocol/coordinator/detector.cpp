@@ -93,15 +93,20 @@ bool Detector::may_convict(NodeId node, Case& open_case) {
     open_case.sampled_at = context.now();
     open_case.sample = sample_for(node);
   }
+  if (context.now() < open_case.sampled_at + kProbePatience / 2 && !open_case.was_in_touch) {
+    open_case.was_in_touch = contacts_.is_in_touch(*open_case.sample, open_case.sampled_at);
+    if (open_case.was_in_touch) open_case.next_ping = 0;
+  }
   if (!context.due(open_case.sampled_at + kProbePatience)) return false;
   // If we are the ones who are cut off, the others will have replaced us by then. They may not
   // know of a coordinator that has only just joined, so it waits longer.
-  const Seconds since =
-      std::max({open_case.verdict_at, contacts_.running_since(), ledger_away_at_});
+  // One that we still hear is alive, and it is we who are not heard.
+  const Seconds since = std::max(
+      {open_case.verdict_at, contacts_.running_since(), ledger_away_at_, contacts_.heard_at(node)});
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
   const bool has_waited_for_rival =
       context.now() >= since + timeouts * context.failure_timeout() + 3;
-  // When we are back in touch, the suspect has had no more time to answer than the rest.
+  // If we are only just back in touch, the suspect has had no time to answer.
   const bool is_in_touch = contacts_.is_in_touch(*open_case.sample, open_case.sampled_at);
   const bool was_in_touch = std::exchange(open_case.was_in_touch, is_in_touch);
   if (is_in_touch ? was_in_touch : has_waited_for_rival) return true;

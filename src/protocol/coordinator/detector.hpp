@@ -35,7 +35,7 @@ class Detector {
     Seconds next_ping = 0;
     std::optional<std::vector<NodeId>> sample;
     Seconds sampled_at = 0;
-    bool was_in_touch = true;
+    bool was_in_touch = false;
     std::map<NodeId, wire::Suspicion::Sign> accusers;  ///< Those who lost messages in `era`.
     std::uint64_t era = 0;
   };

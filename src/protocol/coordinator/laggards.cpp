@@ -20,7 +20,11 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     if (!is_current || !seeding.ready()) unready.push_back(node);
     if (!is_current || !seeding.seeded()) continue;
     auto& follower = progress.followers.try_emplace(node, Follower{now, now}).first->second;
-    if (seeding.ready() || seeding.behind_s() < follower.behind_s - 0.5) follower.gained_at = now;
+    // How far behind it is becomes clear only once its shadows have been timed.
+    const bool is_early = now < follower.seeded_at + 2 * office_.order().step_s();
+    if (is_early || seeding.ready() || seeding.behind_s() < follower.behind_s - 0.5) {
+      follower.gained_at = now;
+    }
     if (follower.gained_at == now)
       follower.behind_s = seeding.ready() ? kNever : seeding.behind_s();
     if (auto slow = seeding.ready() ? std::nullopt : review_seeded(resize, node, follower))
@@ -46,8 +50,10 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
 /// The longest superstep that a newcomer may have, and not be slower than the plan took it to be.
 Seconds Laggards::allowance(const wire::Resize& resize) const {
   const auto& order = office_.order();
-  const bool is_paced = order.pace_s() > 0 && resize.step_s() > 0;
-  return 1.05 * std::max(resize.step_s(), is_paced ? 0 : order.step_s()) + 0.2;
+  // The superstep as measured would include the pace.
+  const Seconds usual =
+      resize.step_s() > 0 ? std::max(resize.step_s(), survey_.busiest_s()) : order.step_s();
+  return 1.05 * usual + 0.2;
 }
 
 Seconds Laggards::pace_for(const wire::Resize& resize) {
@@ -81,6 +87,7 @@ std::optional<std::string> Laggards::review_seeded(const wire::Resize& resize, N
       is_too_slow ? follower.seeded_at + step_s : follower.gained_at + 8 * step_s + 16;
   if (!can_tell || office_.context.job_time() < due) return std::nullopt;
   const double factor = is_too_slow ? 1.15 * load_s / allowance(resize) : 1.5;
+  slow_at_[node] = office_.context.now();
   constexpr double kUseless = 0.3;
   if (is_newcomer && survey_.handicap(node, factor) < kUseless) try_again_later(node);
   return fmt::format("node {} cannot keep up with its share",
@@ -100,6 +107,12 @@ void Laggards::set_aside(NodeId node, Seconds first_time) {
   aside.times = std::min(aside.times + 1, kMaxDoublings);
 }
 
+bool Laggards::is_on_trial(NodeId node) const {
+  const auto found = slow_at_.find(node);
+  return found != slow_at_.end() &&
+         office_.context.now() < found->second + 2 * office_.order().step_s();
+}
+
 bool Laggards::is_set_aside(NodeId node) const {
   const auto found = aside_.find(node);
   return found != aside_.end() && office_.context.now() < found->second.until;
@@ -110,6 +123,7 @@ void Laggards::forget_old() {
     const auto& resizes = office_.draft().resizes();
     return std::ranges::find(resizes, entry.first, &wire::Resize::id) == resizes.end();
   });
+  std::erase_if(slow_at_, [&](const auto& entry) { return !is_on_trial(entry.first); });
   std::erase_if(aside_, [&](const auto& entry) {
     return office_.context.view().member(entry.first) == nullptr;
   });

@@ -29,6 +29,9 @@ class Laggards {
   void set_aside(NodeId node, Seconds first_time);
   bool is_set_aside(NodeId node) const;
 
+  /// It has just been found slow, so what it measured before then cannot be trusted.
+  bool is_on_trial(NodeId node) const;
+
   void forget_old();
 
  private:
@@ -55,6 +58,7 @@ class Laggards {
   Survey& survey_;
   std::map<std::uint64_t, Progress> progress_;
   std::map<NodeId, Aside> aside_;
+  std::map<NodeId, Seconds> slow_at_;
 };
 
 }  // namespace bellows::protocol

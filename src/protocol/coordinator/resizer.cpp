@@ -129,7 +129,8 @@ void Resizer::commit_if_ready() {
   for (const auto& resize : office_.context.record().resizes()) {
     const bool is_ready = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
       const auto& seeding = office_.report_of(node).seeding();
-      return seeding.resize() == resize.id() && seeding.ready() && office_.has_just_reported(node);
+      return seeding.resize() == resize.id() && seeding.ready() &&
+             office_.has_just_reported(node) && !laggards_.is_on_trial(node);
     });
     if (!is_ready) continue;
     if (!resize.wave()) return commit(resize.id(), resize.target());

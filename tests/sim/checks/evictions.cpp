@@ -34,6 +34,10 @@ class EvictionCheck : public Watcher {
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    // Not all have a departure: a ledger that went back may have forgotten them.
+    for (const wire::Member& member : before.members()) {
+      if (cluster_.member(member.info().id()) == nullptr) evicted_.insert(member.info().id());
+    }
     for (const wire::Departure& departure : written.departures()) evicted_.insert(departure.id());
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) return;
     int healthy_lead = 0;

@@ -21,6 +21,9 @@ class StallCheck : public Watcher {
 
   void on_fault(const Fault& fault) override {
     const Machine* machine = fault.machines[0];
+    if (fault.kind == FaultKind::kCrawl) {
+      crawled_until_[machine] = std::max(crawled_until_[machine], cluster_.now() + fault.lasts);
+    }
     Span& span = struck_[machine];
     span = {cluster_.now(), std::max(span.until, cluster_.now() + fault.lasts)};
   }
@@ -35,7 +38,9 @@ class StallCheck : public Watcher {
     for (const wire::Resize& resize : written.resizes()) {
       // Leavers' tiles have to go somewhere, and a node that crawls looks like one that is slow.
       const auto crawls = [&](NodeId node) {
-        return cluster_.process(node).machine().slowdown > 1;
+        const Process& process = cluster_.process(node);
+        const auto crawl = crawled_until_.find(&process.machine());
+        return crawl != crawled_until_.end() && crawl->second > process.started_at();
       };
       if (!resize.wave() && std::ranges::any_of(resize.nodes(), crawls)) excused_ = true;
     }
@@ -119,6 +124,7 @@ class StallCheck : public Watcher {
   bool excused_;
   bool resuming_ = false;
   std::map<const Machine*, Span> struck_;
+  std::map<const Machine*, Seconds> crawled_until_;
   std::map<std::uint64_t, Seconds> times_;  ///< By layout.
   std::map<NodeId, Seconds> deadlines_;
   std::uint64_t last_layout_ = 0;
