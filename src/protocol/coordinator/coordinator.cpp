@@ -70,7 +70,10 @@ void Coordinator::take_office() {
   stage_ = Stage::kInOffice;
   const auto& history = office_.chronicle.inherited();
   office_.scribe.reconcile(history);
-  if (inherits_order_) return;
+  if (inherits_order_) {
+    office_.saved_step = std::max(office_.saved_step, history.saved.value_or(0));
+    return;
+  }
   office_.saved_step = history.saved.value_or(history.last_step ? 0 : office_.saved_step);
   auto& order = office_.edit_order();
   order.set_checkpoint_step(std::max(order.checkpoint_step(), history.checkpoint));

@@ -151,6 +151,10 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
     std::optional<wire::Layout>& layout = planned.value.value();
     if (!layout) return cannot_fit();
     layout->set_number(office_.next_layout_number());
+    // Clients are about to see this number, so the history must vouch for it.
+    auto event = office_.chronicle.event("restoring");
+    event.set_layout(layout->number());
+    office_.scribe.announce(std::move(event));
     *office_.scribe.edit().mutable_layout() = std::move(*layout);
     *office_.scribe.edit().mutable_restore() = restore;
     if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();

@@ -46,7 +46,9 @@ Seconds Shadows::expected_stall() const {
       std::max(context_.order().step_s(), holds_barrier_ ? each_step.seconds() : 0);
   const Seconds step_s = std::max(usual, context_.order().pace_s());
   const Seconds elapsed = std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
-  const Seconds late = std::max(0.0, elapsed + backlog.seconds() - step_s);
+  // A kernel that overruns is the first sign that this node has begun to crawl.
+  const Seconds late =
+      std::max(0.0, elapsed + backlog.seconds() - step_s) + 10 * replicas_.overrun();
   // After a wave, time that the newcomer has to spare makes up for some of it.
   const Seconds spare = step_s - each_step.seconds();
   return purpose_ == wire::GROW && context_.order().pace_s() == 0 ? late - spare : late;

@@ -100,6 +100,10 @@ bool Replicas::has_free_thread() const {
          (running_ < kMaxAhead * threads && running_cost_ < kAhead * static_cast<double>(threads));
 }
 
+Seconds Replicas::overrun() const {
+  return overdue_at_.empty() ? 0 : std::max(0.0, context_.now() - *overdue_at_.begin());
+}
+
 void Replicas::advance() {
   while (!runnable_.empty() && has_free_thread()) {
     auto& slot = slots_.at(runnable_.begin()->second);
@@ -116,13 +120,16 @@ void Replicas::compute(Slot& slot, const Turn& turn) {
   slot.lent = true;
   ++running_;
   running_cost_ += expected;
+  const auto due =
+      overdue_at_.insert(slot.replica.samples > 0 ? context_.now() + 3 * expected + 0.2 : kNever);
 
   auto work = [tile = slot.tile, turn, faces = inbox_.take(id, slot.replica.step)]() mutable {
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
     auto partial = tile->compute(turn.cursor->phase(), turn.cursor->globals());
     return Computed{turn, std::move(partial), tile->faces(), turn.hashed ? tile->hash() : 0};
   };
-  auto done = [this, id, tile = slot.tile, turn, expected](Result<Computed> result) {
+  auto done = [this, id, tile = slot.tile, turn, expected, due](Result<Computed> result) {
+    overdue_at_.erase(due);
     --running_;
     running_cost_ -= expected;
     auto* returned = slot_of(id, tile);

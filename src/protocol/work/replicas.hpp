@@ -82,6 +82,8 @@ class Replicas {
   void reconsider_all();
 
   void advance();
+  /// By how much the longest-running kernel has exceeded all that its tile's past would explain.
+  Seconds overrun() const;
   bool has_work() const { return running_ > 0 || !runnable_.empty(); }
 
  private:
@@ -110,6 +112,7 @@ class Replicas {
   std::set<Place> runnable_;
   std::size_t running_ = 0;
   Seconds running_cost_ = 0;
+  std::multiset<Seconds> overdue_at_;  ///< For each kernel that is running.
 };
 
 }  // namespace bellows::protocol

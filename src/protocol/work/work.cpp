@@ -205,13 +205,13 @@ std::optional<Turn> Work::turn(const Replica& replica) const {
     return Turn{cursor, rank(Precedence::kOwned, tile), true};
   }
   if (!shadows_.contains(tile)) return std::nullopt;
-  if (is_long && shadows_.is_checked(tile) && !replayed_.contains(tile))
-    return Turn{cursor, long_rank, false, true};
+  const bool may_go_first = shadows_.is_checked(tile) && !replayed_.contains(tile);
+  if (is_long && may_go_first) return Turn{cursor, long_rank, false, true};
   // One that the current superstep is waiting for comes before all else.
   const bool is_owed = layout_ && owner_of(*layout_, tile) == context_.self();
   // So does the rest of the last superstep, or threads would run dry while its faces are awaited.
-  const bool is_left_over = shadows_.is_checked(tile) && replica.step + 1 == cursor_step_ &&
-                            context_.config().info.threads() > 1;
+  const bool is_left_over =
+      may_go_first && replica.step + 1 == cursor_step_ && context_.config().info.threads() > 1;
   const auto precedence = is_owed || is_left_over     ? Precedence::kOwed
                           : shadows_.is_checked(tile) ? Precedence::kChecked
                                                       : Precedence::kUnchecked;
@@ -224,7 +224,11 @@ void Work::computed(const Replica& replica, Computed computed) {
     if (computed.turn.hashed) feeds_.forward_hash(replica.id, replica.step, computed.hash);
   } else {
     shadows_.replayed(replica, computed.hash);
-    if (context_.now() - computed.took > share_.began_at() - 0.05) replayed_.insert(replica.id);
+    // The end of a kernel that began in the last superstep need not count, if it is short.
+    constexpr Seconds kShort = 1.5;
+    if (context_.now() - share_.began_at() > std::min(0.9 * computed.took, kShort)) {
+      replayed_.insert(replica.id);
+    }
   }
   saves_.pin_if_wanted(replica);
   route(computed.faces, computed.turn.as_owner);

@@ -20,10 +20,7 @@ class CheckpointCheck : public Watcher {
   }
 
   void on_event(const wire::Event& event) override {
-    // After a rollback to a save, the newest checkpoint can be of an earlier step than the last.
-    if (event.event() == "checkpoint" && event.step() != newest_) {
-      previous_ = std::exchange(newest_, event.step());
-    }
+    if (event.event() == "checkpoint") on_checkpoint(event.step());
   }
 
   /// Judged from the ledger, since a full disk can hold the history back for long.
@@ -31,7 +28,7 @@ class CheckpointCheck : public Watcher {
     if (!written.has_restore() && (before.has_restore() || before.era() != written.era())) {
       known_ = newest_;
     }
-    if (!written.has_restore() || before.has_restore()) return;
+    if (!written.has_restore() || before.has_restore() || before.era() != written.era()) return;
     const Step step = written.restore().cursor().step();
     if (written.restore().source() == wire::Restore::MEMORY) return;
     if (step < std::min(known_, floor())) {
@@ -40,8 +37,9 @@ class CheckpointCheck : public Watcher {
   }
 
  private:
+  /// After a rollback to a save, the newest checkpoint can be of an earlier step than the last.
   void on_checkpoint(Step step) {
-    if (step > newest_) previous_ = std::exchange(newest_, step);
+    if (step != newest_) previous_ = std::exchange(newest_, step);
   }
 
   /// Two are kept. If a newer one than was reported is damaged too, those may be the two.

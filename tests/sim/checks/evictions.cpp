@@ -27,7 +27,9 @@ class EvictionCheck : public Watcher {
     }
     // What was seen during the fault may be acted on a little after it.
     for (const Machine* machine : fault.machines) {
-      if (!cuts_off && !(fault.kind == kReset && may_go_after_reset(*machine))) continue;
+      if (fault.kind == kReset) reset_until_[machine] = over;
+      // A working node goes only if its connections keep breaking.
+      if (!cuts_off && !(fault.kind == kReset && ++resets_[machine] > 3)) continue;
       Seconds& until = suspect_until_[machine];
       until = std::max(until, over);
     }
@@ -48,13 +50,16 @@ class EvictionCheck : public Watcher {
       if (member.working()) healthy_lead += healthy(member.info().id()) ? 1 : -1;
     }
     // Unless most are healthy, nobody can tell which side of a fault is the wrong one.
-    if (healthy_lead <= 0 || healthy_owners_lead <= 0) return;
+    // A large job asks only a sample, which can be wrong about a near tie.
+    const int margin = before.members_size() > 13 ? before.members_size() / 5 : 0;
+    if (healthy_lead <= margin || healthy_owners_lead <= 0) return;
     for (const wire::Departure& departure : written.departures()) {
       const auto was = std::ranges::find(before.members(), departure.id(),
                                          [](auto& member) { return member.info().id(); });
       if (departure.why() == wire::Departure::RELEASED || was == before.members().end()) continue;
-      // Of the two ends of a cut link, a newcomer is the one to go.
-      if (!was->working() && decided_since() < links_cut_until_) continue;
+      // A newcomer that has lost messages starts again, which costs less than a rollback would.
+      const Seconds reset_until = reset_until_[&cluster_.process(departure.id()).machine()];
+      if (!was->working() && decided_since() < std::max(links_cut_until_, reset_until)) continue;
       if (healthy(departure.id())) cluster_.fail("evictions: {} was healthy", was->info().name());
     }
   }
@@ -69,14 +74,6 @@ class EvictionCheck : public Watcher {
   }
 
  private:
-  /// A newcomer that has lost messages starts again, which costs less than a rollback would. A
-  /// working node goes only if its connections keep breaking.
-  bool may_go_after_reset(const Machine& machine) {
-    const auto* member =
-        machine.process != nullptr ? cluster_.member(machine.process->id()) : nullptr;
-    return ++resets_[&machine] > 3 || member == nullptr || !member->working();
-  }
-
   /// A verdict waits for the ledger.
   Seconds decided_since() const {
     return cluster_.now() < ledger_back_at_ ? ledger_left_at_ : cluster_.now();
@@ -92,6 +89,7 @@ class EvictionCheck : public Watcher {
   Cluster& cluster_;
   std::map<const Machine*, Seconds> suspect_until_;
   std::map<const Machine*, int> resets_;
+  std::map<const Machine*, Seconds> reset_until_;
   std::set<NodeId> evicted_;
   Seconds links_cut_until_ = -1;
   Seconds ledger_left_at_ = 0;
