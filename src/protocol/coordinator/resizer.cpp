@@ -65,6 +65,8 @@ bool Resizer::has_stood_long() const {
 }
 
 bool Resizer::wants_job_stopped() const {
+  // A plan that has gone wrong may have to wait for the switch before it can be replaced.
+  if (fault_ && !office_.has_switched() && office_.do_all_know_the_layouts()) return false;
   return office_.context.settings().move_by() == wire::MOVE_BY_STOPPING &&
          (waits_for_boundary_ || busy_ || !office_.draft().resizes().empty() ||
           !office_.context.record().resizes().empty() ||

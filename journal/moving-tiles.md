@@ -1,0 +1,83 @@
+# Four ways to move tiles
+
+A stencil rewrites all its state in every superstep, so a copy made ahead of time is stale at once.
+Shadow replay is one answer. To know that it is worth its complexity, three others were built on the
+same planner, bulk lane, saves and recovery. `--move-by` picks one. All four give the same digest.
+
+## The designs
+
+**Shadows** (shipped). The future owner pulls each tile while the old layout runs, and computes along.
+One swap commits, and the switch moves nothing.
+
+**Stopping.** The job stands at a boundary, the tiles cross, and it goes on as soon as they are in.
+Nothing is replayed. The copy is not paced, as there are no halos to protect. The second copies are
+made afterwards, in the background.
+
+**Storm.** Shadows, with every tile of the resize pulled at once and no window. Saves at rest are paced
+as usual.
+
+**Handover**, the main rival. The plan is the same, but it is committed in slices, one for each
+superstep. The new owner fetches a tile after the switch, ahead of all other traffic, and computes it
+on arrival. A slice is the largest whose transfer, at the measured link rate, hides behind the compute
+of the superstep in which it crosses. It is `coordinator/slices.cpp` and `work/arrivals.cpp`: about 230
+lines, against about 780 for shadows, their readiness and laggards.
+
+## What each costs
+
+| | Shadows | Stopping | Storm | Handover |
+|---|---|---|---|---|
+| Layouts committed for a resize | 1 | 1 | 1 | 1 a superstep; 3 in the runs below |
+| Abort leaves | the old layout | the old layout | the old layout | whatever the last slice left |
+| A newcomer that dies in mid-move | costs nothing | lengthens the stop | costs nothing | rolls the job back |
+| A newcomer that crawls | is set aside | holds the job | is set aside | holds up every superstep |
+| A wrong guess of the link rate | does not matter | does not matter | does not matter | is a stall, or a slow resize |
+| An impure kernel or a bad node | is caught by the hash | goes unseen | is caught by the hash | goes unseen |
+| Compute done twice | from seed to switch | none | from seed to switch | none |
+| Tiles that are live twice | all that move, until the switch | the same | the same | one slice, for one superstep |
+| Other memory | faces logged for shadows | a few packed tiles | faces, and every moving tile packed, at both ends | a few packed tiles |
+
+Handover saves less memory than that suggests. A shadow takes the room that its tile will need anyway,
+so no node's peak falls; only the old owners are relieved sooner. In the deep shrink below, a survivor's
+peak was 1,170 MiB with shadows or stopping, 1,163 with handover, and 1,220 with the storm, which is all
+that `--memory` allowed.
+
+Each slice is a whole layout, so observers see no mixed one. But the promise is that a *resize* commits
+completely or aborts to the old layout, and handover cannot keep it. Nor can it keep a bad newcomer from
+costing a rollback, because the first test of a newcomer is to depend on it.
+
+## At a quarter of the size
+
+The testbed, 64 MiB a node at 72 Mbit/s, BBR, one run each, on a machine that was busy with other work.
+
+| | Shadows | Stopping | Storm | Handover |
+|---|---|---|---|---|
+| 16 to 32: stall, s | 0.07 | 2.65 | 0.24 | 0.06 |
+| strict stall, s | 0.07 | 2.65 | 0.24 | 0.26 |
+| all in full use after, s | 7.4 | 7.3 | 7.6 | 9.1 |
+| node-seconds lost | 122 | 187 | 129 | **94** |
+| 16 to 4: stall, s | 0.47 | 24.3 | 3.3 | 0.0 |
+| strict stall, s | 12.2 | 24.3 | 15.6 | 6.4 |
+| released after, s | 68 | 62 | 85 | 68 |
+| node-seconds lost | 714 | 755 | 1,050 | 726 |
+| packets dropped | 1,072 | 7,691 | 34,097 | 308 |
+
+Handover's strict stall is judged by the count of nodes, as if its uneven layouts were even ones.
+
+So on a calm day handover is as good, and in a grow it loses less: newcomers do useful work one
+superstep sooner. Shadows are shipped for the first table, not the second. In the simulator
+(`bellows-story`), with 53 nodes arriving at 64 over 90 s, the stall was 0.17 s with shadows, 1.8 s with
+handover, and 8.9 s with stopping.
+
+The storm needs a shared queue. In a doubling on a flat network each newcomer pulls from about one
+node, and little happens. With CUBIC behind 4:1 uplinks the same grow stalled 3.6 s, against 0.06 s with
+pacing. The simulator gives 12 s for 50 back from 64. No run stretched a superstep tenfold.
+
+## What was unfair at first
+
+- Stopping used the paced lane, and stalled a grow for 7.0 s on an overloaded machine. It is now unpaced.
+- Stopping let each new arrival join the stop under way, so a trickle kept the job standing for 90 s.
+  Those who come after the first 1.5 s now wait for the next stop.
+- The storm also unpaced the saves at rest, which disturbed the baseline that its stall is measured from.
+- Handover let a save begin between two slices. Its traffic delayed tiles that the superstep was waiting
+  for: a stall of 3.3 s in the simulator, and 219 node-seconds lost on the testbed. A save now waits, for
+  up to 8 supersteps. One that is already under way still competes.
