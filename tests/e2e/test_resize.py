@@ -6,7 +6,7 @@ import signal
 import threading
 
 import pytest
-from harness import BALLAST, GAUNTLET, Workload
+from harness import BALLAST, GAUNTLET, Workload, wait_until
 
 HEAVY = Workload("ballast --size 512 --steps {steps}")
 
@@ -39,10 +39,31 @@ def test_supersteps_end_while_tiles_are_in_flight(job, direction):
     assert len(in_flight) >= 3
     assert all(event["layout"] < commit["layout"] for event in in_flight)
     assert sum(event["seed_bytes"] for event in in_flight) >= begin["bytes"] / 2
-    # A superstep reports what was sent since the one before, so the one that spans the commit may
-    # still count bytes from before it. Every later one, up to and past the switch, must count none.
-    assert max(event["step"] for event in in_flight) <= commit["step"] + 1
+    # A node reports what it sent as it ends its own share of a superstep. It may end the one that
+    # spans the commit, and then send its last seeds while it waits for the others. So the next may
+    # count bytes from before the commit too. Later ones count none, and nothing crosses twice.
+    assert max(event["step"] for event in in_flight) <= commit["step"] + 2
+    assert sum(event["seed_bytes"] for event in in_flight) <= begin["bytes"]
     assert not any(event.get("save_bytes") for event in steps if event["t"] > commit["t"])
+
+
+def test_no_tile_crosses_between_the_commit_and_the_switch(job, gate):
+    """The gate holds the commit back until all seeds are counted, so that no count is in doubt."""
+    job.run(3, BALLAST.command(pace=0.3), save_every=0, no_balancing=True)
+    job.events.wait("step")
+    job.node("newcomer", env={"BALLAST_GATE": gate})
+    planned = job.events.wait("resize_begin")["bytes"]
+
+    def seeded():
+        return sum(event["seed_bytes"] for event in job.events.all("step"))
+
+    wait_until(lambda: seeded() == planned, "the seeds to cross")
+    assert not job.events.all("resize_commit")
+    gate.unlink()
+    switch = job.events.wait("step", layout=job.events.wait("resize_commit")["layout"])
+    job.events.wait("step", step=switch["step"] + 5)
+    assert seeded() == planned
+    assert not any(event["save_bytes"] for event in job.events.all("step"))
 
 
 def observe_layouts(job, stop):
