@@ -83,18 +83,18 @@ Summary summarise(Disk& job) {
   return tip ? tip->summary : Summary{};
 }
 
-std::set<std::uint64_t> open_resizes(Disk& job) {
-  std::set<std::uint64_t> open;
+LooseEnds loose_ends(Disk& job) {
+  LooseEnds ends;
   HistoryReader(job).read_new([&](std::string_view line) {
-    const auto event = line.find("resize_") == line.npos ? std::nullopt : parse_event(line);
-    if (!event || !event->has_resize()) return;
-    if (event->event() == "resize_begin") {
-      open.insert(event->resize());
-    } else {
-      open.erase(event->resize());
-    }
+    const auto event = line.find("\"version\"") == line.npos ? std::nullopt : parse_event(line);
+    if (!event) return;
+    const auto& name = event->event();
+    if (name == "resize_begin") ends.resizes.insert(event->resize());
+    if (name == "resize_commit" || name == "resize_abort") ends.resizes.erase(event->resize());
+    if (name == "joined") ends.nodes.insert(event->node());
+    if (name == "released" || name == "lost") ends.nodes.erase(event->node());
   });
-  return open;
+  return ends;
 }
 
 std::vector<std::uint64_t> list_layouts(Disk& job) {

@@ -39,8 +39,12 @@ class HistoryReader {
 /// Of all that a reader would give now. It reads only the history's end.
 Summary summarise(Disk& job);
 
-/// The resizes that have begun and not ended. It reads the whole history.
-std::set<std::uint64_t> open_resizes(Disk& job);
+/// What has begun and not ended, by the history's account.
+struct LooseEnds {
+  std::set<std::uint64_t> resizes;
+  std::set<std::string> nodes;
+};
+LooseEnds loose_ends(Disk& job);
 
 /// The numbers of the layouts that were kept, ascending.
 std::vector<std::uint64_t> list_layouts(Disk& job);

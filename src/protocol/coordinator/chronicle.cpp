@@ -105,16 +105,16 @@ void Chronicle::open() {
   busy_ = true;
   const store::Head head{term_, {context_.self(), context_.config().info.address()}};
   // A full disk can still be read.
-  const auto past = std::make_shared<std::pair<store::Summary, std::set<std::uint64_t>>>();
+  const auto past = std::make_shared<std::pair<store::Summary, store::LooseEnds>>();
   const auto work = [head, past, version = first_version_, disk = context_.config().job_disk] {
     past->first = store::summarise(*disk);
-    if (past->first.version >= version) past->second = store::open_resizes(*disk);
+    if (past->first.version >= version) past->second = store::loose_ends(*disk);
     return std::shared_ptr(store::open_history(disk, head));
   };
   tasks_.run(Pool::kHistory, "open history", {}, work, [this, past](auto writer) {
     busy_ = false;
     tried_ = true;
-    std::tie(inherited_, forgotten_resizes_) = *past;
+    std::tie(inherited_, loose_ends_) = *past;
     if (!writer.value) return failed(writer.error);
     writer_ = std::move(*writer.value);
     deposed_ = writer_ == nullptr;

@@ -10,6 +10,7 @@
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
 #include "store/history.hpp"
+#include "store/history_reader.hpp"
 
 namespace bellows::protocol {
 
@@ -45,8 +46,8 @@ class Chronicle {
   bool is_deposed() const { return deposed_; }
   /// What earlier coordinators logged; nothing if their files could not be read.
   const store::Summary& inherited() const { return inherited_; }
-  /// If the history has gone further than the record, the resizes that it leaves open.
-  const std::set<std::uint64_t>& forgotten_resizes() const { return forgotten_resizes_; }
+  /// If the history has gone further than the record, what it leaves open.
+  const store::LooseEnds& loose_ends() const { return loose_ends_; }
 
  private:
   struct Waiter {
@@ -68,7 +69,7 @@ class Chronicle {
   Tasks tasks_;
   std::shared_ptr<store::HistoryWriter> writer_;
   store::Summary inherited_;
-  std::set<std::uint64_t> forgotten_resizes_;
+  store::LooseEnds loose_ends_;
   std::optional<Step> last_step_;
   std::vector<wire::Event> bequeathed_;
   std::vector<wire::Event> pending_;

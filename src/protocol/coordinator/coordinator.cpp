@@ -201,6 +201,7 @@ void Coordinator::step() {
     } else if (!is_restoring) {
       stepper_.end_step();
       survey_.step_ended(office_.total->step());
+      resizer_.step_ended(office_.total->step());
     }
     office_.needs_review = true;
   }

@@ -94,7 +94,9 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
 void Desk::answer_status(const wire::Peer& from, const wire::Request& request) {
   const auto& view = office_.context.view();
   const bool with_layout = request.status().with_layout();
-  if (with_layout && !has_whole_layout(view)) return ask_to_retry(office_.context, from, request);
+  const bool is_outdated = view.record().layout().number() < office_.chronicle.inherited().layout;
+  if (with_layout && (is_outdated || !has_whole_layout(view)))
+    return ask_to_retry(office_.context, from, request);
   wire::Reply answer;
   *answer.mutable_status() = describe_job(office_, parts_.survey, view, with_layout);
   reply(from, request.id(), std::move(answer));

@@ -27,6 +27,10 @@ void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
   const bool is_urgent = has_waited && !is_self && find_member(draft, node)->working();
   auto& open_case = open(is_self ? accuser : node,
                          is_urgent ? kProbePatience : office_.context.failure_timeout());
+  if (sign == wire::Suspicion::QUIET) {
+    silences_.push_back({accuser, node, office_.context.now()});
+    if (silences_.size() > kMaxRemembered) silences_.pop_front();
+  }
   if (sign == wire::Suspicion::QUIET || suspicion.era() != draft.era()) return;
   open_case.accusers[is_self ? node : accuser] = sign;
   open_case.era = draft.era();
@@ -180,11 +184,17 @@ NodeId Detector::choose_end(const Link& link) const {
       if (past.at < link.at - 10 * office_.context.failure_timeout()) continue;
       if (past.a == node || past.b == node) others.insert(past.a == node ? past.b : past.a);
     }
+    // A node that was paused or cut off has more witnesses than the one link.
+    auto witnesses = others;
+    for (const auto& silence : silences_) {
+      const bool is_recent = silence.at > link.at - 2 * office_.context.failure_timeout();
+      if (is_recent && silence.b == node) witnesses.insert(silence.a);
+    }
     const auto& member = *find_member(office_.draft(), node);
     // The younger goes, so that a node which rejoins does not push out its old partner.
     const bool was_cut_off = std::ranges::count(cut_off_names_, member.info().name()) > 0;
-    return std::tuple(node != office_.context.self(), !member.working(), was_cut_off, others.size(),
-                      member.joined_at(), node);
+    return std::tuple(node != office_.context.self(), witnesses.size() > 1, !member.working(),
+                      was_cut_off, others.size(), member.joined_at(), node);
   };
   return blame(link.a) > blame(link.b) ? link.a : link.b;
 }

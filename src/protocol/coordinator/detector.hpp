@@ -67,6 +67,7 @@ class Detector {
   std::map<NodeId, Case> cases_;
   std::vector<Link> bad_links_;  ///< Between nodes that both answer, and not yet dealt with.
   std::deque<Link> past_links_;
+  std::deque<Link> silences_;  ///< `a` has missed the heartbeats of `b`.
   std::deque<std::string> cut_off_names_;
 };
 

@@ -115,8 +115,8 @@ bool Recovery::enlist_everyone() {
   return true;
 }
 
-/// The last save if every tile still has a copy of it; failing that, any that is complete and whose
-/// output is in the history.
+/// The last save, if every tile still has a copy of it. An older one that happens to be complete
+/// will not do: a checkpoint may be newer, and leavers are not held for its sake.
 std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) const {
   std::map<Step, Save> saves;
   std::set<Step> has_cursor;
@@ -132,12 +132,9 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
       for (const TileId tile : listed.tiles()) save.holders.at(tile).push_back(node);
     }
   }
-  for (auto next = saves.rbegin(); next != saves.rend(); ++next) {
-    const auto& [step, save] = *next;
-    if (step > last || !has_cursor.contains(step)) continue;
-    if (std::ranges::none_of(save.holders, [](const auto& some) { return some.empty(); }))
-      return save;
-  }
+  const auto is_lost = [](const auto& holders) { return holders.empty(); };
+  if (has_cursor.contains(last) && std::ranges::none_of(saves[last].holders, is_lost))
+    return saves[last];
   return std::nullopt;
 }
 

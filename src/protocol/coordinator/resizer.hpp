@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/coordinator/brake.hpp"
 #include "protocol/coordinator/laggards.hpp"
 #include "protocol/coordinator/office.hpp"
 #include "protocol/coordinator/proposal.hpp"
@@ -24,6 +25,8 @@ class Resizer {
 
   /// An era has begun, so earlier plans are void.
   void recovered(bool is_uneven);
+
+  void step_ended(const wire::StepTally& tally) { brake_.step_ended(tally.traffic()); }
 
   void review();
 
@@ -76,6 +79,7 @@ class Resizer {
   Survey& survey_;
   Laggards laggards_;
   Turns turns_{office_, survey_};
+  Brake brake_{office_};
   Tasks tasks_;
   bool busy_ = false;  ///< The planner is.
   bool waits_for_boundary_ = false;

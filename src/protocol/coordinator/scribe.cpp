@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "protocol/coordinator/roster.hpp"
 #include "wire/record_codec.hpp"
@@ -58,7 +59,16 @@ void Scribe::reconcile(const store::Summary& history) {
   record.set_last_number(std::max(record.last_number(), history.layout) + kLeap);
   record.set_last_resize(std::max(record.last_resize(), history.resize) + kLeap);
   record.clear_resizes();
-  for (const auto resize : chronicle_.forgotten_resizes()) {
+  std::vector<NodeId> long_gone;
+  for (const auto& member : record.members()) {
+    const auto& info = member.info();
+    // One that asked to join a moment ago is not in the history yet.
+    const bool is_old = find_member(written_, info.id()) != nullptr && info.id() != context_.self();
+    if (is_old && !chronicle_.loose_ends().nodes.contains(info.name()))
+      long_gone.push_back(info.id());
+  }
+  for (const NodeId node : long_gone) remove_member(record, node, wire::Departure::LOST);
+  for (const auto resize : chronicle_.loose_ends().resizes) {
     auto event = chronicle_.event("resize_abort");
     event.set_resize(resize);
     event.set_why("the ledger has forgotten it");

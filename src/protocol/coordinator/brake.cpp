@@ -1,0 +1,52 @@
+#include "protocol/coordinator/brake.hpp"
+
+#include <algorithm>
+
+namespace bellows::protocol {
+namespace {
+
+constexpr Seconds kLookInterval = 2;
+
+/// So that the brake alone never stalls a superstep by as much as is promised.
+constexpr Seconds kLongestPace = 1.5;
+
+/// The second copies take as long as the seeds, and a loss may make us start again.
+constexpr double kShareOfTimeLeft = 0.15;
+
+}  // namespace
+
+Seconds Brake::pace() {
+  const auto& resizes = office_.context.record().resizes();
+  // It stays on between one plan and the next, but not beyond the commit.
+  if (office_.order().release_by() == 0 || !office_.has_switched()) pace_ = 0;
+  if (office_.order().release_by() == 0 || resizes.empty() || resizes[0].wave()) return 0;
+
+  std::uint64_t bytes_done = 0;
+  for (const NodeId node : resizes[0].nodes()) {
+    const auto& seeding = office_.report_of(node).seeding();
+    if (seeding.resize() == resizes[0].id()) bytes_done += seeding.bytes_done();
+  }
+  const bool is_new = resize_ != resizes[0].id();
+  if (is_new || office_.context.due(looked_at_ + kLookInterval)) {
+    if (!is_new) look_at(resizes[0], bytes_done);
+    resize_ = resizes[0].id();
+    bytes_done_ = bytes_done;
+    face_bytes_ = 0;
+    looked_at_ = office_.context.now();
+  }
+  return pace_;
+}
+
+void Brake::look_at(const wire::Resize& resize, std::uint64_t bytes_done) {
+  const auto& order = office_.order();
+  const double gained = static_cast<double>(bytes_done) - static_cast<double>(bytes_done_);
+  const double left = static_cast<double>(resize.bytes()) - static_cast<double>(bytes_done);
+  const double rate = gained / (office_.context.now() - looked_at_);
+  const Seconds time_left = order.release_by() - office_.context.job_time();
+  if (left <= 0 || left <= rate * kShareOfTimeLeft * time_left) return;
+  // If the links are full of seeds already, slowing the job would gain nothing.
+  if (face_bytes_ < 0.25 * gained) return;
+  pace_ = std::min(3 * std::max(pace_, order.step_s()), kLongestPace);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/coordinator/office.hpp"
+
+namespace bellows::protocol {
+
+/// Lengthens short supersteps when a drain would otherwise miss its deadline.
+///
+/// Seeds give way to faces. A job that steps as fast as its links allow leaves them nothing, and
+/// following adds more faces with every seed. Only fewer supersteps a second make room.
+class Brake {
+ public:
+  explicit Brake(Office& office) : office_(office) {}
+
+  void step_ended(const wire::Traffic& traffic) {
+    face_bytes_ += static_cast<double>(traffic.halo_bytes() + traffic.follow_bytes());
+  }
+
+  /// The least that a superstep should take for now; usually zero.
+  Seconds pace();
+
+ private:
+  void look_at(const wire::Resize& resize, std::uint64_t bytes_done);
+
+  Office& office_;
+  std::uint64_t resize_ = 0;
+  std::uint64_t bytes_done_ = 0;
+  double face_bytes_ = 0;  ///< Since the last look.
+  Seconds looked_at_ = 0;
+  Seconds pace_ = 0;
+};
+
+}  // namespace bellows::protocol
