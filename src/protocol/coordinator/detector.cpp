@@ -177,6 +177,22 @@ void Detector::judge_links() {
   while (past_links_.size() > kMaxRemembered) past_links_.pop_front();
 }
 
+/// Whether a third, working node has also had to wait for this end: it was paused, or cut off.
+bool Detector::fell_silent(NodeId end, const Link& link) const {
+  const Seconds since = link.at - 2 * office_.context.failure_timeout();
+  const auto is_third = [&](NodeId node) {
+    return node != link.a && node != link.b && office_.context.view().is_working(node);
+  };
+  const auto missed_it = [&](const Link& other) {
+    return other.at > since && other.b == end && is_third(other.a);
+  };
+  const auto timed_out_with_it = [&](const Link& other) {
+    return other.timed_out && (missed_it(other) || missed_it({other.b, other.a, other.at}));
+  };
+  return std::ranges::any_of(silences_, missed_it) ||
+         std::ranges::any_of(past_links_, timed_out_with_it);
+}
+
 NodeId Detector::choose_end(const Link& link) const {
   const auto blame = [&](NodeId node) {
     std::set<NodeId> others;
@@ -184,16 +200,10 @@ NodeId Detector::choose_end(const Link& link) const {
       if (past.at < link.at - 10 * office_.context.failure_timeout()) continue;
       if (past.a == node || past.b == node) others.insert(past.a == node ? past.b : past.a);
     }
-    // A node that was paused or cut off has more witnesses than the one link.
-    auto witnesses = others;
-    for (const auto& silence : silences_) {
-      const bool is_recent = silence.at > link.at - 2 * office_.context.failure_timeout();
-      if (is_recent && silence.b == node) witnesses.insert(silence.a);
-    }
     const auto& member = *find_member(office_.draft(), node);
     // The younger goes, so that a node which rejoins does not push out its old partner.
     const bool was_cut_off = std::ranges::count(cut_off_names_, member.info().name()) > 0;
-    return std::tuple(node != office_.context.self(), witnesses.size() > 1, !member.working(),
+    return std::tuple(node != office_.context.self(), fell_silent(node, link), !member.working(),
                       was_cut_off, others.size(), member.joined_at(), node);
   };
   return blame(link.a) > blame(link.b) ? link.a : link.b;

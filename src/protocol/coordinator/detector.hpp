@@ -56,6 +56,7 @@ class Detector {
   std::vector<NodeId> sample_for(NodeId node);
   void judge_links();
   void cut_off(NodeId node, const std::string& why);
+  bool fell_silent(NodeId end, const Link& link) const;
   NodeId choose_end(const Link& link) const;
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
 

@@ -231,6 +231,7 @@ void Election::claim() {
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);
   record.set_coordinator(context_.self());
+  record.clear_restore();  // The new term opens with a recovery, which chooses afresh.
   if (find_member(record, context_.self()) == nullptr) {
     *record.add_members()->mutable_info() = context_.config().info;
   }
