@@ -14,6 +14,10 @@ constexpr Seconds kLookInterval = 1;
 bool Turns::are_needed(const wire::Resize& wave) const {
   const auto& view = office_.context.view();
   if (office_.context.settings().move_by() != wire::MOVE_BY_SHADOWS) return false;
+  const auto is_elsewhere = [&](const wire::Member& member) {
+    return member.info().rack() != view.record().members(0).info().rack();
+  };
+  if (std::ranges::none_of(view.record().members(), is_elsewhere)) return false;
   std::map<std::string, int> counts;
   for (const NodeId node : wave.nodes()) ++counts[view.member(node)->info().rack()];
   return std::ranges::any_of(counts, [](const auto& entry) {

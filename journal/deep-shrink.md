@@ -1,0 +1,45 @@
+# The deep shrink
+
+Taking 50 nodes of 64 leaves each survivor to receive 229 MiB of seeds and 293 MiB of second copies. Its
+link needs 64 s for that. The figures are single runs from 32 nodes to 7 on the testbed, paced by sleeps.
+
+| Change | Released: first, last | Node-seconds lost |
+|---|---|---|
+| `baseline`, near enough | 75.9 s, 76.0 s | 1,649 |
+| Ask for a face only if its tile was not seeded in time | 72.9 s, 73.4 s | 1,586 |
+| Pace by one-way delay | 69.7 s, 72.5 s | 1,521 |
+| Make the save safe first, and share the link fairly (two runs) | 61.2 s, 74.5 s and 66.2 s, 73.9 s | 1,432 and 1,480 |
+
+## The save is half done for free
+
+While a tile has a shadow, it is on two nodes already. So a save is ordered as soon as the seeds have
+crossed, in mid-superstep, and for the target layout. Only the survivors' own tiles must cross before it is
+*safe*. The keepers then pull the rest from the leavers, in one order, and each leaver goes when its tiles
+have arrived. Waiting for the switch would have left the links idle for up to 18 s.
+
+It did not work at first: all leavers went together at the end. We guessed a fault in the tally, and then in
+the order of pulls. It was unfair sharing between flows, which [pacing.md](pacing.md) describes.
+
+## Following costs a sixth
+
+Forwarded faces were 46 MiB a survivor. Most were for a neighbour that was seeded seconds later. Holding
+them back until the next cursor cut that to 33 MiB. The same trick made dribs worse (in use after 28 s, not
+13 s), since those newcomers have no spare time to catch up in. It is used only where they have.
+
+## After a crash in mid-move
+
+The recovery first moved every second copy off the leavers. That sent 2 GiB over the very links that the
+drain needed, and the leavers went at the deadline, with one copy. Leaving those copies where they are gives
+101 s, with two.
+
+## What stays out of reach
+
+**Strict stall is 14.5 s.** Survivors compute their shadows before the commit, so the superstep grows from
+4 s to 18 s while the old layout is still in force. Letting shadows lag would hide it, but each superstep of
+lag costs 14 s to make up. Handing tiles over a few at a time has no strict stall by definition, and loses
+about as much: see [moving-tiles.md](moving-tiles.md).
+
+**Checkpoint and relaunch loses fewer node-seconds,** given storage of unlimited speed. Its leavers write
+over 50 links at once and go after 12 s, while the job stands still for 48 s. Ours must leave two copies
+behind 14 links. Even with no other cost they would go after 32 s on average, which is more than the
+relaunch loses in all. Only releasing on the strength of a checkpoint could match it.
