@@ -36,3 +36,7 @@ the digest was the reference's. A large job needs what `bellows estimate` says i
 - The first test of a killed core used `scancel --full --signal=KILL`, and passed in 8 s, although extras look for
   their core only every 30 s. Slurm had treated it as a plain cancel, and the job had suspended in good order. The
   test now kills the batch script by its process id, and requires that nothing was suspended. It takes 66 s.
+- The story once released five nodes for an urgent job of three, which waited 43 s. We guessed at staggered releases,
+  and then at nodes in the state COMPLETING; plain Slurm jobs reproduced neither. Repeating the real story did, and
+  `DebugFlags=Backfill` showed backfill reserving n5 to n7 while n3 to n5 were preempted. It happened in 6 of 91
+  preemptions with backfill every 2 s, and in 0 of 57 with `sched/builtin`, which the private cluster now uses.

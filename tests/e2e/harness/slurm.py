@@ -36,7 +36,9 @@ ReturnToService=2
 SelectType=select/cons_tres
 SelectTypeParameters=CR_Core_Memory
 DefMemPerNode={memory}
-SchedulerParameters=sched_interval=2,batch_sched_delay=0,bf_interval=2
+# Backfill may give a node that was just preempted to a waiting extra: see docs/slurm.md.
+SchedulerType=sched/builtin
+SchedulerParameters=sched_interval=2,batch_sched_delay=0
 TopologyPlugin=topology/tree
 PreemptType=preempt/partition_prio
 PreemptMode=CANCEL
