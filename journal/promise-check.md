@@ -43,4 +43,5 @@ Each was corrected from the record, and the limit went into `docs/promises.md`.
   No document promises otherwise.
 - A leaver that was lost exits with 1, rightly, even if the job is suspended within the second.
 - A stall of 2.5 s was an artefact: the unpaced last supersteps had got into the baseline.
+- The recorder's own test lost a race with its job's end, at a load of 370. It now stops its victim first.
 - `converge 200` is 128 MB, not 0.6 MB: its grid has three dimensions. Its first save never crossed.

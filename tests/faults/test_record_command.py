@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from rig.processes import Process
-from rig.programs import BIN, PROGRAMS
+from rig.programs import PROGRAMS
 from rig.recorder import Notes, Recorder
 
 HERE = Path(__file__).parent
@@ -31,9 +31,10 @@ def test_a_kill_that_is_not_in_the_record_is_noticed(tmp_path):
         watcher = Process([*recorder, "watch", job, "--clocks-differ"], tmp_path / "watch.log")
         stack.callback(watcher.kill)
         client.wait_until(record.exists, "the recorder")
-        run = Process([BIN / "bellows", "run", job, "--nodes", 3], tmp_path / "run.log")
+        run = Process(client.line("run", "--nodes", 3, "--threads", 1), tmp_path / "run.log")
         stack.callback(run.kill)
         victim = client.wait_status(lambda status: status["saved_step"], "a save")["nodes"][-1]
+        os.kill(victim["pid"], signal.SIGSTOP)  # Or the job could end while the note is written.
         note("fault", what="kill", nodes=[victim["name"]])
         os.kill(victim["pid"], signal.SIGKILL)
         client.wait_until(lambda: not watcher.running, "the job to finish")
