@@ -47,13 +47,16 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
   return why;
 }
 
+/// What a superstep takes with no waiting for shadows, before or after the resize.
+Seconds Laggards::usual_step(const wire::Resize& resize) const {
+  if (resize.step_s() == 0) return office_.barrier_s;
+  const Seconds planned = std::max(resize.step_s(), survey_.busiest_s());
+  return resize.wave() ? std::min(planned, office_.barrier_s) : planned;
+}
+
 /// The longest superstep that a newcomer may have, and not be slower than the plan took it to be.
 Seconds Laggards::allowance(const wire::Resize& resize) const {
-  const auto& order = office_.order();
-  // The superstep as measured would include the pace.
-  const Seconds usual =
-      resize.step_s() > 0 ? std::max(resize.step_s(), survey_.busiest_s()) : order.step_s();
-  return 1.05 * usual + 0.2;
+  return 1.05 * usual_step(resize) + 0.2;
 }
 
 Seconds Laggards::pace_for(const wire::Resize& resize) {
@@ -71,7 +74,7 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     if (resize.wave() && (!is_overdue || seeding.load_s() > allowed)) continue;
     const bool may_hurry = !resize.wave() && seeding.load_s() <= allowed;
     const Seconds catch_up = may_hurry ? seeding.catch_up_s() : std::min(seeding.catch_up_s(), 1.0);
-    pace = std::max(pace, std::min(seeding.load_s(), allowed) + catch_up);
+    pace = std::max(pace, std::min(seeding.load_s(), usual_step(resize) + 0.3) + catch_up);
   }
   return pace;
 }
@@ -82,7 +85,7 @@ std::optional<std::string> Laggards::review_seeded(const wire::Resize& resize, N
   const Seconds load_s = office_.report_of(node).seeding().load_s();
   const bool is_newcomer = !office_.context.view().is_working(node);
   const bool is_too_slow = is_newcomer && load_s > allowance(resize);
-  const bool can_tell = resize.wave() ? step_s > 0 : resize.step_s() > 0;
+  const bool can_tell = resize.wave() ? office_.barrier_s > 0 : resize.step_s() > 0;
   const Seconds due =
       is_too_slow ? follower.seeded_at + step_s : follower.gained_at + 8 * step_s + 16;
   if (!can_tell || office_.context.job_time() < due) return std::nullopt;

@@ -50,6 +50,7 @@ class Laggards {
     int times = 0;
   };
 
+  Seconds usual_step(const wire::Resize& resize) const;
   Seconds allowance(const wire::Resize& resize) const;
   std::optional<std::string> review_seeded(const wire::Resize& resize, NodeId node,
                                            const Follower& follower);

@@ -44,6 +44,8 @@ class Office {
 
   /// The cursor of a superstep that has ended, while the job is held at that boundary.
   std::optional<wire::Cursor> next_cursor;
+  /// How long the last superstep took to reach the barrier, which may then have kept to a pace.
+  Seconds barrier_s = 0;
   /// The layout before the last switch, until the first superstep after it has ended.
   std::uint64_t layout_handing_over = 0;
 

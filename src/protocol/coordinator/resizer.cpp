@@ -131,7 +131,9 @@ void Resizer::commit_if_ready() {
   for (const auto& resize : office_.context.record().resizes()) {
     const bool is_ready = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
       const auto& seeding = office_.report_of(node).seeding();
-      return seeding.resize() == resize.id() && seeding.ready() &&
+      // A node that wakes from a pause repeats what it said before, until it has caught up on news.
+      const bool is_informed = seeding.as_of() > office_.order().cursor().issued_at() - 1;
+      return seeding.resize() == resize.id() && seeding.ready() && is_informed &&
              office_.has_just_reported(node) && !laggards_.is_on_trial(node);
     });
     if (!is_ready) continue;

@@ -6,7 +6,7 @@
 
 namespace bellows::protocol {
 
-bool Stepper::is_barrier_reached() const {
+bool Stepper::is_barrier_reached() {
   const auto* total = office_.total;
   const auto& record = office_.context.record();
   if (total == nullptr || !total->has_step() || office_.next_cursor || !record.has_restore()) {
@@ -16,11 +16,16 @@ bool Stepper::is_barrier_reached() const {
   const Step awaited =
       order.has_cursor() ? order.cursor().step() + 1 : record.restore().cursor().step();
   if (total->step().step() != awaited) return false;
-  const Seconds early = order.cursor().issued_at() + order.pace_s() - office_.context.job_time();
-  if (order.pace_s() > 0 && !office_.context.due(office_.context.now() + early)) return false;
   // Fewer means that an owner has been lost, and the recovery is on its way.
   BELLOWS_CHECK(total->step().tiles() <= office_.context.tile_count());
-  return total->step().tiles() == office_.context.tile_count();
+  if (total->step().tiles() < office_.context.tile_count()) return false;
+  if (!order.has_cursor()) return true;
+  const Seconds elapsed = office_.context.job_time() - order.cursor().issued_at();
+  if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at()) {
+    office_.barrier_s = elapsed;
+  }
+  return order.pace_s() == 0 ||
+         office_.context.due(office_.context.now() + order.pace_s() - elapsed);
 }
 
 void Stepper::end_step() {

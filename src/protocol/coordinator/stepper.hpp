@@ -13,7 +13,7 @@ class Stepper {
   explicit Stepper(Office& office) : office_(office) {}
 
   /// Whether every tile has done the superstep under way, or has been restored.
-  bool is_barrier_reached() const;
+  bool is_barrier_reached();
 
   /// Runs the program's decision, and leaves the result in Office::next_cursor.
   void end_step();
@@ -25,6 +25,7 @@ class Stepper {
   void log_step(const wire::StepTally& tally, const std::vector<std::string>& output);
 
   Office& office_;
+  Seconds timed_ = 0;  ///< When the last superstep that was timed began.
 };
 
 }  // namespace bellows::protocol

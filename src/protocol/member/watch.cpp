@@ -46,10 +46,11 @@ void Watch::advance() {
     if (timed_out && contacts_.answered_at(node) > suspect.since)
       suspect = {wire::Suspicion::RESET};
     if (!context_.due(suspect.next_accusation)) continue;
-    if (suspect.sign == wire::Suspicion::UNREACHABLE) {
-      contacts_.ping(peer_of(*context_.view().member(node)));
-    }
-    suspect.next_accusation = context_.after(context_.heartbeat_interval());
+    // The coordinator gives a link only so long to show that it works again.
+    const bool is_urgent = suspect.sign == wire::Suspicion::UNREACHABLE;
+    if (is_urgent) contacts_.ping(peer_of(*context_.view().member(node)));
+    suspect.next_accusation =
+        context_.after(is_urgent ? kProbePatience / 3 : context_.heartbeat_interval());
     wire::Suspicion suspicion;
     suspicion.set_node(node);
     suspicion.set_sign(suspect.sign);

@@ -28,7 +28,7 @@ Seconds Shadows::longest_step() const {
     after.add_tiles(cheapest, unmeasured);
   }
   // What this node is giving away is no excuse for a stall, whatever the plan took it to cost.
-  constexpr Seconds kMostOverlap = 0.6;
+  constexpr Seconds kMostOverlap = 0.4;
   return std::min(both.seconds(), std::max(after.seconds(), step_before_) + kMostOverlap) +
          time_to_catch_up();
 }
@@ -99,6 +99,7 @@ void Shadows::report() {
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
   const bool job_waits = context_.settings().move_by() == wire::MOVE_BY_STOPPING;
   seeding.set_seeded(seeded);
+  seeding.set_as_of(latest_.issued_at());
   seeding.set_bytes_per_s(bytes_per_s_);
   seeding.set_ready(seeded && mismatch_.empty() &&
                     (job_waits || (checked && expected_stall() <= tolerance())));
@@ -112,7 +113,8 @@ void Shadows::report() {
   const auto& sent = context_.report().seeding();
   const bool matters = sent.resize() != resize_ || sent.seeded() != seeded ||
                        sent.ready() != seeding.ready() || sent.mismatch() != mismatch_ ||
-                       sent.committed() != seeding.committed();
+                       sent.committed() != seeding.committed() ||
+                       (seeding.ready() && seeding.as_of() > sent.as_of() + 0.5);
   if (!matters && context_.now() < next_progress_) return;
   next_progress_ = context_.now() + 0.5;
   *context_.edit_report().mutable_seeding() = seeding;
