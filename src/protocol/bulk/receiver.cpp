@@ -63,6 +63,13 @@ void Receiver::view_changed() {
   may_start_ = true;
 }
 
+Window& Receiver::window_of(const Transfer& transfer) {
+  const auto purpose = transfer.queued.errand.pull.purpose();
+  // A whole rack saves at once, and at its slowest must still leave room on its uplink.
+  const Window fresh = purpose == wire::SAVE ? Window(0.3) : Window();
+  return windows_.try_emplace({transfer.queued.source(), purpose}, fresh).first->second;
+}
+
 void Receiver::advance() {
   if (std::exchange(may_start_, false) || context_.due(next_start_)) start_pulls();
   for (auto& [id, transfer] : transfers_) grant(id, transfer);
@@ -114,14 +121,15 @@ Seconds Receiver::target_delay(const Transfer& transfer) const {
   return is_oldest ? 1.5 * kTargetDelay : kTargetDelay;
 }
 
-/// The delay that all running flows see, and so is most likely on this node's own link.
+/// The delay that all running flows see, and so is most likely on this node's own link. If it is
+/// not, the new flow must still have some of its target left, or it would never grow.
 Seconds Receiver::common_queue() const {
   Seconds least = kNever;
   for (const auto& [key, window] : windows_) {
     if (!window.is_new() && window.is_in_use(context_.now()))
       least = std::min(least, window.queueing());
   }
-  return least == kNever ? 0 : std::min(least, kTargetDelay);
+  return least == kNever ? 0 : std::min(least, kTargetDelay / 2);
 }
 
 /// While others are under way, one is enough to fill the gaps that they leave.

@@ -70,9 +70,7 @@ class Receiver {
   };
   using Transfers = std::map<std::uint64_t, Transfer>;
 
-  Window& window_of(const Transfer& transfer) {
-    return windows_[{transfer.queued.source(), transfer.queued.errand.pull.purpose()}];
-  }
+  Window& window_of(const Transfer& transfer);
   void start_pulls();
   Seconds target_delay(const Transfer& transfer) const;
   Seconds common_queue() const;

@@ -31,7 +31,7 @@ void Window::arrived(const Arrival& chunk, Seconds target_delay) {
   last_arrival_ = now;
   // A chunk larger than the window is paid for by a rest, which keeps the mean within it.
   resting_until_ = granted_at + (now - granted_at) * static_cast<double>(bytes) / bytes_;
-  resting_until_ = std::min(resting_until_, now + kLongestRest);
+  resting_until_ = std::min(resting_until_, now + longest_rest_);
   // The least of a round is the standing queue. The rest is noise, such as a busy processor.
   round_trip_ = std::min(round_trip_, now - granted_at);
   base_round_trip_ = std::min(base_round_trip_, round_trip_);

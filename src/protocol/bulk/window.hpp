@@ -19,6 +19,9 @@ class Window {
     Seconds now = 0;
   };
 
+  /// `longest_rest` sets the slowest that it will go: one small chunk in that time.
+  explicit Window(Seconds longest_rest = 0.06) : longest_rest_(longest_rest) {}
+
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
   bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }
 
@@ -44,10 +47,9 @@ class Window {
   static constexpr double kMin = kMinChunk / 64;
   static constexpr double kMax = 16 << 20;
   static constexpr Seconds kIdle = 0.05;
-  /// A whole rack's flows, all at their slowest, must leave room on its uplink.
-  static constexpr Seconds kLongestRest = 0.3;
   static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
 
+  Seconds longest_rest_;
   double bytes_ = kInitial;
   std::uint64_t in_flight_ = 0;
   Seconds base_round_trip_ = kUnknown;
