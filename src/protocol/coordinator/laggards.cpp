@@ -74,7 +74,12 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     if (resize.wave() && (!is_overdue || seeding.load_s() > allowed)) continue;
     const bool may_hurry = !resize.wave() && seeding.load_s() <= allowed;
     const Seconds catch_up = may_hurry ? seeding.catch_up_s() : std::min(seeding.catch_up_s(), 1.0);
-    pace = std::max(pace, std::min(seeding.load_s(), usual_step(resize) + 0.3) + catch_up);
+    // The job may as well slow down to the pace that it will have afterwards, as let them fall
+    // behind.
+    const Seconds usual = usual_step(resize);
+    const Seconds behind = resize.wave() ? 0 : seeding.behind_s();
+    const Seconds load = std::max(seeding.load_s(), std::min(seeding.load_s() + behind, usual));
+    pace = std::max(pace, std::min(load, usual + 0.3) + catch_up);
   }
   return pace;
 }

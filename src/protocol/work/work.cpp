@@ -224,6 +224,7 @@ void Work::computed(const Replica& replica, Computed computed) {
     if (computed.turn.hashed) feeds_.forward_hash(replica.id, replica.step, computed.hash);
   } else {
     shadows_.replayed(replica, computed.hash);
+    if (replica.samples == 1) shadow_deadline_.reset();  // It rested on a guess at this one's cost.
     // The end of a kernel that began in the last superstep need not count, if it is short.
     constexpr Seconds kShort = 1.5;
     if (context_.now() - share_.began_at() > std::min(0.9 * computed.took, kShort)) {
