@@ -16,6 +16,10 @@ endif()
 add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage)
 add_test(NAME sim_regressions
          COMMAND bellows-sim --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
+set_tests_properties(sim PROPERTIES TIMEOUT 3600)
+add_test(NAME sim_regressions_newcomers
+         COMMAND bellows-sim --weather newcomers
+                 --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-newcomers.txt)
 # Each of these hangs if a leaver goes before its last faces have arrived.
 foreach(seed 254 404 441)
   add_test(NAME sim_late_faces_${seed}

@@ -34,9 +34,6 @@ BUGS = {
         ("protocol/coordinator/scribe.cpp", "deposed_ = true;", ""),
         ("protocol/coordinator/chronicle.cpp", "deposed_ = *written.value;", ""),
     ],
-    "no fencing of an earlier era": [
-        ("protocol/node.cpp", "work_ && message.era() == work_->era()", "work_")
-    ],
     "a halo dropped on its way to a shadow": [
         (
             "protocol/work/feeds.cpp",

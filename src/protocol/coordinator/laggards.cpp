@@ -76,10 +76,10 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     const Seconds catch_up = may_hurry ? seeding.catch_up_s() : std::min(seeding.catch_up_s(), 1.0);
     // The job may as well slow down to the pace that it will have afterwards, as let them fall
     // behind.
-    const Seconds usual = usual_step(resize);
     const Seconds behind = resize.wave() ? 0 : seeding.behind_s();
-    const Seconds load = std::max(seeding.load_s(), std::min(seeding.load_s() + behind, usual));
-    pace = std::max(pace, std::min(load, usual + 0.3) + catch_up);
+    const Seconds load =
+        std::max(seeding.load_s(), std::min(seeding.load_s() + behind, seeding.full_load_s()));
+    pace = std::max(pace, std::min(load, usual_step(resize) + 0.3) + catch_up);
   }
   return pace;
 }

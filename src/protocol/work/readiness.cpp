@@ -7,7 +7,7 @@
 
 namespace bellows::protocol {
 
-Seconds Shadows::longest_step() const {
+Seconds Shadows::full_step() const {
   Load both(context_.config().info.threads());
   Load after = both;
   Seconds cheapest = kNever;  // A guess that was too high would stall the job.
@@ -29,8 +29,7 @@ Seconds Shadows::longest_step() const {
   }
   // What this node is giving away is no excuse for a stall, whatever the plan took it to cost.
   constexpr Seconds kMostOverlap = 0.4;
-  return std::min(both.seconds(), std::max(after.seconds(), step_before_) + kMostOverlap) +
-         time_to_catch_up();
+  return std::min(both.seconds(), std::max(after.seconds(), step_before_) + kMostOverlap);
 }
 
 /// How much longer than usual the first superstep after a switch would take.
@@ -105,6 +104,7 @@ void Shadows::report() {
                     (job_waits || (checked && expected_stall() <= tolerance())));
   seeding.set_load_s(load.seconds());
   if (!seeding.ready()) {
+    seeding.set_full_load_s(full_step());
     seeding.set_behind_s(expected_stall());
     seeding.set_catch_up_s(time_to_catch_up());
   }

@@ -43,7 +43,7 @@ class Shadows {
   bool any_short_of(Step step) const;
   /// How long a superstep may be held for these shadows: as long as it will take this node once all
   /// are seeded, and some more if they are behind.
-  Seconds longest_step() const;
+  Seconds longest_step() const { return full_step() + time_to_catch_up(); }
   /// Whether the superstep under way will wait for these shadows.
   void set_holds_barrier(bool holds) { holds_barrier_ = holds; }
 
@@ -77,6 +77,7 @@ class Shadows {
   void take_over();
   void tell_owners();
   void report();
+  Seconds full_step() const;
   Seconds expected_stall() const;
   /// The stall that is worth paying to be done with the resize. It grows as that drags on.
   Seconds tolerance() const;
