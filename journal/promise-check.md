@@ -32,6 +32,9 @@ packets silently and one way, and need only iproute2.
 | After two losses the job went back to an older save that was still in memory, past a newer checkpoint | The campaign, seed 114: a kill 19 ms after a save was reported |
 | A sole leaver that stepped 60 times a second filled its link with faces for shadows, and was not released in 170 s | The campaign, seed 107 |
 
+After the fixes, 500 faults (seeds 101 to 125) left 24 of 25 rounds clean. The other is still open: a job
+left on one fast node never finished a grow, and evicted two healthy newcomers for its own full link.
+
 ## Where the checks were wrong
 
 Each was corrected from the record, and the limit went into `docs/promises.md`.
