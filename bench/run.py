@@ -100,7 +100,7 @@ def run(arguments):
 
 def report(records, arguments):
     rows = results.tabulate(records)
-    series = worst_series(records)
+    series = worst_series(Series.of(record) for record in records if not record["failure"])
     (arguments.out / "results.json").write_text(json.dumps(list(map(asdict, rows)), indent=1))
     (arguments.out / "table.md").write_text(tables.markdown(rows))
     (arguments.out / "series.txt").write_text("".join(f"{each}\n" for each in series))
@@ -121,9 +121,8 @@ def main():
     arguments.out.mkdir(parents=True, exist_ok=True)
     if arguments.redraw:
         lines = arguments.redraw.read_text().splitlines()
-        plots.write_plots(
-            [Series.parse(x) for x in lines if x.startswith("series ")], arguments.out
-        )
+        every = [Series.parse(line) for line in lines if line.startswith("series ")]
+        plots.write_plots(worst_series(every), arguments.out)
         return 0
     if arguments.report:
         paths = sorted(arguments.out.glob("*/record.json"))

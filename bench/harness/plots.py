@@ -11,6 +11,10 @@ STYLES = {
     "mpi": ("MPI, checkpoint and relaunch", "#7d5ba6"),
 }
 MOST_LABELS = 6
+OVERVIEW = {  # Headings, and the seconds around the request that are shown.
+    "grow": ("Growing from 64 nodes to 128", (-23, 40)),
+    "deep": ("Giving back 50 nodes of 64", (-29, 130)),
+}
 
 
 def _draw(axes, series):
@@ -43,7 +47,31 @@ def _draw(axes, series):
         )
 
 
+def _write_overview(all_series, path):
+    """One column for each of the main scenarios, and one row for each method that all have."""
+    found = {(series.scenario, series.method): series for series in all_series}
+    methods = [m for m in STYLES if all((scenario, m) in found for scenario in OVERVIEW)]
+    if not methods:
+        return
+    figure = Figure(figsize=(11, 0.7 + 1.5 * len(methods)), layout="constrained")
+    panels = figure.subplots(len(methods), len(OVERVIEW), sharex="col", sharey="col", squeeze=False)
+    for column, (scenario, (heading, span)) in zip(panels.T, OVERVIEW.items()):
+        some = [found[scenario, method] for method in methods]
+        for axes, series in zip(column, some):
+            _draw(axes, series)
+        column[0].set_xlim(*span)
+        column[0].set_ylim(0, _headroom(some))
+        column[0].text(0, 1.28, heading, transform=column[0].transAxes, size=12, weight="bold")
+        column[-1].set_xlabel("Seconds from the request. Each bar is one superstep.")
+    figure.savefig(path, dpi=120)
+
+
+def _headroom(some):
+    return 1.2 * max(seconds for series in some for _, seconds in series.supersteps)
+
+
 def write_plots(all_series, folder):
+    _write_overview(all_series, folder / "resize.png")
     for scenario in {series.scenario for series in all_series}:
         some = sorted(
             (series for series in all_series if series.scenario == scenario),
@@ -53,7 +81,7 @@ def write_plots(all_series, folder):
         panels = figure.subplots(len(some), sharex=True, sharey=True, squeeze=False)[:, 0]
         for axes, series in zip(panels, some):
             _draw(axes, series)
-        panels[0].set_ylim(0, 1.2 * max(s for series in some for _, s in series.supersteps))
+        panels[0].set_ylim(0, _headroom(some))
         panels[-1].set_xlabel("Seconds from the request" if some[0].start < 0 else "Seconds")
         figure.suptitle(f"{scenario}: each bar is one superstep", fontsize=11)
         figure.savefig(folder / f"{scenario}.png", dpi=130)

@@ -54,8 +54,7 @@ class Series:
         return list(itertools.accumulate((s for _, s in self.supersteps), initial=self.start))
 
 
-def worst_series(records):
+def worst_series(every):
     """For each scenario and method, the repeat with the longest superstep."""
-    every = [Series.of(record) for record in records if not record["failure"]]
-    every.sort(key=lambda series: max(seconds for _, seconds in series.supersteps))
+    every = sorted(every, key=lambda series: max(seconds for _, seconds in series.supersteps))
     return list({(series.scenario, series.method): series for series in every}.values())
