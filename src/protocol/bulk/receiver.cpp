@@ -66,7 +66,8 @@ void Receiver::view_changed() {
 Window& Receiver::window_of(const Transfer& transfer) {
   const auto purpose = transfer.queued.errand.pull.purpose();
   // A whole rack saves at once, and at its slowest must still leave room on its uplink.
-  const Window fresh = purpose == wire::SAVE ? Window(0.3) : Window();
+  const bool is_in_rack = !context_.config().info.rack().empty();
+  const Window fresh = purpose == wire::SAVE && is_in_rack ? Window(0.3) : Window();
   return windows_.try_emplace({transfer.queued.source(), purpose}, fresh).first->second;
 }
 

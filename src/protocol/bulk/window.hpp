@@ -20,7 +20,7 @@ class Window {
   };
 
   /// `longest_rest` sets the slowest that it will go: one small chunk in that time.
-  explicit Window(Seconds longest_rest = 0.06) : longest_rest_(longest_rest) {}
+  explicit Window(Seconds longest_rest = 0.04) : longest_rest_(longest_rest) {}
 
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
   bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }

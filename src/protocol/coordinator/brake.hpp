@@ -1,12 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "protocol/coordinator/office.hpp"
 
 namespace bellows::protocol {
 
-/// Lengthens short supersteps when a drain would otherwise miss its deadline.
+/// Lengthens short supersteps when a resize would otherwise miss its deadline.
 ///
 /// Seeds give way to faces. A job that steps as fast as its links allow leaves them nothing, and
 /// following adds more faces with every seed. Only fewer supersteps a second make room.
@@ -22,7 +23,8 @@ class Brake {
   Seconds pace();
 
  private:
-  void look_at(const wire::Resize& resize, std::uint64_t bytes_done);
+  std::optional<Seconds> deadline(const wire::Resize& resize);
+  void look_at(const wire::Resize& resize, std::uint64_t bytes_done, Seconds deadline);
 
   Office& office_;
   std::uint64_t resize_ = 0;
@@ -30,6 +32,7 @@ class Brake {
   double face_bytes_ = 0;  ///< Since the last look.
   Seconds looked_at_ = 0;
   Seconds pace_ = 0;
+  std::optional<Seconds> alone_since_;
 };
 
 }  // namespace bellows::protocol

@@ -77,8 +77,9 @@ bool Resizer::wants_job_stopped() const {
 
 /// Within a superstep it only rises, since a newcomer that says it is ready has counted on it.
 void Resizer::set_pace() {
+  const Seconds braked = brake_.pace();
   for (const auto& resize : office_.context.record().resizes()) {
-    const Seconds pace = std::max(laggards_.pace_for(resize), brake_.pace());
+    const Seconds pace = std::max(laggards_.pace_for(resize), braked);
     if (pace > 1.03 * office_.order().pace_s()) office_.edit_order().set_pace_s(pace);
   }
 }
