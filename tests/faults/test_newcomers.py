@@ -68,3 +68,14 @@ def test_what_was_copied_is_not_copied_again(new_job):
     # Half of what had crossed had gone to the good one. Tiles in flight may be lost.
     assert seeded(killed) < share - before / 4
     assert not job.client.events("rollback")
+
+
+def test_a_lone_node_whose_supersteps_outrun_its_link_still_grows(new_job):
+    """It has no second copy until it does."""
+    job = new_job("converge", mbit=8)
+    job.create(1)
+    job.grant(1)
+    job.client.wait("step")
+    job.client.wait("joined", node=job.grant(6)[-1])
+    job.settle()
+    assert not job.client.events("lost")

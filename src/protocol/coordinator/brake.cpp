@@ -16,7 +16,20 @@ constexpr double kShareOfTimeLeft = 0.15;
 
 }  // namespace
 
-Seconds Brake::pace() {
+/// Nothing waits for a newcomer, so a very fast job can queue faces for it without limit. It is
+/// held to forwarding in a second no more than the moves themselves come to.
+void Brake::step_ended(const wire::Traffic& traffic) {
+  face_bytes_ += static_cast<double>(traffic.halo_bytes() + traffic.follow_bytes());
+  double moving = 0;
+  for (const auto& resize : office_.context.record().resizes()) {
+    moving += static_cast<double>(resize.bytes());
+  }
+  constexpr Seconds kImperceptible = 0.1;
+  const Seconds pace = moving > 0 ? static_cast<double>(traffic.follow_bytes()) / moving : 0;
+  follow_pace_ = std::min(pace, kImperceptible);
+}
+
+Seconds Brake::pace_for_deadline() {
   const auto& resizes = office_.context.record().resizes();
   // It stays on between one plan and the next, but not beyond the commit.
   if (!office_.has_switched() || resizes.empty()) alone_since_.reset();

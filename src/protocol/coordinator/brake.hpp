@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -7,7 +8,7 @@
 
 namespace bellows::protocol {
 
-/// Lengthens short supersteps when a resize would otherwise miss its deadline.
+/// Lengthens short supersteps when a resize would otherwise miss its deadline, or never end.
 ///
 /// Seeds give way to faces. A job that steps as fast as its links allow leaves them nothing, and
 /// following adds more faces with every seed. Only fewer supersteps a second make room.
@@ -15,14 +16,13 @@ class Brake {
  public:
   explicit Brake(Office& office) : office_(office) {}
 
-  void step_ended(const wire::Traffic& traffic) {
-    face_bytes_ += static_cast<double>(traffic.halo_bytes() + traffic.follow_bytes());
-  }
+  void step_ended(const wire::Traffic& traffic);
 
   /// The least that a superstep should take for now; usually zero.
-  Seconds pace();
+  Seconds pace() { return std::max(pace_for_deadline(), follow_pace_); }
 
  private:
+  Seconds pace_for_deadline();
   std::optional<Seconds> deadline(const wire::Resize& resize);
   void look_at(const wire::Resize& resize, std::uint64_t bytes_done, Seconds deadline);
 
@@ -32,6 +32,7 @@ class Brake {
   double face_bytes_ = 0;  ///< Since the last look.
   Seconds looked_at_ = 0;
   Seconds pace_ = 0;
+  Seconds follow_pace_ = 0;
   std::optional<Seconds> alone_since_;
 };
 
