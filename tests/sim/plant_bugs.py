@@ -73,14 +73,15 @@ def plant(source, edits):
 
 
 def broken_promises(source, options):
-    """Builds the simulator, runs it, and counts the seeds that fail by their checker's name."""
+    """Builds the simulator, runs it until ten seeds fail, and counts those by their checker."""
     jobs = str(options.jobs)
     build = ["ninja", "-C", source / "build", "-j", jobs, "bellows-sim"]
     subprocess.run(build, check=True, stdout=subprocess.DEVNULL)
     run = [source / "build/bin/bellows-sim", "--seeds", f"1..{options.seeds}", "--jobs", jobs]
-    run += ["--most-failures", str(options.seeds)]
+    run += ["--most-failures", "10"]
     output = subprocess.run(run, capture_output=True, text=True, check=False).stdout
-    return collections.Counter(re.findall(r"^seed \d+: (\w+):", output, re.MULTILINE))
+    seeds_run = int(re.search(r"^(\d+) seeds,", output, re.MULTILINE)[1])
+    return collections.Counter(re.findall(r"^seed \d+: (\w+):", output, re.MULTILINE)), seeds_run
 
 
 def main():
@@ -94,7 +95,7 @@ def main():
         shutil.copytree(ROOT, source, ignore=shutil.ignore_patterns(".git", "build*", "out"))
         configure = ["cmake", "--preset", "release"]
         subprocess.run(configure, cwd=source, check=True, stdout=subprocess.DEVNULL)
-        if broken_promises(source, options):
+        if broken_promises(source, options)[0]:
             sys.exit("seeds fail with no bug planted")
         missed = 0
         for name, edits in BUGS.items():
@@ -103,11 +104,11 @@ def main():
             paths = [source / "src" / edit[0] for edit in edits]
             originals = {path: path.read_text() for path in paths}
             plant(source, edits)
-            caught = broken_promises(source, options)
+            caught, seeds_run = broken_promises(source, options)
             for path, text in originals.items():
                 path.write_text(text)
             by = ", ".join(f"{checker} {count}" for checker, count in caught.most_common())
-            print(f"| {name} | {caught.total()} of {options.seeds} | {by} |", flush=True)
+            print(f"| {name} | {caught.total()} of {seeds_run} | {by} |", flush=True)
             missed += not caught
     return 1 if missed else 0
 

@@ -151,8 +151,11 @@ void Detector::judge_links() {
   std::erase_if(bad_links_, [&](const Link& link) { return link.era != office_.draft().era(); });
   if (bad_links_.empty()) return;
   // A node that is cut off from many is accused by them all at about the same time.
-  const bool any_timed_out = std::ranges::any_of(bad_links_, &Link::timed_out);
-  if (any_timed_out && !office_.context.due(bad_links_.front().at + kProbePatience)) return;
+  // Each link also gets that long to show that it works again.
+  const auto is_recent = [&](const Link& link) {
+    return link.timed_out && !office_.context.due(link.at + kProbePatience);
+  };
+  if (std::ranges::any_of(bad_links_, is_recent)) return;
 
   const auto earlier = past_links_;
   past_links_.insert(past_links_.end(), bad_links_.begin(), bad_links_.end());
@@ -180,8 +183,15 @@ void Detector::judge_links() {
 /// Whether a third, working node has also had to wait for this end: it was paused, or cut off.
 bool Detector::fell_silent(NodeId end, const Link& link) const {
   const Seconds since = link.at - 2 * office_.context.failure_timeout();
+  // One that has had trouble with others too may have been the one cut off, and is no witness.
   const auto is_third = [&](NodeId node) {
-    return node != link.a && node != link.b && office_.context.view().is_working(node);
+    const auto is_other_trouble = [&](const Link& other) {
+      return other.at > since && other.a != end && other.b != end &&
+             (other.a == node || other.b == node);
+    };
+    return node != link.a && node != link.b && office_.context.view().is_working(node) &&
+           std::ranges::none_of(silences_, is_other_trouble) &&
+           std::ranges::none_of(past_links_, is_other_trouble);
   };
   const auto missed_it = [&](const Link& other) {
     return other.at > since && other.b == end && is_third(other.a);

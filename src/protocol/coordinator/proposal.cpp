@@ -47,6 +47,15 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
     any_way.frozen.clear();
     return plan::choose_owners(any_way);
   }
+  if (!owners && aim == Aim::kWave) {
+    // After a loss nodes may hold more than they should, and any newcomer is a relief.
+    auto overfull = problem;
+    for (auto& node : overfull.nodes) {
+      if (!node.may_receive)
+        node.capacity_bytes = plan::Node{}.capacity_bytes / overfull.nodes.size();
+    }
+    owners = plan::choose_owners(overfull);
+  }
   if (!owners) return std::nullopt;
   const Seconds before = plan::step_time(problem, problem.owners);
   const Seconds after = plan::step_time(problem, *owners);

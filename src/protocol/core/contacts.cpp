@@ -43,9 +43,10 @@ std::vector<NodeId> Contacts::ping_sample(const wire::Record& record, NodeId sus
 }
 
 bool Contacts::is_in_touch(const std::vector<NodeId>& sample, Seconds since) const {
-  const auto reached = std::ranges::count_if(
-      sample, [&](NodeId node) { return answered_at(node) >= since || is_gone(node); });
-  return 2 * static_cast<std::size_t>(reached) >= sample.size();
+  const auto living = std::ranges::count_if(sample, [&](NodeId node) { return !is_gone(node); });
+  const auto reached =
+      std::ranges::count_if(sample, [&](NodeId node) { return answered_at(node) >= since; });
+  return 2 * reached >= living;
 }
 
 void Contacts::note_running() {

@@ -30,7 +30,7 @@ class Contacts {
   /// Pings a few working members other than `suspect`, spread over the tree, and returns them.
   std::vector<NodeId> ping_sample(const wire::Record& record, NodeId suspect);
 
-  /// Whether at least half have answered since then, or are dead. If not, the fault may well be
+  /// Whether at least half of the living have answered since then. If not, the fault may well be
   /// this node's own.
   bool is_in_touch(const std::vector<NodeId>& sample, Seconds since) const;
 

@@ -88,7 +88,10 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
   if (head.coordinator.address.empty() && coordinator != nullptr) {
     head = {record_.term(), peer_of(*coordinator)};
   }
-  if (head.term > head_.term && !head.coordinator.address.empty()) {
+  // A ledger that went back can give a term to a second node, if the first left no trace on disk.
+  const bool is_another = head.term > head_.term ||
+                          (head.term == head_.term && head.coordinator.id != head_.coordinator.id);
+  if (is_another && !head.coordinator.address.empty()) {
     head_ = head;
     unanswered_since_ = knocked_at_ = kNever;
   }

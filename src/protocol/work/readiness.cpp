@@ -96,12 +96,17 @@ void Shadows::report() {
     load.add_steps(replica->cost, 1);
   }
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
+  // With a leaver's time nearly up, any stall is better than waiting.
+  const Seconds release_by = context_.order().release_by();
+  const bool is_last_chance = release_by > 0 && purpose_ == wire::RECLAIM &&
+                              context_.job_time() > release_by - 20 && expected_stall() < 10;
   const bool job_waits = context_.settings().move_by() == wire::MOVE_BY_STOPPING;
   seeding.set_seeded(seeded);
   seeding.set_as_of(latest_.issued_at());
   seeding.set_bytes_per_s(bytes_per_s_);
-  seeding.set_ready(seeded && mismatch_.empty() &&
-                    (job_waits || (checked && expected_stall() <= tolerance())));
+  seeding.set_ready(
+      seeded && mismatch_.empty() &&
+      (job_waits || (checked && (is_last_chance || expected_stall() <= tolerance()))));
   seeding.set_load_s(load.seconds());
   if (!seeding.ready()) {
     seeding.set_full_load_s(full_step());

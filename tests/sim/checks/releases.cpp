@@ -85,6 +85,11 @@ class ReleaseCheck : public Watcher {
         if (member.deadline() <= written.written_at() + kExitMargin) may_be_exposed_ = true;
       }
     }
+    // While the ledger is away, a deadline can be set and fall due between two records.
+    for (const wire::Event& event : written.events()) {
+      if (event.has_deadline() && event.deadline() <= written.written_at() + kExitMargin)
+        may_be_exposed_ = true;
+    }
     for (const wire::Event& event : written.events()) {
       if (event.event() != "exposed" || event.version() != written.version()) continue;
       if (std::exchange(may_be_exposed_, false)) continue;
