@@ -162,6 +162,8 @@ void Node::Parts::follow_view() {
                            previous->member(departure.id()) != nullptr;
       if (is_lost) context_.world().disconnect(departure.id());
     }
+  } else if (record.coordinator() != context_.self()) {
+    contacts_.hang_up_on_unanswered();
   }
   if (!previous || previous->record().term() != record.term()) election_.reset();
   if (!work_ || work_->era() != record.era()) work_.emplace(context_, copies_);

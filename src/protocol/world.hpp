@@ -68,7 +68,7 @@ class World {
   /// Opens a connection ahead of its first message.
   virtual void connect(const wire::Peer& to, wire::Lane lane) = 0;
 
-  /// Drops the connections to a node that has left, and whatever is queued on them.
+  /// Drops the connections to a node, and whatever is queued on them.
   virtual void disconnect(NodeId node) = 0;
 
   virtual void run(Task task) = 0;

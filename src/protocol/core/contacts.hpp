@@ -40,9 +40,14 @@ class Contacts {
 
   void forget_strangers();
 
+  /// For a node that has just been admitted. What it sent while it looked for the coordinator is of
+  /// no use now, and the loss of it must not count against the link.
+  void hang_up_on_unanswered();
+
  private:
   struct Contact {
     Seconds heard_at = -kNever;
+    Seconds pinged_at = -kNever;
     Seconds answered_at = -kNever;
     Seconds coordinated_at = -kNever;
     bool gone = false;
