@@ -1,5 +1,7 @@
 #include "store/shelf.hpp"
 
+#include <algorithm>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -20,15 +22,21 @@ class Shelf::Store {
   Key add(SharedBytes bytes) {
     const std::lock_guard lock(mutex_);
     memory_bytes_ += bytes->size();
+    // A little more than comes in, so that a shelf which holds less than it did shrinks in time.
+    if (!spares_.empty()) to_free_ += std::ssize(*bytes) + std::ssize(*bytes) / 16;
     resident_.emplace(next_key_, std::move(bytes));
     return next_key_++;
   }
 
   void drop(Key key) {
-    Memory::node_type dropped;  // Large, so it is freed after the lock.
     const std::lock_guard lock(mutex_);
-    if ((dropped = resident_.extract(key)) || (dropped = spilling_.extract(key))) {
-      memory_bytes_ -= dropped.mapped()->size();
+    if (auto dropped = resident_.extract(key)) {
+      const std::uint64_t size = dropped.mapped()->size();
+      memory_bytes_ -= size;
+      spare_bytes_ += size;
+      spares_.push_back(std::move(dropped.mapped()));
+    } else if (const auto leaving = spilling_.extract(key)) {
+      memory_bytes_ -= leaving.mapped()->size();
     } else {
       garbage_.push_back(std::move(spilled_.extract(key).mapped()));
     }
@@ -53,10 +61,17 @@ class Shelf::Store {
     live_bytes_ = bytes;
   }
 
-  /// Spills, oldest first, until what nobody else is spilling fits in the budget.
+  /// Frees spares, and then spills, oldest first, until what nobody else is spilling fits in the
+  /// budget.
   void make_room() {
     std::unique_lock lock(mutex_);
-    while (!resident_.empty() && staying_bytes() + live_bytes_ > budget_bytes_) {
+    while (true) {
+      const bool fits = staying_bytes() + spare_bytes_ + live_bytes_ <= budget_bytes_;
+      if (!spares_.empty() && (!fits || to_free_ > 0)) {
+        free_spare(lock);
+        continue;
+      }
+      if (fits || resident_.empty()) return;
       const auto [key, bytes] = *resident_.begin();
       spilling_.insert(resident_.extract(key));
       lock.unlock();
@@ -110,6 +125,16 @@ class Shelf::Store {
     return bytes;
   }
 
+  void free_spare(std::unique_lock<std::mutex>& lock) {
+    SharedBytes spare = std::move(spares_.front());
+    spares_.pop_front();
+    spare_bytes_ -= spare->size();
+    to_free_ = spares_.empty() ? 0 : std::max<std::int64_t>(to_free_, 0) - std::ssize(*spare);
+    lock.unlock();
+    spare.reset();
+    lock.lock();
+  }
+
   // Nothing is synced: a node that loses power comes back as a newcomer, with no use for its files.
   void spill(Key key, const Bytes& bytes) {
     File file;
@@ -146,6 +171,11 @@ class Shelf::Store {
   Memory spilling_;
   std::map<Key, File> spilled_;
   std::vector<File> garbage_;
+  // What dropped blobs held. Freeing a whole save at once would hold up the dropping thread for
+  // 0.2 s a GiB, and the next save would fault the pages in again. So each put frees a little.
+  std::deque<SharedBytes> spares_;
+  std::uint64_t spare_bytes_ = 0;
+  std::int64_t to_free_ = 0;
   std::uint64_t live_bytes_ = 0;
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;

@@ -9,8 +9,8 @@
 
 namespace bellows::store {
 
-/// Immutable bytes, in memory or spilled to disk. They go when the last reference does, and
-/// dropping a reference never blocks.
+/// Immutable bytes, in memory or spilled to disk. Dropping a reference never blocks: after the
+/// last, the shelf frees the bytes as it takes in others, or when it needs the room.
 class Blob {
  public:
   virtual ~Blob() = default;

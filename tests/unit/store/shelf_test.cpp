@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <deque>
 #include <thread>
 
@@ -41,6 +42,23 @@ TEST(Shelf, SpillsTheOldestAndLetsGoOfItsMemory) {
   shelf.sweep();
   EXPECT_EQ(shelf.bytes_on_disk(), 0);
   EXPECT_THAT(disk->list("spill"), ElementsAre());
+}
+
+TEST(Shelf, FreesWhatWasDroppedAsOthersComeAndBeforeItSpills) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 1000);
+  std::vector<std::shared_ptr<const Blob>> blobs;
+  std::vector<std::weak_ptr<const Bytes>> memory;
+  for (int i = 0; i < 8; ++i) memory.emplace_back(blobs.emplace_back(put(shelf, 'a'))->fetch());
+  const auto freed = [&] {
+    return std::ranges::count_if(memory, [](auto& m) { return m.expired(); });
+  };
+  blobs.clear();
+  EXPECT_EQ(freed(), 0);
+  for (int i = 0; i < 3; ++i) blobs.push_back(put(shelf, 'b'));
+  EXPECT_EQ(freed(), 4);
+  shelf.reserve(600);
+  EXPECT_EQ(freed(), 7);
+  EXPECT_EQ(shelf.bytes_on_disk(), 0);
 }
 
 TEST(Shelf, MakesRoomForLiveTiles) {
