@@ -15,6 +15,10 @@ constexpr std::uint32_t kThreadsPerCopier = 4;
 constexpr std::uint32_t kMaxCopiers = 4;
 constexpr Seconds kDrainTimeout = 1;
 
+// Waking the protocol's thread for each short kernel would cost half as much as the kernel, and
+// would send each face in a packet of its own. So their results are gathered for this long.
+constexpr Seconds kGathering = 0.002;
+
 // A call that has queued for this long behind others that hang fails without being made.
 constexpr Seconds kStaleLedgerCall = 3;
 
@@ -42,6 +46,7 @@ void ProcessWorld::deliver(protocol::Node& node, Seconds deadline) {
   {
     const std::lock_guard lock(mutex_);
     completions.swap(completions_);
+    has_rung_ = false;
   }
   for (std::function<void()>& completion : completions) {
     if (!outcome_) std::exchange(completion, nullptr)();
@@ -63,12 +68,14 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
   node.link_failed(failure.node, failure.sign);
 }
 
-void ProcessWorld::complete(std::function<void()> completion) {
+void ProcessWorld::complete(std::function<void()> completion, Seconds wake_by) {
   std::unique_lock lock(mutex_);
-  const bool first = completions_.empty();
+  wake_by_ = completions_.empty() ? wake_by : std::min(wake_by_, wake_by);
   completions_.push_back(std::move(completion));
+  if (has_rung_ || now() < wake_by_) return;
+  has_rung_ = true;
   lock.unlock();
-  if (first) process_.doorbell.ring();
+  process_.doorbell.ring();
 }
 
 void ProcessWorld::stop(protocol::Outcome outcome) {
@@ -114,14 +121,17 @@ void ProcessWorld::disconnect(NodeId node) {
 
 void ProcessWorld::run(protocol::Task task) {
   ThreadPool& pool = pools_[static_cast<std::size_t>(task.pool)];
-  pool.post([this, task = std::move(task)](const std::string& thread) mutable {
+  pool.post([this, &pool, task = std::move(task)](const std::string& thread) mutable {
     const Seconds start = now();
     if (task.work) std::exchange(task.work, nullptr)();
     const Seconds end = now();
     if (process_.trace != nullptr) process_.trace->task(thread, task.name, task.tile, start, end);
-    complete([done = std::move(task.done), took = end - start] {
+    auto completion = [done = std::move(task.done), took = end - start] {
       if (done) done(took);
-    });
+    };
+    // With a backlog, another task is sure to end, and the last of them wakes the thread at once.
+    const bool can_wait = task.pool == protocol::Pool::kCompute && pool.has_backlog();
+    complete(std::move(completion), can_wait ? start + kGathering : end);
   });
 }
 
@@ -147,9 +157,10 @@ void ProcessWorld::call_ledger(std::function<std::optional<ledger::Entry>()> cal
         log(entry ? "the ledger answers again" : "the ledger does not answer: " + etcd_->error());
       }
     }
-    complete([callback = std::move(callback), entry = std::move(entry)]() mutable {
+    auto completion = [callback = std::move(callback), entry = std::move(entry)]() mutable {
       callback(std::move(entry));
-    });
+    };
+    complete(std::move(completion), now());
   });
 }
 

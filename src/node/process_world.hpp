@@ -63,8 +63,9 @@ class ProcessWorld final : public protocol::World {
   void call_ledger(std::function<std::optional<ledger::Entry>()> call,
                    protocol::LedgerCallback callback);
 
-  /// From any thread: has the protocol's thread call `completion`.
-  void complete(std::function<void()> completion);
+  /// From any thread: has the protocol's thread call `completion`. That thread is woken by the
+  /// first call of this function from `wake_by` on.
+  void complete(std::function<void()> completion, Seconds wake_by);
 
   const Process process_;
   std::unique_ptr<net::Transport> transport_;
@@ -77,6 +78,8 @@ class ProcessWorld final : public protocol::World {
 
   std::mutex mutex_;
   std::vector<std::function<void()>> completions_;
+  Seconds wake_by_ = 0;  ///< The earliest among the completions.
+  bool has_rung_ = false;
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
   std::array<ThreadPool, 6> pools_;

@@ -30,6 +30,11 @@ void ThreadPool::post(Job job) {
   posted_.notify_one();
 }
 
+bool ThreadPool::has_backlog() {
+  const std::lock_guard lock(mutex_);
+  return jobs_.size() > max_threads_;
+}
+
 void ThreadPool::cancel() {
   std::deque<Job> dropped;
   const std::lock_guard lock(mutex_);

@@ -28,6 +28,9 @@ class ThreadPool {
 
   void post(Job job);
 
+  /// Whether more jobs are waiting than there are threads.
+  bool has_backlog();
+
   /// Drops the jobs that have not begun, and any that are posted later.
   void cancel();
 
