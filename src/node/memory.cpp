@@ -47,9 +47,10 @@ bool MemoryGovernor::is_tight() const {
   return resident_bytes() + std::max(kLeastRoom, memory_bytes_ / 4) > memory_bytes_;
 }
 
-void MemoryGovernor::check() {
+void MemoryGovernor::check(store::Shelf* shelf) {
   const bool was_tight = std::exchange(tight_, is_tight());
   if (tight_ != was_tight) tune_malloc(tight_);
+  if (tight_ && shelf != nullptr) shelf->free_spares();
   if (tight_ || steady_seconds() > trimmed_at_ + kRoomyTrimEvery) {
     malloc_trim(0);
     trimmed_at_ = steady_seconds();

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/types.hpp"
+#include "store/shelf.hpp"
 
 namespace bellows::node {
 
@@ -19,8 +20,8 @@ class MemoryGovernor {
  public:
   explicit MemoryGovernor(std::uint64_t memory_bytes);
 
-  /// To be called a few times a second, off the protocol's thread.
-  void check();
+  /// To be called a few times a second, off the protocol's thread. `shelf` may be null.
+  void check(store::Shelf* shelf);
 
  private:
   bool is_tight() const;

@@ -86,6 +86,11 @@ class Shelf::Store {
     }
   }
 
+  void free_spares() {
+    std::unique_lock lock(mutex_);
+    while (!spares_.empty()) free_spare(lock);
+  }
+
   void sweep() {
     std::unique_lock lock(mutex_);
     while (!garbage_.empty()) {
@@ -217,6 +222,10 @@ void Shelf::reserve(std::uint64_t live_bytes) {
   store_->sweep();
   store_->set_live_bytes(live_bytes);
   store_->make_room();
+}
+
+void Shelf::free_spares() {
+  store_->free_spares();
 }
 
 void Shelf::sweep() {

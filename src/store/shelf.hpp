@@ -46,6 +46,9 @@ class Shelf {
   /// Error if the disk will not take what has to go.
   void reserve(std::uint64_t live_bytes);
 
+  /// Frees the memory of all blobs that have gone. May block.
+  void free_spares();
+
   /// Frees the disk space of blobs that have gone. May block. put() does this too.
   void sweep();
 

@@ -59,6 +59,8 @@ TEST(Shelf, FreesWhatWasDroppedAsOthersComeAndBeforeItSpills) {
   shelf.reserve(600);
   EXPECT_EQ(freed(), 7);
   EXPECT_EQ(shelf.bytes_on_disk(), 0);
+  shelf.free_spares();
+  EXPECT_EQ(freed(), 8);
 }
 
 TEST(Shelf, MakesRoomForLiveTiles) {
