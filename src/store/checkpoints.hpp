@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -37,8 +38,9 @@ class Checkpoints {
 
   explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
 
-  /// Writes one node's tiles, durably, holding one field in memory at a time.
-  void write_part(const std::string& name, NodeId writer, std::span<const Copy> copies) const;
+  /// Writes one node's tiles, as write_part_file does.
+  void write_part(const std::string& name, NodeId writer, std::span<const Copy> copies,
+                  const std::function<bool()>& is_wanted = {}) const;
 
   /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
   /// deletes all but the two newest, and what abandoned attempts before it left behind.

@@ -14,7 +14,8 @@ constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{256} << 20;
 
 }  // namespace
 
-void write_part_file(Disk& job, const std::string& path, std::span<const Copy> copies) {
+void write_part_file(Disk& job, const std::string& path, std::span<const Copy> copies,
+                     const std::function<bool()>& is_wanted) {
   replace_file(job, path, "new", [&](Disk::Writer& file) {
     wire::PartIndex index;
     std::uint64_t offset = 0;
@@ -23,6 +24,7 @@ void write_part_file(Disk& job, const std::string& path, std::span<const Copy> c
       tile.set_tile(copy.tile);
       tile.set_step(copy.step);
       for (const auto& [version, blob] : copy.fields) {
+        if (is_wanted && !is_wanted()) throw Error("{} is no longer wanted", path);
         auto& field = *tile.add_fields();
         field.set_version(version);
         field.set_offset(offset);

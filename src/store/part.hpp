@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -14,8 +15,10 @@
 // each, the index's own checksum, and its length. That checksum covers the file's path.
 namespace bellows::store {
 
-/// Writes the file atomically and durably, holding one field in memory at a time.
-void write_part_file(Disk& job, const std::string& path, std::span<const Copy> copies);
+/// Writes the file atomically and durably, holding one field in memory at a time. Throws Error, and
+/// leaves nothing, as soon as `is_wanted` says no.
+void write_part_file(Disk& job, const std::string& path, std::span<const Copy> copies,
+                     const std::function<bool()>& is_wanted = {});
 
 /// Every call throws Error, naming the file, if it is not as it was written. Thread-safe.
 class PartFile {

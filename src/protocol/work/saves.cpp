@@ -67,6 +67,7 @@ void Saves::order_changed() {
     if (order.has_save()) begin(order.save());
   }
   copies_.keep_only(kept, step_of(order.has_save(), order.save()));
+  if (order.checkpoint() != checkpoint_started_) part_wanted_.reset();
   if (order.save().has_cursor()) copies_.set_cursor(order.save().cursor());
   if (order.kept().has_cursor()) copies_.set_cursor(order.kept().cursor());
 }
@@ -272,12 +273,16 @@ void Saves::write_checkpoint() {
   const auto name = checkpoint_started_ = duty_->order.checkpoint();
   std::vector<store::Copy> tiles;
   for (const TileId tile : duty_->owned) tiles.push_back(*copies_.find(duty_->order.step(), tile));
-  const auto work = [name, tiles, self = context_.self(), disk = context_.config().job_disk] {
-    if (!tiles.empty()) store::Checkpoints(disk).write_part(name, self, tiles);
+  // A part that nobody wants would fill the link and the disk just when a recovery needs them.
+  part_wanted_ = std::make_shared<char>();
+  const auto is_wanted = [wanted = std::weak_ptr(part_wanted_)] { return !wanted.expired(); };
+  const auto work = [name, tiles, is_wanted, self = context_.self(),
+                     disk = context_.config().job_disk] {
+    if (!tiles.empty()) store::Checkpoints(disk).write_part(name, self, tiles, is_wanted);
   };
-  tasks_.run(Pool::kCheckpoint, "checkpoint", {}, work, [this, name](auto result) {
+  tasks_.run(Pool::kCheckpoint, "checkpoint", {}, work, [this, name, is_wanted](auto result) {
+    if (!is_wanted()) return;
     if (!result.value) copies_.distrust();
-    if (name != checkpoint_started_) return;
     checkpoint_done_.set_name(name);
     checkpoint_done_.set_error(result.error);
   });

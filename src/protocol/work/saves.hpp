@@ -71,6 +71,7 @@ class Saves : public Supply {
   std::map<NodeId, wire::Message> receipts_;
   Seconds next_review_ = 0;
   std::string checkpoint_started_;
+  std::shared_ptr<char> part_wanted_;  ///< The writing of our part stops once this is gone.
   wire::CheckpointTally checkpoint_done_;
 };
 

@@ -81,6 +81,18 @@ bool succeeds(const std::function<void()>& action) {
   }
 }
 
+TEST(Checkpoints, APartThatIsNoLongerWantedStopsAndLeavesNothing) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Shelf shelf(disk, 1 << 20);
+  const Copy copy{0, 3, {{3, shelf.put(share(Bytes("cells")), hash_bytes("cells"))}}};
+  const std::string name = checkpoint_name(3, 1, 1);
+  int asked = 0;
+  const auto is_wanted = [&] { return ++asked < 2; };
+  EXPECT_THROW(Checkpoints(disk).write_part(name, 1, std::vector(5, copy), is_wanted), Error);
+  EXPECT_EQ(asked, 2);
+  EXPECT_THAT(disk->list("checkpoints/" + name), ElementsAre());
+}
+
 TEST(Checkpoints, KeepsTheTwoNewestAndNoLeftovers) {
   const auto disk = std::make_shared<FakeDisk>();
   make(disk, 10);
