@@ -49,14 +49,19 @@ BUGS = {
             "? grid::Face{face.tile, face.side, face.step, share({})} : face);",
         )
     ],
-    "a superstep applied twice after a rollback": [
+    "a superstep applied twice after a resume": [
         (
             "protocol/coordinator/recovery.cpp",
-            "*restore.mutable_cursor() = save.cursor;",
-            "*restore.mutable_cursor() = save.cursor;"
-            "restore.mutable_cursor()->set_step(save.cursor.step() - 1);",
+            "*restore.mutable_cursor() = found.manifests.front().cursor();",
+            "*restore.mutable_cursor() = found.manifests.front().cursor();"
+            "restore.mutable_cursor()->set_step(restore.cursor().step() - 1);",
         ),
-        ("protocol/work/restore.cpp", "copies.find(step, tile)", "copies.find(step + 1, tile)"),
+        (
+            "protocol/work/restore.cpp",
+            "reader->manifest().cursor().step()",
+            "reader->manifest().cursor().step() - 1",
+        ),
+        ("grid/live_tile.cpp", "|| fields[field].version > step", ""),
     ],
     "a checkpoint published before fsync": [("store/files.cpp", "file->sync();", "")],
 }

@@ -107,11 +107,11 @@ void Shadows::add(const std::map<TileId, NodeId>& sources) {
     for (grid::Side side = 0; side < engine.side_count(); ++side) {
       const auto neighbour = engine.neighbour(tile, side);
       const auto* supplier = neighbour ? replicas_.find(*neighbour) : nullptr;
-      // One that was handed over a moment ago is still here, but will compute no more.
-      const bool goes_on =
-          supplier != nullptr && (contains(*neighbour) ||
-                                  (in_force && owner_of(*in_force, *neighbour) == context_.self()));
-      if (goes_on) shadow.supplied_from[side] = supplier->step + 1;
+      if (supplier == nullptr) continue;
+      // One that has been handed over, or is about to be, is still here but will compute no more.
+      const bool stays = in_force && owner_of(*in_force, *neighbour) == context_.self() &&
+                         owner_of(context_.record().layout(), *neighbour) == context_.self();
+      if (stays || contains(*neighbour)) shadow.supplied_from[side] = supplier->step + 1;
     }
     pull(tile);
   }
