@@ -2,9 +2,21 @@
 
 import contextlib
 import itertools
+import shutil
 
 import pytest
 from harness import GAUNTLET, Job, bring_to_an_end
+
+_FAILED = pytest.StashKey[bool]()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Keeps only a failed test's folder: etcd reserves 128 MB for each job, and there are many."""
+    report = (yield).get_result()
+    item.stash[_FAILED] = item.stash.get(_FAILED, False) or report.failed
+    if report.when == "teardown" and not item.stash[_FAILED] and "tmp_path" in item.funcargs:
+        shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
 
 
 @pytest.fixture
@@ -31,6 +43,7 @@ def reference(tmp_path_factory):
             with Job(tmp_path_factory.mktemp("reference")) as fixed:
                 fixed.run(1, command, threads=2, **options)
                 digests[key] = fixed.digest()
+            shutil.rmtree(fixed.folder)
         return digests[key]
 
     return digest
