@@ -57,7 +57,8 @@ Of the first 1,000 seeds, 161 failed. No seed has ever ended on a wrong digest.
 - One damaged spill file of a static field failed every later save.
 
 **Resizes**
-- A shadow waited for ever for faces from a tile that had just been handed over.
+- A shadow waited for ever for faces from a tile that had just been handed over. A second form, in which
+  the record came before the order, hung the job in 2 seeds of 100,000.
 - Newcomers stayed spare for ever: after a wave planned before a switch, after one slow spell, or
   because the nodes were overfull. A node blamed for costly tiles never got another.
 - Readiness divided work by threads, though a kernel cannot be split. So did the planner.
@@ -92,11 +93,55 @@ These ask for less than they first did:
 
 | Bug | Seeds that failed | By |
 |---|---|---|
-@@PLANT@@
+| early release | 10 of 420 | releases |
+| a save reported with one copy | 10 of 222 | saves |
+| no fencing of a deposed coordinator | 7 of 1,000 | evictions, progress, checkpoints |
+| a halo dropped on its way to a shadow | 14 of 31 | progress, releases |
+| a halo dropped on its way to an owner | 12 of 34 | answer |
+| a superstep applied twice after a resume | 12 of 26 | checkpoints, which sees it before the digest can |
+| a checkpoint published before fsync | 19 of 500 | checkpoints; one of them died instead, and why is not known |
 
 Dropping the check of a message's era was *not* caught in 500 seeds. A face's content follows from its
 tile, side and step, so one from an earlier era is probably still right.
 
 ## The long run
 
-@@RUN@@
+The million seeds have **not** been run. The machine was shared, and the protocol was still changing.
+Each of these runs began at seed 1, and what it found was fixed, in part, before the next:
+
+| Commit | Seeds | Simulated hours | Failed |
+|---|--:|--:|--:|
+| `2b957df` | 125,000 | 2,072 | 22 |
+| `399e599` | 100,000 | 1,656 | 8 |
+| `c031a58` | 70,000 | 1,160 | 3 |
+
+`tests/sim/unfixed.txt` lists the 7 seeds that still fail: 3 in `evictions`, 2 in `stalls`, 1 in `checkpoints`, 1 in `releases`.
+`ctest` shows them as a disabled test. Those of `stalls` and `releases` are a stall of 2 to 3 s or a missed
+deadline, mostly with kernels or single tiles that take seconds. Those of `evictions` lose a healthy node
+around a partition or a wiped ledger. In seed 33166 a rollback to a save is followed by a checkpoint of an
+earlier step than the last one reported, and the job later resumes from that.
+
+How often each fault met each phase, in those runs together. Several phases can hold at once.
+
+| fault | steady | starting | seeding | following | committed | releasing | saving | checkpointing | recovering |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| crash | 13575 | 1665 | 33003 | 43817 | 17315 | 55949 | 72224 | 23517 | 12715 |
+| power cut | 6693 | 903 | 21773 | 26190 | 9338 | 34039 | 40295 | 14903 | 9028 |
+| host power cut | 1819 | 255 | 4508 | 5433 | 2212 | 7861 | 9665 | 3403 | 2675 |
+| blackout | 1733 | 252 | 3873 | 5457 | 2217 | 7525 | 9460 | 2771 | 2386 |
+| pause | 1872 | 281 | 9701 | 11318 | 3411 | 11854 | 15165 | 4813 | 2141 |
+| crawl | 1956 | 229 | 9801 | 11045 | 3382 | 12158 | 14912 | 5175 | 1696 |
+| long kernel | 1889 | 231 | 4666 | 6184 | 2562 | 9121 | 10114 | 3885 | 1561 |
+| cut link | 1373 | 269 | 4489 | 5907 | 2413 | 8243 | 9957 | 3401 | 1906 |
+| isolation | 2107 | 228 | 4495 | 5776 | 2405 | 8296 | 9738 | 3547 | 2134 |
+| partition | 1908 | 277 | 4413 | 5875 | 2539 | 8490 | 9859 | 3734 | 2218 |
+| reset | 1522 | 229 | 4405 | 5977 | 2505 | 8159 | 10181 | 3350 | 1901 |
+| bit flip | 2096 | 212 | 4412 | 6257 | 2758 | 8490 | 10424 | 3447 | 1592 |
+| ledger away | 2043 | 288 | 3947 | 6002 | 2331 | 8291 | 9981 | 3313 | 1682 |
+| ledger failing | 2018 | 333 | 4227 | 6221 | 2477 | 8710 | 10702 | 3403 | 1731 |
+| ledger restored | 2015 | 270 | 4408 | 5834 | 2650 | 8389 | 10347 | 3486 | 1598 |
+| ledger wiped | 2047 | 236 | 4250 | 6081 | 2589 | 8459 | 10470 | 3402 | 1596 |
+| disk full | 2149 | 225 | 4390 | 6341 | 2617 | 9137 | 10600 | 3702 | 1583 |
+| checkpoint damage | 1014 | 201 | 1670 | 2322 | 949 | 3288 | 4059 | 1994 | 543 |
+| spill damage | 222 | 0 | 389 | 647 | 301 | 1006 | 1248 | 384 | 149 |
+| clock jump | 1955 | 314 | 4389 | 6144 | 2541 | 8621 | 10365 | 3398 | 1630 |
