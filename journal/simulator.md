@@ -58,7 +58,7 @@ Of the first 1,000 seeds, 161 failed. No seed has ever ended on a wrong digest.
 
 **Resizes**
 - A shadow waited for ever for faces from a tile that had just been handed over. A second form, in which
-  the record came before the order, hung the job in 2 seeds of 100,000.
+  the record came before the order, hung a job for good.
 - Newcomers stayed spare for ever: after a wave planned before a switch, after one slow spell, or
   because the nodes were overfull. A node blamed for costly tiles never got another.
 - Readiness divided work by threads, though a kernel cannot be split. So did the planner.
@@ -116,9 +116,9 @@ Each of these runs began at seed 1, and what it found was fixed, in part, before
 | `c031a58` | 70,000 | 1,160 | 3 |
 
 `tests/sim/unfixed.txt` lists the 7 seeds that still fail: 3 in `evictions`, 2 in `stalls`, 1 in `checkpoints`, 1 in `releases`.
-`ctest` shows them as a disabled test. Those of `stalls` and `releases` are a stall of 2 to 3 s or a missed
-deadline, mostly with kernels or single tiles that take seconds. Those of `evictions` lose a healthy node
-around a partition or a wiped ledger. In seed 33166 a rollback to a save is followed by a checkpoint of an
+`ctest` shows them as a disabled test. Those of `stalls`, `releases` and `evictions` have not been traced.
+About eight more of those kinds now pass only because other changes gave them another story, so about one
+seed in 10,000 to 20,000 should be expected to fail. In seed 33166 a rollback to a save is followed by a checkpoint of an
 earlier step than the last one reported, and the job later resumes from that.
 
 How often each fault met each phase, in those runs together. Several phases can hold at once.
