@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checker import TIMED_PROMISES, Record, judge
+from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, judge
 from checker.figures import describe, figures_of
 from rig.job import Job
 from rig.network import why_no_namespaces
@@ -20,6 +20,8 @@ from rig.programs import ROOT
 from rig.storm import SITES, Storm
 
 FAULTS_A_ROUND = 20
+# Adding to these would change what the seeds in the journal stand for.
+IN_TURN = ("kestrel", "gauntlet", "converge")
 
 
 def play(seed, faults, program, options):
@@ -36,7 +38,7 @@ def play(seed, faults, program, options):
     finally:
         job.close()
     record = Record.load(job.notes.path)
-    breaches += judge(record)
+    breaches += judge(record, PROMISES + CAMPAIGN_PROMISES)
     late = judge(record, TIMED_PROMISES)
     breaches += late if options.timed else []
     lines = [f"{folder}: {'BROKEN' if breaches else 'kept every promise'}", *breaches[:8]]
@@ -50,7 +52,7 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="of the first round")
     parser.add_argument("--faults", type=int, default=500)
-    parser.add_argument("--program", choices=SITES, help="default: each in turn, by seed")
+    parser.add_argument("--program", choices=SITES, help="default: three in turn, by seed")
     parser.add_argument("--jobs", type=int, default=4, help="rounds at once")
     parser.add_argument("--timed", action="store_true", help="judge stalls and recovery times too")
     parser.add_argument("--loopback", action="store_true", help="no root, and no network faults")
@@ -71,7 +73,7 @@ def main():
         rounds = []
         for seed, done in enumerate(range(0, options.faults, FAULTS_A_ROUND), options.seed):
             faults = min(FAULTS_A_ROUND, options.faults - done)
-            program = options.program or list(SITES)[seed % len(SITES)]
+            program = options.program or IN_TURN[seed % len(IN_TURN)]
             rounds.append(pool.submit(play, seed, faults, program, options))
     figures, breaches = zip(*(played.result() for played in rounds))
     print(*describe(figures), sep="\n")

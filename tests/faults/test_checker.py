@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from checker import PROMISES, TIMED_PROMISES, Record, judge, losses
+from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, judge, losses
 
 
 class Story:
@@ -197,10 +197,15 @@ BREACHES = {
         lambda s: s.note(25, "node_exit", node="e", code=-6),
         lambda s: s.note(25, "node_exit", node="e", code=0),
     ],
+    "fallback_needs_two_faults": [
+        lambda s: (s.event(20.7, "exposed", step=16), s.rollback.update(source="checkpoint")),
+    ],
+    "one_kill_excuses_one_loss": [lambda s: s.event(28, "lost", node="b")],
+    "leavers_process_ends_in_time": [lambda s: s.exit.update(t=60)],
     "resize_does_not_stall": [lambda s: delay(s.last_steps, 3)],
     "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],
 }
-EVERY_PROMISE = PROMISES + TIMED_PROMISES
+EVERY_PROMISE = PROMISES + TIMED_PROMISES + CAMPAIGN_PROMISES
 
 
 def test_a_good_record_keeps_every_promise():

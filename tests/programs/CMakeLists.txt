@@ -8,3 +8,6 @@ target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
 
 add_executable(ballast ballast.cpp)
 target_link_libraries(ballast PRIVATE Bellows::bellows)
+
+add_executable(orchard orchard.cpp)
+target_link_libraries(orchard PRIVATE Bellows::bellows)

@@ -1,6 +1,6 @@
 """Judges a record of what clients saw against docs/promises.md. It knows nothing of the runtime."""
 
-from . import answers, layouts, losses, releases, timing
+from . import answers, doubts, layouts, losses, releases, timing
 from .record import Record
 
 PROMISES = (
@@ -28,10 +28,17 @@ PROMISES = (
 # A busy machine can break these by itself, so they are judged only on request.
 TIMED_PROMISES = (timing.resize_does_not_stall, timing.recovery_is_prompt)
 
+# These need a record with every fault and every node's exit, as a campaign's has.
+CAMPAIGN_PROMISES = (
+    doubts.fallback_needs_two_faults,
+    doubts.one_kill_excuses_one_loss,
+    doubts.leavers_process_ends_in_time,
+)
+
 
 def judge(record, promises=PROMISES):
     """One line for each time that a promise was broken."""
     return [f"{promise.__name__}: {breach}" for promise in promises for breach in promise(record)]
 
 
-__all__ = ["PROMISES", "TIMED_PROMISES", "Record", "judge"]
+__all__ = ["CAMPAIGN_PROMISES", "PROMISES", "TIMED_PROMISES", "Record", "judge"]

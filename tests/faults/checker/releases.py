@@ -33,6 +33,11 @@ def _signals(record):
         yield Demand(entry["node"], entry["t"], entry["t"] + DEFAULT_WITHIN_S, False)
 
 
+def demands(record):
+    """Every node that was asked for, by a command or by a signal."""
+    return [*_requests(record), *_signals(record)]
+
+
 def released_node_is_not_needed(record):
     """A released node owns nothing, and every tile of the save is on a node that stays."""
     for poll in record.answers("layout"):
@@ -61,7 +66,7 @@ def released_node_is_not_needed(record):
 def release_is_in_time(record):
     """A node that is asked for is given back by its deadline, unless the answer warned of it."""
     end = max((event["t"] for event in record.history), default=0)
-    for demand in (*_requests(record), *_signals(record)):
+    for demand in demands(record):
         span = {"after": demand.t - SLACK_S, "before": demand.deadline + SLACK_S}
         if demand.warned:
             span["before"] = max(span["before"], demand.t + DEFAULT_WITHIN_S)
@@ -127,6 +132,6 @@ def exit_codes_are_true(record):
 
 def _gave_itself_back(record, node, span):
     """A node that is asked for, but is fenced off or not yet a member, has nothing to drain."""
-    asked = any(d.node == node for d in (*_requests(record), *_signals(record)))
+    asked = any(d.node == node for d in demands(record))
     last = record.last("joined", "lost", node=node, **span)
     return asked and (not last or last["event"] == "lost")

@@ -37,5 +37,7 @@ PROGRAMS = {
     "gauntlet": Program("gauntlet --steps {steps}"),
     # Its control flow depends on a reduction.
     "converge": Program("converge 40 {steps} 0", can_pace=False),
+    # Phases that differ in their halos and in what they change, and a checksum in every superstep.
+    "orchard": Program("orchard --steps {steps}"),
     "four-tiles": Program("kestrel --grid 32,32,64 --noise 7 --steps {steps}", tile="32,32,16"),
 }

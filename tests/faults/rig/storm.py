@@ -13,6 +13,7 @@ SITES = {
     "kestrel": {"pace": 1.5, "mbit": 16, "failure_timeout": 4},
     "gauntlet": {"pace": 1, "mbit": 16, "failure_timeout": 4},
     "converge": {"mbit": 8, "failure_timeout": 4},
+    "orchard": {"pace": 0.7, "mbit": 8, "failure_timeout": 4},
 }
 
 
