@@ -115,11 +115,11 @@ Each of these runs began at seed 1, and what it found was fixed, in part, before
 | `399e599` | 100,000 | 1,656 | 8 |
 | `c031a58` | 70,000 | 1,160 | 3 |
 
-`tests/sim/unfixed.txt` lists the 7 seeds that still fail: 3 in `evictions`, 2 in `stalls`, 1 in `checkpoints`, 1 in `releases`.
+`tests/sim/unfixed.txt` lists the 6 seeds that still fail: 3 in `evictions`, 2 in `stalls` and 1 in `releases`.
 `ctest` shows them as a disabled test. Those of `stalls`, `releases` and `evictions` have not been traced.
 About eight more of those kinds now pass only because other changes gave them another story, so about one
-seed in 10,000 to 20,000 should be expected to fail. In seed 33166 a rollback to a save is followed by a checkpoint of an
-earlier step than the last one reported, and the job later resumes from that.
+seed in 10,000 to 20,000 should be expected to fail. In the last, seed 88676, a slow newcomer is the only
+node left to drain onto, and is planned for three times.
 
 How often each fault met each phase, in those runs together. Several phases can hold at once.
 
