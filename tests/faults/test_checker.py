@@ -202,6 +202,13 @@ BREACHES = {
     ],
     "one_kill_excuses_one_loss": [lambda s: s.event(28, "lost", node="b")],
     "leavers_process_ends_in_time": [lambda s: s.exit.update(t=60)],
+    "leaver_never_returns_to_work": [
+        lambda s: (
+            s.event(31, "lost", node="c"),
+            s.event(32, "joined", node="c"),
+            s.leaver.update(state="active"),
+        )
+    ],
     "resize_does_not_stall": [lambda s: delay(s.last_steps, 3)],
     "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],
 }

@@ -33,6 +33,7 @@ CAMPAIGN_PROMISES = (
     doubts.fallback_needs_two_faults,
     doubts.one_kill_excuses_one_loss,
     doubts.leavers_process_ends_in_time,
+    doubts.leaver_never_returns_to_work,
 )
 
 

@@ -2,6 +2,7 @@
 
 import math
 
+from .losses import outnumbered
 from .record import FATAL, SILENCING, SLACK_S
 from .releases import demands
 
@@ -32,10 +33,12 @@ def fallback_needs_two_faults(record):
             continue
         if any(saved["t"] <= demand.deadline <= t for demand in demands(record)):
             continue
-        hit = _killed(record, saved["t"], t)
-        hit |= _silenced(record, saved["t"], t) & {
-            lost["node"] for lost in record.events("lost", after=saved["t"], before=t)
-        }
+        lost = {event["node"] for event in record.events("lost", after=saved["t"], before=t)}
+        hit = _killed(record, saved["t"], t) | (lost & _silenced(record, saved["t"], t))
+        # A partition names one side, but cuts off the other just as much if that is no larger.
+        partitions = record.faults("partition", after=saved["t"], before=t)
+        if any(outnumbered(record, partition, t) for partition in partitions):
+            hit |= lost
         if len(record.hosts_of(hit)) < 2:
             yield f"save {saved['step']} was given up {record.when(t)} for {sorted(hit)} alone"
 
@@ -64,3 +67,18 @@ def leavers_process_ends_in_time(record):
             continue
         if sum(e["t"] <= limit for e in exits) < sum(e["t"] <= demand.t for e in starts):
             yield f"{demand.node} was asked for {record.when(demand.t)}, and outlived its deadline"
+
+
+def leaver_never_returns_to_work(record):
+    """A demand outlives an eviction. Most rounds end too soon to show that by the deadline."""
+    for demand in demands(record):
+        exits = (e["t"] for e in record.entries("node_exit") if e["node"] == demand.node)
+        ended = min((t for t in exits if t >= demand.t), default=math.inf)
+        lost = record.first("lost", node=demand.node, after=demand.t, before=ended)
+        back = lost and record.first("joined", node=demand.node, after=lost["t"], before=ended)
+        for poll in record.answers("status") if back else ():
+            states = {node["name"]: node["state"] for node in poll["answer"]["nodes"]}
+            if back["t"] < poll["began"] and poll["t"] < ended:
+                if states.get(demand.node) == "active":
+                    yield f"{demand.node} was asked for, but works again {record.when(poll['t'])}"
+                    break

@@ -108,7 +108,7 @@ def fallback_is_the_newest_checkpoint(record):
             yield f"{went}, though checkpoint {whole[-1]} is whole"
 
 
-def _outnumbered(record, partition, t):
+def outnumbered(record, partition, t):
     """Whether other losses had left the far side of a partition no larger than the near one."""
     status = record.status_before(partition.began)
     working = {node["name"] for node in status["nodes"] if node["tiles"]} if status else set()
@@ -140,7 +140,7 @@ def only_the_faulty_are_lost(record):
         faults = record.faults(*SILENCING, after=_silences_count_since(record, t), before=t)
         if any(node in fault.nodes for fault in faults):
             continue
-        if not any(f.what == "partition" and _outnumbered(record, f, t) for f in faults):
+        if not any(f.what == "partition" and outnumbered(record, f, t) for f in faults):
             yield f"{node} was healthy, but was lost {record.when(t)}: {lost.get('why')}"
 
 
