@@ -7,13 +7,12 @@
 namespace bellows::sim {
 namespace {
 
-/// Each node has the same share, whatever their number. A save crosses well within a superstep, so
-/// that a barrier's latency is its hops, and not the chance of meeting a save in a queue.
+/// Each node has the same share, whatever their number.
 nlohmann::json play_on(int nodes, std::vector<Act> acts) {
   constexpr int kTilesPerNode = 8;
   auto figures = play({.nodes = nodes,
                        .tiles = static_cast<TileId>(nodes * kTilesPerNode),
-                       .state_bytes = nodes * 1e9,
+                       .state_bytes = nodes * 6e12 / 256,
                        .rest_steps = acts.empty() ? 8 : 3,
                        .acts = std::move(acts)});
   EXPECT_EQ(figures["failure"], "");

@@ -5,7 +5,8 @@ from collections import Counter
 
 def layouts_are_whole(record):
     """A layout's number stands for one committed map, with one owner for every tile."""
-    committed = {e["layout"] for e in record.events("resize_commit", "rollback", "started")}
+    commits = record.events("resize_commit", "restoring", "rollback", "started")
+    committed = {event["layout"] for event in commits}
     maps = {}
     for poll in record.answers("layout"):
         number, owners = poll["answer"]["layout"], poll["answer"]["owners"]
@@ -17,18 +18,9 @@ def layouts_are_whole(record):
             continue
         if not owners or not all(owners) or any(len(m) != len(owners) for m in maps.values()):
             yield f"layout {number} does not give every tile an owner"
-        if number not in committed and not _is_a_recoverys_attempt(record, number, poll["t"]):
+        if number not in committed:
             yield f"layout {number} was shown {record.when(poll['t'])}, but never committed"
         maps[number] = owners
-
-
-def _is_a_recoverys_attempt(record, number, t):
-    """A recovery that meets a bad copy commits another layout, and logs only its last."""
-    step, lost = record.last("step", before=t), record.last("lost", before=t)
-    if not step or not lost or lost["t"] < step["t"]:
-        return False
-    outcome = record.first("rollback", "started", after=lost["t"])
-    return outcome is not None and step["layout"] < number < outcome["layout"]
 
 
 def layouts_never_go_back(record):

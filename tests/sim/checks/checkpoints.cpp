@@ -25,13 +25,10 @@ class CheckpointCheck : public Watcher {
 
   /// Judged from the ledger, since a full disk can hold the history back for long.
   void on_record(const wire::Record& before, const wire::Record& written) override {
-    if (!written.has_restore() && (before.has_restore() || before.era() != written.era())) {
-      known_ = newest_;
-    }
-    if (!written.has_restore() || before.has_restore() || before.era() != written.era()) return;
+    if (!written.has_restore() || before.has_restore()) return;
     const Step step = written.restore().cursor().step();
     if (written.restore().source() == wire::Restore::MEMORY) return;
-    if (step < std::min(known_, floor())) {
+    if (step < floor()) {
       cluster_.fail("checkpoints: step {} was on disk, but it went back to {}", floor(), step);
     }
   }
@@ -51,7 +48,6 @@ class CheckpointCheck : public Watcher {
   Cluster& cluster_;
   Step newest_ = 0;
   Step previous_ = 0;
-  Step known_ = 0;  ///< The newest when the recovery began.
   std::set<Step> damaged_;
 };
 

@@ -50,9 +50,7 @@ class EvictionCheck : public Watcher {
       if (member.working()) healthy_lead += healthy(member.info().id()) ? 1 : -1;
     }
     // Unless most are healthy, nobody can tell which side of a fault is the wrong one.
-    // A large job asks only a sample, which can be wrong about a near tie.
-    const int margin = before.members_size() > 13 ? before.members_size() / 5 : 0;
-    if (healthy_lead <= margin || healthy_owners_lead <= 0) return;
+    if (healthy_lead <= 0 || healthy_owners_lead <= 0) return;
     for (const wire::Departure& departure : written.departures()) {
       const auto was = std::ranges::find(before.members(), departure.id(),
                                          [](auto& member) { return member.info().id(); });

@@ -20,14 +20,7 @@ class ProgressCheck : public Watcher {
   }
 
   void on_reply(const wire::Request& /*asked*/, const wire::Reply& reply, Seconds) override {
-    granted_.insert(reply.ids().begin(), reply.ids().end());
-  }
-
-  /// A grant may have been known only to the ledger and to nodes that are lost. If any node that
-  /// goes on knows of it, the record will show it again.
-  void on_fault(const Fault& fault) override {
-    if (fault.kind == FaultKind::kLedgerRestored || fault.kind == FaultKind::kLedgerWiped)
-      granted_.clear();
+    leavers_.insert(reply.ids().begin(), reply.ids().end());
   }
 
   void on_event(const wire::Event& event) override {
@@ -67,9 +60,7 @@ class ProgressCheck : public Watcher {
     for (const Process* process : alive) {
       const wire::Member* member = cluster_.member(process->id());
       if (member == nullptr) return "a node to join";
-      if (member->has_deadline() || leavers_.contains(process->id()) ||
-          granted_.contains(process->id()))
-        return "a release";
+      if (member->has_deadline() || leavers_.contains(process->id())) return "a release";
       working += process->gauges().tiles > 0 ? 1 : 0;
     }
     if (working < alive.size() && idle_nodes_would_help()) return "a grow";
@@ -100,7 +91,6 @@ class ProgressCheck : public Watcher {
   std::function<bool()> quiet_;
   std::optional<Seconds> quiet_since_;
   std::set<NodeId> leavers_;
-  std::set<NodeId> granted_;
   bool stepped_ = false;
   bool saved_ = false;
 };

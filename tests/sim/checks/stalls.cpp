@@ -42,7 +42,7 @@ class StallCheck : public Watcher {
         const auto crawl = crawled_until_.find(&process.machine());
         return crawl != crawled_until_.end() && crawl->second > process.started_at();
       };
-      if (!resize.wave() && std::ranges::any_of(resize.nodes(), crawls)) excused_ = true;
+      if (!resize.wave() && std::ranges::any_of(resize.nodes(), crawls)) may_stall_ = true;
     }
     for (const wire::Member& member : written.members()) {
       if (member.working() && member.has_deadline()) {
@@ -70,7 +70,7 @@ class StallCheck : public Watcher {
 
   void on_superstep(Step ended) override {
     const auto last_end = std::exchange(last_end_, cluster_.now());
-    if (excused_ || !last_end) return;
+    if (excused_ || may_stall_ || !last_end) return;
     // The other designs exist to show what stalls they cause.
     if (cluster_.scenario().settings.move_by() != wire::MOVE_BY_SHADOWS) return;
     const Seconds stall = cluster_.now() - *last_end - baseline();
@@ -93,7 +93,8 @@ class StallCheck : public Watcher {
     if (struck == struck_.end()) return;
     const bool is_over = process.alive() && struck->second.until < cluster_.now();
     const bool is_recent = cluster_.now() - struck->second.from < 2 * baseline() + 2;
-    if (is_recent || (!by_resize && !is_over)) excused_ = true;
+    if (!is_over && (is_recent || !by_resize)) excused_ = true;
+    if (is_recent) may_stall_ = true;
   }
 
   /// The first thing to give when a deadline is near is the pacing.
@@ -122,6 +123,7 @@ class StallCheck : public Watcher {
 
   Cluster& cluster_;
   bool excused_;
+  bool may_stall_ = false;  ///< But it may not roll back.
   bool resuming_ = false;
   std::map<const Machine*, Span> struck_;
   std::map<const Machine*, Seconds> crawled_until_;
