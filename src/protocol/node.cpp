@@ -11,7 +11,7 @@
 #include "protocol/member/election.hpp"
 #include "protocol/member/gather.hpp"
 #include "protocol/member/watch.hpp"
-#include "protocol/work/copies.hpp"
+#include "protocol/work/save/copies.hpp"
 #include "protocol/work/work.hpp"
 
 namespace bellows::protocol {
@@ -32,7 +32,7 @@ class Node::Parts {
   NodeGauges gauges();
 
  private:
-  void take_turns();
+  void advance_parts();
   void follow_view();
   void leave(const wire::Record& record);
   void accuse(const wire::Suspicion& suspicion);
@@ -214,7 +214,7 @@ void Node::Parts::seek_coordinator() {
   election_->advance();
 }
 
-void Node::Parts::take_turns() {
+void Node::Parts::advance_parts() {
   follow_view();
   ask_to_leave();
   if (context_.has_stopped()) return;
@@ -240,7 +240,7 @@ Seconds Node::Parts::advance() {
   Seconds alarm = kNever;
   do {
     context_.take_alarm();
-    if (!context_.has_stopped()) take_turns();
+    if (!context_.has_stopped()) advance_parts();
     alarm = context_.take_alarm();
   } while (alarm == -kNever);
   return std::min(alarm, context_.now() + context_.heartbeat_interval());

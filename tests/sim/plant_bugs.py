@@ -17,26 +17,26 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 BUGS = {
     "early release": [
         (
-            "protocol/coordinator/releaser.cpp",
+            "protocol/coordinator/resize/releaser.cpp",
             "if (!office_.are_saves_on()) return true;",
             "return true;",
         )
     ],
     "a save reported with one copy": [
         (
-            "protocol/coordinator/saver.cpp",
+            "protocol/coordinator/save/saver.cpp",
             "if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) "
             "keep(tally.level());",
             "keep(std::max(tally.level(), wire::SAVE_SAFE));",
         )
     ],
     "no fencing of a deposed coordinator": [
-        ("protocol/coordinator/scribe.cpp", "deposed_ = true;", ""),
-        ("protocol/coordinator/chronicle.cpp", "deposed_ = *written.value;", ""),
+        ("protocol/coordinator/office/scribe.cpp", "deposed_ = true;", ""),
+        ("protocol/coordinator/office/chronicle.cpp", "deposed_ = *written.value;", ""),
     ],
     "a halo dropped on its way to a shadow": [
         (
-            "protocol/work/feeds.cpp",
+            "protocol/work/move/feeds.cpp",
             "for (const auto& face : inbox_.peek_from(tile, step)) forward(face);",
             "",
         )
@@ -51,13 +51,13 @@ BUGS = {
     ],
     "a superstep applied twice after a resume": [
         (
-            "protocol/coordinator/recovery.cpp",
+            "protocol/coordinator/failure/recovery.cpp",
             "*restore.mutable_cursor() = found.manifests.front().cursor();",
             "*restore.mutable_cursor() = found.manifests.front().cursor();"
             "restore.mutable_cursor()->set_step(restore.cursor().step() - 1);",
         ),
         (
-            "protocol/work/restore.cpp",
+            "protocol/work/save/restore.cpp",
             "reader->manifest().cursor().step()",
             "reader->manifest().cursor().step() - 1",
         ),

@@ -5,7 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
-#include "protocol/bulk/pacing.hpp"
+#include "protocol/bulk/limits.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -15,13 +15,13 @@ namespace {
 constexpr std::size_t kMaxTransfers = 12;
 /// The second is prepared while the first crosses.
 constexpr std::size_t kMaxFromOneSource = 2;
-constexpr std::size_t kMaxInTurn = 3 * kMaxFromOneSource;
+constexpr std::size_t kMaxFreeing = 3 * kMaxFromOneSource;
 
 /// Well under the 20 ms or so that a switch with short queues holds.
 constexpr Seconds kTargetDelay = 0.005;
 constexpr Seconds kHurriedDelay = 0.05;
 
-constexpr std::uint64_t kUnpacedChunk = 1 << 20;
+constexpr std::uint64_t kChunkWithoutWindow = 1 << 20;
 
 }  // namespace
 
@@ -83,8 +83,8 @@ void Receiver::start_pulls() {
     if (purpose == wire::GROW && waves_held_) continue;
     for (auto next = queue.begin(); next != queue.end();) {
       if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return;
-      // Those in turn come last, but for any that are being tried again.
-      const bool must_wait = rationed && next->errand.in_turn && !has_room_in_turn();
+      // Those that free their sources come last, but for any that are being tried again.
+      const bool must_wait = rationed && next->errand.frees_source && !has_room_to_free_sources();
       if (must_wait && next->attempts == 0) return;
       for (std::size_t i = 0; i < next->errand.sources.size(); ++i) {
         if (context_.view().member(next->source()) == nullptr) ++next->attempts;
@@ -134,15 +134,15 @@ Seconds Receiver::common_queue() const {
 }
 
 /// While others are under way, one is enough to fill the gaps that they leave.
-bool Receiver::has_room_in_turn() const {
-  std::size_t in_turn = 0;
+bool Receiver::has_room_to_free_sources() const {
+  std::size_t freeing = 0;
   bool any_other = false;
   for (const auto& [id, transfer] : transfers_) {
     if (transfer.verifying) continue;
-    any_other = any_other || !transfer.queued.errand.in_turn;
-    if (transfer.queued.errand.in_turn) ++in_turn;
+    any_other = any_other || !transfer.queued.errand.frees_source;
+    if (transfer.queued.errand.frees_source) ++freeing;
   }
-  return in_turn < (any_other ? 1 : kMaxInTurn);
+  return freeing < (any_other ? 1 : kMaxFreeing);
 }
 
 bool Receiver::has_room_at(NodeId source, wire::Purpose purpose) const {
@@ -169,11 +169,11 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
 
 void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   if (transfer.ungranted == 0) return;
-  const bool paced = is_paced(context_.settings(), transfer.queued.errand.pull);
+  const bool windowed = is_windowed(context_.settings(), transfer.queued.errand.pull);
   auto& window = window_of(transfer);
-  if (paced && !context_.due(window.resting_until())) return;
-  while (const auto bytes =
-             std::min(transfer.ungranted, paced ? window.room(window_bytes()) : kUnpacedChunk)) {
+  if (windowed && !context_.due(window.resting_until())) return;
+  while (const auto bytes = std::min(
+             transfer.ungranted, windowed ? window.room(window_bytes()) : kChunkWithoutWindow)) {
     window.granted(bytes, context_.now());
     transfer.ungranted -= bytes;
     transfer.granted.push_back({bytes, context_.now()});

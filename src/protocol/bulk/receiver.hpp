@@ -16,10 +16,10 @@ namespace bellows::protocol {
 /// A tile that this node is to fetch.
 struct Errand {
   wire::Pull pull;              ///< Its tile, purpose, and step if it is a save's.
-  std::vector<NodeId> sources;  ///< Tried in turn, for as long as it takes.
+  std::vector<NodeId> sources;  ///< Tried in order, for as long as it takes.
   /// Its source gains by being done with early. So few such sources are asked at once, and they
   /// give way to the errands before them.
-  bool in_turn = false;
+  bool frees_source = false;
   /// Fills in the rest of the pull, each time that it is about to be sent.
   std::function<void(wire::Pull&)> prepare;
   /// Given only cargo that matches its checksums. It must call `done` once it has let go of it.
@@ -27,7 +27,7 @@ struct Errand {
 };
 
 /// The receiving half of the bulk lane. It runs errands a few at a time, most urgent first and
-/// otherwise in order, and paces each sender by granting chunks.
+/// otherwise in order, and holds each sender to a window by granting chunks.
 class Receiver {
  public:
   explicit Receiver(Context& context) : context_(context), tasks_(context.world()) {}
@@ -74,7 +74,7 @@ class Receiver {
   void start_pulls();
   Seconds target_delay(const Transfer& transfer) const;
   Seconds common_queue() const;
-  bool has_room_in_turn() const;
+  bool has_room_to_free_sources() const;
   bool has_room_at(NodeId source, wire::Purpose purpose) const;
   void grant(std::uint64_t id, Transfer& transfer);
   void measure(std::uint64_t bytes, Seconds granted_at);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/bulk/pacing.hpp"
+#include "protocol/bulk/limits.hpp"
 
 namespace bellows::protocol {
 namespace {

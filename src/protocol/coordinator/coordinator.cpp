@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/roster.hpp"
+#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/status.hpp"
 
 namespace bellows::protocol {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/roster.hpp"
+#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/status.hpp"
 #include "wire/record_codec.hpp"
 

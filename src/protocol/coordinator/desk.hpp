@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "protocol/coordinator/checkpointer.hpp"
-#include "protocol/coordinator/detector.hpp"
-#include "protocol/coordinator/office.hpp"
-#include "protocol/coordinator/releaser.hpp"
-#include "protocol/coordinator/resizer.hpp"
-#include "protocol/coordinator/survey.hpp"
+#include "protocol/coordinator/failure/detector.hpp"
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/resize/releaser.hpp"
+#include "protocol/coordinator/resize/resizer.hpp"
+#include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/coordinator/checkpointer.hpp"
-#include "protocol/coordinator/office.hpp"
-#include "protocol/coordinator/saver.hpp"
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/save/saver.hpp"
 
 namespace bellows::protocol {
 

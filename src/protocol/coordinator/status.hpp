@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/coordinator/office.hpp"
-#include "protocol/coordinator/survey.hpp"
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
 
 namespace bellows::protocol {
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/coordinator/office.hpp"
+#include "protocol/coordinator/office/office.hpp"
 
 namespace bellows::protocol {
 

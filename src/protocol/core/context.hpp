@@ -43,7 +43,7 @@ class Context {
   bool due(Seconds at);
   Seconds after(Seconds delay);
 
-  /// Something changed that parts which have had their turn should see.
+  /// Something changed that parts which have advanced already should see.
   void again() { alarm_ = -kNever; }
   Seconds take_alarm();
 

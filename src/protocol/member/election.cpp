@@ -22,7 +22,7 @@ Election::Election(Context& context, Contacts& contacts, Hooks hooks)
     : context_(context), contacts_(contacts), hooks_(std::move(hooks)), tasks_(context.world()) {
   if (is_joining()) return;
   // Most trouble is not the coordinator's, and is mended before this time is up.
-  wait(turn());
+  wait(stagger());
   const auto& record = context_.record();
   if (context_.view().parent(context_.self()) == record.coordinator()) {
     head_ = {record.term(), peer_of(record.members(0))};
@@ -31,12 +31,12 @@ Election::Election(Context& context, Contacts& contacts, Hooks hooks)
   }
 }
 
-/// Members take turns in the order of the tree, so that usually only one stands.
-Seconds Election::turn() const {
-  constexpr Seconds kStagger = 0.15;
+/// Members act in the order of the tree, so that usually only one stands.
+Seconds Election::stagger() const {
+  constexpr Seconds kPerPosition = 0.15;
   const auto position = context_.view().position(context_.self()).value_or(0);
   if (position == 0) return kRoundInterval;  // It has just handed over.
-  return kStagger * static_cast<double>(std::min<std::size_t>(position - 1, 12));
+  return kPerPosition * static_cast<double>(std::min<std::size_t>(position - 1, 12));
 }
 
 void Election::wait(Seconds delay) {
@@ -59,12 +59,18 @@ void Election::look_up() {
     const bool tries_without_ledger = is_joining() && highest_term_ == 0 && files.value &&
                                       files.value->head && !files.value->final_status;
     if (tries_without_ledger) return found(std::nullopt, *files.value);
-    context_.world().read_ledger(tasks_.guard([this, files = files.value.value_or(Files{})](
-                                                  auto entry) { found(std::move(entry), files); }));
+    context_.world().read_ledger(tasks_.guard(
+        [this, files = files.value.value_or(Files{})](const auto& entry) { found(entry, files); }));
   });
 }
 
-void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
+void Election::found(const std::optional<LedgerEntry>& entry, const Files& files) {
+  learn_record(entry);
+  learn_coordinator(files);
+  decide(files);
+}
+
+void Election::learn_record(const std::optional<LedgerEntry>& entry) {
   ledger_stamp_.reset();
   if (!entry) knocked_at_ = kNever;  // The coordinator may not have been able to answer.
   if (entry) {
@@ -77,7 +83,9 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
   }
   // A ledger that was restored from an old copy knows less than we do.
   if (!is_joining() && is_newer(context_.record(), record_)) record_ = context_.record();
+}
 
+void Election::learn_coordinator(const Files& files) {
   auto head = files.head.value_or(store::Head{});
   const auto* coordinator = find_member(record_, record_.coordinator());
   if (coordinator != nullptr && record_.term() >= head.term) {
@@ -95,7 +103,9 @@ void Election::found(std::optional<LedgerEntry> entry, const Files& files) {
     head_ = head;
     unanswered_since_ = knocked_at_ = kNever;
   }
+}
 
+void Election::decide(const Files& files) {
   const bool is_member = find_member(record_, context_.self()) != nullptr;
   if (is_over(files)) {
     record_.set_state(files.final_status->state());
@@ -156,7 +166,7 @@ void Election::judge() {
     wait(kRoundInterval / 10);  // It is about to take office.
   } else if (!may_depose()) {
     if (context_.due(asked_at_ + kProbePatience + 0.01)) {
-      wait(is_joining() ? kRoundInterval : turn() / 4);
+      wait(is_joining() ? kRoundInterval : stagger() / 4);
     }
   } else if (is_sure() || asked_at_ > knocked_at_ + kKnockPatience) {
     claim();

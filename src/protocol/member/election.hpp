@@ -42,9 +42,12 @@ class Election {
   };
 
   bool is_joining() const { return !context_.has_view(); }
-  Seconds turn() const;
+  Seconds stagger() const;
   void look_up();
-  void found(std::optional<LedgerEntry> entry, const Files& files);
+  void found(const std::optional<LedgerEntry>& entry, const Files& files);
+  void learn_record(const std::optional<LedgerEntry>& entry);
+  void learn_coordinator(const Files& files);
+  void decide(const Files& files);
   bool is_over(const Files& files) const;
   void ask();
   void judge();

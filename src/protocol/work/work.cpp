@@ -5,28 +5,10 @@
 #include <utility>
 
 #include "protocol/core/memory.hpp"
-#include "protocol/core/tally.hpp"
-#include "protocol/work/restore.hpp"
+
+#include "protocol/work/save/restore.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// The order in which tiles compute.
-enum class Precedence : std::uint8_t {
-  kOwed,  // A shadow that the superstep is waiting for.
-  kLong,  // Started late, it would keep one thread busy while the others had nothing to do.
-  kFed,   // Its hash and faces are awaited by a shadow.
-  kOwned,
-  kUnseeded,   // Left until last, so that its seed predates this superstep and is checked in it.
-  kUnchecked,  // Shadows follow, first those that the commit is waiting for.
-  kChecked,
-};
-
-std::int64_t rank(Precedence precedence, std::int64_t within) {
-  return (static_cast<std::int64_t>(precedence) << 56) + within;
-}
-
-}  // namespace
 
 Work::Work(Context& context, Copies& copies)
     : context_(context),
@@ -184,44 +166,10 @@ void Work::reserve_memory() {
 
 // ---- Computing.
 
-std::optional<Turn> Work::turn(const Replica& replica) const {
-  const auto found = cursors_.find(replica.step);
-  if (found == cursors_.end() || found->second->finished()) return std::nullopt;
-  const auto& cursor = found->second;
-  const TileId tile = replica.id;
-  const auto layout = context_.layout(cursor->layout());
-  const bool is_long = replica.cost > long_cost_ && replica.step == cursor_step_;
-  const auto long_rank = rank(Precedence::kLong, -static_cast<std::int64_t>(replica.cost * 1e6));
-
-  if (layout && owner_of(*layout, tile) == context_.self()) {
-    // A forwarded cursor can overtake the order, which may ask for a save of this step.
-    if (replica.step != cursor_step_) return std::nullopt;
-    if (is_long) return Turn{cursor, long_rank, true, feeds_.is_fed(tile)};
-    if (feeds_.is_fed(tile)) return Turn{cursor, rank(Precedence::kFed, tile), true, true};
-    // Seeds are pulled in rising order, so these are computed from the other end.
-    if (feeds_.is_to_move(tile)) {
-      return Turn{cursor, rank(Precedence::kUnseeded, context_.tile_count() - tile), true};
-    }
-    return Turn{cursor, rank(Precedence::kOwned, tile), true};
-  }
-  if (!shadows_.contains(tile)) return std::nullopt;
-  const bool may_go_first = shadows_.is_checked(tile) && !replayed_.contains(tile);
-  if (is_long && may_go_first) return Turn{cursor, long_rank, false, true};
-  // One that the current superstep is waiting for comes before all else.
-  const bool is_owed = layout_ && owner_of(*layout_, tile) == context_.self();
-  // So does the rest of the last superstep, or threads would run dry while its faces are awaited.
-  const bool is_left_over =
-      may_go_first && replica.step + 1 == cursor_step_ && context_.config().info.threads() > 1;
-  const auto precedence = is_owed || is_left_over     ? Precedence::kOwed
-                          : shadows_.is_checked(tile) ? Precedence::kChecked
-                                                      : Precedence::kUnchecked;
-  return Turn{cursor, rank(precedence, static_cast<std::int64_t>(replica.step)), false, true};
-}
-
 void Work::computed(const Replica& replica, Computed computed) {
-  if (computed.turn.as_owner) {
+  if (computed.run.as_owner) {
     share_.add(replica.step, computed.partial, computed.took);
-    if (computed.turn.hashed) feeds_.forward_hash(replica.id, replica.step, computed.hash);
+    if (computed.run.hashed) feeds_.forward_hash(replica.id, replica.step, computed.hash);
   } else {
     shadows_.replayed(replica, computed.hash);
     if (replica.samples == 1) shadow_deadline_.reset();  // It rested on a guess at this one's cost.
@@ -232,11 +180,11 @@ void Work::computed(const Replica& replica, Computed computed) {
     }
   }
   saves_.pin_if_wanted(replica);
-  route(computed.faces, computed.turn.as_owner);
+  route(computed.faces, computed.run.as_owner);
 }
 
-void Work::threw(TileId tile, const Turn& turn, const std::string& error) {
-  if (turn.as_owner) {
+void Work::threw(TileId tile, const Run& run, const std::string& error) {
+  if (run.as_owner) {
     context_.edit_report().set_failure(error);
   } else {
     shadows_.diverged(tile, fmt::format("a shadow failed ({})", error));
@@ -295,79 +243,6 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
   }
   shadows_.receive(from, inputs);
   outbox_.receive(from, inputs);
-}
-
-/// A working node has no idle time in which its shadows could keep up, so it holds the barrier for
-/// them: for as long as a superstep will take it after the resize, and a little more to catch up.
-bool Work::should_wait_for_shadows() {
-  if (shadows_.size() == 0 || !context_.view().is_working(context_.self())) return false;
-  if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
-  // By the time that it comes, more may have been measured.
-  if (!shadow_deadline_ || context_.due(*shadow_deadline_)) {
-    shadow_deadline_ = share_.began_at() + shadows_.longest_step();
-  }
-  return !context_.due(*shadow_deadline_);
-}
-
-// ---- Telling the coordinator.
-
-void Work::report_costs() {
-  // They have arrived by now, and would otherwise ride on every later report.
-  constexpr Seconds kDelivery = 2;
-  if (context_.report().has_costs() && context_.now() > costs_reported_at_ + kDelivery)
-    context_.drop_reported_costs();
-  if (context_.order().census() == census_ || owned_.empty() || !context_.is_stepping()) return;
-  const auto is_measured = [&](TileId tile) {
-    const auto* replica = replicas_.find(tile);
-    return replica != nullptr && replica->samples > 0;
-  };
-  if (!share_.tally() && !std::ranges::all_of(owned_, is_measured)) return;
-  census_ = context_.order().census();
-  costs_reported_at_ = context_.now();
-  wire::Costs costs;
-  costs.set_census(census_);
-  costs.set_layout(layout_->number());
-  for (const TileId tile : owned_) {
-    if (!is_measured(tile)) continue;
-    costs.add_tiles(tile);
-    costs.add_seconds(static_cast<float>(replicas_.find(tile)->cost));
-  }
-  *context_.edit_report().mutable_costs() = std::move(costs);
-}
-
-void Work::report_idleness() {
-  const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
-                       context_.is_stepping() && owned_.empty() && replicas_.size() == 0 &&
-                       shadows_.size() == 0 && !saves_.is_writing_checkpoint() &&
-                       outbox_.confirm_halos();
-  const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
-  const auto& report = context_.report();
-  if (report.idle() == is_idle && report.drained_of() == drained_of) return;
-  context_.edit_report().set_idle(is_idle);
-  context_.edit_report().set_drained_of(drained_of);
-}
-
-std::optional<wire::Tally> Work::tally() {
-  wire::Tally tally;
-  saves_.fill(tally);
-  if (share_.tally()) tally.mutable_step()->set_step(share_.step());
-  if (told_ && !differs(tally, *told_)) return std::nullopt;
-  told_ = tally;
-  if (share_.tally()) *tally.mutable_step() = *share_.tally();
-  if (const double rate = receiver_.bytes_per_s(); rate > 0) {
-    tally.set_bulk_bytes_per_s(rate);
-    tally.set_bulk_samples(1);
-  }
-  return tally;
-}
-
-void Work::fill(NodeGauges& gauges) const {
-  gauges.step = cursor_step_ == kNoStep ? 0 : cursor_step_;
-  gauges.layout = layout_ ? layout_->number() : 0;
-  gauges.tiles = static_cast<std::uint32_t>(owned_.size());
-  gauges.shadows = static_cast<std::uint32_t>(shadows_.size());
-  gauges.transfers = static_cast<std::uint32_t>(sender_.transfers() + receiver_.transfers());
-  gauges.window_bytes = receiver_.window_bytes();
 }
 
 }  // namespace bellows::protocol

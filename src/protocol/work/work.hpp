@@ -8,20 +8,19 @@
 
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/bulk/sender.hpp"
-#include "protocol/work/arrivals.hpp"
-#include "protocol/work/copies.hpp"
-#include "protocol/work/feeds.hpp"
-#include "protocol/work/inbox.hpp"
-#include "protocol/work/outbox.hpp"
-#include "protocol/work/replicas.hpp"
-#include "protocol/work/saves.hpp"
-#include "protocol/work/shadows.hpp"
-#include "protocol/work/share.hpp"
+#include "protocol/work/move/arrivals.hpp"
+#include "protocol/work/move/feeds.hpp"
+#include "protocol/work/move/shadows.hpp"
+#include "protocol/work/save/copies.hpp"
+#include "protocol/work/save/saves.hpp"
+#include "protocol/work/tiles/inbox.hpp"
+#include "protocol/work/tiles/outbox.hpp"
+#include "protocol/work/tiles/replicas.hpp"
+#include "protocol/work/tiles/share.hpp"
 
 namespace bellows::protocol {
 
-/// All that a node does with tiles in one era. A recovery throws it away, and keeps only the
-/// copies.
+/// All that a node does with tiles in one era. A recovery keeps only the copies.
 class Work : private Replicas::Rules {
  public:
   Work(Context& context, Copies& copies);
@@ -36,9 +35,9 @@ class Work : private Replicas::Rules {
   void fill(NodeGauges& gauges) const;
 
  private:
-  std::optional<Turn> turn(const Replica& replica) const override;
+  std::optional<Run> next_run(const Replica& replica) const override;
   void computed(const Replica& replica, Computed computed) override;
-  void threw(TileId tile, const Turn& turn, const std::string& error) override;
+  void threw(TileId tile, const Run& run, const std::string& error) override;
 
   void follow_record_and_order();
   void take_stock();
@@ -80,8 +79,7 @@ class Work : private Replicas::Rules {
   Step cursor_step_ = kNoStep;  ///< Of the order.
   std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
   Seconds long_cost_ = kNever;  ///< Tiles that cost more go first.
-  std::set<TileId>
-      replayed_;  ///< Shadows that have had a turn in this superstep, and wait for the rest.
+  std::set<TileId> replayed_;   ///< Shadows that have run in this superstep, and wait for the rest.
   std::optional<Seconds> shadow_deadline_;
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t prepared_for_ = 0;

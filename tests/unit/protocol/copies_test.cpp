@@ -1,4 +1,4 @@
-#include "protocol/work/copies.hpp"
+#include "protocol/work/save/copies.hpp"
 
 #include <gmock/gmock.h>
 

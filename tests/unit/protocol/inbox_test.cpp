@@ -1,4 +1,4 @@
-#include "protocol/work/inbox.hpp"
+#include "protocol/work/tiles/inbox.hpp"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "protocol/coordinator/roster.hpp"
+#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/core/view.hpp"
 
 namespace bellows::protocol {

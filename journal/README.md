@@ -1,0 +1,45 @@
+# The journal
+
+Each entry is about one decision or one investigation: the problem, the options with their numbers, what
+failed, and the wrong guesses. Figures are of the commit and the machine that the entry names. The
+current ones are in the [README](../README.md).
+
+## Resizing
+
+- [The shape of the protocol](protocol-shape.md): messages that carry state, one record, and no leases.
+- [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
+- [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
+- [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
+- [Layouts](planner-layouts.md): moving few bytes while regions stay compact.
+- [The cost model](cost-model.md): telling costly tiles from slow nodes, through noise.
+
+## Computing
+
+- [Tiles](tiles.md): what they cost against one block a core, and their shape.
+- [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
+- [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
+
+## What outlives a node
+
+- [The ledger](ledger.md): a swap that a restored etcd cannot fool.
+- [The history](history.md): one story from many coordinators.
+- [Checkpoints](checkpoints.md): which two are the newest, spilling copies, and export.
+
+## Processes and the network
+
+- [A node as a process](node-process.md): its threads, its memory, and how it leaves.
+- [The transport](transport.md): what TLS costs, and serving sockets by priority.
+- [The command line](command-line.md): leaving no process behind, and resuming.
+- [Slurm](slurm.md): one malleable job out of many rigid ones.
+
+## Size and time
+
+- [The control plane at 2,400 nodes](control-plane-at-scale.md): what had to leave the coordinator's thread, and the SPIN model.
+- [The soak](soak.md): whether a long job's memory or descriptors grow.
+- [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.
+
+## Finding bugs
+
+- [Checking the promises from outside](promise-check.md): what a recorder and a checker found, and where they were wrong.
+- [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
+- [Fuzzing the decoders](fuzzing.md): the long run, and what it found.

@@ -1,0 +1,300 @@
+#include "protocol/coordinator/failure/recovery.hpp"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/check.hpp"
+#include "plan/planner.hpp"
+#include "store/checkpoints.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+bool has_working_members(const wire::Record& record) {
+  return std::ranges::any_of(record.members(), &wire::Member::working);
+}
+
+bool is_working(const wire::Member& member) {
+  return member.working();
+}
+
+}  // namespace
+
+void Recovery::begin(const std::string& why) {
+  if (has_ended(office_.draft())) return;
+  began_at_ = office_.context.now();
+  office_.abort_resizes(why);
+  auto& record = office_.scribe.edit();
+  record.set_era(record.era() + 1);
+  record.clear_restore();
+  if (record.state() == wire::RUNNING) record.set_state(wire::RECOVERING);
+}
+
+bool Recovery::can_do_without(const wire::Member& member) const {
+  const NodeId node = member.info().id();
+  if (!member.working()) return true;
+  if (!office_.is_running() || takes_part(office_.draft().layout(), node)) return false;
+  const auto& order = office_.order();
+  const auto in_force = order.cursor().layout();
+  const auto& [save, kept] = std::tie(order.save(), order.kept());
+  const bool is_whole = !order.has_kept() || kept.level() == wire::SAVE_WHOLE;
+  if (!is_whole && kept.repair()) return false;
+  const std::uint64_t layouts[] = {office_.context.record().layout().number(),
+                                   in_force,
+                                   office_.layout_handing_over,
+                                   kept.layout(),
+                                   is_whole ? 0 : kept.source_layout(),
+                                   save.source_layout(),
+                                   save.layout() <= in_force ? save.layout() : 0};
+  return std::ranges::none_of(layouts,
+                              [&](auto layout) { return office_.may_be_in(layout, node); });
+}
+
+std::vector<NodeId> Recovery::overdue() const {
+  std::vector<NodeId> overdue;
+  const auto& record = office_.draft();
+  if (record.has_restore() || !office_.scribe.is_settled()) return overdue;
+  if (!office_.context.due(began_at_ + 1)) return overdue;
+  for (const auto& member : record.members()) {
+    const NodeId node = member.info().id();
+    if (member.working() && !office_.report_of(node).has_inventory()) overdue.push_back(node);
+  }
+  return overdue;
+}
+
+void Recovery::review() {
+  const auto& record = office_.draft();
+  if (record.has_restore()) return check_restore();
+  if (busy_ || !office_.scribe.is_settled()) return;
+  if (!has_working_members(record)) return start_when_enough_have_joined();
+  const bool has_stock = std::ranges::all_of(record.members(), [&](const wire::Member& member) {
+    return !member.working() || office_.report_of(member.info().id()).has_inventory();
+  });
+  if (!has_stock) return;
+  auto situation = survey_.situation(is_working);
+  if (auto save = find_save(situation)) {
+    restore_from_memory(std::move(situation), std::move(*save));
+  } else if (!enlist_everyone()) {
+    restore_from_disk();
+  }
+}
+
+void Recovery::start_when_enough_have_joined() {
+  const auto& record = office_.draft();
+  std::uint32_t staying = 0;
+  Seconds last_arrival = 0;
+  for (const auto& member : record.members()) {
+    if (!member.has_deadline()) ++staying;
+    last_arrival = std::max(last_arrival, member.joined_at());
+  }
+  if (staying == 0) return office_.end_job(wire::SUSPENDED, "all its nodes were released");
+  // A job that has run before resumes on any number of nodes that can hold it.
+  constexpr Seconds kSettle = 3;
+  const bool may_resume = record.has_layout() &&
+                          office_.context.job_time() > last_arrival + kSettle &&
+                          plan::fits(survey_.situation().problem);
+  if (staying < office_.context.settings().nodes() && !may_resume) return;
+  begin("the job is starting");
+  enlist_everyone();
+}
+
+/// Returns whether there was anyone to enlist.
+bool Recovery::enlist_everyone() {
+  const auto is_wanted = [](const auto& member) {
+    return !member.working() && !member.has_deadline();
+  };
+  if (std::ranges::none_of(office_.draft().members(), is_wanted) ||
+      enlisted_in_ == office_.draft().era()) {
+    return false;
+  }
+  enlisted_in_ = office_.draft().era();
+  for (auto& member : *office_.scribe.edit().mutable_members()) {
+    if (is_wanted(member)) member.set_working(true);
+  }
+  return true;
+}
+
+/// The last save, if every tile still has a copy of it. An older one that happens to be complete
+/// will not do: a checkpoint may be newer, and leavers are not held for its sake.
+std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) const {
+  std::map<Step, Save> saves;
+  std::set<Step> has_cursor;
+  Step last = office_.saved_step;
+  for (plan::NodeIndex node = 0; node < situation.ids.size(); ++node) {
+    const auto& inventory = office_.report_of(situation.ids[node]).inventory();
+    last = std::max(last, inventory.kept_step());
+    for (const auto& listed : inventory.saves()) {
+      auto& save = saves[listed.step()];
+      save.holders.resize(office_.context.tile_count());
+      if (listed.has_cursor() && has_cursor.insert(listed.step()).second)
+        save.cursor = listed.cursor();
+      for (const TileId tile : listed.tiles()) save.holders.at(tile).push_back(node);
+    }
+  }
+  const auto is_lost = [](const auto& holders) { return holders.empty(); };
+  if (has_cursor.contains(last) && std::ranges::none_of(saves[last].holders, is_lost))
+    return saves[last];
+  return std::nullopt;
+}
+
+template <class Work>
+void Recovery::commit_when_planned(wire::Restore restore, Work work) {
+  busy_ = true;
+  const auto done = [this, restore, era = office_.draft().era()](auto planned) {
+    busy_ = false;
+    office_.needs_review = true;
+    if (era != office_.draft().era() || has_ended(office_.draft())) return;
+    std::optional<wire::Layout>& layout = planned.value.value();
+    if (!layout) return cannot_fit();
+    layout->set_number(office_.next_layout_number());
+    // Clients are about to see this number, so the history must vouch for it.
+    auto event = office_.chronicle.event("restoring");
+    event.set_layout(layout->number());
+    office_.scribe.announce(std::move(event));
+    *office_.scribe.edit().mutable_layout() = std::move(*layout);
+    *office_.scribe.edit().mutable_restore() = restore;
+    if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();
+  };
+  tasks_.run(Pool::kPlan, "plan", {}, std::move(work), done);
+}
+
+/// Those who came after the save have no tiles now. As newcomers they get some in the next wave; as
+/// working members they would have to wait until no more arrive.
+void Recovery::discharge_the_empty_handed() {
+  auto& record = office_.scribe.edit();
+  const auto is_of_save = [&](const wire::Inventory::Save& save) {
+    return save.step() == record.restore().cursor().step() && !save.tiles().empty();
+  };
+  for (auto& member : *record.mutable_members()) {
+    const NodeId node = member.info().id();
+    if (node == office_.context.self() || takes_part(record.layout(), node)) continue;
+    if (std::ranges::none_of(office_.report_of(node).inventory().saves(), is_of_save))
+      member.set_working(false);
+  }
+}
+
+/// A second copy that survives stays where it is, on a leaver too: the links of those who stay are
+/// needed for the drain, which makes a save of its own.
+void Recovery::restore_from_memory(Situation situation, Save save) {
+  wire::Restore restore;
+  restore.set_source(wire::Restore::MEMORY);
+  *restore.mutable_cursor() = save.cursor;
+  auto work = [situation = std::move(situation), save = std::move(save)]() mutable {
+    auto& problem = situation.problem;
+    problem.owners.resize(save.holders.size(), plan::kNobody);
+    const auto owners = plan::choose_owners_among(problem, save.holders);
+    for (auto& node : problem.nodes) node.leaving = false;
+    problem.keepers.assign(owners.size(), plan::kNobody);
+    for (std::size_t tile = 0; tile < owners.size(); ++tile) {
+      for (const auto holder : save.holders[tile]) {
+        if (holder != owners[tile]) problem.keepers[tile] = holder;
+      }
+    }
+    return std::optional(make_layout(situation, owners));
+  };
+  commit_when_planned(restore, std::move(work));
+}
+
+void Recovery::restore_from_disk() {
+  busy_ = true;
+  const auto work = [disk = office_.context.config().job_disk, condemned = condemned_] {
+    auto listing = store::Checkpoints(disk).list();
+    std::erase_if(listing.manifests, [&](const auto& m) { return condemned.contains(m.name()); });
+    return listing;
+  };
+  const auto listed = [this, era = office_.draft().era()](auto listing) {
+    busy_ = false;
+    office_.needs_review = true;
+    if (era != office_.draft().era() || has_ended(office_.draft())) return;
+    if (!listing.value) office_.chronicle.warn("cannot list the checkpoints: " + listing.error);
+    const auto found = listing.value.value_or(store::Checkpoints::Listing{});
+    for (const auto& damage : found.damage) office_.chronicle.warn(damage);
+    if (found.manifests.empty()) return restore_from_start();
+    wire::Restore restore;
+    restore.set_source(wire::Restore::CHECKPOINT);
+    // After a rollback, the one written last need not be the one that has come furthest.
+    const auto& furthest = *std::ranges::max_element(
+        found.manifests, {}, [](const auto& manifest) { return manifest.cursor().step(); });
+    restore.set_checkpoint(furthest.name());
+    *restore.mutable_cursor() = furthest.cursor();
+    lay_out_afresh(restore);
+  };
+  tasks_.run(Pool::kCheckpoint, "list checkpoints", {}, work, listed);
+}
+
+void Recovery::restore_from_start() {
+  wire::Restore restore;
+  try {
+    const auto decision = office_.context.engine().first_decision();
+    restore.mutable_cursor()->set_phase(decision.phase.value_or(0));
+    restore.mutable_cursor()->set_finished(!decision.phase);
+    restore.mutable_cursor()->set_globals(decision.globals);
+  } catch (const std::exception& error) {
+    return office_.end_job(wire::FAILED, error.what());
+  }
+  lay_out_afresh(restore);
+}
+
+void Recovery::lay_out_afresh(wire::Restore restore) {
+  commit_when_planned(std::move(restore), [situation = survey_.situation(is_working)]() mutable {
+    situation.problem.owners.clear();
+    situation.problem.keepers.clear();
+    const auto owners = plan::choose_owners(situation.problem);
+    return owners ? std::optional(make_layout(situation, *owners)) : std::nullopt;
+  });
+}
+
+void Recovery::cannot_fit() {
+  office_.end_job(
+      wire::SUSPENDED,
+      "it does not fit in the memory of its nodes; start it on more, or raise --memory");
+}
+
+void Recovery::check_restore() {
+  const auto& record = office_.draft();
+  if (office_.is_running()) return;
+  for (const NodeId node : record.layout().nodes()) {
+    const auto damage = office_.report_of(node).cannot_restore();
+    if (damage.empty()) continue;
+    office_.chronicle.warn("cannot restore from a damaged copy: " + damage);
+    if (const auto name = record.restore().checkpoint(); !name.empty()) {
+      condemned_.insert(name);
+      const auto work = [name, disk = office_.context.config().job_disk] {
+        store::Checkpoints(disk).condemn(name);
+      };
+      tasks_.run(Pool::kCheckpoint, "condemn checkpoint", {}, work, [](auto) {});
+    }
+    return begin(damage);
+  }
+}
+
+void Recovery::restored() {
+  const auto& record = office_.context.record();
+  const auto& restore = record.restore();
+  const Step step = restore.cursor().step();
+  const auto& history = office_.chronicle.inherited();
+  const bool has_run = office_.order().step_s() > 0 || history.last_step || step > 0 ||
+                       record.state() != wire::STARTING;
+  auto event = office_.chronicle.event(has_run ? "rollback" : "started");
+  event.set_step(step);
+  event.set_layout(record.layout().number());
+  event.set_source(restore.source() == wire::Restore::MEMORY       ? "memory"
+                   : restore.source() == wire::Restore::CHECKPOINT ? "checkpoint"
+                                                                   : "start");
+  office_.chronicle.log(std::move(event));
+
+  const auto spares = record.members_size() - static_cast<int>(office_.context.tile_count());
+  if (record.state() == wire::STARTING && spares > 0) {
+    office_.chronicle.warn(fmt::format("{} nodes are spares: the job has only {} tiles", spares,
+                                       office_.context.tile_count()));
+  }
+  const bool is_saved = restore.source() == wire::Restore::MEMORY;
+  office_.saved_step = is_saved ? std::min(office_.saved_step, step) : 0;
+  office_.edit_order().set_saved_step(office_.saved_step);
+  if (restore.source() == wire::Restore::CHECKPOINT) office_.edit_order().set_checkpoint_step(step);
+  office_.next_cursor = restore.cursor();
+  office_.scribe.edit().set_state(wire::RUNNING);
+}
+
+}  // namespace bellows::protocol

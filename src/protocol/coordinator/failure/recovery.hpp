@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// Opens each era: the job's first, and one after every loss. It takes stock of the copies that the
+/// nodes hold, picks where to start from, and commits a layout to start under.
+class Recovery {
+ public:
+  Recovery(Office& office, Survey& survey)
+      : office_(office), survey_(survey), tasks_(office.context.world()) {}
+
+  /// Stops the job, and starts a new era.
+  void begin(const std::string& why);
+
+  /// Whether the job can go on without a rollback if this member is lost.
+  bool can_do_without(const wire::Member& member) const;
+
+  void review();
+
+  /// The working members that have not said what they hold, once they should have.
+  std::vector<NodeId> overdue() const;
+
+  /// Every tile is live again.
+  void restored();
+
+ private:
+  struct Save {
+    wire::Cursor cursor;
+    std::vector<std::vector<plan::NodeIndex>> holders;
+  };
+
+  void start_when_enough_have_joined();
+  bool enlist_everyone();
+  void check_restore();
+  std::optional<Save> find_save(const Situation& situation) const;
+  void discharge_the_empty_handed();
+  void restore_from_memory(Situation situation, Save save);
+  void restore_from_disk();
+  void restore_from_start();
+  void lay_out_afresh(wire::Restore restore);
+  template <class Work>
+  void commit_when_planned(wire::Restore restore, Work work);
+  void cannot_fit();
+
+  Office& office_;
+  Survey& survey_;
+  Tasks tasks_;
+  bool busy_ = false;
+  Seconds began_at_ = 0;
+  std::uint64_t enlisted_in_ = 0;  ///< Once an era, or a trickle of newcomers would hold it up.
+  std::set<std::string> condemned_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,191 @@
+#include "protocol/coordinator/office/chronicle.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "store/history_reader.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr std::size_t kMaxPending = 100'000;
+constexpr std::size_t kSyncEvery = 1000;  // Events.
+
+/// Well under the most that etcd takes.
+constexpr std::size_t kMaxEntrustedOutputBytes = 256 << 10;
+
+}  // namespace
+
+Chronicle::Chronicle(Context& context, const wire::Record& record)
+    : context_(context),
+      term_(record.term()),
+      first_version_(record.version()),
+      tasks_(context.world()),
+      bequeathed_(record.events().begin(), record.events().end()),
+      unsynced_(bequeathed_),
+      wants_sync_(!bequeathed_.empty()),
+      in_doubt_(wants_sync_) {}
+
+wire::Event Chronicle::event(const char* name) const {
+  wire::Event event;
+  event.set_t(context_.job_time());
+  event.set_event(name);
+  return event;
+}
+
+void Chronicle::log(wire::Event event) {
+  if (failing_ && pending_.size() >= kMaxPending) return;
+  remember(event);
+  pending_.push_back(std::move(event));
+}
+
+void Chronicle::remember(const wire::Event& event) {
+  if (event.event() == "step") silent_step_ = event;
+  const bool is_output = event.event() == "output";
+  if (is_output && silent_step_) unsynced_.push_back(*std::exchange(silent_step_, std::nullopt));
+  if (is_output || event.has_version()) unsynced_.push_back(event);
+  wants_sync_ = wants_sync_ || event.has_version() || unsynced_.size() >= kSyncEvery;
+}
+
+void Chronicle::entrust(wire::Record& record, bool with_output) const {
+  const auto newest = std::exchange(*record.mutable_events(), {});
+  std::size_t output_bytes = 0;
+  for (const auto& event : unsynced_) {
+    // A superstep's output goes whole or not at all.
+    if (event.event() == "step" && output_bytes > kMaxEntrustedOutputBytes) with_output = false;
+    if (!event.has_version() && !with_output) continue;
+    if (!event.has_version()) output_bytes += event.ByteSizeLong();
+    *record.add_events() = event;
+  }
+  record.mutable_events()->MergeFrom(newest);
+}
+
+bool Chronicle::is_output_at_risk() const {
+  return in_doubt_ && !std::ranges::all_of(unsynced_, &wire::Event::has_version);
+}
+
+void Chronicle::warn(std::string why) {
+  context_.world().log(why);
+  auto warning = event("warning");
+  warning.set_why(std::move(why));
+  log(std::move(warning));
+}
+
+void Chronicle::after_writing(bool durably, std::function<void()> callback) {
+  wants_sync_ = wants_sync_ || durably;
+  const bool needs_another = durably || !pending_.empty() || !extras_.empty();
+  waiters_.push_back({batches_begun_ + (needs_another ? 1 : 0), context_.after(durably ? 30 : 1),
+                      std::move(callback)});
+  context_.again();
+}
+
+void Chronicle::advance() {
+  if (!busy_ && !deposed_ && context_.due(next_try_)) {
+    if (!writer_) {
+      open();
+    } else if (!pending_.empty() || !extras_.empty() || wants_sync_) {
+      write();
+    }
+  }
+  while (!waiters_.empty() && !deposed_) {
+    const auto& first = waiters_.front();
+    if (first.batch > batches_ended_) {
+      if (!failing_ && !context_.due(first.deadline)) break;
+      in_doubt_ = wants_sync_ = true;
+    }
+    const auto callback = first.callback;
+    waiters_.pop_front();
+    callback();
+    context_.again();
+  }
+}
+
+void Chronicle::open() {
+  busy_ = true;
+  const store::Head head{term_, {context_.self(), context_.config().info.address()}};
+  // A full disk can still be read.
+  const auto past = std::make_shared<std::pair<store::Summary, store::LooseEnds>>();
+  const auto work = [head, past, version = first_version_, disk = context_.config().job_disk] {
+    past->first = store::summarise(*disk);
+    if (past->first.version >= version) past->second = store::loose_ends(*disk);
+    return std::shared_ptr(store::open_history(disk, head));
+  };
+  tasks_.run(Pool::kHistory, "open history", {}, work, [this, past](auto writer) {
+    busy_ = false;
+    tried_ = true;
+    std::tie(inherited_, loose_ends_) = *past;
+    if (!writer.value) return failed(writer.error);
+    writer_ = std::move(*writer.value);
+    deposed_ = writer_ == nullptr;
+    if (!deposed_) opened();
+  });
+}
+
+void Chronicle::opened() {
+  failing_ = false;
+  inherited_ = writer_->inherited();
+  last_step_ = inherited_.last_step;
+  std::erase_if(bequeathed_, [&](const wire::Event& event) {
+    return event.has_version() ? event.version() <= inherited_.version : event.step() <= last_step_;
+  });
+  pending_.insert(pending_.begin(), bequeathed_.begin(), bequeathed_.end());
+  bequeathed_.clear();
+}
+
+/// A replay gives the same output again. Output follows its `step` event, in the same batch.
+void Chronicle::drop_repeated_output() {
+  bool is_replay = false;
+  const auto is_repeated = [&](const wire::Event& event) {
+    if (event.event() == "step") {
+      is_replay = last_step_ && event.step() <= *last_step_;
+      last_step_ = std::max(last_step_.value_or(0), event.step());
+    }
+    return is_replay && event.event() == "output";
+  };
+  std::size_t kept = vetted_;
+  for (std::size_t i = vetted_; i < pending_.size(); ++i) {
+    if (!is_repeated(pending_[i])) std::swap(pending_[kept++], pending_[i]);
+  }
+  pending_.resize(kept);
+}
+
+void Chronicle::write() {
+  busy_ = true;
+  ++batches_begun_;
+  drop_repeated_output();
+  const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));
+  vetted_ = 0;
+  const bool sync = std::exchange(wants_sync_, false);
+  const auto work = [writer = writer_, events, sync, extras = std::exchange(extras_, {})] {
+    for (const auto& extra : extras) extra(*writer);
+    writer->append(*events, sync);
+    events->clear();
+    // What is written after a successor's seal is never read, so nothing may rest on it.
+    return sync && writer->is_deposed();
+  };
+  const auto synced = sync ? std::ssize(unsynced_) : 0;
+  tasks_.run(Pool::kHistory, "history", {}, work, [this, events, sync, synced](auto written) {
+    busy_ = false;
+    batches_ended_ = batches_begun_;
+    if (written.value) {
+      deposed_ = *written.value;
+      failing_ = false;
+      in_doubt_ = in_doubt_ && !sync;
+      unsynced_.erase(unsynced_.begin(), unsynced_.begin() + synced);
+      return;
+    }
+    vetted_ = events->size();
+    pending_.insert(pending_.begin(), events->begin(), events->end());
+    failed(written.error);
+  });
+}
+
+void Chronicle::failed(const std::string& error) {
+  if (!failing_) warn("cannot write the job's history: " + error);
+  failing_ = in_doubt_ = wants_sync_ = true;
+  extras_.clear();
+  next_try_ = context_.after(1);
+}
+
+}  // namespace bellows::protocol

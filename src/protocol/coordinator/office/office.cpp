@@ -1,0 +1,132 @@
+#include "protocol/coordinator/office/office.hpp"
+
+#include <utility>
+
+#include "protocol/coordinator/office/roster.hpp"
+
+namespace bellows::protocol {
+
+Office::Office(Context& context, wire::Record record, wire::Order order, Scribe::Hooks hooks)
+    : context(context),
+      chronicle(context, record),
+      scribe(context, chronicle, std::move(record), std::move(hooks)),
+      order_(std::move(order)) {
+  order_.set_term(draft().term());
+}
+
+wire::Order& Office::edit_order() {
+  order_edited_ = true;
+  return order_;
+}
+
+std::optional<wire::Order> Office::take_edited_order() {
+  if (!std::exchange(order_edited_, false)) return std::nullopt;
+  order_.set_serial(order_.serial() + 1);
+  return order_;
+}
+
+std::uint64_t Office::next_id() {
+  constexpr int kTermShift = 40;
+  return (order_.term() << kTermShift) + context.unique_number();
+}
+
+std::uint64_t Office::next_layout_number() {
+  scribe.edit().set_last_number(draft().last_number() + 1);
+  return draft().last_number();
+}
+
+const wire::Report& Office::report_of(NodeId node) const {
+  const auto found = reports_.find(node);
+  const bool is_current = found != reports_.end() && found->second.report.era() == draft().era();
+  return is_current ? found->second.report : wire::Report::default_instance();
+}
+
+bool Office::has_just_reported(NodeId node) const {
+  return reports_.contains(node) &&
+         context.now() < reports_.at(node).at + 1.5 * context.heartbeat_interval();
+}
+
+void Office::file(wire::Report report) {
+  auto& filed = reports_[report.node()];
+  if (report.serial() >= filed.report.serial()) filed = {std::move(report), context.now()};
+}
+
+void Office::forget_old_reports() {
+  std::erase_if(reports_,
+                [&](const auto& entry) { return context.view().member(entry.first) == nullptr; });
+}
+
+bool Office::is_running() const {
+  return order_.has_cursor() && order_.era() == draft().era() && !has_ended(draft());
+}
+
+bool Office::do_all_know_the_layouts() const {
+  return total != nullptr && total->layout_known() == context.record().last_number();
+}
+
+bool Office::has_switched() const {
+  return order_.cursor().layout() == context.record().layout().number();
+}
+
+bool Office::are_saves_on() const {
+  return !context.settings().has_save_every() || context.settings().save_every() > 0;
+}
+
+bool Office::may_be_in(std::uint64_t layout, NodeId node) const {
+  if (layout == 0) return false;
+  const auto known = context.layout(layout);
+  return !known || takes_part(*known, node);
+}
+
+void Office::announce(const char* event, const wire::Member& member) {
+  auto announced = chronicle.event(event);
+  announced.set_node(member.info().name());
+  if (member.has_deadline()) announced.set_deadline(member.deadline());
+  scribe.announce(std::move(announced));
+}
+
+void Office::abort_resizes(const std::string& why) {
+  if (draft().resizes().empty()) return;
+  for (const auto& resize : draft().resizes()) {
+    auto event = chronicle.event("resize_abort");
+    event.set_resize(resize.id());
+    event.set_why(why);
+    scribe.announce(std::move(event));
+  }
+  scribe.edit().clear_resizes();
+}
+
+void Office::suspend(const std::string& why) {
+  if (!draft().has_layout()) return end_job(wire::SUSPENDED, why);
+  if (draft().suspending()) return;
+  scribe.edit().set_suspending(true);
+  scribe.edit().set_outcome(why);
+}
+
+void Office::end_job(wire::JobState state, const std::string& outcome) {
+  if (has_ended(draft())) return;
+  abort_resizes("the job has ended");
+  auto& record = scribe.edit();
+  record.set_state(state);
+  record.set_outcome(outcome);
+  record.set_suspending(false);
+  for (const auto& member : record.members()) {
+    const bool is_released =
+        state == wire::SUSPENDED || (state == wire::FINISHED && member.has_deadline());
+    if (!is_released) continue;
+    announce("released", member);
+    note_departure(record, member.info(), wire::Departure::RELEASED);
+  }
+  auto event = chronicle.event(state == wire::FINISHED ? "finished"
+                               : state == wire::FAILED ? "failed"
+                                                       : "suspended");
+  event.set_step(state == wire::SUSPENDED ? order_.checkpoint_step() : order_.cursor().step());
+  if (state == wire::FINISHED) {
+    event.set_digest(outcome);
+  } else {
+    event.set_why(outcome);
+  }
+  scribe.announce(std::move(event));
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/coordinator/office/scribe.hpp"
+#include "protocol/core/context.hpp"
+
+namespace bellows::protocol {
+
+/// What the coordinator's parts share.
+///
+/// Whatever goes into the order rests on the published view. Whatever goes into the record rests on
+/// the draft.
+class Office {
+ public:
+  Office(Context& context, wire::Record record, wire::Order order, Scribe::Hooks hooks);
+
+  Context& context;
+  Chronicle chronicle;
+  Scribe scribe;
+
+  const wire::Record& draft() const { return scribe.draft(); }
+
+  const wire::Order& order() const { return order_; }
+  wire::Order& edit_order();
+  /// The order, numbered, if it has been edited since the last call.
+  std::optional<wire::Order> take_edited_order();
+  /// Unique within the job.
+  std::uint64_t next_id();
+  std::uint64_t next_layout_number();
+
+  /// All working members' tallies combined; null while the tree is forming.
+  const wire::Tally* total = nullptr;
+
+  /// A member's latest report of this era; an empty one if there is none.
+  const wire::Report& report_of(NodeId node) const;
+  /// Reports that matter are repeated, so one that is not may be from a node that has died since.
+  bool has_just_reported(NodeId node) const;
+  void file(wire::Report report);
+  void forget_old_reports();
+
+  /// The cursor of a superstep that has ended, while the job is held at that boundary.
+  std::optional<wire::Cursor> next_cursor;
+  /// How long the last superstep took to reach the barrier, which may then have kept to a pace.
+  Seconds barrier_s = 0;
+  /// The layout before the last switch, until the first superstep after it has ended.
+  std::uint64_t layout_handing_over = 0;
+
+  /// The last step that was reported saved. The order follows once that is in the history.
+  Step saved_step = 0;
+  /// Something has happened that the parts which look at every member should see.
+  bool needs_review = true;
+
+  /// Tiles are live, and no recovery or end is on its way through the ledger.
+  bool is_running() const;
+  bool do_all_know_the_layouts() const;
+  bool has_switched() const;
+  bool are_saves_on() const;
+
+  /// Whether the node owns tiles in that layout, or may: a successor need not know old layouts.
+  bool may_be_in(std::uint64_t layout, NodeId node) const;
+
+  void announce(const char* event, const wire::Member& member);
+  void abort_resizes(const std::string& why);
+  void suspend(const std::string& why);
+  void end_job(wire::JobState state, const std::string& outcome);
+
+ private:
+  wire::Order order_;
+  bool order_edited_ = true;
+  struct Filed {
+    wire::Report report;
+    Seconds at = 0;
+  };
+  std::map<NodeId, Filed> reports_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,66 @@
+#include "protocol/coordinator/office/roster.hpp"
+
+#include <algorithm>
+#include <vector>
+
+namespace bellows::protocol {
+namespace {
+
+std::vector<NodeId> working_tree(const wire::Record& record) {
+  std::vector<NodeId> tree{record.coordinator()};
+  for (const auto& member : record.members()) {
+    if (member.working()) tree.push_back(member.info().id());
+  }
+  return tree;
+}
+
+}  // namespace
+
+wire::Member* find_member(wire::Record& record, NodeId node) {
+  for (auto& member : *record.mutable_members()) {
+    if (member.info().id() == node) return &member;
+  }
+  return nullptr;
+}
+
+void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why) {
+  auto& departure = *record.add_departures();
+  departure.set_id(node.id());
+  departure.set_why(why);
+  departure.set_name(node.name());
+}
+
+wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node) {
+  // Only arrivals push out old departures, so however many leave at once, each can read why.
+  const int limit = 128 + 4 * record.members_size();
+  if (record.departures_size() > limit) record.mutable_departures()->DeleteSubrange(0, 2);
+  auto& member = *record.add_members();
+  *member.mutable_info() = node;
+  return member;
+}
+
+void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) {
+  auto& members = *record.mutable_members();
+  const auto found = std::find_if(members.begin(), members.end(),
+                                  [&](const auto& member) { return member.info().id() == node; });
+  note_departure(record, found->info(), why);
+  members.erase(found);
+}
+
+void arrange_tree(wire::Record& record, const wire::Record& previous) {
+  // Leavers come after those who stay, so that their going moves few others.
+  const auto place = [&](const wire::Member* member) {
+    if (member->info().id() == record.coordinator()) return 0;
+    if (!member->working()) return 3;
+    return member->has_deadline() ? 2 : 1;
+  };
+  auto& members = *record.mutable_members();
+  std::stable_sort(members.pointer_begin(), members.pointer_end(),
+                   [&](const auto* a, const auto* b) { return place(a) < place(b); });
+  if (record.era() != previous.era() || working_tree(record) != working_tree(previous) ||
+      record.shape() == 0) {
+    record.set_shape(record.shape() + 1);
+  }
+}
+
+}  // namespace bellows::protocol

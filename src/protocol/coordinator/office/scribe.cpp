@@ -1,0 +1,169 @@
+#include "protocol/coordinator/office/scribe.hpp"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "protocol/coordinator/office/roster.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr Seconds kAuditInterval = 2;
+
+}  // namespace
+
+Scribe::Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hooks hooks)
+    : context_(context),
+      chronicle_(chronicle),
+      hooks_(std::move(hooks)),
+      tasks_(context.world()),
+      term_(record.term()),
+      draft_(record),
+      written_(std::move(record)),
+      ledger_stamp_(stamp_of(written_)),
+      published_(written_.version()),
+      kept_layout_(written_.layout().number()),
+      next_audit_(context.now() + kAuditInterval) {
+  draft_.clear_events();
+}
+
+wire::Record& Scribe::edit() {
+  dirty_ = true;
+  context_.again();
+  return draft_;
+}
+
+void Scribe::when_published(std::function<void()> callback) {
+  if (is_settled()) return callback();
+  waiters_.emplace_back(draft_.version() + (dirty_ ? 1 : 0), std::move(callback));
+}
+
+void Scribe::when_output_is_safe(std::function<void()> callback) {
+  chronicle_.after_writing(true, [this, callback = std::move(callback)] {
+    if (!chronicle_.is_output_at_risk()) return callback();
+    edit();
+    when_published(callback);
+  });
+}
+
+void Scribe::reconcile(const store::Summary& history) {
+  if (history.version < draft_.version()) return;
+  chronicle_.warn("the ledger is older than the job's history; it must have been restored");
+  constexpr std::uint64_t kLeap = 1000;
+  auto& record = edit();
+  record.set_version(history.version + kLeap);
+  record.set_era(record.era() + record.version());
+  record.set_shape(record.shape() + record.version());
+  record.set_last_number(std::max(record.last_number(), history.layout) + kLeap);
+  record.set_last_resize(std::max(record.last_resize(), history.resize) + kLeap);
+  record.clear_resizes();
+  std::vector<NodeId> long_gone;
+  for (const auto& member : record.members()) {
+    const auto& info = member.info();
+    // One that asked to join a moment ago is not in the history yet.
+    const bool is_old = find_member(written_, info.id()) != nullptr && info.id() != context_.self();
+    if (is_old && !chronicle_.loose_ends().nodes.contains(info.name()))
+      long_gone.push_back(info.id());
+  }
+  for (const NodeId node : long_gone) remove_member(record, node, wire::Departure::LOST);
+  for (const auto resize : chronicle_.loose_ends().resizes) {
+    auto event = chronicle_.event("resize_abort");
+    event.set_resize(resize);
+    event.set_why("the ledger has forgotten it");
+    announce(std::move(event));
+  }
+}
+
+void Scribe::advance() {
+  if (busy_ || deposed_) return;
+  if (!writing_ && dirty_ && written_.term() == term_ && is_worth_writing()) begin_write();
+  if (writing_) {
+    if (context_.due(next_try_)) write();
+  } else if (written_.term() == term_ && context_.due(next_audit_)) {
+    audit();
+  }
+}
+
+/// Every member reads every version, so in a large job comings and goings wait for company.
+bool Scribe::is_worth_writing() {
+  constexpr Seconds kGapPerMember = 1e-4;
+  const auto gist = [](const wire::Record& record) {
+    return std::tuple(record.term(), record.era(), record.state(), record.layout().number(),
+                      record.last_resize());
+  };
+  return gist(draft_) != gist(written_) ||
+         context_.due(began_writing_at_ + kGapPerMember * draft_.members_size());
+}
+
+void Scribe::begin_write() {
+  began_writing_at_ = context_.now();
+  dirty_ = false;
+  writing_ = true;
+  next_try_ = 0;
+  draft_.set_version(draft_.version() + 1);
+  draft_.set_written_at(context_.job_time());
+  arrange_tree(draft_, written_);
+  for (auto& event : *draft_.mutable_events()) event.set_version(draft_.version());
+  written_ = draft_;
+  chronicle_.entrust(written_, has_ended(written_) || chronicle_.is_output_at_risk());
+  draft_.clear_events();
+}
+
+void Scribe::write() {
+  busy_ = true;
+  context_.world().swap_ledger(ledger_stamp_, {stamp_of(written_), wire::pack_record(written_)},
+                               tasks_.guard([this](auto entry) { answered(std::move(entry)); }));
+}
+
+/// Finds out soon, and not only at the next resize, if we were deposed or the ledger went back. It
+/// does not hold up a write, so its answer may be out of date.
+void Scribe::audit() {
+  next_audit_ = kNever;
+  const auto read = [this, version = written_.version()](std::optional<LedgerEntry> entry) {
+    next_audit_ = context_.after(kAuditInterval);
+    if (writing_ || version != written_.version()) return;
+    away_ = !entry;
+    if (entry && entry->stamp != ledger_stamp_) edit();
+  };
+  context_.world().read_ledger(tasks_.guard(read));
+}
+
+void Scribe::answered(std::optional<LedgerEntry> entry) {
+  busy_ = false;
+  away_ = !entry;
+  if (!entry) return void(next_try_ = context_.after(0.2));
+  ledger_stamp_ = entry->stamp;
+  if (entry->stamp == stamp_of(written_)) return committed();
+  const auto found = wire::unpack_record(entry->value);
+  if (found && found->term() >= term_ && found->coordinator() != context_.self()) {
+    deposed_ = true;
+  } else if (!is_knock(entry->stamp)) {
+    chronicle_.warn("the ledger has gone back to an older state; writing the current one over it");
+  }
+}
+
+void Scribe::committed() {
+  writing_ = false;
+  // Stamped now, as they have only now happened.
+  for (auto event : written_.events()) {
+    if (event.version() != written_.version()) continue;
+    event.set_t(context_.job_time());
+    chronicle_.log(std::move(event));
+  }
+  if (std::exchange(kept_layout_, written_.layout().number()) != written_.layout().number()) {
+    chronicle_.also([record = written_](auto& writer) { writer.keep_layout(record); });
+  }
+  hooks_.committed(written_);
+  chronicle_.after_writing(has_ended(written_), [this, record = written_] {
+    published_ = record.version();
+    hooks_.publish(record);
+    while (!waiters_.empty() && waiters_.front().first <= published_) {
+      waiters_.front().second();
+      waiters_.pop_front();
+    }
+  });
+}
+
+}  // namespace bellows::protocol

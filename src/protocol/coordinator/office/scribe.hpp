@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/core/context.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// Takes changes to the record through the ledger, then the history, and only then to the nodes.
+/// Changes made while a write is under way go together in the next.
+class Scribe {
+ public:
+  struct Hooks {
+    std::function<void(const wire::Record&)> committed;
+    std::function<void(wire::Record)> publish;
+  };
+
+  /// `record` is in the ledger already.
+  Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hooks hooks);
+
+  /// The record as it will be.
+  const wire::Record& draft() const { return draft_; }
+  wire::Record& edit();
+
+  /// An event that is logged if and when the draft commits.
+  void announce(wire::Event event) { *edit().add_events() = std::move(event); }
+
+  void when_published(std::function<void()> callback);
+
+  /// Calls back once the program's output so far would outlive this node: on disk, or failing that
+  /// in the ledger.
+  void when_output_is_safe(std::function<void()> callback);
+
+  /// Steps over numbers that a ledger restored from an old copy has forgotten.
+  void reconcile(const store::Summary& history);
+
+  void advance();
+
+  /// The draft is what the nodes have been told.
+  bool is_settled() const { return !dirty_ && published_ == draft_.version(); }
+  bool is_deposed() const { return deposed_; }
+  bool is_ledger_away() const { return away_; }
+
+ private:
+  bool is_worth_writing();
+  void begin_write();
+  void write();
+  void audit();
+  void answered(std::optional<LedgerEntry> entry);
+  void committed();
+
+  Context& context_;
+  Chronicle& chronicle_;
+  Hooks hooks_;
+  Tasks tasks_;
+  const std::uint64_t term_;
+  wire::Record draft_;
+  wire::Record written_;  ///< The last that was, or is being, written.
+  std::string ledger_stamp_;
+  std::uint64_t published_;
+  std::uint64_t kept_layout_;
+  std::deque<std::pair<std::uint64_t, std::function<void()>>> waiters_;
+  bool dirty_ = false;
+  bool writing_ = false;
+  bool busy_ = false;
+  bool away_ = false;
+  bool deposed_ = false;
+  Seconds began_writing_at_ = -kNever;
+  Seconds next_try_ = 0;
+  Seconds next_audit_ = 0;
+};
+
+}  // namespace bellows::protocol

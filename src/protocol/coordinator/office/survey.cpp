@@ -1,0 +1,173 @@
+#include "protocol/coordinator/office/survey.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <string>
+#include <utility>
+
+#include "base/check.hpp"
+#include "plan/planner.hpp"
+#include "protocol/core/memory.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+std::uint32_t number_of(std::map<std::string, std::uint32_t>& numbers, const std::string& name) {
+  return numbers.try_emplace(name, static_cast<std::uint32_t>(numbers.size())).first->second;
+}
+
+}  // namespace
+
+plan::NodeIndex Situation::index_of(NodeId node) const {
+  const auto found = indices.find(node);
+  return found == indices.end() ? plan::kNobody : found->second;
+}
+
+wire::Layout make_layout(const Situation& situation, const plan::Assignment& owners) {
+  const auto keepers = plan::choose_keepers(situation.problem, owners);
+  std::vector<bool> is_owner(situation.ids.size());
+  for (const auto owner : owners) is_owner[owner] = true;
+  wire::Layout layout;
+  std::vector<std::uint32_t> places(situation.ids.size(), plan::kNobody);
+  for (std::size_t node = 0; node < places.size(); ++node) {
+    if (!is_owner[node]) continue;
+    places[node] = static_cast<std::uint32_t>(layout.nodes_size());
+    layout.add_nodes(situation.ids[node]);
+  }
+  for (std::size_t tile = 0; tile < owners.size(); ++tile) {
+    BELLOWS_CHECK(places[keepers[tile]] != plan::kNobody);
+    layout.add_owners(places[owners[tile]]);
+    layout.add_keepers(places[keepers[tile]]);
+  }
+  return layout;
+}
+
+Survey::Survey(Office& office) : office_(office), prices_(office.context) {
+  for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
+    bytes_.push_back(office.context.engine().packed_bytes(tile));
+    live_bytes_.push_back(office.context.engine().live_bytes(tile));
+  }
+}
+
+Situation Survey::situation() const {
+  return situation([](const wire::Member&) { return true; });
+}
+
+Situation Survey::situation(const std::function<bool(const wire::Member&)>& counts) const {
+  Situation situation{{office_.context.engine().tiling(), prices_.work(), bytes_, live_bytes_}};
+  auto& problem = situation.problem;
+  problem.keep_across_racks = !office_.context.settings().saves_within_rack();
+  std::map<std::string, std::uint32_t> hosts;
+  std::map<std::string, std::uint32_t> racks;
+  for (const auto& member : office_.draft().members()) {
+    if (!counts(member)) continue;
+    const auto& info = member.info();
+    plan::Node node;
+    node.threads = std::max(1U, info.threads());
+    const auto handicap = handicaps_.find(info.id());
+    node.speed =
+        node.threads * (handicap != handicaps_.end() ? handicap->second : prices_.speed(info.id()));
+    node.capacity_bytes = capacity_of(info.memory_bytes());
+    node.host = number_of(hosts, info.host());
+    node.rack = number_of(racks, info.rack());
+    node.leaving = member.has_deadline();
+    node.preemptible = info.preemptible();
+    situation.indices[info.id()] = static_cast<plan::NodeIndex>(situation.ids.size());
+    situation.ids.push_back(info.id());
+    problem.nodes.push_back(node);
+  }
+  const auto& layout = office_.draft().layout();
+  std::vector<plan::NodeIndex> indices;
+  for (const NodeId node : layout.nodes()) indices.push_back(situation.index_of(node));
+  for (const auto owner : layout.owners()) problem.owners.push_back(indices[owner]);
+  for (const auto keeper : layout.keepers()) problem.keepers.push_back(indices[keeper]);
+  return situation;
+}
+
+void Survey::step_ended(const wire::StepTally& tally) {
+  const auto layout = office_.context.layout(office_.order().cursor().layout());
+  const Seconds mean = tally.busy_sum_s() / layout->nodes_size();
+  busiest_s_ = tally.busy_max_s();
+  const bool looks_uneven = tally.busy_max_s() > 1.06 * mean + 0.01;
+  const Seconds age = office_.context.now() - census_at_;
+  // A census brings every tile's cost to this node, so a large job takes them less often.
+  constexpr double kLargeJob = 256;
+  const double spacing = std::max(1.0, layout->nodes_size() / kLargeJob);
+  const auto steps = static_cast<double>(tally.step()) - static_cast<double>(census_step_);
+  const bool is_stale = age > 60 * spacing || (looks_uneven && age > 2 && steps >= 4 * spacing);
+  if (layout->number() != census_layout_ || is_stale) take_census();
+}
+
+void Survey::take_census() {
+  prices_.learn([] {});  // From the last one, if it was never complete.
+  const auto& cursor = office_.order().cursor();
+  census_layout_ = cursor.layout();
+  census_step_ = cursor.step();
+  census_at_ = office_.context.now();
+  awaited_ = office_.context.layout(census_layout_)->nodes().size();
+  office_.edit_order().set_census(office_.next_id());
+  std::erase_if(answered_, [&](const auto& entry) {
+    if (office_.context.view().member(entry.first) != nullptr) return false;
+
+    busy_.erase(entry.first);
+    return true;
+  });
+  std::erase_if(handicaps_, [&](const auto& entry) {
+    return office_.context.view().member(entry.first) == nullptr;
+  });
+}
+
+void Survey::observe(NodeId node, const wire::Costs& costs) {
+  const bool is_sound =
+      costs.tiles_size() == costs.seconds_size() &&
+      std::ranges::all_of(costs.tiles(), [&](TileId tile) { return tile < bytes_.size(); });
+  if (!is_sound || awaited_ == 0 || costs.census() != office_.order().census()) return;
+  if (std::exchange(answered_[node], costs.census()) == costs.census()) return;
+  prices_.observe(node, costs);
+  busy_[node] = std::accumulate(costs.seconds().begin(), costs.seconds().end(), 0.0);
+  handicaps_.erase(node);
+  if (--awaited_ > 0) return;
+  prices_.learn([this] {
+    ++censuses_;
+    office_.needs_review = true;
+  });
+}
+
+void Survey::advance() {
+  const auto* total = office_.total;
+  if (total != nullptr && total->bulk_samples() > 0) {
+    link_bytes_per_s_ = total->bulk_bytes_per_s() / total->bulk_samples();
+  }
+  const bool has_inherited_job = census_layout_ == 0 && office_.order().step_s() > 0;
+  if (has_inherited_job) take_census();
+}
+
+bool Survey::is_informed() const {
+  constexpr Seconds kPatience = 0.3;
+  if (censuses_ > 0) return true;
+  return !prices_.is_learning() && (awaited_ == 0 || office_.context.due(census_at_ + kPatience));
+}
+
+bool Survey::is_current() const {
+  return awaited_ == 0 && !prices_.is_learning() &&
+         census_layout_ == office_.draft().layout().number();
+}
+
+Seconds Survey::busy_s(NodeId node) const {
+  return busy_.contains(node) ? busy_.at(node) : 0;
+}
+
+double Survey::handicap(NodeId node, double factor) {
+  return handicaps_.try_emplace(node, 1.0).first->second /= factor;
+}
+
+double Survey::link_bytes_per_s() const {
+  constexpr double kSustained = 0.9;
+  if (link_bytes_per_s_ > 0) return kSustained * link_bytes_per_s_;
+  constexpr double kGoodput = 0.9;
+  constexpr double kGigabit = 125e6;
+  const double hint = office_.context.config().info.link_bytes_per_s();
+  return kGoodput * (hint > 0 ? hint : kGigabit);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "plan/problem.hpp"
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/prices.hpp"
+
+namespace bellows::protocol {
+
+/// A planning problem, with the nodes behind its indices.
+struct Situation {
+  plan::Problem problem;
+  std::vector<NodeId> ids;
+  std::unordered_map<NodeId, plan::NodeIndex> indices;
+
+  plan::NodeIndex index_of(NodeId node) const;
+};
+
+/// A layout, yet to be numbered, that lists only the nodes which own tiles.
+wire::Layout make_layout(const Situation& situation, const plan::Assignment& owners);
+
+/// Keeps up with what tiles cost and what links carry, and puts the job in the planner's terms.
+class Survey {
+ public:
+  explicit Survey(Office& office);
+
+  /// The draft's committed layout, among the members that `counts`.
+  Situation situation(const std::function<bool(const wire::Member&)>& counts) const;
+  Situation situation() const;
+
+  /// Takes a census when the layout is new or the load looks uneven, and now and then otherwise.
+  void step_ended(const wire::StepTally& tally);
+  void observe(NodeId node, const wire::Costs& costs);
+  void advance();
+
+  /// Counts the censuses that are complete.
+  std::uint64_t censuses() const { return censuses_; }
+  /// False only for a moment after a new coordinator has asked for its first.
+  bool is_informed() const;
+  bool is_current() const;
+  Seconds busy_s(NodeId node) const;
+  Seconds busiest_s() const { return busiest_s_; }  ///< In the last superstep.
+
+  /// A newcomer's shadows took `factor` times longer than it can afford. Returns its speed now.
+  double handicap(NodeId node, double factor);
+  /// Returns whether it had one.
+  bool lift_handicap(NodeId node) { return handicaps_.erase(node) > 0; }
+
+  double link_bytes_per_s() const;
+
+ private:
+  void take_census();
+
+  Office& office_;
+  Prices prices_;
+  std::vector<std::uint64_t> bytes_;
+  std::vector<std::uint64_t> live_bytes_;
+  std::map<NodeId, double> handicaps_;
+  std::map<NodeId, Seconds> busy_;
+  std::map<NodeId, std::uint64_t> answered_;
+  std::size_t awaited_ = 0;
+  std::uint64_t censuses_ = 0;
+  std::uint64_t census_layout_ = 0;
+  Seconds census_at_ = -kNever;
+  Seconds busiest_s_ = 0;
+  Step census_step_ = 0;
+  double link_bytes_per_s_ = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+
+namespace bellows::protocol {
+
+/// Finds the newcomers that hold up a resize, and sets them aside for a while, so that the others
+/// can join.
+class Laggards {
+ public:
+  Laggards(Office& office, Survey& survey) : office_(office), survey_(survey) {}
+
+  /// Gives the reason, if the resize should be planned again.
+  std::optional<std::string> review(const wire::Resize& resize);
+
+  /// How long supersteps must take for the newcomers to keep up. They stay out of the barrier, so
+  /// that one which dies or crawls costs no more than this.
+  Seconds pace_for(const wire::Resize& resize);
+
+  /// If the node has been found slow, sets it aside with a clean slate, as it may yet recover.
+  bool try_again_later(NodeId node);
+
+  /// For longer each time.
+  void set_aside(NodeId node, Seconds first_time);
+  bool is_set_aside(NodeId node) const;
+
+  /// It has just been found slow, so what it measured before then cannot be trusted.
+  bool is_on_trial(NodeId node) const;
+
+  void forget_old();
+
+ private:
+  /// A future owner that has its seeds.
+  struct Follower {
+    Seconds seeded_at = 0;
+    Seconds gained_at = 0;  ///< When it was last seen to be catching up.
+    Seconds behind_s = kNever;
+  };
+  struct Progress {
+    std::map<NodeId, Follower> followers;
+    std::optional<Seconds> most_ready_at;
+  };
+  struct Aside {
+    Seconds until = 0;
+    int times = 0;
+  };
+
+  Seconds usual_step(const wire::Resize& resize) const;
+  Seconds allowance(const wire::Resize& resize) const;
+  std::optional<std::string> review_seeded(const wire::Resize& resize, NodeId node,
+                                           const Follower& follower);
+
+  Office& office_;
+  Survey& survey_;
+  std::map<std::uint64_t, Progress> progress_;
+  std::map<NodeId, Aside> aside_;
+  std::map<NodeId, Seconds> slow_at_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,133 @@
+#include "protocol/coordinator/resize/proposal.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "plan/planner.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+std::uint32_t owner_count(const plan::Assignment& owners) {
+  return static_cast<std::uint32_t>(std::set(owners.begin(), owners.end()).size());
+}
+
+/// Until the switch a node computes what it gives away as well as what it gets. Leaves out the
+/// moves that would make a superstep much longer than `step_s` that way, and says if there were
+/// any.
+bool limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignment& owners) {
+  constexpr Seconds kLongestStall = 0.7;
+  std::vector<double> work(problem.nodes.size());
+  std::vector<double> tiles(problem.nodes.size());
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    work[problem.owners[tile]] += problem.work[tile];
+    ++tiles[problem.owners[tile]];
+  }
+  bool left_out = false;
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    const auto to = owners[tile];
+    if (to == problem.owners[tile]) continue;
+    const auto more = work[to] + problem.work[tile];
+    if (plan::time_in_rounds(problem.nodes[to], more, tiles[to] + 1) > step_s + kLongestStall) {
+      owners[tile] = problem.owners[tile];
+      left_out = true;
+    } else {
+      work[to] = more;
+      ++tiles[to];
+    }
+  }
+  return left_out;
+}
+
+std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim) {
+  auto owners = plan::choose_owners(problem);
+  if (!owners && aim == Aim::kDrain) {
+    auto any_way = problem;
+    any_way.frozen.clear();
+    return plan::choose_owners(any_way);
+  }
+  if (!owners && aim == Aim::kWave) {
+    // After a loss nodes may hold more than they should, and any newcomer is a relief.
+    auto overfull = problem;
+    for (auto& node : overfull.nodes) {
+      if (!node.may_receive)
+        node.capacity_bytes = plan::Node{}.capacity_bytes / overfull.nodes.size();
+    }
+    owners = plan::choose_owners(overfull);
+  }
+  if (!owners) return std::nullopt;
+  const Seconds before = plan::step_time(problem, problem.owners);
+  const Seconds after = plan::step_time(problem, *owners);
+  if (aim == Aim::kWave) return after > 1.05 * before ? problem.owners : *owners;
+  auto limited = *owners;
+  if (!limit_overlap(problem, std::max(before, after), limited)) return owners;
+  // A later round of balancing can make the rest of the moves. A drain must make all of its own.
+  if (aim == Aim::kBalance) return limited;
+  auto no_trades = problem;
+  forbid_trades(no_trades);
+  return plan::choose_owners(no_trades).value_or(*owners);
+}
+
+}  // namespace
+
+void forbid_trades(plan::Problem& problem) {
+  problem.frozen.resize(problem.owners.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    if (!problem.nodes[problem.owners[tile]].leaving) problem.frozen[tile] = true;
+  }
+}
+
+void replace_resizes(Situation& situation,
+                     const google::protobuf::RepeatedPtrField<wire::Resize>& resizes) {
+  auto& shadows = situation.problem.shadows;
+  shadows.assign(situation.problem.owners.size(), plan::kNobody);
+  for (const auto& resize : resizes) {
+    for_each_move(resize, [&](TileId tile, NodeId to) { shadows[tile] = situation.index_of(to); });
+  }
+}
+
+void add_to_waves(Situation& situation,
+                  const google::protobuf::RepeatedPtrField<wire::Resize>& waves) {
+  auto& problem = situation.problem;
+  problem.frozen.resize(problem.owners.size());
+  for (const auto& wave : waves) {
+    for_each_move(wave, [&](TileId tile, NodeId to) {
+      problem.owners[tile] = situation.index_of(to);
+      problem.frozen[tile] = true;
+      problem.nodes[problem.owners[tile]].may_receive = false;
+    });
+  }
+}
+
+std::optional<Proposal> propose(const Situation& situation, Aim aim) {
+  const auto& problem = situation.problem;
+  const auto owners = choose_owners(problem, aim);
+  if (!owners) return std::nullopt;
+  Proposal proposal{
+      {}, plan::step_time(problem, problem.owners), plan::step_time(problem, *owners)};
+  auto& resize = proposal.resize;
+  std::map<plan::NodeIndex, std::uint32_t> receivers;
+  for (TileId tile = 0; tile < owners->size(); ++tile) {
+    const auto to = (*owners)[tile];
+    if (to == problem.owners[tile]) continue;
+    const auto [receiver, is_new] = receivers.try_emplace(to, resize.nodes_size());
+    if (is_new) resize.add_nodes(situation.ids[to]);
+    resize.add_tiles(tile);
+    resize.add_to(receiver->second);
+    resize.set_bytes(resize.bytes() + problem.bytes[tile]);
+  }
+  resize.set_from_count(owner_count(problem.owners));
+  resize.set_to_count(owner_count(*owners));
+  resize.set_wave(aim == Aim::kWave);
+  if (!resize.wave()) *resize.mutable_target() = make_layout(situation, *owners);
+  return proposal;
+}
+
+wire::Layout layout_after(const Situation& situation, const wire::Resize& wave) {
+  auto owners = situation.problem.owners;
+  for_each_move(wave, [&](TileId tile, NodeId to) { owners[tile] = situation.index_of(to); });
+  return make_layout(situation, owners);
+}
+
+}  // namespace bellows::protocol

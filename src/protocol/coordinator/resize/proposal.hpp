@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/coordinator/office/survey.hpp"
+
+// The pure part of planning a resize, which runs off the protocol's thread.
+namespace bellows::protocol {
+
+enum class Aim : std::uint8_t {
+  kDrain,    ///< Take all tiles off the leavers.
+  kWave,     ///< Give tiles to newcomers, and to no one else.
+  kBalance,  ///< Even out the load among the working members.
+};
+
+struct Proposal {
+  wire::Resize resize;  ///< Without its numbers. It may have no moves.
+  Seconds step_before = 0;
+  Seconds step_after = 0;
+};
+
+/// Only the leavers' tiles may move.
+void forbid_trades(plan::Problem& problem);
+
+/// Sets a situation up for a plan that replaces these resizes, and keeps their shadows if it can.
+void replace_resizes(Situation& situation,
+                     const google::protobuf::RepeatedPtrField<wire::Resize>& resizes);
+
+/// Sets a situation up for a wave that runs beside these.
+void add_to_waves(Situation& situation,
+                  const google::protobuf::RepeatedPtrField<wire::Resize>& waves);
+
+/// Gives nothing if the tiles do not fit.
+std::optional<Proposal> propose(const Situation& situation, Aim aim);
+
+/// The situation's layout after a wave.
+wire::Layout layout_after(const Situation& situation, const wire::Resize& wave);
+
+}  // namespace bellows::protocol

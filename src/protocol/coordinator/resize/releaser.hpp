@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/resize/resizer.hpp"
+#include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/save/saver.hpp"
+
+namespace bellows::protocol {
+
+/// Takes requests for nodes, and lets each leaver go as soon as that is safe.
+class Releaser {
+ public:
+  Releaser(Office& office, Survey& survey, Resizer& resizer, Saver& saver,
+           Checkpointer& checkpointer)
+      : office_(office),
+        survey_(survey),
+        resizer_(resizer),
+        saver_(saver),
+        checkpointer_(checkpointer) {}
+
+  /// The reply holds only once the draft has been published.
+  wire::Reply request(std::uint64_t id, const wire::Request::Release& release);
+
+  void review();
+
+ private:
+  wire::Receipt choose(const wire::Request::Release& release) const;
+  void mark(NodeId node, Seconds deadline);
+  void estimate(wire::Reply& reply, Seconds within) const;
+  std::optional<Seconds> time_to_drain() const;
+
+  bool has_no_tiles(NodeId node) const;
+  bool is_safe_to_release(NodeId node) const;
+  bool release_exposed(NodeId node);
+  void watch_deadline(Seconds earliest);
+
+  Office& office_;
+  Survey& survey_;
+  Resizer& resizer_;
+  Saver& saver_;
+  Checkpointer& checkpointer_;
+  std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
+};
+
+}  // namespace bellows::protocol

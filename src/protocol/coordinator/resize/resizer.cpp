@@ -1,0 +1,175 @@
+#include "protocol/coordinator/resize/resizer.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/office/roster.hpp"
+
+namespace bellows::protocol {
+
+Resizer::Resizer(Office& office, Survey& survey)
+    : office_(office), survey_(survey), laggards_(office, survey), tasks_(office.context.world()) {}
+
+void Resizer::nodes_changed() {
+  last_change_ = office_.context.now();
+  first_change_ = std::min(first_change_, last_change_);
+  balance_pause_ = next_balance_ = 0;
+}
+
+void Resizer::recovered(bool is_uneven) {
+  flaw_.reset();
+  is_uneven_ = is_uneven;
+  balance_pause_ = next_balance_ = 0;
+}
+
+Resizer::Premise Resizer::premise() const {
+  const auto& draft = office_.draft();
+  Premise premise{draft.era(), draft.layout().number()};
+  for (const auto& resize : draft.resizes()) premise.resizes.push_back(resize.id());
+  return premise;
+}
+
+bool Resizer::is_available(NodeId node) const {
+  const auto* member = find_member(office_.draft(), node);
+  return member != nullptr && !member->has_deadline();
+}
+
+void Resizer::review() {
+  if (office_.order().cursor().finished() || office_.draft().suspending()) return;
+  set_pace();
+  turns_.review();
+  // From here on the view can stand for the draft.
+  if (busy_ || !office_.scribe.is_settled() || abort_on_mismatch()) return;
+  laggards_.forget_old();
+  if (!flaw_) find_flaw();
+  if (!flaw_) commit_if_ready();
+  if (busy_ || !office_.scribe.is_settled()) return;
+
+  const auto aim = choose_aim();
+  const bool stops = office_.context.settings().move_by() == wire::MOVE_BY_STOPPING;
+  waits_for_boundary_ = aim && stops && !office_.next_cursor;
+  if (aim == Aim::kWave && !flaw_ && stops && has_stood_long()) return;
+  if (aim && !waits_for_boundary_) plan(*aim);
+}
+
+/// Those who come later wait for the next stop, or a trickle of them would keep the job standing.
+bool Resizer::has_stood_long() const {
+  constexpr Seconds kGathering = 1.5;
+  const auto& order = office_.order();
+  const bool has_moves = !office_.draft().resizes().empty() || !office_.has_switched();
+  return office_.next_cursor && has_moves &&
+         office_.context.job_time() > order.cursor().issued_at() + order.step_s() + kGathering;
+}
+
+bool Resizer::wants_job_stopped() const {
+  // A plan that has gone wrong may have to wait for the switch before it can be replaced.
+  if (flaw_ && !office_.has_switched() && office_.do_all_know_the_layouts()) return false;
+  return office_.context.settings().move_by() == wire::MOVE_BY_STOPPING &&
+         (waits_for_boundary_ || busy_ || !office_.draft().resizes().empty() ||
+          !office_.context.record().resizes().empty() ||
+          (!office_.has_switched() && !office_.do_all_know_the_layouts()));
+}
+
+// ---- Resizes under way.
+
+/// Within a superstep it only rises, since a newcomer that says it is ready has counted on it.
+void Resizer::set_pace() {
+  const Seconds braked = brake_.pace();
+  for (const auto& resize : office_.context.record().resizes()) {
+    const Seconds pace = std::max(laggards_.pace_for(resize), braked);
+    if (pace > 1.03 * office_.order().pace_s()) office_.edit_order().set_pace_s(pace);
+  }
+}
+
+bool Resizer::abort_on_mismatch() {
+  for (const auto& resize : office_.context.record().resizes()) {
+    for (const NodeId node : resize.nodes()) {
+      const auto& seeding = office_.report_of(node).seeding();
+      if (seeding.resize() != resize.id() || seeding.mismatch().empty()) continue;
+      office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
+      office_.abort_resizes(seeding.mismatch());
+      flaw_.reset();
+      if (!office_.context.view().is_working(node)) laggards_.set_aside(node, 30);
+      constexpr int kMaxDoublings = 7;
+      not_before_ = office_.context.now() + (2 << std::min(mismatches_, kMaxDoublings));
+      // Leavers cannot wait for ever, and a checkpoint needs no replay.
+      constexpr int kMaxDrainAttempts = 3;
+      if (++mismatches_ >= kMaxDrainAttempts && are_leavers_left_with_tiles()) {
+        office_.suspend("its tiles cannot be moved, as the kernel is impure");
+      }
+      return true;
+    }
+  }
+  return false;
+}
+
+void Resizer::find_flaw() {
+  const auto& view = office_.context.view();
+  for (const auto& resize : view.record().resizes()) {
+    for (const NodeId node : resize.nodes()) {
+      const auto* member = view.member(node);
+      if (member == nullptr) flaw_ = "a node that was to receive tiles has gone";
+      if (member != nullptr && member->has_deadline()) {
+        flaw_ = fmt::format("node {} was reclaimed", member->info().name());
+      }
+    }
+    const bool needs_pace =
+        !resize.wave() &&
+        !std::ranges::all_of(resize.nodes(), [&](NodeId node) { return view.is_working(node); });
+    if (!flaw_ && needs_pace && resize.step_s() == 0 && survey_.censuses() > 0) {
+      flaw_ = "it was planned before any superstep had been timed";
+    }
+    if (!flaw_) flaw_ = laggards_.review(resize);
+    if (flaw_) return;
+  }
+}
+
+void Resizer::commit_if_ready() {
+  if (office_.context.settings().move_by() == wire::MOVE_BY_HANDOVER) return cut_slice();
+  for (const auto& resize : office_.context.record().resizes()) {
+    const bool is_ready = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
+      const auto& seeding = office_.report_of(node).seeding();
+      // A node that wakes from a pause repeats what it said before, until it has caught up on news.
+      const bool is_informed = seeding.as_of() > office_.order().cursor().issued_at() - 1;
+      return seeding.resize() == resize.id() && seeding.ready() && is_informed &&
+             office_.has_just_reported(node) && !laggards_.is_on_trial(node);
+    });
+    if (!is_ready) continue;
+    if (!resize.wave()) return commit(resize.id(), resize.target());
+    busy_ = true;
+    const auto work = [situation = survey_.situation(), resize] {
+      return layout_after(situation, resize);
+    };
+    tasks_.run(Pool::kPlan, "plan", {}, work, [this, resize, made_for = premise()](auto layout) {
+      busy_ = false;
+      const auto available = [this](NodeId node) { return is_available(node); };
+      if (made_for != premise() || !std::ranges::all_of(resize.nodes(), available)) return;
+      layout.value.value().set_number(office_.next_layout_number());
+      commit(resize.id(), std::move(*layout.value));
+    });
+    return;
+  }
+}
+
+void Resizer::commit(std::uint64_t id, wire::Layout layout) {
+  auto& record = office_.scribe.edit();
+  auto& resizes = *record.mutable_resizes();
+  const auto resize = std::find_if(resizes.begin(), resizes.end(),
+                                   [&](const auto& other) { return other.id() == id; });
+  for (const NodeId node : resize->nodes()) find_member(record, node)->set_working(true);
+  // Waves that overlap can each take only from what the others leave.
+  is_uneven_ = is_uneven_ || resizes.size() > 1;
+  resizes.erase(resize);
+  mismatches_ = 0;
+
+  auto event = office_.chronicle.event("resize_commit");
+  event.set_resize(id);
+  event.set_layout(layout.number());
+  event.set_step(office_.order().cursor().step());
+  office_.scribe.announce(std::move(event));
+  *record.mutable_layout() = std::move(layout);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,221 @@
+#include "protocol/coordinator/save/saver.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+
+void Saver::reset() {
+  final_digest_.reset();
+  exposed_after_.reset();
+  retry_at_ = 0;
+}
+
+void Saver::repair(const wire::Cursor& cursor) {
+  wire::SaveOrder save;
+  save.set_id(office_.next_id());
+  save.set_step(cursor.step());
+  save.set_layout(office_.context.record().layout().number());
+  save.set_source_layout(save.layout());
+  save.set_replicate(true);
+  save.set_repair(true);
+  save.set_level(wire::SAVE_PINNED);
+  *save.mutable_cursor() = cursor;
+  *office_.edit_order().mutable_save() = *office_.edit_order().mutable_kept() = save;
+}
+
+// ---- The save under way.
+
+void Saver::follow() {
+  const auto& order = office_.order();
+  if (!order.has_save() || keeping_) return;
+  const auto& save = order.save();
+  if (is_for_aborted_plan(save)) return drop();
+  const auto& latest = office_.next_cursor ? *office_.next_cursor : order.cursor();
+  if (!save.has_cursor() && latest.step() == save.step()) {
+    *office_.edit_order().mutable_save()->mutable_cursor() = latest;
+  }
+  if (office_.total == nullptr || office_.total->save().id() != save.id()) return;
+  const auto& tally = office_.total->save();
+  if (!tally.error().empty()) {
+    office_.chronicle.warn("a save failed on " + tally.error());
+    if (!save.checkpoint().empty()) checkpointer_.fail(tally.error());
+    retry_at_ = office_.context.after(2);
+    return drop();
+  }
+  // Until the switch, some holders may be outside the tally, and the plan may yet be aborted.
+  const bool counts = save.has_cursor() && save.layout() <= order.cursor().layout();
+  if (counts && tally.level() >= wire::SAVE_PINNED) progressed(tally);
+}
+
+bool Saver::is_for_aborted_plan(const wire::SaveOrder& save) const {
+  const auto& record = office_.context.record();
+  if (save.layout() == save.source_layout() || save.layout() <= office_.order().cursor().layout()) {
+    return false;
+  }
+  return save.layout() != record.layout().number() &&
+         std::ranges::none_of(record.resizes(), [&](const wire::Resize& resize) {
+           return resize.target().number() == save.layout();
+         });
+}
+
+void Saver::progressed(const wire::SaveTally& tally) {
+  const auto& save = office_.order().save();
+  checkpointer_.save_pinned(save);
+  if (save.cursor().finished()) final_digest_ = tally.digest();
+  if (!save.replicate()) return drop();
+  if (!is_kept(save)) {
+    if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) keep(tally.level());
+  } else if (tally.level() == wire::SAVE_WHOLE) {
+    if (office_.order().kept().level() < wire::SAVE_SAFE) report_saved(save);
+    office_.edit_order().mutable_kept()->set_level(wire::SAVE_WHOLE);
+    drop();
+  }
+}
+
+/// Nodes drop the old save when they hear of this, so a successor must be able to find it out, and
+/// the output up to it must be on disk, as no replay will give it again.
+void Saver::keep(wire::SaveLevel level) {
+  auto save = office_.order().save();
+  save.set_level(level);
+  if (level >= wire::SAVE_SAFE) report_saved(save);
+  keeping_ = true;
+  const auto replace_kept = [this, save] {
+    keeping_ = false;
+    if (office_.order().save().id() != save.id()) return;
+    *office_.edit_order().mutable_kept() = save;
+    office_.edit_order().set_saved_step(office_.saved_step);
+    office_.needs_review = true;
+  };
+  const auto secure_output = [this, replace_kept] {
+    office_.scribe.when_output_is_safe(replace_kept);
+  };
+  const bool exposes = office_.saved_step > 0 && report_if_exposed(save);
+  exposes ? office_.scribe.when_published(secure_output) : secure_output();
+}
+
+bool Saver::is_on_two_nodes(const wire::SaveOrder& save) const {
+  const auto layout = office_.context.layout(save.layout());
+  return !layout || layout->nodes_size() > 1;
+}
+
+void Saver::report_saved(const wire::SaveOrder& save) {
+  if (!is_on_two_nodes(save) || save.step() <= office_.saved_step) return;
+  office_.saved_step = save.step();
+  auto event = office_.chronicle.event("saved");
+  event.set_step(save.step());
+  office_.chronicle.log(std::move(event));
+  if (is_kept(save)) office_.edit_order().set_saved_step(save.step());
+}
+
+void Saver::accept_one_copy() {
+  one_copy_will_do_ = office_.order().save().id();
+}
+
+void Saver::mark_exposed() {
+  office_.edit_order().mutable_kept()->set_level(wire::SAVE_PINNED);
+}
+
+bool Saver::report_if_exposed(const wire::SaveOrder& save) {
+  if (save.level() >= wire::SAVE_SAFE && is_on_two_nodes(save)) return false;
+  if (std::exchange(exposed_after_, office_.saved_step) == office_.saved_step) return false;
+  auto event = office_.chronicle.event("exposed");
+  event.set_step(save.step());
+  office_.scribe.announce(std::move(event));
+  return true;
+}
+
+void Saver::drop() {
+  checkpointer_.save_dropped(office_.order().save());
+  office_.edit_order().clear_save();
+  office_.context.again();
+}
+
+// ---- The next save.
+
+bool Saver::has_leavers(std::uint64_t number) const {
+  const auto layout = office_.context.layout(number);
+  return !layout || std::ranges::any_of(layout->nodes(), [&](NodeId node) {
+    const auto* member = office_.context.view().member(node);
+    return member == nullptr || member->has_deadline();
+  });
+}
+
+/// The layout that takes the leavers' tiles, as soon as its seeds have crossed.
+std::optional<std::uint64_t> Saver::layout_to_drain_into() const {
+  const auto& record = office_.context.record();
+  if (!office_.do_all_know_the_layouts()) return std::nullopt;
+  if (!office_.has_switched()) {
+    const auto committed = record.layout().number();
+    return has_leavers(committed) ? std::nullopt : std::optional(committed);
+  }
+  if (record.resizes().empty() || record.resizes(0).wave()) return std::nullopt;
+  const auto& resize = record.resizes(0);
+  const bool is_seeded = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
+    const auto& seeding = office_.report_of(node).seeding();
+    return seeding.resize() == resize.id() && seeding.seeded();
+  });
+  return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
+}
+
+bool Saver::is_due() const {
+  const auto& order = office_.order();
+  const auto& kept = order.kept();
+  if (!order.has_kept() || kept.level() < wire::SAVE_WHOLE || has_leavers(kept.layout()))
+    return true;
+  const auto& settings = office_.context.settings();
+  const Step since = order.cursor().step() + 1 - kept.step();
+  // Supersteps wait for the tiles that are handed over, so a save stands aside for a while.
+  constexpr Step kLongestWait = 8;
+  const bool hands_over = settings.move_by() == wire::MOVE_BY_HANDOVER &&
+                          (!office_.has_switched() || office_.layout_handing_over != 0);
+  if (hands_over && since < kLongestWait) return false;
+  if (settings.has_save_every()) return since >= settings.save_every();
+  return since >= 4 && office_.context.now() >= ordered_at_ + 0.5;
+}
+
+void Saver::review() {
+  if (keeping_ || !office_.context.due(retry_at_)) return;
+  const auto& current = office_.order();
+  const auto& save = current.save();
+  const auto in_force = current.cursor().layout();
+
+  if (current.cursor().finished() || office_.context.record().suspending()) {
+    if (checkpointer_.is_wanted()) order(in_force, false);
+    return;
+  }
+  if (office_.are_saves_on() && has_leavers(in_force)) {
+    const auto target = layout_to_drain_into();
+    if (target && save.layout() != *target) return order(*target, true);
+    // Any other save would be out of date by the time that it was done, and the links are needed.
+    const bool is_in_the_way = current.has_save() && !is_kept(save) && save.layout() <= in_force &&
+                               save.checkpoint().empty();
+    if (is_in_the_way) drop();
+    if (!current.has_save() && checkpointer_.is_wanted()) order(in_force, false);
+    return;
+  }
+  const bool holds_up_leavers = current.has_save() && save.replicate() &&
+                                save.layout() != in_force &&
+                                save.layout() == save.source_layout() && has_leavers(save.layout());
+  if (current.has_save() && !holds_up_leavers) return;
+  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due());
+  if (replicate || checkpointer_.is_wanted()) order(in_force, replicate);
+}
+
+void Saver::order(std::uint64_t layout, bool replicate) {
+  if (office_.order().has_save()) drop();
+  const auto& cursor = office_.order().cursor();
+  wire::SaveOrder save;
+  save.set_id(office_.next_id());
+  // Some tiles are at this step already, and none can pass it before it hears of this.
+  save.set_step(cursor.step() + (cursor.finished() ? 0 : 1));
+  save.set_layout(layout);
+  save.set_source_layout(cursor.layout());
+  save.set_replicate(replicate);
+  if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
+  *office_.edit_order().mutable_save() = std::move(save);
+  ordered_at_ = office_.context.now();
+  follow();
+}
+
+}  // namespace bellows::protocol

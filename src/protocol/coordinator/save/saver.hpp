@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/checkpointer.hpp"
+
+namespace bellows::protocol {
+
+/// Decides when to save and for which layout, and when a save takes the last one's place.
+class Saver {
+ public:
+  Saver(Office& office, Checkpointer& checkpointer)
+      : office_(office), checkpointer_(checkpointer) {}
+
+  /// After a recovery from memory: restores the second copies of the save that was rolled back to.
+  void repair(const wire::Cursor& cursor);
+
+  /// Follows the save under way. Cheap, and to be called before each order goes out.
+  void follow();
+
+  /// Orders a save if one is called for.
+  void review();
+
+  /// A deadline has come: the save under way will do with one copy, and the job is exposed.
+  void accept_one_copy();
+  void mark_exposed();
+  /// If a tile of this save has one copy only, says so, once for each save that was reported.
+  bool report_if_exposed(const wire::SaveOrder& save);
+
+  /// Of the final state, once the job has finished and that has been pinned.
+  std::optional<std::uint64_t> final_digest() const { return final_digest_; }
+  void reset();
+
+ private:
+  bool is_kept(const wire::SaveOrder& save) const {
+    return save.id() == office_.order().kept().id();
+  }
+  bool is_for_aborted_plan(const wire::SaveOrder& save) const;
+  void progressed(const wire::SaveTally& tally);
+  void keep(wire::SaveLevel level);
+  void report_saved(const wire::SaveOrder& save);
+  bool is_on_two_nodes(const wire::SaveOrder& save) const;
+  void drop();
+
+  bool has_leavers(std::uint64_t layout) const;
+  std::optional<std::uint64_t> layout_to_drain_into() const;
+  bool is_due() const;
+  void order(std::uint64_t layout, bool replicate);
+
+  Office& office_;
+  Checkpointer& checkpointer_;
+  bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
+  std::uint64_t one_copy_will_do_ = 0;
+  std::optional<Step> exposed_after_;
+  Seconds ordered_at_ = -kNever;
+  Seconds retry_at_ = 0;
+  std::optional<std::uint64_t> final_digest_;
+};
+
+}  // namespace bellows::protocol

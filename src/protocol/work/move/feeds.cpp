@@ -1,0 +1,184 @@
+#include "protocol/work/move/feeds.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/work/move/seed.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+std::uint64_t weight(const grid::Face& face) {
+  constexpr std::uint64_t kBookkeeping = 128;
+  return face.cells->size() + kBookkeeping;
+}
+
+}  // namespace
+
+void Feeds::update_plan() {
+  const auto in_force = context_.layout_in_force();
+  if (!in_force || !context_.is_stepping()) return;
+  const NodeId self = context_.self();
+  switched_.clear();
+  for (auto& [tile, move] : moves_) {
+    if (move.switched_at == kNoStep && owner_of(*in_force, tile) == move.to) {
+      move.switched_at = context_.order().cursor().step();
+    }
+    if (move.switched_at != kNoStep) switched_.push_back(tile);
+  }
+
+  std::map<TileId, NodeId> planned;
+  max_logged_bytes_ = std::uint64_t{32} << 20;
+  replicas_.for_each([&](const Replica& replica) {
+    if (owner_of(*in_force, replica.id) != self) return;
+    max_logged_bytes_ += context_.engine().packed_bytes(replica.id) / 2;
+    const NodeId committed = owner_of(context_.record().layout(), replica.id);
+    if (committed != self) planned[replica.id] = committed;
+  });
+  for (const auto& resize : context_.record().resizes()) {
+    for_each_move(resize, [&](TileId tile, NodeId to) {
+      if (owner_of(*in_force, tile) == self && to != self) planned.try_emplace(tile, to);
+    });
+  }
+
+  for (auto next = moves_.begin(); next != moves_.end();) {
+    auto& [tile, move] = *next;
+    const auto still = planned.find(tile);
+    if (move.switched_at != kNoStep || (still != planned.end() && still->second == move.to)) {
+      ++next;
+    } else {
+      close(move, true);
+      next = moves_.erase(next);
+    }
+  }
+  for (const auto& [tile, to] : planned) moves_.try_emplace(tile, Move{to});
+}
+
+bool Feeds::is_fed(TileId tile) const {
+  const auto found = moves_.find(tile);
+  return found != moves_.end() && found->second.feed;
+}
+
+Supply::Stock Feeds::stock(NodeId receiver, const wire::Pull& pull) const {
+  const auto move = moves_.find(pull.tile());
+  if (move == moves_.end() || move->second.to != receiver) return Stock::kMissing;
+  // A tile that has only just come here may still be catching up.
+  const auto* replica = replicas_.find(pull.tile());
+  if (replica == nullptr || replica->step < context_.order().cursor().step()) return Stock::kComing;
+  return Stock::kHere;
+}
+
+void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
+  const auto seed = [=, this](const Replica* replica) -> std::optional<Replicas::Visit> {
+    if (replica == nullptr || stock(receiver, pull) != Stock::kHere) {
+      loaded(std::nullopt);
+      return std::nullopt;
+    }
+    open(replica->id, moves_.at(replica->id), pull, replica->step);
+    const auto cargo = std::make_shared<std::optional<Cargo>>();
+    return Replicas::Visit{"seed",
+                           [cargo, fields = context_.engine().field_count()](const auto& tile) {
+                             *cargo = pack_seed(tile, fields);
+                           },
+                           [cargo, loaded](const std::string&) { loaded(std::move(*cargo)); }};
+  };
+  replicas_.visit(pull.tile(), seed);
+}
+
+void Feeds::open(TileId tile, Move& move, const wire::Pull& pull, Step step) {
+  close(move, false);
+  move.feed = {pull.transfer(), step, {pull.supplied_from().begin(), pull.supplied_from().end()}};
+  const auto& cursor = context_.order().cursor();
+  if (cursor.step() >= step) *outbox_.inputs_for(move.to).add_cursors() = cursor;
+  for (const auto& face : inbox_.peek_from(tile, step)) forward(face);
+}
+
+void Feeds::close(Move& move, bool tell) {
+  if (!move.feed) return;
+  if (tell) outbox_.inputs_for(move.to).add_dropped(move.feed->transfer);
+  for (const auto& [key, logged] : move.feed->log) logged_bytes_ -= weight(logged.face);
+  move.feed.reset();
+}
+
+void Feeds::forward(const grid::Face& face) {
+  const auto found = moves_.find(face.tile);
+  if (found == moves_.end() || !found->second.feed) return;
+  auto& move = found->second;
+  if (face.step < move.feed->step || face.step > move.switched_at) return;
+  const auto [entry, is_new] = move.feed->log.try_emplace({face.step, face.side}, Logged{face});
+  if (!is_new) return;
+  logged_bytes_ += weight(face);
+  send_if_needed(move.to, *move.feed, entry->second);
+}
+
+void Feeds::send_if_needed(NodeId to, const Feed& feed, Logged& logged) {
+  const auto& face = logged.face;
+  const bool is_supplied =
+      face.side < feed.supplied_from.size() && face.step >= feed.supplied_from[face.side];
+  if (logged.sent || is_supplied) return;
+  logged.sent = true;
+  outbox_.forward(to, face);
+}
+
+void Feeds::forward(const wire::Cursor& cursor) {
+  limit_logs();
+  std::set<NodeId> followers;
+  for (const auto& [tile, move] : moves_) {
+    if (move.feed) followers.insert(move.to);
+  }
+  for (const NodeId node : followers) *outbox_.inputs_for(node).add_cursors() = cursor;
+}
+
+/// Nothing waits for a newcomer, so the shadows that are furthest behind must start again.
+void Feeds::limit_logs() {
+  const Step step = context_.order().cursor().step();
+  while (logged_bytes_ > max_logged_bytes_) {
+    const auto reached = [](const auto& entry) {
+      return entry.second.feed ? entry.second.feed->step : kNoStep;
+    };
+    auto& last = *std::ranges::min_element(moves_, {}, reached);
+    constexpr Step kUsualLag = 3;
+    if (step < kUsualLag || reached(last) > step - kUsualLag) return;
+    close(last.second, true);
+  }
+}
+
+void Feeds::forward_hash(TileId tile, Step step, std::uint64_t hash) {
+  if (!is_fed(tile)) return;
+  auto& listed = *outbox_.inputs_for(moves_.at(tile).to).add_hashes();
+  listed.set_tile(tile);
+  listed.set_step(step);
+  listed.set_hash(hash);
+}
+
+void Feeds::receive(NodeId from, const wire::Following& following) {
+  for (const auto& shadow : following.shadows()) {
+    const auto found = moves_.find(shadow.tile());
+    if (found == moves_.end() || found->second.to != from) continue;
+    auto& move = found->second;
+    if (shadow.done()) move.taken_at = shadow.step();
+    if (!move.feed || move.feed->transfer != shadow.transfer()) continue;
+    auto& feed = *move.feed;
+    feed.step = std::max(feed.step, shadow.step());
+    feed.supplied_from.assign(shadow.supplied_from().begin(), shadow.supplied_from().end());
+    while (!feed.log.empty() && feed.log.begin()->first.first < feed.step) {
+      logged_bytes_ -= weight(feed.log.extract(feed.log.begin()).mapped().face);
+    }
+    for (auto& [key, logged] : feed.log) send_if_needed(from, feed, logged);
+  }
+}
+
+void Feeds::advance() {
+  std::erase_if(switched_, [&](TileId tile) {
+    auto& move = moves_.at(tile);
+    const bool is_taken = (move.taken_at != kNoStep && move.taken_at >= move.switched_at) ||
+                          context_.order().cursor().step() > move.switched_at;
+    if (!is_taken || replicas_.is_being_visited(tile)) return false;
+    close(move, false);
+    moves_.erase(tile);
+    replicas_.remove(tile);
+    return true;
+  });
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,210 @@
+// The part of Shadows that decides which shadows there should be, and pulls their seeds.
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/work/move/seed.hpp"
+#include "protocol/work/move/shadows.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Each source's tiles in order, so that neighbours come together, and spread evenly over the whole
+/// list, so that all sources finish together.
+std::vector<TileId> interleave(const std::map<TileId, NodeId>& sources) {
+  std::map<NodeId, std::vector<TileId>> by_source;
+  for (const auto& [tile, source] : sources) by_source[source].push_back(tile);
+  std::vector<std::pair<double, TileId>> placed;
+  for (const auto& [source, tiles] : by_source) {
+    for (std::size_t i = 0; i < tiles.size(); ++i) {
+      placed.emplace_back(static_cast<double>(i) / static_cast<double>(tiles.size()), tiles[i]);
+    }
+  }
+  std::ranges::sort(placed);
+  std::vector<TileId> order;
+  order.reserve(placed.size());
+  for (const auto& [place, tile] : placed) order.push_back(tile);
+  return order;
+}
+
+}  // namespace
+
+// ---- Which shadows there should be.
+
+/// The tiles that are to come here, each with the node that has it.
+std::map<TileId, NodeId> Shadows::wanted() {
+  const NodeId self = context_.self();
+  const auto& record = context_.record();
+  const auto resize_before = std::exchange(resize_, 0);
+  place_in_turns_.reset();
+  if (shadows_.empty()) has_time_to_spare_ = false;
+  std::map<TileId, NodeId> sources;
+  for (const auto& [tile, shadow] : shadows_) {
+    const bool is_ours = shadow.switched_at != kNoStep || owner_of(record.layout(), tile) == self;
+    if (is_ours) sources[tile] = shadow.source;
+  }
+  for (const auto& resize : record.resizes()) {
+    if (std::ranges::find(resize.nodes(), self) == resize.nodes().end()) continue;
+    resize_ = resize.id();
+    const auto place = std::ranges::find(resize.nodes(), self) - resize.nodes().begin();
+    if (resize.in_turns()) place_in_turns_ = static_cast<std::size_t>(place);
+    // It never falls, as neighbours' owners may be counting on what was expected.
+    has_time_to_spare_ = has_time_to_spare_ || 2 * resize.to_count() >= 3 * resize.from_count();
+    purpose_ = resize.wave() ? wire::GROW : wire::RECLAIM;
+    for_each_move(resize, [&](TileId tile, NodeId to) {
+      if (to == self) sources.try_emplace(tile, owner_of(record.layout(), tile));
+    });
+  }
+  if (resize_ != resize_before) seeded_since_ = kNever;
+  return sources;
+}
+
+void Shadows::update_plan() {
+  if (!context_.is_stepping()) return;
+  const auto in_force = context_.layout_in_force();
+  switched_.clear();
+  for (auto& [tile, shadow] : shadows_) {
+    if (shadow.switched_at == kNoStep && in_force && owner_of(*in_force, tile) == context_.self()) {
+      shadow.switched_at = context_.order().cursor().step();
+    }
+    if (shadow.switched_at != kNoStep) switched_.push_back(tile);
+  }
+
+  auto sources = wanted();
+  std::set<TileId> unwanted;
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto found = sources.find(tile);
+    if (found == sources.end() || found->second != shadow.source) unwanted.insert(tile);
+  }
+  drop(unwanted);
+  if (shadows_.empty() || step_before_ == 0) step_before_ = context_.order().step_s();
+  if (unwanted.contains(mismatched_tile_)) mismatch_.clear();
+  std::erase_if(sources, [&](const auto& entry) { return contains(entry.first); });
+  // A tile that is still here from an earlier layout has to be let go first.
+  const auto is_here = [&](const auto& entry) { return replicas_.find(entry.first) != nullptr; };
+  awaits_old_tiles_ = std::erase_if(sources, is_here) > 0;
+  add(sources);
+  changed_ = true;
+}
+
+void Shadows::add(const std::map<TileId, NodeId>& sources) {
+  const auto& engine = context_.engine();
+  const auto in_force = context_.layout_in_force();
+  for (const TileId tile : interleave(sources)) {
+    auto& shadow = shadows_[tile];
+    shadow.source = sources.at(tile);
+    shadow.supplied_from.assign(engine.side_count(), kNoStep);
+    for (grid::Side side = 0; side < engine.side_count(); ++side) {
+      const auto neighbour = engine.neighbour(tile, side);
+      const auto* supplier = neighbour ? replicas_.find(*neighbour) : nullptr;
+      if (supplier == nullptr) continue;
+      // One that has been handed over, or is about to be, is still here but will compute no more.
+      const bool stays = in_force && owner_of(*in_force, *neighbour) == context_.self() &&
+                         owner_of(context_.record().layout(), *neighbour) == context_.self();
+      if (stays || contains(*neighbour)) shadow.supplied_from[side] = supplier->step + 1;
+    }
+    pull(tile);
+  }
+  if (!sources.empty()) expect_seeds();
+}
+
+void Shadows::drop(const std::set<TileId>& tiles) {
+  if (tiles.empty()) return;
+  receiver_.cancel_if(
+      [&](const wire::Pull& pull) { return !pull.has_step() && tiles.contains(pull.tile()); });
+  for (const TileId tile : tiles) {
+    shadows_.erase(tile);
+    to_tell_.erase(tile);
+    replicas_.remove(tile);
+    set_supplied(tile, kNoStep);
+  }
+}
+
+/// Tells the shadows beside `supplier` from which step it gives them their faces.
+void Shadows::set_supplied(TileId supplier, Step from) {
+  const auto& engine = context_.engine();
+  for (grid::Side outward = 0; outward < engine.side_count(); ++outward) {
+    const auto tile = engine.neighbour(supplier, outward);
+    if (!tile || !contains(*tile)) continue;
+    auto& shadow = shadows_.at(*tile);
+    for (grid::Side side = 0; side < engine.side_count(); ++side) {
+      if (engine.neighbour(*tile, side) == supplier) shadow.supplied_from[side] = from;
+    }
+    if (shadow.stage != Stage::kWanted) to_tell_.insert(*tile);
+  }
+}
+
+// ---- Seeding.
+
+void Shadows::pull(TileId tile) {
+  Errand errand;
+  errand.pull.set_tile(tile);
+  errand.pull.set_purpose(purpose_);
+  errand.sources = {shadows_.at(tile).source};
+  errand.prepare = [this, tile](wire::Pull& pull) {
+    auto& shadow = shadows_.at(tile);
+    shadow.stage = Stage::kPulling;
+    shadow.transfer = pull.transfer();
+    shadow.pulled_at = latest_.step();
+    pull.mutable_supplied_from()->Assign(shadow.supplied_from.begin(), shadow.supplied_from.end());
+  };
+  errand.deliver = [this, tile](Cargo cargo, auto done) {
+    unpack(tile, std::move(cargo), std::move(done));
+  };
+  receiver_.add(std::move(errand));
+}
+
+void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
+  auto work = [engine = context_.config().engine, tile, cargo = std::move(cargo)] {
+    const auto unpacked = unpack_seed(*engine, tile, cargo);
+    return std::pair(unpacked, unpacked->faces());
+  };
+  const auto transfer = shadows_.at(tile).transfer;
+  tasks_.run(Pool::kCopy, "unpack", tile, std::move(work), [=, this](auto result) {
+    done();
+    if (!contains(tile) || shadows_.at(tile).transfer != transfer) return;
+    if (!result.value) return diverged(tile, result.error);
+    auto& shadow = shadows_.at(tile);
+    const auto& replica = replicas_.add(tile, result.value->first);
+    shadow.stage = Stage::kSeeded;
+    shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(replica.step));
+    set_supplied(tile, replica.step);
+    to_tell_.insert(tile);
+    changed_ = true;
+    seeded_(replica, result.value->second);
+  });
+}
+
+/// A face from a neighbour that is about to be seeded will be made here, and need not be sent. So
+/// it is asked for only once the superstep has ended without that seed. A working node has its own
+/// tiles to get on with while it comes. A newcomer lets the shadow fall a superstep behind instead,
+/// but only if it has the time to catch up.
+void Shadows::expect_seeds() {
+  const bool is_working = context_.view().is_working(context_.self());
+  if (!is_working && !has_time_to_spare_) return;
+  const Step from = latest_.step() + (is_working ? 1 : 0);
+  for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.stage != Stage::kSeeded) set_supplied(tile, from);
+  }
+}
+
+/// While it is this node's turn, the coordinator wants to know what rate it gets.
+void Shadows::wait_for_turn() {
+  const auto& turns = context_.order().turns();
+  const auto given = turns.find(resize_);
+  const bool may_seed =
+      !place_in_turns_ || (given != turns.end() && *place_in_turns_ < given->second.size() &&
+                           given->second[*place_in_turns_] != 0);
+  receiver_.hold_back_waves(!may_seed);
+  if (!place_in_turns_ || receiver_.transfers() == 0) return rate_sample_.reset();
+  constexpr Seconds kInterval = 0.4;
+  const std::pair now(context_.now(), receiver_.bytes_received());
+  if (!rate_sample_) rate_sample_ = now;
+  if (!context_.due(rate_sample_->first + kInterval)) return;
+  const auto [then, bytes_then] = *std::exchange(rate_sample_, now);
+  bytes_per_s_ = static_cast<double>(now.second - bytes_then) / (now.first - then);
+  changed_ = true;
+  next_progress_ = 0;
+}
+
+}  // namespace bellows::protocol

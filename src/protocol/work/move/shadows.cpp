@@ -1,0 +1,153 @@
+#include "protocol/work/move/shadows.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+
+Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Receiver& receiver,
+                 Seeded seeded)
+    : context_(context),
+      replicas_(replicas),
+      inbox_(inbox),
+      receiver_(receiver),
+      seeded_(std::move(seeded)),
+      tasks_(context.world()) {}
+
+void Shadows::new_cursor(const wire::Cursor& cursor) {
+  if (cursor.step() >= latest_.step()) latest_ = cursor;
+  changed_ = true;
+  expect_seeds();
+}
+
+void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
+  for (const auto& hash : inputs.hashes()) {
+    if (!contains(hash.tile())) continue;
+    shadows_.at(hash.tile()).hashes[hash.step()].owners = hash.hash();
+    compare(hash.tile(), hash.step());
+  }
+  for (const auto transfer : inputs.dropped()) {
+    const auto found = std::ranges::find_if(shadows_, [&](const auto& entry) {
+      return entry.second.transfer == transfer && entry.second.source == from;
+    });
+    if (found == shadows_.end()) continue;
+    const TileId tile = found->first;
+    const Step switched_at = found->second.switched_at;
+    // Once it has run as the owner's, it needs the feed no more.
+    const auto* replica = replicas_.find(tile);
+    if (replica != nullptr && switched_at != kNoStep && replica->step >= switched_at &&
+        (replica->step > switched_at || replicas_.is_computing(tile))) {
+      continue;
+    }
+    drop({tile});
+    add({{tile, from}});
+    shadows_.at(tile).switched_at = switched_at;
+    changed_ = true;
+  }
+}
+
+void Shadows::replayed(const Replica& replica, std::uint64_t hash) {
+  shadows_.at(replica.id).hashes[replica.step].ours = hash;
+  compare(replica.id, replica.step);
+  to_tell_.insert(replica.id);
+  changed_ = true;
+}
+
+void Shadows::compare(TileId tile, Step step) {
+  auto& shadow = shadows_.at(tile);
+  const auto [ours, owners] = shadow.hashes.at(step);
+  if (!ours || !owners) return;
+  shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(step));
+  changed_ = true;
+  if (*ours == *owners) {
+    shadow.checked = true;
+  } else {
+    diverged(tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step));
+  }
+}
+
+void Shadows::diverged(TileId tile, const std::string& why) {
+  if (!mismatch_.empty()) return;
+  mismatched_tile_ = tile;
+  mismatch_ = fmt::format("on node {}, {}: the kernel is impure, or a node is faulty",
+                          context_.config().info.name(), why);
+  changed_ = true;
+}
+
+void Shadows::advance() {
+  wait_for_turn();
+  take_over();
+  tell_owners();
+  constexpr Seconds kReportInterval = 0.004;
+  if (changed_ && context_.due(next_report_)) {
+    changed_ = false;
+    next_report_ = context_.now() + kReportInterval;
+    report();
+  }
+}
+
+/// After the switch, a tile stops being a shadow once it needs nothing more from its old owner.
+void Shadows::take_over() {
+  std::map<NodeId, wire::Message> messages;
+  std::erase_if(switched_, [&](TileId tile) {
+    const auto& shadow = shadows_.at(tile);
+    const auto* replica = replicas_.find(tile);
+    if (replica == nullptr || replica->step < shadow.switched_at) return false;
+    if (replica->step == shadow.switched_at) {
+      const bool has_faces =
+          replicas_.is_computing(tile) || inbox_.is_complete(tile, replica->step);
+      if (!has_faces || !shadow.hashes.empty()) return false;
+    }
+    auto& listed = *messages[shadow.source].mutable_following()->add_shadows();
+    listed.set_tile(tile);
+    listed.set_step(replica->step);
+    listed.set_done(true);
+    to_tell_.erase(tile);
+    shadows_.erase(tile);
+    changed_ = true;
+    return true;
+  });
+  for (auto& [node, message] : messages) context_.send(node, wire::Lane::kHalo, std::move(message));
+}
+
+void Shadows::tell_owners() {
+  std::map<NodeId, wire::Message> messages;
+  for (const TileId tile : std::exchange(to_tell_, {})) {
+    const auto& shadow = shadows_.at(tile);
+    auto& listed = *messages[shadow.source].mutable_following()->add_shadows();
+    listed.set_tile(tile);
+    listed.set_transfer(shadow.transfer);
+    if (const auto* replica = replicas_.find(tile)) listed.set_step(replica->step);
+    listed.mutable_supplied_from()->Assign(shadow.supplied_from.begin(),
+                                           shadow.supplied_from.end());
+  }
+  for (auto& [node, message] : messages) context_.send(node, wire::Lane::kHalo, std::move(message));
+}
+
+Step Shadows::oldest_step(TileId tile) const {
+  if (const auto* replica = replicas_.find(tile)) return replica->step;
+  const auto& shadow = shadows_.at(tile);
+  return shadow.stage == Stage::kPulling ? shadow.pulled_at : latest_.step();
+}
+
+Step Shadows::oldest_step() const {
+  Step oldest = kNoStep;
+  for (const auto& [tile, shadow] : shadows_) oldest = std::min(oldest, oldest_step(tile));
+  return oldest;
+}
+
+bool Shadows::any_short_of(Step step) const {
+  return std::ranges::any_of(shadows_, [&](const auto& entry) {
+    return entry.second.stage == Stage::kSeeded && replicas_.find(entry.first)->step < step;
+  });
+}
+
+std::uint64_t Shadows::live_bytes() const {
+  std::uint64_t sum = 0;
+  for (const auto& [tile, shadow] : shadows_) sum += context_.engine().live_bytes(tile);
+  return sum;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/bulk/receiver.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/work/tiles/inbox.hpp"
+#include "protocol/work/tiles/replicas.hpp"
+
+namespace bellows::protocol {
+
+/// The future owner's half of a move: it pulls seeds, compares hashes, and says when it is ready.
+class Shadows {
+ public:
+  /// Told of each new replica, with the faces that it gives to its neighbours.
+  using Seeded = std::function<void(const Replica&, const std::vector<grid::Face>&)>;
+
+  Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Receiver& receiver,
+          Seeded seeded);
+
+  /// To be called when the record or the layout in force changes.
+  void update_plan();
+
+  void new_cursor(const wire::Cursor& cursor);
+  void receive(NodeId from, const wire::Inputs& inputs);
+  void replayed(const Replica& replica, std::uint64_t hash);
+  void diverged(TileId tile, const std::string& why);
+  void advance();
+
+  bool contains(TileId tile) const { return shadows_.contains(tile); }
+  bool is_checked(TileId tile) const { return shadows_.at(tile).checked; }
+  std::size_t size() const { return shadows_.size(); }
+  std::uint64_t live_bytes() const;
+
+  /// The first step whose inputs this shadow, or any, may yet need.
+  Step oldest_step(TileId tile) const;
+  Step oldest_step() const;
+
+  /// Whether any has yet to replay superstep `step`.
+  bool any_short_of(Step step) const;
+  /// How long a superstep may be held for these shadows: as long as it will take this node once all
+  /// are seeded, and some more if they are behind.
+  Seconds longest_step() const { return full_step() + time_to_catch_up(); }
+  /// Whether the superstep under way will wait for these shadows.
+  void set_holds_barrier(bool holds) { holds_barrier_ = holds; }
+
+ private:
+  enum class Stage : std::uint8_t { kWanted, kPulling, kSeeded };
+
+  struct Hashes {
+    std::optional<std::uint64_t> ours;
+    std::optional<std::uint64_t> owners;
+  };
+  struct Shadow {
+    NodeId source = 0;
+    Stage stage = Stage::kWanted;
+    std::uint64_t transfer = 0;
+    Step pulled_at = 0;  ///< The seed is of this step or a later one.
+    std::vector<Step> supplied_from;
+    std::map<Step, Hashes> hashes;
+    bool checked = false;
+    Step switched_at = kNoStep;
+  };
+
+  std::map<TileId, NodeId> wanted();
+  void add(const std::map<TileId, NodeId>& sources);
+  void drop(const std::set<TileId>& tiles);
+  void pull(TileId tile);
+  void unpack(TileId tile, Cargo cargo, std::function<void()> done);
+  void set_supplied(TileId supplier, Step from);
+  void expect_seeds();
+  void wait_for_turn();
+  void compare(TileId tile, Step step);
+  void take_over();
+  void tell_owners();
+  void report();
+  Seconds full_step() const;
+  Seconds expected_stall() const;
+  /// The stall that is worth paying to be done with the resize. It grows as that drags on.
+  Seconds tolerance() const;
+  Seconds time_to_catch_up() const;
+
+  Context& context_;
+  Replicas& replicas_;
+  const Inbox& inbox_;
+  Receiver& receiver_;
+  Seeded seeded_;
+  Tasks tasks_;
+  std::map<TileId, Shadow> shadows_;
+  std::set<TileId> to_tell_;
+  std::vector<TileId> switched_;
+  std::uint64_t resize_ = 0;
+  wire::Purpose purpose_ = wire::GROW;
+  std::optional<std::size_t> place_in_turns_;
+  std::optional<std::pair<Seconds, std::uint64_t>> rate_sample_;
+  double bytes_per_s_ = 0;
+  wire::Cursor latest_;
+  std::string mismatch_;
+  TileId mismatched_tile_ = 0;
+  Seconds step_before_ = 0;  ///< Before there were shadows here to hold it up.
+  Seconds seeded_since_ = kNever;
+  Seconds next_report_ = 0;
+  Seconds next_progress_ = 0;
+  bool changed_ = false;
+  bool has_time_to_spare_ = false;
+  bool holds_barrier_ = false;
+  bool awaits_old_tiles_ = false;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,73 @@
+// The part of Work that decides which tile computes next, and how long shadows may take.
+
+#include <cstdint>
+
+#include "protocol/work/work.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// The order in which tiles compute.
+enum class Precedence : std::uint8_t {
+  kOwed,  // A shadow that the superstep is waiting for.
+  kLong,  // Started late, it would keep one thread busy while the others had nothing to do.
+  kFed,   // Its hash and faces are awaited by a shadow.
+  kOwned,
+  kUnseeded,   // Left until last, so that its seed predates this superstep and is checked in it.
+  kUnchecked,  // Shadows follow, first those that the commit is waiting for.
+  kChecked,
+};
+
+std::int64_t rank(Precedence precedence, std::int64_t within) {
+  return (static_cast<std::int64_t>(precedence) << 56) + within;
+}
+
+}  // namespace
+
+std::optional<Run> Work::next_run(const Replica& replica) const {
+  const auto found = cursors_.find(replica.step);
+  if (found == cursors_.end() || found->second->finished()) return std::nullopt;
+  const auto& cursor = found->second;
+  const TileId tile = replica.id;
+  const auto layout = context_.layout(cursor->layout());
+  const bool is_long = replica.cost > long_cost_ && replica.step == cursor_step_;
+  const auto long_rank = rank(Precedence::kLong, -static_cast<std::int64_t>(replica.cost * 1e6));
+
+  if (layout && owner_of(*layout, tile) == context_.self()) {
+    // A forwarded cursor can overtake the order, which may ask for a save of this step.
+    if (replica.step != cursor_step_) return std::nullopt;
+    if (is_long) return Run{cursor, long_rank, true, feeds_.is_fed(tile)};
+    if (feeds_.is_fed(tile)) return Run{cursor, rank(Precedence::kFed, tile), true, true};
+    // Seeds are pulled in rising order, so these are computed from the other end.
+    if (feeds_.is_to_move(tile)) {
+      return Run{cursor, rank(Precedence::kUnseeded, context_.tile_count() - tile), true};
+    }
+    return Run{cursor, rank(Precedence::kOwned, tile), true};
+  }
+  if (!shadows_.contains(tile)) return std::nullopt;
+  const bool may_go_first = shadows_.is_checked(tile) && !replayed_.contains(tile);
+  if (is_long && may_go_first) return Run{cursor, long_rank, false, true};
+  // One that the current superstep is waiting for comes before all else.
+  const bool is_owed = layout_ && owner_of(*layout_, tile) == context_.self();
+  // So does the rest of the last superstep, or threads would run dry while its faces are awaited.
+  const bool is_left_over =
+      may_go_first && replica.step + 1 == cursor_step_ && context_.config().info.threads() > 1;
+  const auto precedence = is_owed || is_left_over     ? Precedence::kOwed
+                          : shadows_.is_checked(tile) ? Precedence::kChecked
+                                                      : Precedence::kUnchecked;
+  return Run{cursor, rank(precedence, static_cast<std::int64_t>(replica.step)), false, true};
+}
+
+/// A working node has no idle time in which its shadows could keep up, so it holds the barrier for
+/// them: for as long as a superstep will take it after the resize, and a little more to catch up.
+bool Work::should_wait_for_shadows() {
+  if (shadows_.size() == 0 || !context_.view().is_working(context_.self())) return false;
+  if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
+  // By the time that it comes, more may have been measured.
+  if (!shadow_deadline_ || context_.due(*shadow_deadline_)) {
+    shadow_deadline_ = share_.began_at() + shadows_.longest_step();
+  }
+  return !context_.due(*shadow_deadline_);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,53 @@
+#include "protocol/work/save/copies.hpp"
+
+#include <utility>
+
+namespace bellows::protocol {
+
+void Copies::add(store::Copy copy) {
+  auto& slot = saves_[copy.step].tiles[copy.tile];
+  slot = std::move(copy);
+}
+
+void Copies::remove(Step step, TileId tile) {
+  if (saves_.contains(step)) saves_.at(step).tiles.erase(tile);
+}
+
+const store::Copy* Copies::find(Step step, TileId tile) const {
+  const auto save = saves_.find(step);
+  if (save == saves_.end()) return nullptr;
+  const auto copy = save->second.tiles.find(tile);
+  return copy == save->second.tiles.end() ? nullptr : &copy->second;
+}
+
+store::Copy Copies::newest(TileId tile) const {
+  for (auto save = saves_.rbegin(); save != saves_.rend(); ++save) {
+    const auto* copy = find(save->first, tile);
+    if (copy != nullptr && save->second.is_trusted) return *copy;
+  }
+  return {};
+}
+
+void Copies::distrust() {
+  for (auto& [step, save] : saves_) save.is_trusted = false;
+}
+
+void Copies::keep_only(std::optional<Step> kept, std::optional<Step> under_way) {
+  kept_ = kept;
+  std::erase_if(saves_,
+                [&](const auto& entry) { return entry.first != kept && entry.first != under_way; });
+}
+
+wire::Inventory Copies::inventory() const {
+  wire::Inventory inventory;
+  if (kept_) inventory.set_kept_step(*kept_);
+  for (const auto& [step, save] : saves_) {
+    auto& listed = *inventory.add_saves();
+    listed.set_step(step);
+    if (save.cursor) *listed.mutable_cursor() = *save.cursor;
+    for (const auto& [tile, copy] : save.tiles) listed.add_tiles(tile);
+  }
+  return inventory;
+}
+
+}  // namespace bellows::protocol

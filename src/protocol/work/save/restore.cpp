@@ -1,0 +1,83 @@
+#include "protocol/work/save/restore.hpp"
+
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "store/checkpoints.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+using Make = std::function<std::unique_ptr<grid::Tile>()>;
+
+Make from_memory(const Context& context, const Copies& copies, TileId tile) {
+  const Step step = context.record().restore().cursor().step();
+  const auto* held = copies.find(step, tile);
+  return [engine = context.config().engine, tile, step, copy = held ? *held : store::Copy{}] {
+    if (copy.fields.empty()) throw Error("the saved copy of tile {} is gone", tile);
+    std::vector<grid::PackedField> fields;
+    for (const auto& [version, blob] : copy.fields) {
+      fields.push_back({version, blob->fetch()});
+      if (hash_bytes(*fields.back().bytes) != blob->hash()) {
+        throw Error("the saved copy of tile {} is damaged", tile);
+      }
+    }
+    return engine->unpack(tile, step, fields, {});
+  };
+}
+
+void run(Context& context, Tasks& tasks, Copies& copies, TileId tile, Make make,
+         const std::function<void(Restored)>& each) {
+  const auto work = [tile, make = std::move(make)] {
+    const std::shared_ptr<grid::Tile> made = make();
+    return Restored{tile, made, made->faces()};
+  };
+  const auto done = [&context, &copies, tile, each,
+                     restore = context.record().restore()](Result<Restored> result) {
+    if (result.value) return each(std::move(*result.value));
+    if (restore.source() == wire::Restore::START) {
+      return context.edit_report().set_failure(result.error);
+    }
+    if (restore.source() == wire::Restore::MEMORY) copies.remove(restore.cursor().step(), tile);
+    context.edit_report().set_cannot_restore(result.error);
+  };
+  tasks.run(Pool::kCompute, "restore", tile, work, done);
+}
+
+void from_checkpoint(Context& context, Tasks& tasks, Copies& copies,
+                     const std::vector<TileId>& tiles, const std::function<void(Restored)>& each) {
+  using Reader = std::shared_ptr<store::CheckpointReader>;
+  const auto open = [disk = context.config().job_disk,
+                     name = context.record().restore().checkpoint()]() -> Reader {
+    return store::Checkpoints(disk).open(name);
+  };
+  const auto opened = [&context, &tasks, &copies, tiles, each](Result<Reader> reader) {
+    if (!reader.value) return context.edit_report().set_cannot_restore(reader.error);
+    for (const TileId tile : tiles) {
+      const auto make = [engine = context.config().engine, reader = *reader.value, tile] {
+        return engine->unpack(tile, reader->manifest().cursor().step(), reader->read(tile), {});
+      };
+      run(context, tasks, copies, tile, make, each);
+    }
+  };
+  tasks.run(Pool::kCheckpoint, "open checkpoint", {}, open, opened);
+}
+
+}  // namespace
+
+void restore_tiles(Context& context, Tasks& tasks, Copies& copies, const std::vector<TileId>& tiles,
+                   const std::function<void(Restored)>& each) {
+  if (tiles.empty()) return;
+  const auto source = context.record().restore().source();
+  if (source == wire::Restore::CHECKPOINT) {
+    return from_checkpoint(context, tasks, copies, tiles, each);
+  }
+  for (const TileId tile : tiles) {
+    const Make start = [engine = context.config().engine, tile] { return engine->start(tile); };
+    run(context, tasks, copies, tile,
+        source == wire::Restore::MEMORY ? from_memory(context, copies, tile) : start, each);
+  }
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,289 @@
+#include "protocol/work/save/saves.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/check.hpp"
+#include "protocol/work/save/shelving.hpp"
+#include "store/checkpoints.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+std::optional<Step> step_of(bool exists, const wire::SaveOrder& save) {
+  return exists ? std::optional(save.step()) : std::nullopt;
+}
+
+}  // namespace
+
+Saves::Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& receiver)
+    : context_(context),
+      copies_(copies),
+      replicas_(replicas),
+      receiver_(receiver),
+      tasks_(context.world()) {}
+
+void Saves::order_changed() {
+  const auto& order = context_.order();
+  const auto kept = step_of(order.has_kept(), order.kept());
+  if ((duty_ ? duty_->order.id() : 0) != order.save().id()) {
+    duty_.reset();
+    receiver_.cancel_if([](const wire::Pull& pull) { return pull.has_step(); });
+    // What an abandoned attempt pinned may have come from a shadow that was never checked.
+    copies_.keep_only(kept, std::nullopt);
+    if (order.has_save()) begin(order.save());
+  }
+  copies_.keep_only(kept, step_of(order.has_save(), order.save()));
+  if (order.checkpoint() != checkpoint_started_) part_wanted_.reset();
+  if (order.save().has_cursor()) copies_.set_cursor(order.save().cursor());
+  if (order.kept().has_cursor()) copies_.set_cursor(order.kept().cursor());
+}
+
+void Saves::begin(const wire::SaveOrder& order) {
+  auto& duty = duty_.emplace(
+      Duty{order, context_.layout(order.source_layout()), context_.layout(order.layout())});
+  // The coordinator names a layout only when all who are in it know it.
+  if (!duty.target) return;
+  if (!duty.source) duty.source = duty.target;
+
+  std::vector<TileId> to_pull;
+  for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
+    const auto level = level_needing(tile);
+    if (!level) continue;
+    const bool is_owner = owner_of(*duty.target, tile) == context_.self();
+    const bool is_keeper = keeper_of(*duty.target, tile) == context_.self();
+    const bool computes_it = owner_of(*duty.source, tile) == context_.self();
+    if (is_owner) duty.owned.push_back(tile);
+    if (!is_owner && !is_keeper) duty.standing_in.insert(tile);
+    duty.is_keeper = duty.is_keeper || is_keeper;
+    duty.missing[tile] = *level;
+    ++duty.missing_count[*level];
+    if (const auto* copy = copies_.find(order.step(), tile)) {
+      count_as_held(*copy);
+    } else if (is_owner || computes_it) {
+      duty.to_pin.insert(tile);
+    } else {
+      to_pull.push_back(tile);
+    }
+  }
+  pull_in_order(std::move(to_pull));
+  replicas_.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
+}
+
+/// The level that cannot be reached until this node holds the tile, if there is one.
+std::optional<wire::SaveLevel> Saves::level_needing(TileId tile) const {
+  const NodeId self = context_.self();
+  const auto& [source, target] = std::tie(*duty_->source, *duty_->target);
+  if (owner_of(target, tile) == self) return wire::SAVE_PINNED;
+  if (!duty_->order.replicate()) return std::nullopt;
+  if (owner_of(source, tile) == self) return wire::SAVE_SAFE;
+  if (keeper_of(target, tile) != self) return std::nullopt;
+  const bool can_wait = interim_holder(context_.view(), source, target, tile) != 0;
+  return can_wait ? wire::SAVE_WHOLE : wire::SAVE_SAFE;
+}
+
+/// First what makes the save safe. Then all keepers take the leavers in the same order, so that
+/// they become free one after another, and not all at the end.
+void Saves::pull_in_order(std::vector<TileId> tiles) {
+  const auto& duty = *duty_;
+  std::ranges::sort(tiles, {}, [&](TileId tile) {
+    const auto level = duty.missing.at(tile);
+    const auto source = context_.view().position(owner_of(*duty.source, tile));
+    return std::tuple(level, level == wire::SAVE_WHOLE ? source : std::nullopt, tile);
+  });
+  for (const TileId tile : tiles) pull(tile);
+}
+
+void Saves::pull(TileId tile) {
+  const auto& duty = *duty_;
+  Errand errand;
+  errand.pull.set_tile(tile);
+  errand.pull.set_step(duty.order.step());
+  errand.pull.set_purpose(duty.order.repair()          ? wire::REPAIR
+                          : duty.source != duty.target ? wire::RECLAIM
+                                                       : wire::SAVE);
+  errand.frees_source = duty.missing.at(tile) == wire::SAVE_WHOLE;
+  // The old owner comes first: if it is leaving, its link is idle.
+  errand.sources = {owner_of(*duty.source, tile), owner_of(*duty.target, tile)};
+  std::erase(errand.sources, context_.self());
+  if (errand.sources.empty()) {
+    duty_->error = fmt::format("the only copy of tile {} is damaged", tile);
+    return;
+  }
+  const auto earlier = copies_.newest(tile);
+  errand.prepare = [earlier](wire::Pull& pull) {
+    for (const auto& field : earlier.fields) pull.add_have(field.version + 1);
+  };
+  errand.deliver = [this, tile, earlier, save = duty.order.id()](Cargo cargo, auto done) {
+    auto work = [tile, earlier, cargo = std::move(cargo), shelf = context_.config().shelf] {
+      return shelve(tile, cargo, earlier, *shelf);
+    };
+    tasks_.run(Pool::kCopy, "shelve", tile, std::move(work), [this, save, done](auto copy) {
+      done();
+      hold(save, std::move(copy));
+    });
+  };
+  receiver_.add(std::move(errand));
+}
+
+void Saves::pin_if_wanted(const Replica& replica) {
+  if (!duty_ || replica.step != duty_->order.step() || !duty_->to_pin.contains(replica.id)) return;
+  const auto pin =
+      [this, save = duty_->order.id()](const Replica* at_rest) -> std::optional<Replicas::Visit> {
+    if (at_rest == nullptr || !duty_ || duty_->order.id() != save) return std::nullopt;
+    if (at_rest->step != duty_->order.step() || duty_->to_pin.erase(at_rest->id) == 0) {
+      return std::nullopt;
+    }
+    const auto copy = std::make_shared<Result<store::Copy>>();
+    auto work = [copy, id = at_rest->id, earlier = copies_.newest(at_rest->id),
+                 fields = context_.engine().field_count(),
+                 shelf = context_.config().shelf](const grid::Tile& tile) {
+      copy->value = shelve(id, tile, fields, earlier, *shelf);
+    };
+    return Replicas::Visit{"pin", std::move(work), [this, save, copy](const std::string& error) {
+                             copy->error = error;
+                             hold(save, std::move(*copy));
+                           }};
+  };
+  replicas_.visit(replica.id, pin);
+}
+
+/// A shadow may have been seeded, or have run on, past the step.
+void Saves::pull_what_cannot_be_pinned() {
+  std::erase_if(duty_->to_pin, [&](TileId tile) {
+    const auto* replica = replicas_.find(tile);
+    if (replica == nullptr || replica->step <= duty_->order.step()) return false;
+    pull(tile);
+    return true;
+  });
+}
+
+void Saves::hold(std::uint64_t save, Result<store::Copy> copy) {
+  if (!duty_ || duty_->order.id() != save) return;
+  if (!copy.value) {
+    duty_->error = copy.error;
+    return;
+  }
+  BELLOWS_CHECK(copy.value->step == duty_->order.step());
+  count_as_held(*copy.value);
+  copies_.add(std::move(*copy.value));
+}
+
+void Saves::count_as_held(const store::Copy& copy) {
+  auto& duty = *duty_;
+  const auto level = duty.missing.extract(copy.tile).mapped();
+  --duty.missing_count[level];
+  if (level == wire::SAVE_PINNED) {
+    for (std::uint32_t field = 0; field < copy.fields.size(); ++field) {
+      duty.digest += grid::digest_term(copy.tile, field, copy.fields[field].blob->hash());
+    }
+  }
+  const NodeId old_owner = owner_of(*duty.source, copy.tile);
+  if (keeper_of(*duty.target, copy.tile) == context_.self() && old_owner != context_.self() &&
+      old_owner != owner_of(*duty.target, copy.tile)) {
+    auto& kept = *kept_notices_[old_owner].mutable_kept();
+    kept.set_save(duty.order.id());
+    kept.add_tiles(copy.tile);
+  }
+}
+
+void Saves::receive(const wire::Kept& kept) {
+  if (!duty_ || duty_->order.id() != kept.save()) return;
+  for (const TileId tile : kept.tiles()) duty_->standing_in.erase(tile);
+}
+
+Supply::Stock Saves::stock(NodeId /*receiver*/, const wire::Pull& pull) const {
+  if (copies_.find(pull.step(), pull.tile()) != nullptr) return Stock::kHere;
+  const bool is_coming = duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
+                         duty_->missing.contains(pull.tile());
+  return is_coming ? Stock::kComing : Stock::kMissing;
+}
+
+void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
+  const auto work = [pull, copy = *copies_.find(pull.step(), pull.tile())] {
+    return fetch(copy, pull);
+  };
+  tasks_.run(Pool::kCopy, "fetch", pull.tile(), work, [this, pull, loaded](Result<Cargo> cargo) {
+    if (!cargo.value) {
+      copies_.remove(pull.step(), pull.tile());
+      copies_.distrust();
+      if (duty_) duty_->error = cargo.error;
+    }
+    loaded(std::move(cargo.value));
+  });
+}
+
+void Saves::advance() {
+  for (auto& [node, message] : std::exchange(kept_notices_, {})) {
+    context_.send(node, wire::Lane::kBulk, std::move(message));
+  }
+  if (!duty_) return;
+  constexpr Seconds kReviewInterval = 0.2;
+  if (!duty_->to_pin.empty() && duty_->source != duty_->target && context_.due(next_review_)) {
+    next_review_ = context_.after(kReviewInterval);
+    pull_what_cannot_be_pinned();
+  }
+  const auto& name = duty_->order.checkpoint();
+  if (!name.empty() && name != checkpoint_started_ && level() >= wire::SAVE_PINNED &&
+      duty_->error.empty()) {
+    write_checkpoint();
+  }
+}
+
+void Saves::write_checkpoint() {
+  const auto name = checkpoint_started_ = duty_->order.checkpoint();
+  std::vector<store::Copy> tiles;
+  for (const TileId tile : duty_->owned) tiles.push_back(*copies_.find(duty_->order.step(), tile));
+  // A part that nobody wants would fill the link and the disk just when a recovery needs them.
+  part_wanted_ = std::make_shared<char>();
+  const auto is_wanted = [wanted = std::weak_ptr(part_wanted_)] { return !wanted.expired(); };
+  const auto work = [name, tiles, is_wanted, self = context_.self(),
+                     disk = context_.config().job_disk] {
+    if (!tiles.empty()) store::Checkpoints(disk).write_part(name, self, tiles, is_wanted);
+  };
+  tasks_.run(Pool::kCheckpoint, "checkpoint", {}, work, [this, name, is_wanted](auto result) {
+    if (!is_wanted()) return;
+    if (!result.value) copies_.distrust();
+    checkpoint_done_.set_name(name);
+    checkpoint_done_.set_error(result.error);
+  });
+}
+
+wire::SaveLevel Saves::level() const {
+  if (!duty_->owned.empty() && !copies_.has_cursor(duty_->order.step())) return wire::SAVE_STARTED;
+  for (const auto& [level, count] : duty_->missing_count) {
+    if (count > 0) return static_cast<wire::SaveLevel>(level - 1);
+  }
+  return wire::SAVE_WHOLE;
+}
+
+bool Saves::is_writing_checkpoint() const {
+  const auto& name = context_.order().checkpoint();
+  if (name.empty() || name == checkpoint_done_.name()) return false;
+  return name == checkpoint_started_ || (duty_ && duty_->order.checkpoint() == name);
+}
+
+void Saves::fill(wire::Tally& tally) const {
+  if (duty_) {
+    auto& save = *tally.mutable_save();
+    save.set_id(duty_->order.id());
+    save.set_level(level());
+    save.set_digest(duty_->digest);
+    if (!duty_->error.empty()) {
+      save.set_error(fmt::format("node {}: {}", context_.config().info.name(), duty_->error));
+    }
+  }
+  const auto& name = context_.order().checkpoint();
+  if (name.empty() || is_writing_checkpoint()) return;
+  tally.mutable_checkpoint()->set_name(name);
+  if (name == checkpoint_done_.name()) *tally.mutable_checkpoint() = checkpoint_done_;
+}
+
+std::optional<std::uint64_t> Saves::drained_of() const {
+  const bool is_drained = duty_ && !duty_->order.repair() && duty_->owned.empty() &&
+                          !duty_->is_keeper && duty_->standing_in.empty();
+  return is_drained ? std::optional(duty_->order.id()) : std::nullopt;
+}
+
+}  // namespace bellows::protocol

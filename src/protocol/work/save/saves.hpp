@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/bulk/receiver.hpp"
+#include "protocol/bulk/sender.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/work/save/copies.hpp"
+#include "protocol/work/tiles/replicas.hpp"
+
+namespace bellows::protocol {
+
+/// This node's part in the save under way: it pins its own tiles as they reach the step, pulls
+/// those that it is keeper of, serves other keepers, and writes its share of a checkpoint.
+class Saves : public Supply {
+ public:
+  Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& receiver);
+
+  void order_changed();
+
+  /// To be called whenever a replica reaches a step.
+  void pin_if_wanted(const Replica& replica);
+
+  Stock stock(NodeId receiver, const wire::Pull& pull) const override;
+  void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
+
+  void receive(const wire::Kept& kept);
+  void advance();
+
+  void fill(wire::Tally& tally) const;
+  bool is_writing_checkpoint() const;
+  /// The save that this node is known not to be needed for, if any.
+  std::optional<std::uint64_t> drained_of() const;
+
+ private:
+  struct Duty {
+    wire::SaveOrder order;
+    std::shared_ptr<const wire::Layout> source;
+    std::shared_ptr<const wire::Layout> target;
+    std::vector<TileId> owned;
+    bool is_keeper = false;
+    /// The tiles that are not held yet, each with the level that needs it.
+    std::map<TileId, wire::SaveLevel> missing;
+    std::map<wire::SaveLevel, std::size_t> missing_count;
+    std::set<TileId> to_pin;       ///< Expected from a replica here.
+    std::set<TileId> standing_in;  ///< Held for a keeper that does not have them yet.
+    std::uint64_t digest = 0;
+    std::string error;
+  };
+
+  void begin(const wire::SaveOrder& order);
+  std::optional<wire::SaveLevel> level_needing(TileId tile) const;
+  void pull_in_order(std::vector<TileId> tiles);
+  void pull(TileId tile);
+  void pull_what_cannot_be_pinned();
+  void hold(std::uint64_t save, Result<store::Copy> copy);
+  void count_as_held(const store::Copy& copy);
+  wire::SaveLevel level() const;
+  void write_checkpoint();
+
+  Context& context_;
+  Copies& copies_;
+  Replicas& replicas_;
+  Receiver& receiver_;
+  Tasks tasks_;
+  std::optional<Duty> duty_;
+  std::map<NodeId, wire::Message> kept_notices_;
+  Seconds next_review_ = 0;
+  std::string checkpoint_started_;
+  std::shared_ptr<char> part_wanted_;  ///< The writing of our part stops once this is gone.
+  wire::CheckpointTally checkpoint_done_;
+};
+
+}  // namespace bellows::protocol

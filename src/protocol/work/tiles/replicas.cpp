@@ -1,0 +1,153 @@
+#include "protocol/work/tiles/replicas.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+
+const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile) {
+  const auto [entry, is_new] = slots_.try_emplace(id);
+  BELLOWS_CHECK(is_new);
+  entry->second.replica = {id, tile->step()};
+  entry->second.tile = std::move(tile);
+  reconsider(entry->second);
+  return entry->second.replica;
+}
+
+void Replicas::remove(TileId id) {
+  auto removed = slots_.extract(id);
+  if (!removed) return;
+  if (removed.mapped().place) runnable_.erase(*removed.mapped().place);
+  for (const auto& visitor : removed.mapped().visitors) visitor(nullptr);
+}
+
+const Replica* Replicas::find(TileId id) const {
+  const auto found = slots_.find(id);
+  return found == slots_.end() ? nullptr : &found->second.replica;
+}
+
+bool Replicas::is_computing(TileId id) const {
+  const auto& slot = slots_.at(id);
+  return slot.lent && !slot.visiting;
+}
+
+bool Replicas::is_being_visited(TileId id) const {
+  const auto& slot = slots_.at(id);
+  return slot.visiting || !slot.visitors.empty();
+}
+
+/// Null if the replica was removed, or replaced, while a task had it.
+Replicas::Slot* Replicas::slot_of(TileId id, const std::shared_ptr<grid::Tile>& tile) {
+  const auto found = slots_.find(id);
+  return found != slots_.end() && found->second.tile == tile ? &found->second : nullptr;
+}
+
+void Replicas::visit(TileId id, Visitor visitor) {
+  auto& slot = slots_.at(id);
+  slot.visitors.push_back(std::move(visitor));
+  reconsider(slot);
+}
+
+void Replicas::reconsider(TileId id) {
+  if (const auto found = slots_.find(id); found != slots_.end()) reconsider(found->second);
+}
+
+void Replicas::reconsider_all() {
+  for (auto& [id, slot] : slots_) reconsider(slot);
+}
+
+void Replicas::reconsider(Slot& slot) {
+  if (slot.place) runnable_.erase(*std::exchange(slot.place, std::nullopt));
+  if (slot.lent || start_visit(slot)) return;
+  const auto run = rules_.next_run(slot.replica);
+  if (!run || !inbox_.is_complete(slot.replica.id, slot.replica.step)) return;
+  slot.place = {run->rank, slot.replica.id};
+  runnable_.insert(*slot.place);
+}
+
+bool Replicas::start_visit(Slot& slot) {
+  std::optional<Visit> visit;
+  slot.lent = true;  // A visitor may call back.
+  while (!visit && !slot.visitors.empty()) {
+    const auto visitor = std::move(slot.visitors.front());
+    slot.visitors.pop_front();
+    visit = visitor(&slot.replica);
+  }
+  slot.lent = slot.visiting = visit.has_value();
+  if (!visit) return false;
+  tasks_.run(
+      Pool::kCopy, visit->name, slot.replica.id,
+      [tile = slot.tile, work = std::move(visit->work)] { work(*tile); },
+      [this, id = slot.replica.id, tile = slot.tile, done = std::move(visit->done)](auto result) {
+        done(result.error);
+        if (auto* returned = slot_of(id, tile)) {
+          returned->lent = returned->visiting = false;
+          reconsider(*returned);
+        }
+      });
+  return true;
+}
+
+/// Short tasks are queued ahead, so that no thread waits for this one. Long ones are not, so that
+/// the next is chosen as late as possible.
+bool Replicas::has_free_thread() const {
+  constexpr Seconds kAhead = 0.02;
+  constexpr std::size_t kMaxAhead = 8;
+  const std::size_t threads = std::max(1U, context_.config().info.threads());
+  return running_ < threads ||
+         (running_ < kMaxAhead * threads && running_cost_ < kAhead * static_cast<double>(threads));
+}
+
+Seconds Replicas::overrun() const {
+  return overdue_at_.empty() ? 0 : std::max(0.0, context_.now() - *overdue_at_.begin());
+}
+
+void Replicas::advance() {
+  while (!runnable_.empty() && has_free_thread()) {
+    auto& slot = slots_.at(runnable_.begin()->second);
+    runnable_.erase(*std::exchange(slot.place, std::nullopt));
+    if (const auto run = rules_.next_run(slot.replica)) compute(slot, *run);
+  }
+}
+
+void Replicas::compute(Slot& slot, const Run& run) {
+  const TileId id = slot.replica.id;
+  BELLOWS_CHECK(run.cursor->step() == slot.replica.step);
+  BELLOWS_CHECK(inbox_.is_complete(id, slot.replica.step));
+  const Seconds expected = slot.replica.samples > 0 ? slot.replica.cost : 1;
+  slot.lent = true;
+  ++running_;
+  running_cost_ += expected;
+  const auto due =
+      overdue_at_.insert(slot.replica.samples > 0 ? context_.now() + 3 * expected + 0.2 : kNever);
+
+  auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step)]() mutable {
+    for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
+    auto partial = tile->compute(run.cursor->phase(), run.cursor->globals());
+    return Computed{run, std::move(partial), tile->faces(), run.hashed ? tile->hash() : 0};
+  };
+  auto done = [this, id, tile = slot.tile, run, expected, due](Result<Computed> result) {
+    overdue_at_.erase(due);
+    --running_;
+    running_cost_ -= expected;
+    auto* returned = slot_of(id, tile);
+    if (returned == nullptr) return;
+    if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
+    constexpr std::uint32_t kAveragedSteps = 16;
+    auto& replica = returned->replica;
+    replica.samples = std::min(replica.samples + 1, kAveragedSteps);
+    replica.cost += (result.took - replica.cost) / replica.samples;
+    ++replica.step;
+    BELLOWS_CHECK(replica.step == tile->step());
+    result.value->took = result.took;
+    rules_.computed(replica, std::move(*result.value));
+    if ((returned = slot_of(id, tile)) == nullptr) return;
+    returned->lent = false;
+    reconsider(*returned);
+  };
+  tasks_.run(Pool::kCompute, "compute", id, std::move(work), std::move(done));
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "protocol/core/context.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/work/tiles/inbox.hpp"
+
+namespace bellows::protocol {
+
+/// A tile that is live on this node: owned, a shadow, or handed over a moment ago.
+struct Replica {
+  TileId id = 0;
+  Step step = 0;
+  Seconds cost = 0;  ///< Of a superstep on one thread, averaged over the recent ones.
+  std::uint32_t samples = 0;
+};
+
+/// A superstep that a replica may run now.
+struct Run {
+  std::shared_ptr<const wire::Cursor> cursor;
+  std::int64_t rank = 0;  ///< The lowest goes first.
+  bool as_owner = false;
+  bool hashed = false;
+};
+
+struct Computed {
+  Run run;
+  grid::Partial partial;
+  std::vector<grid::Face> faces;
+  std::uint64_t hash = 0;
+  Seconds took = 0;
+};
+
+/// Holds this node's live tiles, and lends each to one task at a time.
+class Replicas {
+ public:
+  class Rules {
+   public:
+    virtual ~Rules() = default;
+    /// Faces apart, whether and how the replica may compute.
+    virtual std::optional<Run> next_run(const Replica& replica) const = 0;
+    virtual void computed(const Replica& replica, Computed computed) = 0;
+    virtual void threw(TileId tile, const Run& run, const std::string& error) = 0;
+  };
+
+  /// A read of a tile's cells, off the protocol's thread.
+  struct Visit {
+    const char* name = "";
+    std::function<void(const grid::Tile&)> work;
+    std::function<void(const std::string& error)> done;
+  };
+  /// Called when the tile is at rest, or with null if it has gone.
+  using Visitor = std::function<std::optional<Visit>(const Replica*)>;
+
+  Replicas(Context& context, Inbox& inbox, Rules& rules)
+      : context_(context), inbox_(inbox), rules_(rules), tasks_(context.world()) {}
+
+  const Replica& add(TileId id, std::shared_ptr<grid::Tile> tile);
+  void remove(TileId id);
+  const Replica* find(TileId id) const;
+  bool is_computing(TileId id) const;
+  bool is_being_visited(TileId id) const;
+  std::size_t size() const { return slots_.size(); }
+
+  template <class Each>
+  void for_each(Each&& each) const {
+    for (const auto& [id, slot] : slots_) each(slot.replica);
+  }
+
+  /// Visits go ahead of the tile's next superstep.
+  void visit(TileId id, Visitor visitor);
+
+  /// To be called when what the rules say of a replica, or its faces, may have changed.
+  void reconsider(TileId id);
+  void reconsider_all();
+
+  void advance();
+  /// By how much the longest-running kernel has exceeded all that its tile's past would explain.
+  Seconds overrun() const;
+  bool has_work() const { return running_ > 0 || !runnable_.empty(); }
+
+ private:
+  using Place = std::pair<std::int64_t, TileId>;
+
+  struct Slot {
+    Replica replica;
+    std::shared_ptr<grid::Tile> tile;
+    bool lent = false;
+    std::optional<Place> place;
+    std::list<Visitor> visitors;
+    bool visiting = false;
+  };
+
+  Slot* slot_of(TileId id, const std::shared_ptr<grid::Tile>& tile);
+  void reconsider(Slot& slot);
+  bool start_visit(Slot& slot);
+  bool has_free_thread() const;
+  void compute(Slot& slot, const Run& run);
+
+  Context& context_;
+  Inbox& inbox_;
+  Rules& rules_;
+  Tasks tasks_;
+  std::map<TileId, Slot> slots_;
+  std::set<Place> runnable_;
+  std::size_t running_ = 0;
+  Seconds running_cost_ = 0;
+  std::multiset<Seconds> overdue_at_;  ///< For each kernel that is running.
+};
+
+}  // namespace bellows::protocol
