@@ -1,0 +1,44 @@
+# Auditing the checks
+
+**The problem.** While the protocol was being debugged, some failures were answered by changing a check.
+Each change had a reason, and nobody had added them up. So someone who wrote none of them read them all.
+
+**Counting, not arguing.** A reason in a comment does not say how much an exemption hides. A throwaway build
+of the simulator printed a line whenever an exemption saved a run that the first version of the check would
+have failed. It ran seeds 1 to 52,000 and the regression seeds, at `8d29c9c`. At that commit 11 of the
+52,000 failed even so: 3 evictions, 3 deadlines, 2 stalls, 2 waits for progress and 1 needless exposure.
+
+| Change to the simulator's checks | Runs it saved | Outcome |
+|---|--:|---|
+| A node may stay idle unless it would take a sixth off the superstep | 18% | a limit |
+| A healthy newcomer may be evicted after a reset, or during a partition | 1.2% | a limit |
+| Any stall, once a deadline is under a minute away (up to 15 s) | 1.0% | a limit |
+| Any stall, once a drain has a receiver that crawled or was just paused (up to 22 s) | 0.1% | a limit; it no longer excuses a rollback |
+| A release may take three times as long as all seeds, if that exceeds 120 s | 0.03% | a limit |
+| The undisturbed superstep has its costliest tile last | 0.01% | a limit |
+| A retried release may be granted again after the ledger went back | 0.01% | a limit |
+| A working node may go after four resets; a verdict may wait for the ledger; owners need a majority too | 5 runs | limits |
+| A save may be lost if the ledger went back and every member is dead | 0.02% | as strict: that is more than one loss |
+| An evicted node's exit is not judged again | 0.1% | as strict: its eviction is |
+| A margin of a fifth in a large job's partition | none | removed |
+| A release may be forgotten after the ledger went back | none | removed |
+| A checkpoint reported during a recovery, or in another era, does not count | none | removed |
+| No bound on stalls for the other `--move-by` designs | none | as strict: they came later, and CI does not select them |
+
+The limits are now in [promises.md](../docs/promises.md).
+
+**The growth test** had been given fewer tiles and less state after it failed. With 27 tiles a node it still
+fails. It has its 23 GB a node back, and the miss is stated.
+
+**The model's** planted swap is now looked for with a loss, and by the safety properties alone. The correct
+protocol is searched in the same bounds with progress, so nothing is lost.
+
+**The real-process checks** let a recovery show a layout that no event named. The job now logs `restoring`,
+so that exemption is gone. Two others stay as limits: too few holders just after a change of coordinator,
+and a rollback after a working node's silence.
+
+**One planted bug was dropped** from `tests/sim/plant_bugs.py`: tile traffic from an earlier era is not fenced
+off. Nothing now shows that the simulator would catch it.
+
+**Not checked.** Some changes to `tests/faults` were made before its first commit, and only their results
+could be read. One is easier than first meant: `converge` runs on 8 Mbit/s links, not 2.
