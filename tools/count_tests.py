@@ -10,7 +10,8 @@ from xml.etree import ElementTree
 def outcome(case):
     if case.find("failure") is not None or case.find("error") is not None:
         return "failed"
-    return "passed" if case.find("skipped") is None else "skipped"
+    ran = case.find("skipped") is None and case.get("status") != "disabled"
+    return "passed" if ran else "skipped"
 
 
 def count_stage(folder, failed):
