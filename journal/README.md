@@ -16,6 +16,7 @@ current ones are in the [README](../README.md).
 ## Computing
 
 - [Tiles](tiles.md): what they cost against one block a core, and their shape.
+- [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 
@@ -35,11 +36,14 @@ current ones are in the [README](../README.md).
 ## Size and time
 
 - [The control plane at 2,400 nodes](control-plane-at-scale.md): what had to leave the coordinator's thread, and the SPIN model.
+- [A thousand processes](many-processes.md): the largest runs on one machine, and two jobs on one fabric.
+- [Real machines](real-machines.md): the story on separate machines, with power cuts and partitions.
 - [The soak](soak.md): whether a long job's memory or descriptors grow.
 - [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.
 
 ## Finding bugs
 
+- [The simulator](simulator.md): the bugs that it found, the bugs planted in it, and the seeds that still fail.
 - [Checking the promises from outside](promise-check.md): what a recorder and a checker found, and where they were wrong.
 - [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
 - [Fuzzing the decoders](fuzzing.md): the long run, and what it found.

@@ -86,8 +86,10 @@ These ask for less than they first did:
 | progress | an idle node, unless using it would take a sixth off the superstep |
 | releases | more than 120 s, where three times the wire time of all seeds is more. Tiny tiles have rims several times their size |
 | stalls | any stall while a leaver's deadline is under 60 s away; or after a drain onto a newcomer that has crawled. The baseline puts each node's costliest tile last |
-| evictions | the restart of a newcomer whose connection was reset or cut; anything when most owners are unwell, or in a near tie among more than 13 nodes |
-| several | that a wiped or restored ledger forgets a request or a member which no survivor knew |
+| evictions | the restart of a newcomer whose connection was reset or cut; anything when most owners are unwell |
+| several | that a wiped or restored ledger forgets a receipt or a member which no survivor knew |
+
+[The audit](audit.md) counts how often each is used.
 
 ## Planted bugs
 
