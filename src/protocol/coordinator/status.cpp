@@ -71,6 +71,7 @@ void describe_holders(const Office& office, const View& view, wire::JobStatus& s
       nodes.insert(interim != 0 ? interim : keeper_of(*target, tile));
     }
     for (const NodeId node : nodes) {
+      if (office.scribe.is_lost(node)) continue;
       if (const auto at = view.position(node)) holders.add_nodes(static_cast<std::uint32_t>(*at));
     }
   }

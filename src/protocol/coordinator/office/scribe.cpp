@@ -146,6 +146,10 @@ void Scribe::answered(std::optional<LedgerEntry> entry) {
 
 void Scribe::committed() {
   writing_ = false;
+  lost_.clear();
+  for (const auto& departure : written_.departures()) {
+    if (departure.why() != wire::Departure::RELEASED) lost_.insert(departure.id());
+  }
   // Stamped now, as they have only now happened.
   for (auto event : written_.events()) {
     if (event.version() != written_.version()) continue;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/coordinator/office/chronicle.hpp"
@@ -46,6 +47,9 @@ class Scribe {
   bool is_deposed() const { return deposed_; }
   bool is_ledger_away() const { return away_; }
 
+  /// Its loss has happened, though the nodes may not have been told yet.
+  bool is_lost(NodeId node) const { return lost_.contains(node); }
+
  private:
   bool is_worth_writing();
   void begin_write();
@@ -61,6 +65,7 @@ class Scribe {
   const std::uint64_t term_;
   wire::Record draft_;
   wire::Record written_;  ///< The last that was, or is being, written.
+  std::set<NodeId> lost_;
   std::string ledger_stamp_;
   std::uint64_t published_;
   std::uint64_t kept_layout_;
