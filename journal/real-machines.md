@@ -1,0 +1,90 @@
+# On separate machines
+
+Until now all nodes had shared one kernel, one clock and one disk. Six jobs were run on virtual machines,
+once each. **All six ended on the digest of one undisturbed process.** The history checker, with
+`--timed`, passed three of the records and found five breaches in the other three. One is fixed.
+
+## The hardware
+
+- 68 small machines (2 AMD EPYC cores, 8 GiB), and 6 large ones (8 cores, 32 GiB).
+- One more large one ran the ledger, the clients and the recorder. It served JOB over SFTP to `sshfs`,
+  with every cache off. JOB and `--scratch` were on disks that lose unsynced writes in a power cut.
+  (Not JOB in the two runs whose checkpoints might not have fitted there: 2 GiB a node, and partitions.)
+- Traffic goes through tunnels that use the machines' own cores, with an MTU of 60,000 and BBR. With all
+  sending at once, one stream each, a machine received 0.7 to 2.5 Gbit/s. Speeds vary between runs.
+- Small machines were capped, so that a node's state takes 7.5 s to cross its share. Under a cap of 126
+  Mbit/s they measured 87 to 125, most above 120. A machine's nodes share its link, and talk to each other
+  for free. Releases named whole machines, so that survivors gained no bandwidth.
+- The program is `wave`, paced to 4 s on 256 nodes. Encryption was on. The code was 03a1dd8 for the story
+  and the large nodes, and 470799a for the rest, each with the first fix below.
+
+The machines take connections only on low ports, which is where `--ports` came from.
+
+## Resizes
+
+| Run | Machines | Stall | Strict | Time | Estimate |
+|---|---|---|---|---|---|
+| 256 to 470, 16 dribs over 90 s | 37 to 68 small, 7 nodes of 16 MiB each, 126 Mbit/s | **0.68 s** | 0.9 s | in use after 17 s (median), **35 s** (worst) | |
+| then 200 back from 463 | the same | 0.36 s | 2.0 s | 21.5 s | **11.1 s** |
+| 200 back from 256 | 64 small, 4 nodes of 16 MiB each, 72 Mbit/s | 0.05 s | 14.4 s | 74.7 s | 65.7 s |
+| 4 to 6 nodes of 2 GiB, real compute, 4.9 s | 6 large, one node each, no cap | none | none | in use after 17 s | |
+| then 6 to 3 | the same | 0.35 s | 3.2 s | **44.9 s** | **31.5 s** |
+
+Bold misses its aim. The large nodes peaked at 15.2 GiB of 24. Their links carried about a third of the
+2.3 Gbit/s that the aim of 30 s assumes.
+
+In the middle of the dribs, with two waves open, one machine's power was cut. Its seven nodes were lost
+together. There was **one rollback, from memory**, and the job was stepping again after 1.4 s. It went
+back six supersteps, because saves give way to waves.
+
+The first drib waited 29 s for its commit. The first guess was that saves starved its seeds. The status
+polls say otherwise: it was seeded in 12 s, and then followed for 15 s. It was three supersteps behind,
+and 14 newcomers among 270 have only 5% of a superstep to spare. It caught up once the job was slowed for
+it, and that slowing is the stall. Later and larger waves took about 10 s.
+
+## Faults
+
+Small machines with 4 nodes each: 16 MiB at 72 Mbit/s in the first four rows, 8 MiB at 36 Mbit/s after.
+
+| Fault | What happened |
+|---|---|
+| 6 of 54 machines cut off for 35 s | Lost after 10.4 s. Both copies of some tiles were among them, so the job read its checkpoint, for 13.7 s. All 24 nodes rejoined 2 s after the healing |
+| 6 of 64 cut off, with the coordinator | A new coordinator after 11.8 s. Two of the machines were counted as lost only after 21 s. Back from the checkpoint at 33 s. All rejoined; the old coordinator's machine took 25 s |
+| 20 to 25 ms round trips and 1% loss, 216 to 272 nodes | Nobody evicted. In use after 22 s, stall 0.4 s |
+| the same, 16 back | Released in 46.5 s, against an estimate of 18.9. No save ended for 113 s |
+| Clocks up to an hour off. In a release of 32, the coordinator's jumps +1 h and -2 h, and a leaver's +1 h | No effect seen. Released in 35.6 s (estimate 18.0), stall 0.66 s. Event times stay on the first coordinator's clock |
+| Power cut on one machine, meant for a checkpoint | It missed: the checkpoint was still waiting for a save. One rollback from memory, in 2.8 s |
+| Power cut on one machine, 256 parts being written | One rollback from memory. The checkpoint was made again, and the request answered |
+| Power cut on **every** machine, the file server and ledger too, with a checkpoint a fifth written | Started again with the same commands, it went on from the earlier checkpoint. The torn one was never used, and was deleted |
+
+## What was wrong
+
+**Fixed: an abandoned checkpoint went on being written.** This showed in a rehearsal on one machine, with
+12 namespaces at 36 Mbit/s. After a loss in mid-checkpoint the coordinator's writes to the history
+queued behind parts that nobody wanted, and recovery took 6.7 s. A part now stops at its next field. The
+same kill then took 0.9 s, in one run.
+
+**Fixed: `layout` named lost nodes as holders** (`rollback_keeps_the_save`). A loss is stamped when the
+ledger has it, and the nodes are told when the history has it. On a network file system that is 90 ms
+later, and a poll in between was told of two copies that were gone. This fix was not run on these machines.
+
+Not fixed:
+
+- **A checkpoint's writes are not paced**, and here they share the link with the halos. At 72 Mbit/s a
+  superstep grew by up to 0.35 s. At 36 it grew by 2.6 s. Twice that met the rebalancing after a loss,
+  and `resize_does_not_stall` found 4.8 s and 4.4 s.
+- **A power cut on the file server took back a `step` event** that a follower had been shown
+  (`history_is_never_rewritten`). Steps are appended without fsync.
+- **One recovery took 8.2 s** (`recovery_is_prompt`). That machine was silent for 5.6 s before its
+  connections were refused, and the job needed 2.6 s more.
+- **Saves crawl at 36 Mbit/s a machine:** 30 to 86 s, against 7.5 s for twice the state at 72. The save
+  trailed by up to 23 supersteps, and a requested checkpoint waited behind it. Skew was suspected, but it is
+  the same without. One 60,000-byte packet takes 13 ms at that rate, well over the 5 ms of delay that
+  the bulk lane allows itself. That is a guess, and was not tested.
+- **Estimates for shallow releases are about half the truth.** They take five to ten supersteps.
+
+## Not run
+
+NFS or Lustre; physical machines and switches; an MTU of 1,500; a ledger of three; 8 to 12 to 6 large
+nodes; the alternatives; any run a second time. `bench/run.py --hosts` was not used either, since it needs
+a remote shell: nodes were started on a timetable, and `tests/faults/record.py` kept the record.
