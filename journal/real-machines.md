@@ -40,7 +40,7 @@ back six supersteps, because saves give way to waves.
 The first drib waited 29 s for its commit. The first guess was that saves starved its seeds. The status
 polls say otherwise: it was seeded in 12 s, and then followed for 15 s. It was three supersteps behind,
 and 14 newcomers among 270 have only 5% of a superstep to spare. It caught up once the job was slowed for
-it, and that slowing is the stall. Later and larger waves took about 10 s.
+it, and that slowing is the stall. Most later waves took about 10 s.
 
 ## Faults
 
