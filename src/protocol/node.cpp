@@ -184,7 +184,8 @@ void Node::Parts::leave(const wire::Record& record) {
                          "this node's links to the others keep failing; check its network");
   }
   const auto* self = context_.has_view() ? context_.view().member(context_.self()) : nullptr;
-  if (leave_by_ != kNever || (self != nullptr && self->has_deadline())) {
+  if (why == wire::Departure::RECLAIMED || leave_by_ != kNever ||
+      (self != nullptr && self->has_deadline())) {
     return context_.stop(Kind::kFailed,
                          "this node was counted as lost before it could be released");
   }

@@ -238,6 +238,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   if (!recovery_.can_do_without(member)) {
     recovery_.begin(fmt::format("node {} was lost", member.info().name()));
   }
+  if (member.has_deadline()) how = wire::Departure::RECLAIMED;
   remove_member(office_.scribe.edit(), node, how);
 }
 
