@@ -331,11 +331,11 @@ def test_a_flood_of_idle_connections_locks_no_one_out(running, assert_exact):
                 link = flood.enter_context(socket.create_connection(address_of(node["address"])))
                 with contextlib.suppress(ConnectionError):
                     link.sendall(payload)
-        job.add(2)
+        newcomers = job.add(2)
         job.wait_steady(4)
         for pid, count in usual.items():
             assert 256 < len(descriptors(pid)) - count < 512 + 256 + 32
-        job.release(any=2)
+        job.release(*newcomers)  # The flooded nodes must stay, to be measured.
         assert_unharmed(job, before, growth_mib=32)
     for pid, count in usual.items():
         wait_until(lambda: len(descriptors(pid)) < count + 16, "the flood to be forgotten")
