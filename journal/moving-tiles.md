@@ -72,6 +72,36 @@ The storm needs a shared queue. In a doubling on a flat network each newcomer pu
 node, and little happens. With CUBIC behind 4:1 uplinks the same grow stalled 3.6 s, against 0.06 s with
 pacing. The simulator gives 12 s for 50 back from 64. No run stretched a superstep tenfold.
 
+## At full size
+
+At `eb60d3c`, before the second and fourth changes of the next section, on a machine that ran only two or
+three of these at a time. The worst of three runs for shadows and two for the others in the grow, of two
+for shadows in the deep shrink, and otherwise one run. The lines are in `bench/results/`.
+
+| | Shadows | Stopping | Handover | MPI |
+|---|---|---|---|---|
+| 64 to 128: stall, s | 0.33 | 3.2 | 4.4 | 15.2 |
+| all in use after, s | 9.1 | 8.2 | 15.5 | 20 |
+| node-seconds lost | 622 | 852 | 1,179 | 2,379 |
+| 128 to 78: stall, s | 0.70 | 4.9 | 1.5 | 13.3 |
+| strict stall, s | 1.7 | 4.9 | 2.4 | 13.3 |
+| released after, s | 16.9 | 16.9 | 15.4 | 4.8 |
+| node-seconds lost | 693 | 1,065 | 860 | 1,267 |
+| 64 to 14: stall, s | 0.28 | 29.9 | 2.1 | 44.9 |
+| strict stall, s | 14.6 | 29.9 | 8.3 | 44.9 |
+| released after, s | 76 | 74 | 79 | 11 |
+| node-seconds lost | 3,170 | 3,918 | 3,573 | **1,039** |
+
+- Handover's other grow stalled 0.20 s and lost 517. It can be as good as shadows, but not reliably.
+- MPI loses least in the deep shrink. Its leavers go after one write to storage of unlimited speed. Ours
+  wait until 14 links have taken in two copies, which needs 56 s.
+- Behind 8:1 uplinks stopping stalls 46 s, but loses 6,354 node-seconds. Shadows, at `9f96e3d`, stall 0.32 s
+  and lose 9,209, because the newcomers wait 144 s.
+- The storm has no figures. Its grow had not ended after 150 s, where shadows take about 90, and its deep
+  shrink was not met in 330 s. Stopping in dribs had not ended after 220 s. The logs were not kept.
+- Between `eb60d3c` and `9f96e3d`, a newcomer in dribs went from 16.7 s to 24 s before it is in use. The
+  change that did it has not been found.
+
 ## What was unfair at first
 
 - Stopping used the paced lane, and stalled a grow for 7.0 s on an overloaded machine. It is now unpaced.
