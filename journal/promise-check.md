@@ -32,7 +32,7 @@ packets silently and one way, and need only iproute2.
 | After two losses the job went back to an older save that was still in memory, past a newer checkpoint | The campaign, seed 114: a kill 19 ms after a save was reported |
 | A sole leaver that stepped 60 times a second filled its link with faces for shadows, and was not released in 170 s | The campaign, seed 107 |
 
-After the fixes, 500 faults (seeds 101 to 125) left 24 of 25 rounds clean. The other is still open: a job
+After the fixes, 500 faults (seeds 101 to 125) left 24 of 25 rounds clean. The other was fixed later: a job
 left on one fast node never finished a grow, and evicted two healthy newcomers for its own full link.
 
 ## Where the checks were wrong
@@ -48,3 +48,34 @@ Each was corrected from the record, and the limit went into `docs/promises.md`.
 - A stall of 2.5 s was an artefact: the unpaced last supersteps had got into the baseline.
 - The recorder's own test lost a race with its job's end, at a load of 370. It now stops its victim first.
 - `converge 200` is 128 MB, not 0.6 MB: its grid has three dimensions. Its first save never crossed.
+
+## The repeat, after the last fixes
+
+The list was drawn up again from the documents, without reading `src/`. The promises that it lacked are
+now in `docs/promises.md`, with those that nothing tests. A new program, `orchard`, has phases that differ
+in their halos and in what they change, and prints a checksum in every superstep.
+
+**Checks that took the job's word.** `checker/doubts.py` has a stricter twin for each.
+
+- An `exposed` event excused any fall back to a checkpoint.
+- A node that had once been restarted could be evicted for ever after.
+- A leaver counted as given back once it was `lost`, though its process might go on.
+- A missed deadline shows only in a record that lasts 120 s longer, and most rounds are shorter.
+
+| Commit | Seeds | Faults | Exact | Rounds that broke a check |
+|---|---|---|---|---|
+| `daccabf` and just before | 8000-8005, 8100-8119, 8200-8205 | 640 | 32 of 32 | 4 forgot a demand, 1 evicted a newcomer, 1 false alarm |
+| `3a16df6` | 9000-9019, 9100-9105 | 520 | 26 of 26 | 9: 3 forgot a demand, 5 evicted a newcomer, 2 listed no holders, 1 unsettled; two did two |
+| `a78018e` | 9200-9221, 9300-9305 | 560 | 28 of 28 | 1 evicted a newcomer |
+
+Seeds from 8200, 9100 and 9300 ran `kestrel`, and the others `orchard`. No seed was run twice. The figures
+of the last row, and what is still open, are in `docs/promises.md`.
+
+**A forgotten demand.** Every check passed seed 8201, but one node's process had lived 89 s beyond its
+demand. It was cut off when `release` named it. It was lost, came back as a newcomer, and even coordinated.
+That befell 6 of 488 demands. `leaver_never_returns_to_work` was written for it, and the records were judged
+again. After the fix, none of 475 demands was forgotten, and 12 such leavers exited with 1.
+
+**A wrong check.** `fallback_needs_two_faults` failed on seed 8119, where a partition split four nodes
+evenly and the side that the fault did not name was evicted. It now counts that side as hit, by the rule
+that `only_the_faulty_are_lost` already had.
