@@ -20,7 +20,7 @@ have arrived. Waiting for the switch would have left the links idle for up to 18
 It did not work at first: all leavers went together at the end. We guessed a fault in the tally, and then in
 the order of pulls. It was unfair sharing between flows, which [pacing.md](pacing.md) describes.
 
-## Following costs a sixth
+## Following cost a sixth of the seeding, and now an eighth
 
 Forwarded faces were 46 MiB a survivor. Most were for a neighbour that was seeded seconds later. Holding
 them back until the next cursor cut that to 33 MiB. The same trick made dribs worse (in use after 28 s, not

@@ -49,8 +49,8 @@ is done, would remove it. That is not built.
 
 At first a sender only refused to *start* a less urgent tile. Up to twelve saves were still in flight when
 a grow began, and a crawling newcomer could hold saves off for ever. Now less urgent chunks wait, but only
-while the urgent ones use a quarter of what the link is known to carry. In a doubling the seeds came about
-0.4 s sooner.
+while the urgent ones use a quarter of what the link is known to carry. No gain in a doubling was measured:
+its newcomers were in use after 7.0 s before, and 7.2 s after.
 
 ## The estimate
 

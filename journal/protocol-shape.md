@@ -46,13 +46,15 @@ The starting design adopted a plan at a boundary, and checked each shadow in the
 By arithmetic that is up to 17 s for a doubling whose bytes need 4 s. Instead seeds start at once, and the
 owner computes unseeded tiles last, so that a seed predates the current superstep and is checked in it.
 Measured, 26 to 52 nodes, at three moments of the superstep: in use after 7.9, 8.8 and 6.3 s.
+At full size the worst of three was 10.2 s, which misses the aim of 10.
 
 ## Waves overlap
 
 A newcomer's share needs about three supersteps on its link. With one wave at a time, a node that arrives
 just after a wave began would wait for six, which is 24 s. So up to four waves run at once, on different
 tiles. `--max-waves 1` gives the other design; it was not measured. With dribs from 26 to 47 nodes, the
-slowest was in use after 13.1 to 16.5 s in four runs.
+slowest was in use after 13.1 to 16.5 s in four runs. At full size, on later code, it was 24 s; the
+cause of that is not known.
 
 ## Wrong guesses
 
