@@ -2,10 +2,15 @@
 
 ## Which two checkpoints are the newest?
 
-Names sort by step. But after a rollback to an old checkpoint or the start, steps go down. By step, each
-new checkpoint would be deleted at once in favour of two that the job could not use. So age goes by term
-and serial. A publisher deletes only what is older than its own, and keeps the newest of those that has a
-sound manifest and all its parts.
+Those that have come furthest. At first age went by term and serial, for fear that after a rollback each
+new checkpoint would be deleted in favour of two that the job could not use. Recovery was later changed to
+pick by step, and nobody changed the pruning. So two checkpoints written after a rollback deleted one that
+had come further, and had been reported as durable. The simulator's checker had the same blind spot. Once it
+remembered the furthest, and looked in the folder at each report, 18 seeds of 10,000 failed.
+
+The fear was groundless: a checkpoint that fails to verify is condemned, and then does not count. The order
+is now in `store::Checkpoints` alone. A publisher keeps its own as well, since it is about to report it, so
+there can be three for a while.
 
 ## A deposed coordinator
 
@@ -15,7 +20,8 @@ other.
 
 The tests run each action at every disk call of the other. They failed on the first version, in both
 races: a publisher that lost the race reported it, but left a manifest with no parts in the listing. It
-now takes its manifest back.
+now takes its manifest back. Pruning had the same race with a late publisher, and now abandons leftovers in
+the same way.
 
 We then removed five safeguards one at a time. Four were caught: the file's fsync, the folders' fsync,
 deleting the manifest durably first, and the mark. The fifth stops a late publisher from pruning at all.

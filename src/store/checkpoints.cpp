@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 #include <set>
-#include <tuple>
+#include <utility>
 
 #include "base/check.hpp"
 #include "store/files.hpp"
@@ -17,6 +17,7 @@ constexpr const char* kFolder = "checkpoints";
 constexpr const char* kManifest = "manifest";
 constexpr const char* kCondemned = "condemned";
 constexpr const char* kAbandoned = "abandoned";
+constexpr int kKept = 2;
 
 std::string folder_of(const std::string& name) {
   return fmt::format("{}/{}", kFolder, name);
@@ -30,19 +31,28 @@ std::string part_name(NodeId writer) {
   return fmt::format("part-{:016x}", writer);
 }
 
-/// Newest first, by when they were begun. Their steps would mislead: after a rollback the job makes
-/// checkpoints below those that it could not use.
-std::vector<std::string> list_attempts(Disk& job) {
-  std::vector<std::tuple<std::uint64_t, std::uint64_t, std::string>> attempts;
+struct Attempt {
+  Step step = 0;
+  std::pair<std::uint64_t, std::uint64_t> begun;  ///< Its term and serial.
+  std::string name;
+
+  auto operator<=>(const Attempt&) const = default;
+};
+
+/// Newest first. A replay gives the same state again, so a rollback takes nothing from the worth of
+/// a checkpoint that had come further.
+std::vector<Attempt> list_attempts(Disk& job) {
+  std::vector<Attempt> attempts;
   for (const std::string& name : job.list(kFolder)) {
     const auto numbers = numbers_in(name);
-    if (numbers.size() == 3) attempts.emplace_back(numbers[1], numbers[2], name);
+    if (numbers.size() == 3) attempts.push_back({numbers[0], {numbers[1], numbers[2]}, name});
   }
   std::ranges::sort(attempts, std::greater());
-  std::vector<std::string> names;
-  names.reserve(attempts.size());
-  for (auto& [term, serial, name] : attempts) names.push_back(std::move(name));
-  return names;
+  return attempts;
+}
+
+bool is_published(Disk& job, const std::string& name) {
+  return job.size(file_of(name, kManifest)).has_value();
 }
 
 wire::Manifest decode_manifest(const std::string& name, Bytes bytes) {
@@ -86,29 +96,11 @@ bool is_whole(Disk& job, const std::string& name) {
 
 /// The manifest goes first, so that a crash cannot leave one without its parts.
 void erase(Disk& job, const std::string& name) {
-  if (job.size(file_of(name, kManifest))) {
+  if (is_published(job, name)) {
     job.remove(file_of(name, kManifest));
     job.sync_folder(folder_of(name));
   }
   job.remove(folder_of(name));
-}
-
-/// Deletes what is older than `published`, but for one whole checkpoint. A deposed coordinator that
-/// finds a newer one deletes nothing: its own may be going away as a leftover at this moment.
-void prune(Disk& job, const std::string& published) {
-  const auto names = list_attempts(job);
-  const auto own = std::ranges::find(names, published);
-  const auto has_manifest = [&](auto& name) { return job.size(file_of(name, kManifest)); };
-  if (own == names.end() || std::any_of(names.begin(), own, has_manifest)) return;
-  bool kept_second = false;
-  for (const std::string& name : std::span(own + 1, names.end())) {
-    if (!kept_second && is_whole(job, name)) {
-      sync_path(job, file_of(name, kManifest));  // Its coordinator may have died before it could.
-      kept_second = true;
-    } else {
-      erase(job, name);
-    }
-  }
 }
 
 class Reader final : public CheckpointReader {
@@ -167,16 +159,41 @@ void Checkpoints::publish(const wire::Manifest& manifest) const {
     throw Error("{}", *gap);
   }
   try {
-    prune(*job_, name);
+    prune(name);
   } catch (const Error&) {
     // The checkpoint stands, and the next one prunes what this one could not.
     return;
   }
 }
 
+/// A deposed coordinator that finds a successor's checkpoint deletes nothing: its own may be going
+/// away as a leftover at this moment.
+void Checkpoints::prune(const std::string& published) const {
+  const auto attempts = list_attempts(*job_);
+  const auto own = std::ranges::find(attempts, published, &Attempt::name);
+  const auto is_successors = [&](const Attempt& other) {
+    return other.begun > own->begun && is_published(*job_, other.name);
+  };
+  if (own == attempts.end() || std::ranges::any_of(attempts, is_successors)) return;
+  int kept = 0;
+  for (const auto& [step, begun, name] : attempts) {
+    if (name == published) {
+      ++kept;
+    } else if (begun > own->begun) {
+      continue;
+    } else if (!is_published(*job_, name)) {
+      abandon(name);
+    } else if (kept < kKept && is_whole(*job_, name)) {
+      sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before it could.
+      ++kept;
+    } else {
+      erase(*job_, name);
+    }
+  }
+}
+
 void Checkpoints::abandon(const std::string& name) const {
-  const auto is_published = [&] { return job_->size(file_of(name, kManifest)).has_value(); };
-  if (is_published()) return;
+  if (is_published(*job_, name)) return;
   const auto files = job_->list(folder_of(name));
   bool marked = true;
   try {
@@ -185,7 +202,7 @@ void Checkpoints::abandon(const std::string& name) const {
     // A disk too full for an empty file takes no manifest either, and needs the space back.
     marked = false;
   }
-  if (is_published()) {
+  if (is_published(*job_, name)) {
     if (marked) job_->remove(file_of(name, kAbandoned));
     return;
   }
@@ -197,14 +214,14 @@ void Checkpoints::abandon(const std::string& name) const {
 }
 
 void Checkpoints::condemn(const std::string& name) const {
-  if (!job_->size(file_of(name, kManifest))) return;
+  if (!is_published(*job_, name)) return;
   job_->rename(file_of(name, kManifest), file_of(name, kCondemned));
   job_->sync_folder(folder_of(name));
 }
 
 Checkpoints::Listing Checkpoints::list() const {
   Listing listing;
-  for (const std::string& name : list_attempts(*job_)) {
+  for (const auto& [step, begun, name] : list_attempts(*job_)) {
     auto bytes = read_file(*job_, file_of(name, kManifest));
     if (!bytes) continue;
     try {

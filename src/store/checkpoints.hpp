@@ -14,8 +14,7 @@
 
 namespace bellows::store {
 
-/// A folder name that sorts by step, and that no other attempt shares. Serials must rise within a
-/// term: checkpoints count as newer by term and serial, since a rollback makes steps go down.
+/// A folder name that no other attempt shares. Serials must rise within a term.
 std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial);
 
 /// Reads single tiles out of a checkpoint. Thread-safe.
@@ -28,7 +27,8 @@ class CheckpointReader {
   virtual std::vector<grid::PackedField> read(TileId tile) = 0;
 };
 
-/// The checkpoints in a job's folder. Every call may block, and throws Error when the disk fails.
+/// The checkpoints in a job's folder. The newest is the one that has come furthest, whenever it was
+/// written. Every call may block, and throws Error when the disk fails.
 class Checkpoints {
  public:
   struct Listing {
@@ -43,7 +43,7 @@ class Checkpoints {
                   const std::function<bool()>& is_wanted = {}) const;
 
   /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
-  /// deletes all but the two newest, and what abandoned attempts before it left behind.
+  /// deletes all but it and the two newest, and what abandoned attempts before it left behind.
   void publish(const wire::Manifest& manifest) const;
 
   /// Deletes an attempt that was never published. One that was is left alone.
@@ -57,6 +57,8 @@ class Checkpoints {
   std::unique_ptr<CheckpointReader> open(const std::string& name) const;
 
  private:
+  void prune(const std::string& published) const;
+
   std::shared_ptr<Disk> job_;
 };
 

@@ -1,14 +1,17 @@
+#include <algorithm>
 #include <set>
 #include <string>
 
 #include "sim/checks/checks.hpp"
+#include "store/checkpoints.hpp"
 
 namespace bellows::sim {
 namespace {
 
 class CheckpointCheck : public Watcher {
  public:
-  explicit CheckpointCheck(Cluster& cluster) : cluster_(cluster) {}
+  explicit CheckpointCheck(Cluster& cluster)
+      : cluster_(cluster), disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), 0)) {}
 
   void on_fault(const Fault& fault) override {
     if (fault.kind != FaultKind::kCheckpointDamage) return;
@@ -34,20 +37,34 @@ class CheckpointCheck : public Watcher {
   }
 
  private:
-  /// After a rollback to a save, the newest checkpoint can be of an earlier step than the last.
+  using Two = std::pair<Step, Step>;
+
+  /// After a rollback, the last checkpoint can be of an earlier step than the furthest.
   void on_checkpoint(Step step) {
-    if (step != newest_) previous_ = std::exchange(newest_, step);
+    if (step != last_.first) last_ = {step, last_.first};
+    if (step > furthest_.first) furthest_ = {step, furthest_.first};
+    if (step < furthest_.first) furthest_.second = std::max(furthest_.second, step);
+
+    // Few runs go on to need it, so the folder is looked at as well.
+    const auto manifests = store::Checkpoints(disk_).list().manifests;
+    const auto is_enough = [&](const auto& listed) { return listed.cursor().step() >= floor(); };
+    if (floor() > 0 && std::ranges::none_of(manifests, is_enough)) {
+      cluster_.fail("checkpoints: step {} was on disk, and is gone", floor());
+    }
   }
 
+  Step floor() const { return std::max(floor(last_), floor(furthest_)); }
+
   /// Two are kept. If a newer one than was reported is damaged too, those may be the two.
-  Step floor() const {
-    if (!damaged_.contains(newest_)) return newest_;
-    return *damaged_.rbegin() > newest_ || damaged_.contains(previous_) ? 0 : previous_;
+  Step floor(const Two& two) const {
+    if (!damaged_.contains(two.first)) return two.first;
+    return *damaged_.rbegin() > two.first || damaged_.contains(two.second) ? 0 : two.second;
   }
 
   Cluster& cluster_;
-  Step newest_ = 0;
-  Step previous_ = 0;
+  std::shared_ptr<store::Disk> disk_;
+  Two last_;
+  Two furthest_;
   std::set<Step> damaged_;
 };
 

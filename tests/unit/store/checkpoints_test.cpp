@@ -179,14 +179,26 @@ TEST(Checkpoints, DamagedAndCondemnedOnesDoNotCountAsKept) {
   EXPECT_THAT(listed(disk), ElementsAre(40, 10));
 }
 
-TEST(Checkpoints, ThoseMadeAfterARollbackAreNewerThoughTheirStepsAreLower) {
+TEST(Checkpoints, ThoseMadeAfterARollbackNeverDisplaceOnesThatCameFurther) {
   const auto disk = std::make_shared<FakeDisk>();
   make(disk, 100, 1, 1);
   make(disk, 200, 1, 2);
   write_parts(disk, 300, 1, 3);
   make(disk, 10, 1, 4);
-  EXPECT_THAT(listed(disk), ElementsAre(10, 200));
+  EXPECT_THAT(listed(disk), ElementsAre(200, 100, 10));
   make(disk, 20, 2, 1);
+  EXPECT_THAT(listed(disk), ElementsAre(200, 100, 20));
+  make(disk, 150, 2, 2);
+  EXPECT_THAT(listed(disk), ElementsAre(200, 150));
+  EXPECT_EQ(disk->list("checkpoints").size(), 2);
+}
+
+TEST(Checkpoints, ThoseThatAJobCouldNotUseMakeWayForLowerOnes) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Checkpoints(disk).condemn(make(disk, 100, 1, 1));
+  Checkpoints(disk).condemn(make(disk, 200, 1, 2));
+  make(disk, 10, 1, 3);
+  make(disk, 20, 1, 4);
   EXPECT_THAT(listed(disk), ElementsAre(20, 10));
   EXPECT_EQ(disk->list("checkpoints").size(), 2);
 }
@@ -210,18 +222,18 @@ void race(const std::function<void(const DiskPtr&)>& prepare,
 
 TEST(Checkpoints, ALatePublishLeavesTheSuccessorsAndOneMore) {
   wire::Manifest late;
+  bool published = false;
   const auto prepare = [&](const DiskPtr& disk) {
     make(disk, 10);
     make(disk, 20);
     late = write_parts(disk, 30);
   };
   race(
-      prepare, [&](auto& disk) { succeeds([&] { Checkpoints(disk).publish(late); }); },
+      prepare, [&](auto& disk) { published = succeeds([&] { Checkpoints(disk).publish(late); }); },
       [](auto& disk) { make(disk, 25, 2); },
-      [](auto& disk) {
-        const auto steps = listed(disk);
-        ASSERT_GE(steps.size(), 2);
-        EXPECT_EQ(steps[0], 25);
+      [&](auto& disk) {
+        EXPECT_THAT(listed(disk), Contains(25));
+        EXPECT_THAT(listed(disk), Contains(published ? 30 : 20));
       });
 }
 

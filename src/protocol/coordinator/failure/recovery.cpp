@@ -213,11 +213,8 @@ void Recovery::restore_from_disk() {
     if (found.manifests.empty()) return restore_from_start();
     wire::Restore restore;
     restore.set_source(wire::Restore::CHECKPOINT);
-    // After a rollback, the one written last need not be the one that has come furthest.
-    const auto& furthest = *std::ranges::max_element(
-        found.manifests, {}, [](const auto& manifest) { return manifest.cursor().step(); });
-    restore.set_checkpoint(furthest.name());
-    *restore.mutable_cursor() = furthest.cursor();
+    restore.set_checkpoint(found.manifests.front().name());
+    *restore.mutable_cursor() = found.manifests.front().cursor();
     lay_out_afresh(restore);
   };
   tasks_.run(Pool::kCheckpoint, "list checkpoints", {}, work, listed);
