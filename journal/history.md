@@ -31,6 +31,20 @@ file, where it would otherwise have read all of it.
 **A failed open starts a new file,** with the next attempt number. Writing the header again in the same
 file was not safe: the first may have been whole, and read, before its fsync failed.
 
+## A power cut took back a line
+
+The writer syncs decisions, and output before a save is kept. It does not sync each `step`. A follower could
+print one that a power cut on the file server then took back.
+
+| Option | Why not |
+|---|---|
+| sync every batch | a batch can be read before its sync ends, and commits would queue behind the syncs |
+| sync, then append a mark, and show only marked batches | the mark can be lost in turn, and the history then reads shorter than it did |
+
+So the reader syncs the file, after it has taken the length and before it prints. The job waits for nothing,
+and a job that nobody follows pays nothing. With a follower in the simulator, 20 stormy seeds of 500 failed
+before, and none after. Other seeds have no follower, since its syncs would make their power cuts milder.
+
 ## Numbers
 
 One million `step` events on a local disk of a shared 32-core VM, one run:
@@ -52,6 +66,6 @@ listing, and it got a test of its own, which catches it.
 
 - It relies on a listing showing a file that another machine has just created. It has not been run on NFS
   or Lustre.
-- A successor can seal bytes that their writer never synced. If the file server then loses power, those
-  events are gone, and are not logged again.
+- On NFS a reader's fsync does not commit another machine's writes. A line could be lost there if the server
+  and the coordinator both lost power between its write-back and its commit.
 - A flipped bit loses its batch, without a word.

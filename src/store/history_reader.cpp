@@ -46,6 +46,16 @@ Span predecessor(Disk& job, const std::vector<Segment>& segments, const Span& sp
   return {};
 }
 
+/// The writer syncs only what the job depends on. Segments before the tip were synced when sealed.
+void make_durable(Disk& job, const Span& tip) {
+  try {
+    job.sync_file(tip.path);
+  } catch (const Error&) {
+    // A disk that is full, failing or read-only can still be read, and may say what went wrong.
+    return;
+  }
+}
+
 void give_events(std::string_view lines, const HistoryReader::LineHandler& handle) {
   for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos;
        lines.remove_prefix(end + 1)) {
@@ -57,7 +67,8 @@ void give_events(std::string_view lines, const HistoryReader::LineHandler& handl
 
 void HistoryReader::read_new(const LineHandler& handle) {
   const auto tip = find_tip(*job_, list_segments(*job_));
-  if (!tip) return;
+  if (!tip || (tip->span.path == segment_ && tip->span.length <= offset_)) return;
+  make_durable(*job_, tip->span);
   std::vector<Span> chain{tip->span};
   if (tip->span.path > segment_) {
     // Listed afresh: the tip may follow a segment that was created during the first listing.

@@ -18,7 +18,7 @@
 namespace bellows::store {
 
 /// Streams events, oldest first, holding one batch in memory at a time. It never gives an event
-/// that a later coordinator's seal cuts off.
+/// that a later coordinator's seal cuts off, and it syncs what it gives, so that no power cut does.
 class HistoryReader {
  public:
   /// Given one JSON object, without its newline. parse_event() turns it back into an event.

@@ -20,6 +20,7 @@ set_tests_properties(sim PROPERTIES TIMEOUT 3600)
 add_test(NAME sim_regressions_newcomers
          COMMAND bellows-sim --weather newcomers
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-newcomers.txt)
+add_test(NAME sim_followed COMMAND bellows-sim --seeds 1..500 --weather storm --followed)
 # Each of these hangs if a leaver goes before its last faces have arrived.
 foreach(seed 254 404 441)
   add_test(NAME sim_late_faces_${seed}

@@ -104,6 +104,7 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   scenario.fabric = draw_fabric(random, scenario);
   scenario.fabric.chunk_scale = overrides.chunk_scale.value_or(scenario.fabric.chunk_scale);
   scenario.fabric.late_faces = overrides.late_faces;
+  scenario.followed = overrides.followed;
   draw_memory(random, scenario);
   scenario.link_rate_known = random.chance(0.5);
   scenario.ledger_latency = random.spread(1e-3, 0.1);

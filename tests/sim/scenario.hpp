@@ -30,6 +30,7 @@ inline const std::map<std::string, wire::MoveBy> kWaysToMove{{"shadows", wire::M
 struct Overrides {
   std::optional<int> nodes;  ///< How many machines there are.
   std::optional<Weather> weather;
+  bool followed = false;  ///< See Scenario.
   double late_faces = 0;  ///< See Fabric.
   wire::MoveBy move_by = wire::MOVE_BY_SHADOWS;
   std::optional<double> chunk_scale;  ///< See Fabric.
@@ -57,6 +58,8 @@ struct Scenario {
   std::uint64_t memory_bytes = 0;
   std::uint64_t shelf_bytes = 0;
   bool link_rate_known = false;
+  /// A client follows the events. That flushes them, so power cuts are harsher without one.
+  bool followed = false;
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.

@@ -17,6 +17,9 @@ std::unique_ptr<Watcher> check_saves(Cluster& cluster);
 /// Whatever is lost, the job never goes back beyond a reported checkpoint that is undamaged.
 std::unique_ptr<Watcher> check_checkpoints(Cluster& cluster);
 
+/// What a follower of the events was told stays in the history, through any power cut.
+std::unique_ptr<Watcher> check_history(Cluster& cluster);
+
 /// Observers see only whole, committed layouts, in order, and each resize commits or aborts.
 std::unique_ptr<Watcher> check_layouts(Cluster& cluster);
 

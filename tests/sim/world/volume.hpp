@@ -56,7 +56,7 @@ class Volume {
 
 class Volume::Mount : public store::Disk {
  public:
-  /// Node zero only watches: its reads flush nobody's cache.
+  /// Node zero only watches: it flushes nobody's cache.
   Mount(std::shared_ptr<Volume> volume, NodeId node) : volume_(std::move(volume)), node_(node) {}
 
   /// The node dies in the middle of a task: after so many more calls, none has any effect.

@@ -227,6 +227,23 @@ TEST(History, APowerCutAtAnyPointKeepsWhatWasSynced) {
   }
 }
 
+TEST(History, APowerCutAtAnyPointKeepsWhatAFollowerWasTold) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Follower follower(disk);
+  disk->on_call = [&] {
+    const Steps told = follower.read();
+    const auto after = disk->after_power_cut(0);
+    ASSERT_EQ(read(after), told);
+    take_over(after, 9);
+    ASSERT_GT(read(after).size(), told.size());
+  };
+  Step step = 0;
+  for (const int term : {1, 2, 3}) {
+    const auto writer = open(disk, term);
+    for (int i = 0; i < 2; ++i) writer->append(supersteps({++step}), false);
+  }
+}
+
 TEST(History, AFailedOpenCanBeRepeated) {
   EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
     take_over(disk, 1);
