@@ -48,5 +48,19 @@ TEST(Scale, HundredsOfNodesInOneSecondMakeFewResizesAndNoStall) {
   EXPECT_LT(figures["acts"][1]["release_s"], 120);
 }
 
+TEST(Scale, NewcomersWithNoTimeToSpareAreInUseSoonAfterTheirSeeds) {
+  const auto figures = play({.nodes = 32,
+                             .tiles = 2048,
+                             .state_bytes = 32.0 * (64 << 20),
+                             .link_mbit = 72,
+                             .plan_s = 0.03,
+                             .rest_steps = 3,
+                             .acts = {{.grant = 16, .over_s = 30}}});
+  ASSERT_EQ(figures["failure"], "");
+  // Seeds and their faces need about 10 s on the wire, and the next boundary is up to 4 s away.
+  EXPECT_LT(figures["acts"][0]["in_use_s"], 14);
+  EXPECT_LT(figures["acts"][0]["stall_s"], 0.1);
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -9,9 +9,10 @@ namespace {
 
 /// The order in which tiles compute.
 enum class Precedence : std::uint8_t {
-  kOwed,  // A shadow that the superstep is waiting for.
-  kLong,  // Started late, it would keep one thread busy while the others had nothing to do.
-  kFed,   // Its hash and faces are awaited by a shadow.
+  kOwed,    // A shadow that the superstep is waiting for.
+  kLong,    // Started late, it would keep one thread busy while the others had nothing to do.
+  kWanted,  // Its seed is about to be pulled, and would spare the future owner this superstep.
+  kFed,     // Its hash and faces are awaited by a shadow.
   kOwned,
   kUnseeded,   // Left until last, so that its seed predates this superstep and is checked in it.
   kUnchecked,  // Shadows follow, first those that the commit is waiting for.
@@ -31,12 +32,16 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
   const bool is_long = replica.cost > long_cost_ && replica.step == cursor_step_;
-  const auto long_rank = rank(Precedence::kLong, -static_cast<std::int64_t>(replica.cost * 1e6));
+  const bool is_wanted = feeds_.is_wanted_later(replica);
+  // Among long tiles, a wanted one passes only those that are about as long.
+  const double length = (is_wanted ? 1.3 : 1) * replica.cost;
+  const auto long_rank = rank(Precedence::kLong, -static_cast<std::int64_t>(length * 1e6));
 
   if (layout && owner_of(*layout, tile) == context_.self()) {
     // A forwarded cursor can overtake the order, which may ask for a save of this step.
     if (replica.step != cursor_step_) return std::nullopt;
     if (is_long) return Run{cursor, long_rank, true, feeds_.is_fed(tile)};
+    if (is_wanted) return Run{cursor, rank(Precedence::kWanted, tile), true};
     if (feeds_.is_fed(tile)) return Run{cursor, rank(Precedence::kFed, tile), true, true};
     // Seeds are pulled in rising order, so these are computed from the other end.
     if (feeds_.is_to_move(tile)) {

@@ -41,6 +41,19 @@ bool Resizer::has_settled() {
   return office_.context.due(std::min(last_change_ + kQuiet, first_change_ + kLongestWait));
 }
 
+/// The more waves are under way, the longer the next one gathers. A steady trickle of newcomers so
+/// waits a little each, where a bare limit would have some wait for a whole wave to end.
+bool Resizer::has_room_for_wave() const {
+  constexpr int kDefaultWaves = 16;
+  constexpr Seconds kGatheringForEach = 0.2;
+  const auto& resizes = office_.draft().resizes();
+  if (resizes.empty()) return true;
+  const int max_waves = static_cast<int>(office_.context.settings().max_waves());
+  return resizes[0].wave() && resizes.size() < (max_waves > 0 ? max_waves : kDefaultWaves) &&
+         office_.context.job_time() >
+             resizes.rbegin()->began_at() + kGatheringForEach * resizes.size();
+}
+
 std::optional<Aim> Resizer::choose_aim() {
   if (!office_.context.due(not_before_) || !has_settled() || !survey_.is_informed()) return {};
   const auto& record = office_.draft();
@@ -54,12 +67,7 @@ std::optional<Aim> Resizer::choose_aim() {
   }
   if (flaw_) return Aim::kWave;
 
-  constexpr int kDefaultWaves = 4;
-  const int max_waves = static_cast<int>(office_.context.settings().max_waves());
-  const bool has_room =
-      resizes.empty() ||
-      (resizes[0].wave() && resizes.size() < (max_waves > 0 ? max_waves : kDefaultWaves));
-  if (has_room && !waiting_newcomers().empty()) return Aim::kWave;
+  if (has_room_for_wave() && !waiting_newcomers().empty()) return Aim::kWave;
 
   const auto workers = std::ranges::count_if(record.members(), [](const auto& member) {
     return member.working() && !member.has_deadline();

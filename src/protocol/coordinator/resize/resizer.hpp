@@ -66,6 +66,7 @@ class Resizer {
   void commit_slice(wire::Layout layout);
 
   std::optional<Aim> choose_aim();
+  bool has_room_for_wave() const;
   bool are_leavers_left_with_tiles() const;
   std::set<NodeId> waiting_newcomers() const;
   Situation situation_for(Aim aim) const;

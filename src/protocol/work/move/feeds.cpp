@@ -59,6 +59,13 @@ bool Feeds::is_fed(TileId tile) const {
   return found != moves_.end() && found->second.feed;
 }
 
+bool Feeds::is_wanted_later(const Replica& replica) const {
+  const auto move = moves_.find(replica.id);
+  if (move == moves_.end() || move->second.feed) return false;
+  const auto wanted = seeds_at_.find(move->second.to);
+  return wanted != seeds_at_.end() && wanted->second > replica.step;
+}
+
 Supply::Stock Feeds::stock(NodeId receiver, const wire::Pull& pull) const {
   const auto move = moves_.find(pull.tile());
   if (move == moves_.end() || move->second.to != receiver) return Stock::kMissing;
@@ -122,6 +129,7 @@ void Feeds::send_if_needed(NodeId to, const Feed& feed, Logged& logged) {
 
 void Feeds::forward(const wire::Cursor& cursor) {
   limit_logs();
+  std::erase_if(seeds_at_, [&](const auto& entry) { return entry.second <= cursor.step(); });
   std::set<NodeId> followers;
   for (const auto& [tile, move] : moves_) {
     if (move.feed) followers.insert(move.to);
@@ -152,6 +160,12 @@ void Feeds::forward_hash(TileId tile, Step step, std::uint64_t hash) {
 }
 
 void Feeds::receive(NodeId from, const wire::Following& following) {
+  if (following.seeds_at() > 0) {
+    seeds_at_[from] = following.seeds_at();
+    for (const auto& [tile, move] : moves_) {
+      if (move.to == from) replicas_.reconsider(tile);
+    }
+  }
   for (const auto& shadow : following.shadows()) {
     const auto found = moves_.find(shadow.tile());
     if (found == moves_.end() || found->second.to != from) continue;

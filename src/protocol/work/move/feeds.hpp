@@ -31,6 +31,8 @@ class Feeds : public Supply {
 
   bool is_to_move(TileId tile) const { return moves_.contains(tile); }
   bool is_fed(TileId tile) const;
+  /// Whether its future owner would rather have the seed of a later step than this replica's.
+  bool is_wanted_later(const Replica& replica) const;
   bool empty() const { return moves_.empty(); }
 
  private:
@@ -62,6 +64,7 @@ class Feeds : public Supply {
   const Inbox& inbox_;
   Outbox& outbox_;
   std::map<TileId, Move> moves_;
+  std::map<NodeId, Step> seeds_at_;
   std::vector<TileId> switched_;
   std::uint64_t logged_bytes_ = 0;
   std::uint64_t max_logged_bytes_ = 0;

@@ -105,7 +105,9 @@ void Shadows::add(const std::map<TileId, NodeId>& sources) {
     }
     pull(tile);
   }
-  if (!sources.empty()) expect_seeds();
+  if (sources.empty()) return;
+  next_forecast_ = 0;
+  expect_seeds();
 }
 
 void Shadows::drop(const std::set<TileId>& tiles) {
@@ -185,6 +187,41 @@ void Shadows::expect_seeds() {
   const Step from = latest_.step() + (is_working ? 1 : 0);
   for (const auto& [tile, shadow] : shadows_) {
     if (shadow.stage != Stage::kSeeded) set_supplied(tile, from);
+  }
+}
+
+/// A seed taken before its owner has run this superstep can be checked within it, which lets the
+/// commit come a superstep sooner. But if the seeding goes on past the boundary, that superstep is
+/// only a debt, and a node with no time to spare never pays it off. So owners are told in which
+/// superstep the seeding will end, and until then they compute these tiles before they send them.
+void Shadows::forecast_seeds() {
+  if (!context_.due(next_forecast_)) return;
+  std::set<NodeId> sources;
+  double bytes_left = 0;
+  for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.stage == Stage::kSeeded) continue;
+    sources.insert(shadow.source);
+    const double share_left = shadow.stage == Stage::kPulling ? 0.5 : 1;
+    bytes_left += share_left * static_cast<double>(context_.engine().packed_bytes(tile));
+  }
+  // Supersteps shorter than this leave debts too small to matter.
+  constexpr Seconds kInterval = 0.1;
+  const Seconds step_s = std::max(context_.order().step_s(), context_.order().pace_s());
+  next_forecast_ = kNever;
+  if (sources.empty() || step_s < kInterval) return void(forecast_ = {});
+  next_forecast_ = context_.after(kInterval);
+
+  forecast_.observe(context_.now(), receiver_.bytes_received());
+  const auto time_left = forecast_.time_left(bytes_left);
+  if (!time_left) return;
+  // One boundary ahead is enough for the owners to hear of it before they start.
+  const double boundaries = (context_.job_time() + *time_left - latest_.issued_at()) / step_s;
+  const Step seeds_at = latest_.step() + static_cast<Step>(std::clamp(boundaries, 0.0, 2.0));
+  if (std::exchange(seeds_at_, seeds_at) == seeds_at) return;
+  for (const NodeId source : sources) {
+    wire::Message message;
+    message.mutable_following()->set_seeds_at(seeds_at);
+    context_.send(source, wire::Lane::kHalo, std::move(message));
   }
 }
 

@@ -19,6 +19,7 @@ Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Recei
 void Shadows::new_cursor(const wire::Cursor& cursor) {
   if (cursor.step() >= latest_.step()) latest_ = cursor;
   changed_ = true;
+  if (!shadows_.empty()) next_forecast_ = 0;
   expect_seeds();
 }
 
@@ -78,6 +79,7 @@ void Shadows::diverged(TileId tile, const std::string& why) {
 
 void Shadows::advance() {
   wait_for_turn();
+  forecast_seeds();
   take_over();
   tell_owners();
   constexpr Seconds kReportInterval = 0.004;

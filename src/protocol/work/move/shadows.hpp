@@ -7,6 +7,7 @@
 
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/core/tasks.hpp"
+#include "protocol/work/move/forecast.hpp"
 #include "protocol/work/tiles/inbox.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 
@@ -72,6 +73,7 @@ class Shadows {
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
   void set_supplied(TileId supplier, Step from);
   void expect_seeds();
+  void forecast_seeds();
   void wait_for_turn();
   void compare(TileId tile, Step step);
   void take_over();
@@ -97,6 +99,9 @@ class Shadows {
   std::optional<std::size_t> place_in_turns_;
   std::optional<std::pair<Seconds, std::uint64_t>> rate_sample_;
   double bytes_per_s_ = 0;
+  Forecast forecast_;
+  Seconds next_forecast_ = kNever;
+  Step seeds_at_ = 0;
   wire::Cursor latest_;
   std::string mismatch_;
   TileId mismatched_tile_ = 0;
