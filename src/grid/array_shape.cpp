@@ -65,12 +65,6 @@ char* ArrayShape::gather(const std::byte* array, const Box& box, char* packed) c
   return packed + bytes(box);
 }
 
-Bytes ArrayShape::gather(const std::byte* array, const Box& box) const {
-  Bytes packed(bytes(box), '\0');
-  gather(array, box, packed.data());
-  return packed;
-}
-
 const char* ArrayShape::scatter(std::byte* array, const Box& box, const char* packed) const {
   with_length(box.size(0) * element_bytes_, [=, this](auto length) {
     for_each_row(box, [=, from = packed](Index row) mutable {

@@ -42,7 +42,6 @@ class ArrayShape {
 
   /// Copies a box to packed cells, and returns their end.
   char* gather(const std::byte* array, const Box& box, char* packed) const;
-  Bytes gather(const std::byte* array, const Box& box) const;
 
   /// The reverse of gather().
   const char* scatter(std::byte* array, const Box& box, const char* packed) const;

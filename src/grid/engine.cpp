@@ -128,6 +128,12 @@ class ProgramEngine final : public Engine {
 
 }  // namespace
 
+Bytes Tile::pack(std::uint32_t field) const {
+  Bytes packed(packed_size(field), '\0');
+  pack_into(field, packed.data());
+  return packed;
+}
+
 std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> definition,
                                           const wire::Schema& schema) {
   validate(*definition);

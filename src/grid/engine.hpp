@@ -57,7 +57,10 @@ class Tile {
   /// that any phase reads through a halo, if the tile has not computed since it was made.
   virtual std::vector<Face> faces() const = 0;
 
-  virtual Bytes pack(std::uint32_t field) const = 0;
+  /// A field's own cells, or its list. `packed` must have room for packed_size().
+  virtual void pack_into(std::uint32_t field, char* packed) const = 0;
+  virtual std::size_t packed_size(std::uint32_t field) const = 0;
+  Bytes pack(std::uint32_t field) const;
 
   /// The rim: the halos of the fields that did not change in the last superstep. No face will
   /// bring them again, so a seed must.

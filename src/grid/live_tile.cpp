@@ -195,10 +195,19 @@ Bytes LiveTile::pack_rim() const {
   return rim;
 }
 
-Bytes LiveTile::pack(std::uint32_t field) const {
+std::size_t LiveTile::packed_size(std::uint32_t field) const {
   BELLOWS_CHECK(field < fields_.size());
-  if (blueprint_->definition->fields[field].per_tile) return Bytes(as_text(fields_[field].list));
-  return blueprint_->fields[field].shape.gather(fields_[field].cells.data(), own_cells(box_));
+  if (blueprint_->definition->fields[field].per_tile) return fields_[field].list.size();
+  return blueprint_->fields[field].shape.bytes(own_cells(box_));
+}
+
+void LiveTile::pack_into(std::uint32_t field, char* packed) const {
+  BELLOWS_CHECK(field < fields_.size());
+  if (blueprint_->definition->fields[field].per_tile) {
+    std::ranges::copy(as_text(fields_[field].list), packed);
+  } else {
+    blueprint_->fields[field].shape.gather(fields_[field].cells.data(), own_cells(box_), packed);
+  }
 }
 
 void LiveTile::unpack_field(std::uint32_t field, std::string_view packed) {

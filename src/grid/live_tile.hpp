@@ -28,7 +28,8 @@ class LiveTile final : public Tile {
   void absorb(const Face& face) override;
   Partial compute(std::uint32_t phase, std::string_view globals) override;
   std::vector<Face> faces() const override;
-  Bytes pack(std::uint32_t field) const override;
+  void pack_into(std::uint32_t field, char* packed) const override;
+  std::size_t packed_size(std::uint32_t field) const override;
   Bytes pack_rim() const override;
   std::uint64_t hash() const override;
 

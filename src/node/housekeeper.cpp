@@ -23,16 +23,6 @@ Housekeeper::~Housekeeper() {
   finish();
 }
 
-void Housekeeper::look_after(std::weak_ptr<store::Shelf> shelf) {
-  const std::lock_guard lock(shelf_mutex_);
-  shelf_ = std::move(shelf);
-}
-
-std::shared_ptr<store::Shelf> Housekeeper::shelf() {
-  const std::lock_guard lock(shelf_mutex_);
-  return shelf_.lock();
-}
-
 void Housekeeper::finish() {
   thread_ = {};
   write_files();
@@ -43,7 +33,7 @@ void Housekeeper::work(const std::stop_token& stop) {
   std::unique_lock lock(mutex);
   std::condition_variable_any alarm;
   while (!alarm.wait_for(lock, stop, kChoresEvery, [&] { return stop.stop_requested(); })) {
-    memory_.check(shelf().get());
+    memory_.check();
     write_files();
   }
 }

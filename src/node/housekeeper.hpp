@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -26,19 +24,13 @@ class Housekeeper {
   Metrics* metrics() { return metrics_ ? &*metrics_ : nullptr; }
   Trace* trace() { return trace_ ? &*trace_ : nullptr; }
 
-  /// Names the shelf of the current incarnation.
-  void look_after(std::weak_ptr<store::Shelf> shelf);
-
   /// Ends the thread, and writes the files a last time.
   void finish();
 
  private:
   void work(const std::stop_token& stop);
   void write_files();
-  std::shared_ptr<store::Shelf> shelf();
 
-  std::mutex shelf_mutex_;
-  std::weak_ptr<store::Shelf> shelf_;
   MemoryGovernor memory_;
   std::optional<Metrics> metrics_;
   std::optional<Trace> trace_;

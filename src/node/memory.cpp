@@ -15,16 +15,20 @@ constexpr std::uint64_t kProcessBytes = std::uint64_t{48} << 20;
 // More than a node is likely to allocate between two checks.
 constexpr std::uint64_t kLeastRoom = std::uint64_t{1} << 30;
 
-constexpr int kTightBytes = 256 << 10;
-constexpr int kRoomyBytes = 32 << 20;  // The most that malloc will take.
+// Blocks from these sizes up are mapped one by one, and so go back to the system when freed.
+constexpr std::uint64_t kTightBytes = 256 << 10;
+constexpr std::uint64_t kRoomyBytes = 32 << 20;  // The most that malloc will take.
 constexpr Seconds kRoomyTrimEvery = 30;
 
 // Each arena strands some free memory, and kernels hardly allocate.
 constexpr int kArenas = 4;
 
-void tune_malloc(bool tight) {
-  mallopt(M_MMAP_THRESHOLD, tight ? kTightBytes : kRoomyBytes);
-  mallopt(M_TRIM_THRESHOLD, 8 * (tight ? kTightBytes : kRoomyBytes));
+// A large node must not map each chunk and each batch of faces, however tight it is.
+void tune_malloc(bool tight, std::uint64_t memory_bytes) {
+  const auto bytes = static_cast<int>(
+      tight ? std::clamp(memory_bytes / 4096, kTightBytes, kRoomyBytes) : kRoomyBytes);
+  mallopt(M_MMAP_THRESHOLD, bytes);
+  mallopt(M_TRIM_THRESHOLD, 8 * bytes);
 }
 
 }  // namespace
@@ -40,17 +44,16 @@ std::uint64_t memory_for(std::uint64_t budget_bytes) {
 MemoryGovernor::MemoryGovernor(std::uint64_t memory_bytes)
     : memory_bytes_(memory_bytes), tight_(is_tight()) {
   mallopt(M_ARENA_MAX, kArenas);
-  tune_malloc(tight_);
+  tune_malloc(tight_, memory_bytes_);
 }
 
 bool MemoryGovernor::is_tight() const {
-  return resident_bytes() + std::max(kLeastRoom, memory_bytes_ / 4) > memory_bytes_;
+  return resident_bytes() + std::max(kLeastRoom, memory_bytes_ / 16) > memory_bytes_;
 }
 
-void MemoryGovernor::check(store::Shelf* shelf) {
+void MemoryGovernor::check() {
   const bool was_tight = std::exchange(tight_, is_tight());
-  if (tight_ != was_tight) tune_malloc(tight_);
-  if (tight_ && shelf != nullptr) shelf->free_spares();
+  if (tight_ != was_tight) tune_malloc(tight_, memory_bytes_);
   if (tight_ || steady_seconds() > trimmed_at_ + kRoomyTrimEvery) {
     malloc_trim(0);
     trimmed_at_ = steady_seconds();

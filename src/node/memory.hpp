@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "base/types.hpp"
-#include "store/shelf.hpp"
 
 namespace bellows::node {
 
@@ -14,14 +13,14 @@ std::uint64_t tile_budget(std::uint64_t memory_bytes);
 std::uint64_t memory_for(std::uint64_t budget_bytes);
 
 /// Makes the process's size follow what it has allocated. While there is room to spare, malloc
-/// keeps freed tiles for reuse, which saves faulting their pages in again at every save. Near the
+/// keeps what is freed for reuse, which saves faulting its pages in again. Near the
 /// limit they go back to the system at once.
 class MemoryGovernor {
  public:
   explicit MemoryGovernor(std::uint64_t memory_bytes);
 
-  /// To be called a few times a second, off the protocol's thread. `shelf` may be null.
-  void check(store::Shelf* shelf);
+  /// To be called a few times a second, off the protocol's thread.
+  void check();
 
  private:
   bool is_tight() const;

@@ -11,7 +11,7 @@ namespace {
 // Kernels fill every core. A face that arrives must still be read, and a heartbeat sent, at once.
 constexpr int kBackgroundNiceness = 5;
 
-constexpr std::uint32_t kThreadsPerCopier = 4;
+constexpr std::uint32_t kThreadsPerCopier = 2;
 constexpr std::uint32_t kMaxCopiers = 4;
 constexpr Seconds kDrainTimeout = 1;
 

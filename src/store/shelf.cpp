@@ -1,13 +1,13 @@
 #include "store/shelf.hpp"
 
 #include <algorithm>
-#include <deque>
 #include <map>
 #include <mutex>
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "store/files.hpp"
+#include "store/spares.hpp"
 
 namespace bellows::store {
 
@@ -22,19 +22,14 @@ class Shelf::Store {
   Key add(SharedBytes bytes) {
     const std::lock_guard lock(mutex_);
     memory_bytes_ += bytes->size();
-    // A little more than comes in, so that a shelf which holds less than it did shrinks in time.
-    if (!spares_.empty()) to_free_ += std::ssize(*bytes) + std::ssize(*bytes) / 16;
     resident_.emplace(next_key_, std::move(bytes));
     return next_key_++;
   }
 
   void drop(Key key) {
     const std::lock_guard lock(mutex_);
-    if (auto dropped = resident_.extract(key)) {
-      const std::uint64_t size = dropped.mapped()->size();
-      memory_bytes_ -= size;
-      spare_bytes_ += size;
-      spares_.push_back(std::move(dropped.mapped()));
+    if (const auto dropped = resident_.extract(key)) {
+      memory_bytes_ -= dropped.mapped()->size();
     } else if (const auto leaving = spilling_.extract(key)) {
       memory_bytes_ -= leaving.mapped()->size();
     } else {
@@ -61,34 +56,11 @@ class Shelf::Store {
     live_bytes_ = bytes;
   }
 
-  /// Frees spares, and then spills, oldest first, until what nobody else is spilling fits in the
-  /// budget.
-  void make_room() {
-    std::unique_lock lock(mutex_);
-    while (true) {
-      const bool fits = staying_bytes() + spare_bytes_ + live_bytes_ <= budget_bytes_;
-      if (!spares_.empty() && (!fits || to_free_ > 0)) {
-        free_spare(lock);
-        continue;
-      }
-      if (fits || resident_.empty()) return;
-      const auto [key, bytes] = *resident_.begin();
-      spilling_.insert(resident_.extract(key));
-      lock.unlock();
-      try {
-        spill(key, *bytes);
-      } catch (const Error&) {
-        lock.lock();
-        resident_.insert(spilling_.extract(key));
-        throw;
-      }
-      lock.lock();
-    }
-  }
+  Spares& spares() const { return *spares_; }
 
-  void free_spares() {
-    std::unique_lock lock(mutex_);
-    while (!spares_.empty()) free_spare(lock);
+  void make_room() {
+    spares_->free_beyond(room_for_spares());
+    while (spill_oldest()) spares_->free_beyond(room_for_spares());
   }
 
   void sweep() {
@@ -130,14 +102,30 @@ class Shelf::Store {
     return bytes;
   }
 
-  void free_spare(std::unique_lock<std::mutex>& lock) {
-    SharedBytes spare = std::move(spares_.front());
-    spares_.pop_front();
-    spare_bytes_ -= spare->size();
-    to_free_ = spares_.empty() ? 0 : std::max<std::int64_t>(to_free_, 0) - std::ssize(*spare);
+  /// A few may stay even when the budget is spent, so that what comes in can take the place of what
+  /// has just been spilled. And a node whose share has shrunk does not keep its old size for ever.
+  std::uint64_t room_for_spares() const {
+    const std::lock_guard lock(mutex_);
+    const std::uint64_t unused =
+        budget_bytes_ - std::min(budget_bytes_, memory_bytes_ + live_bytes_);
+    return std::min(std::max(unused, budget_bytes_ / 256), 2 * memory_bytes_);
+  }
+
+  /// False if all that nobody else is spilling fits in the budget.
+  bool spill_oldest() {
+    std::unique_lock lock(mutex_);
+    if (resident_.empty() || staying_bytes() + live_bytes_ <= budget_bytes_) return false;
+    const auto [key, bytes] = *resident_.begin();
+    spilling_.insert(resident_.extract(key));
     lock.unlock();
-    spare.reset();
-    lock.lock();
+    try {
+      spill(key, *bytes);
+    } catch (const Error&) {
+      lock.lock();
+      resident_.insert(spilling_.extract(key));
+      throw;
+    }
+    return true;
   }
 
   // Nothing is synced: a node that loses power comes back as a newcomer, with no use for its files.
@@ -168,6 +156,7 @@ class Shelf::Store {
 
   const std::shared_ptr<Disk> scratch_;
   const std::uint64_t budget_bytes_;
+  const std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
 
   mutable std::mutex mutex_;
   Key next_key_ = 0;
@@ -176,11 +165,6 @@ class Shelf::Store {
   Memory spilling_;
   std::map<Key, File> spilled_;
   std::vector<File> garbage_;
-  // What dropped blobs held. Freeing a whole save at once would hold up the dropping thread for
-  // 0.2 s a GiB, and the next save would fault the pages in again. So each put frees a little.
-  std::deque<SharedBytes> spares_;
-  std::uint64_t spare_bytes_ = 0;
-  std::int64_t to_free_ = 0;
   std::uint64_t live_bytes_ = 0;
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
@@ -211,6 +195,10 @@ class Shelf::Item final : public Blob {
 Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes)
     : store_(std::make_shared<Store>(std::move(scratch), budget_bytes)) {}
 
+std::shared_ptr<Bytes> Shelf::blank(std::size_t size) {
+  return store_->spares().take(size);
+}
+
 std::shared_ptr<const Blob> Shelf::put(SharedBytes bytes, std::uint64_t hash) {
   store_->sweep();
   auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
@@ -224,16 +212,16 @@ void Shelf::reserve(std::uint64_t live_bytes) {
   store_->make_room();
 }
 
-void Shelf::free_spares() {
-  store_->free_spares();
-}
-
 void Shelf::sweep() {
   store_->sweep();
 }
 
 std::uint64_t Shelf::bytes_in_memory() const {
   return store_->memory_bytes();
+}
+
+std::uint64_t Shelf::bytes_spare() const {
+  return store_->spares().bytes();
 }
 
 std::uint64_t Shelf::bytes_on_disk() const {

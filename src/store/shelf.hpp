@@ -9,8 +9,7 @@
 
 namespace bellows::store {
 
-/// Immutable bytes, in memory or spilled to disk. Dropping a reference never blocks: after the
-/// last, the shelf frees the bytes as it takes in others, or when it needs the room.
+/// Immutable bytes, in memory or spilled to disk. Dropping a reference never blocks.
 class Blob {
  public:
   virtual ~Blob() = default;
@@ -38,6 +37,10 @@ class Shelf {
  public:
   Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes);
 
+  /// Room for a copy on its way to or from a shelf, holding anything. It is reused once its last
+  /// holder lets go, as far as the budget allows. May block.
+  std::shared_ptr<Bytes> blank(std::size_t size);
+
   /// May block. `hash` is hash_bytes() of the bytes. Throws Error if they fit neither in the budget
   /// nor on the disk.
   std::shared_ptr<const Blob> put(SharedBytes bytes, std::uint64_t hash);
@@ -46,13 +49,11 @@ class Shelf {
   /// Error if the disk will not take what has to go.
   void reserve(std::uint64_t live_bytes);
 
-  /// Frees the memory of all blobs that have gone. May block.
-  void free_spares();
-
   /// Frees the disk space of blobs that have gone. May block. put() does this too.
   void sweep();
 
   std::uint64_t bytes_in_memory() const;
+  std::uint64_t bytes_spare() const;
   std::uint64_t bytes_on_disk() const;
 
  private:

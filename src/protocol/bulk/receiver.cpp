@@ -23,6 +23,26 @@ constexpr Seconds kHurriedDelay = 0.05;
 
 constexpr std::uint64_t kChunkWithoutWindow = 1 << 20;
 
+/// Off the protocol's thread, as the memory may have to be faulted in. The chunks must add up to
+/// what was offered. Throws Error if they do not match its checksums.
+Cargo assemble(const wire::Offer& offer, const std::vector<Bytes>& chunks, store::Shelf& shelf) {
+  Cargo cargo{offer.step()};
+  auto next = chunks.begin();
+  std::string_view left;
+  for (const auto& listed : offer.pieces()) {
+    const auto bytes = listed.omitted() ? nullptr : shelf.blank(listed.size());
+    for (std::size_t filled = 0; bytes && filled < bytes->size();) {
+      if (left.empty()) left = *next++;
+      const auto copied = left.copy(bytes->data() + filled, bytes->size() - filled);
+      left.remove_prefix(copied);
+      filled += copied;
+    }
+    if (bytes && hash_bytes(*bytes) != listed.hash()) throw Error("a bad checksum");
+    cargo.pieces.push_back({listed.version(), listed.hash(), bytes});
+  }
+  return cargo;
+}
+
 }  // namespace
 
 void Receiver::add(Errand errand) {
@@ -162,7 +182,6 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
   if (offer.missing()) return void(retry(found));
   auto& transfer = found->second;
   transfer.offer = offer;
-  transfer.pieces.resize(offer.pieces().size());
   for (const auto& piece : offer.pieces()) transfer.ungranted += piece.size();
   if (transfer.ungranted == 0) verify(found);
 }
@@ -184,7 +203,7 @@ void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   }
 }
 
-void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
+void Receiver::receive(NodeId from, wire::Chunk chunk) {
   const auto found = transfers_.find(chunk.transfer());
   if (found == transfers_.end() || found->second.queued.source() != from) return;
   auto& transfer = found->second;
@@ -198,15 +217,7 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
                               target_delay(transfer));
   measure(bytes, granted_at);
 
-  for (std::string_view data = chunk.data(); !data.empty();) {
-    auto& piece = transfer.pieces[transfer.piece];
-    const auto size = transfer.offer->pieces(static_cast<int>(transfer.piece)).size();
-    const auto taken = std::min(size - piece.size(), data.size());
-    piece.reserve(size);
-    piece.append(data.substr(0, taken));
-    data.remove_prefix(taken);
-    if (piece.size() == size) ++transfer.piece;
-  }
+  transfer.chunks.push_back(std::move(*chunk.mutable_data()));
   if (transfer.ungranted == 0 && transfer.granted.empty()) verify(found);
 }
 
@@ -214,18 +225,8 @@ void Receiver::verify(Transfers::iterator transfer) {
   auto& [id, arrived] = *transfer;
   arrived.verifying = true;
   may_start_ = true;
-  Cargo cargo{arrived.offer->step()};
-  for (const auto& listed : arrived.offer->pieces()) {
-    auto& bytes = arrived.pieces[cargo.pieces.size()];
-    cargo.pieces.push_back(
-        {listed.version(), listed.hash(), listed.omitted() ? nullptr : share(std::move(bytes))});
-  }
-  auto check = [cargo = std::move(cargo)]() mutable {
-    for (const auto& piece : cargo.pieces) {
-      if (piece.bytes && hash_bytes(*piece.bytes) != piece.hash) throw Error("a bad checksum");
-    }
-    return std::move(cargo);
-  };
+  auto check = [offer = *arrived.offer, chunks = std::move(arrived.chunks),
+                shelf = context_.config().shelf] { return assemble(offer, chunks, *shelf); };
   const TileId tile = arrived.queued.errand.pull.tile();
   tasks_.run(Pool::kCopy, "verify", tile, std::move(check), [this, tile, id = id](auto checked) {
     const auto found = transfers_.find(id);

@@ -37,7 +37,7 @@ class Receiver {
   void cancel_if(const std::function<bool(const wire::Pull&)>& unwanted);
 
   void receive(NodeId from, const wire::Offer& offer);
-  void receive(NodeId from, const wire::Chunk& chunk);
+  void receive(NodeId from, wire::Chunk chunk);
   void view_changed();
   void advance();
 
@@ -62,8 +62,7 @@ class Receiver {
   struct Transfer {
     Queued queued;
     std::optional<wire::Offer> offer;
-    std::vector<Bytes> pieces;
-    std::size_t piece = 0;
+    std::vector<Bytes> chunks;
     std::uint64_t ungranted = 0;
     std::deque<Granted> granted;
     bool verifying = false;

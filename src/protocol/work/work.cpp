@@ -226,7 +226,7 @@ void Work::receive(const wire::Peer& from, wire::Message message) {
     case Kind::kOffer:
       return receiver_.receive(from.id, message.offer());
     case Kind::kChunk:
-      return receiver_.receive(from.id, message.chunk());
+      return receiver_.receive(from.id, std::move(*message.mutable_chunk()));
     case Kind::kKept:
       return saves_.receive(message.kept());
     default:

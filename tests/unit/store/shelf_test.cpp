@@ -44,23 +44,44 @@ TEST(Shelf, SpillsTheOldestAndLetsGoOfItsMemory) {
   EXPECT_THAT(disk->list("spill"), ElementsAre());
 }
 
-TEST(Shelf, FreesWhatWasDroppedAsOthersComeAndBeforeItSpills) {
-  Shelf shelf(std::make_shared<FakeDisk>(), 1000);
+constexpr std::uint64_t kBlock = 8 << 10;
+
+std::vector<std::shared_ptr<const Blob>> put_blanks(Shelf& shelf, int count) {
   std::vector<std::shared_ptr<const Blob>> blobs;
-  std::vector<std::weak_ptr<const Bytes>> memory;
-  for (int i = 0; i < 8; ++i) memory.emplace_back(blobs.emplace_back(put(shelf, 'a'))->fetch());
-  const auto freed = [&] {
-    return std::ranges::count_if(memory, [](auto& m) { return m.expired(); });
-  };
-  blobs.clear();
-  EXPECT_EQ(freed(), 0);
-  for (int i = 0; i < 3; ++i) blobs.push_back(put(shelf, 'b'));
-  EXPECT_EQ(freed(), 4);
-  shelf.reserve(600);
-  EXPECT_EQ(freed(), 7);
+  for (int i = 0; i < count; ++i) {
+    const auto bytes = shelf.blank(kBlock);
+    blobs.push_back(shelf.put(bytes, hash_bytes(*bytes)));
+  }
+  return blobs;
+}
+
+TEST(Shelf, ReusesMemoryOnlyOnceItsLastHolderLetsGo) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 10 * kBlock);
+  auto being_sent = put_blanks(shelf, 1).front()->fetch();
+  const void* const memory = being_sent->data();
+  EXPECT_EQ(shelf.bytes_spare(), 0);
+  being_sent.reset();
+  EXPECT_EQ(shelf.bytes_spare(), kBlock);
+  EXPECT_EQ(shelf.blank(kBlock)->data(), memory);
+}
+
+TEST(Shelf, FreesSparesForOtherSizesAndBeforeItSpills) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 12 * kBlock);
+  const auto kept = put_blanks(shelf, 4);
+  put_blanks(shelf, 8);
+  EXPECT_EQ(shelf.bytes_spare(), 8 * kBlock);
+  const auto larger = shelf.blank(2 * kBlock);
+  EXPECT_EQ(shelf.bytes_spare(), 6 * kBlock);
+  shelf.reserve(7 * kBlock);
+  EXPECT_EQ(shelf.bytes_spare(), kBlock);
   EXPECT_EQ(shelf.bytes_on_disk(), 0);
-  shelf.free_spares();
-  EXPECT_EQ(freed(), 8);
+}
+
+TEST(Shelf, KeepsFewSparesWhenItHoldsLittle) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 100 * kBlock);
+  put_blanks(shelf, 20);
+  const auto kept = put_blanks(shelf, 1);
+  EXPECT_EQ(shelf.bytes_spare(), 2 * kBlock);
 }
 
 TEST(Shelf, MakesRoomForLiveTiles) {

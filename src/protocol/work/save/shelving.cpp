@@ -19,7 +19,8 @@ store::Copy shelve(TileId id, const grid::Tile& tile, std::uint32_t field_count,
     if (has_version(earlier, field, tile.version(field))) {
       copy.fields.push_back(earlier.fields[field]);
     } else {
-      const auto bytes = share(tile.pack(field));
+      const auto bytes = shelf.blank(tile.packed_size(field));
+      tile.pack_into(field, bytes->data());
       copy.fields.push_back({tile.version(field), shelf.put(bytes, hash_bytes(*bytes))});
     }
   }
