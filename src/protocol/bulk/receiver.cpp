@@ -101,8 +101,14 @@ void Receiver::start_pulls() {
   for (auto& [purpose, queue] : queued_) {
     const bool rationed = is_rationed(context_.settings(), purpose);
     if (purpose == wire::GROW && waves_held_) continue;
+    // The queue is long and its sources are few, so each is found to be full only once.
+    std::vector<NodeId> full;
     for (auto next = queue.begin(); next != queue.end();) {
       if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return;
+      if (std::ranges::find(full, next->source()) != full.end()) {
+        ++next;
+        continue;
+      }
       // Those that free their sources come last, but for any that are being tried again.
       const bool must_wait = rationed && next->errand.frees_source && !has_room_to_free_sources();
       if (must_wait && next->attempts == 0) return;
@@ -112,8 +118,10 @@ void Receiver::start_pulls() {
       if (!context_.due(next->not_before)) {
         next_start_ = std::min(next_start_, next->not_before);
         ++next;
-      } else if (must_wait || !has_room_at(next->source(), purpose)) {
+      } else if (must_wait) {
         ++next;
+      } else if (!has_room_at(next->source(), purpose)) {
+        full.push_back(next++->source());
       } else {
         const auto id = context_.unique_number();
         wire::Message message;
