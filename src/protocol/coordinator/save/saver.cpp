@@ -1,6 +1,7 @@
 #include "protocol/coordinator/save/saver.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace bellows::protocol {
@@ -79,6 +80,7 @@ void Saver::keep(wire::SaveLevel level) {
   auto save = office_.order().save();
   save.set_level(level);
   if (level >= wire::SAVE_SAFE) report_saved(save);
+  last_took_ = office_.context.now() - ordered_at_;
   keeping_ = true;
   const auto replace_kept = [this, save] {
     keeping_ = false;
@@ -171,7 +173,17 @@ bool Saver::is_due() const {
                           (!office_.has_switched() || office_.layout_handing_over != 0);
   if (hands_over && since < kLongestWait) return false;
   if (settings.has_save_every()) return since >= settings.save_every();
-  return since >= 4 && office_.context.now() >= ordered_at_ + 0.5;
+  return since >= usual_interval() && office_.context.now() >= ordered_at_ + 0.5;
+}
+
+/// Saves cost processor time, so they come as seldom as keeps the saved superstep within eight of
+/// the current one, should the next take a quarter longer than the last.
+Step Saver::usual_interval() const {
+  constexpr double kLongestTrail = 8;
+  const Seconds step_s = office_.order().step_s();
+  const double steps_taken = step_s > 0 ? std::floor(1.25 * last_took_ / step_s) : kNever;
+  // A save is ordered as its own superstep begins, and that one adds nothing to the trail.
+  return static_cast<Step>(std::clamp(kLongestTrail + 1 - steps_taken, 4.0, kLongestTrail - 1));
 }
 
 void Saver::review() {

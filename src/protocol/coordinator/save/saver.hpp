@@ -46,6 +46,7 @@ class Saver {
   bool has_leavers(std::uint64_t layout) const;
   std::optional<std::uint64_t> layout_to_drain_into() const;
   bool is_due() const;
+  Step usual_interval() const;
   void order(std::uint64_t layout, bool replicate);
 
   Office& office_;
@@ -54,6 +55,7 @@ class Saver {
   std::uint64_t one_copy_will_do_ = 0;
   std::optional<Step> exposed_after_;
   Seconds ordered_at_ = -kNever;
+  Seconds last_took_ = kNever;  ///< From its order until the last save could be kept.
   Seconds retry_at_ = 0;
   std::optional<std::uint64_t> final_digest_;
 };
