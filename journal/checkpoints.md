@@ -44,6 +44,19 @@ unless we compacted. Small blobs come with small states and slow links: the scal
 
 With a budget of 32 MiB the process peaked at 47 to 56 MiB. Reading the history, the same program needs 14.
 
+## A copy that nothing reads
+
+A keeper never reads what it keeps, and a field that never changes is shared from save to save. So a spoiled
+file could lie there for days, and one loss would then cost a checkpoint. A test that empties one node's
+spill files and waits gets no warning at all without the scrubber.
+
+The scrubber checks only fields older than its last round, since the others are about to be replaced. It
+rests 100 times as long as each tile took, and 20 s between rounds.
+
+We considered fetching just the bad field and mending it in place. That needs a pull that outlives a save,
+and a way to give up when the other copy is bad too. A disk that has spoiled one file has probably spoiled
+more. So the node distrusts all its copies, and the coordinator saves again at once.
+
 ## Export
 
 Datasets are chunked by the size of the largest tile. Uneven tiles then straddle chunks. With HDF5's

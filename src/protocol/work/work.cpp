@@ -27,6 +27,7 @@ Work::Work(Context& context, Copies& copies)
       arrivals_(context, replicas_, receiver_,
                 [this](const Replica& replica) { saves_.pin_if_wanted(replica); }),
       saves_(context, copies, replicas_, receiver_),
+      scrubber_(context, copies),
       sender_(context, feeds_, saves_),
       share_(context),
       tasks_(context.world()) {}
@@ -38,6 +39,7 @@ std::optional<wire::Tally> Work::advance() {
   shadows_.advance();
   arrivals_.advance();
   saves_.advance();
+  scrubber_.advance();
   sender_.advance();
   receiver_.advance();
   replicas_.advance();

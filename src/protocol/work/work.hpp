@@ -13,6 +13,7 @@
 #include "protocol/work/move/shadows.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/saves.hpp"
+#include "protocol/work/save/scrubber.hpp"
 #include "protocol/work/tiles/inbox.hpp"
 #include "protocol/work/tiles/outbox.hpp"
 #include "protocol/work/tiles/replicas.hpp"
@@ -68,6 +69,7 @@ class Work : private Replicas::Rules {
   Shadows shadows_;
   Arrivals arrivals_;
   Saves saves_;
+  Scrubber scrubber_;
   Sender sender_;
   Share share_;
   Tasks tasks_;

@@ -75,5 +75,17 @@ TEST_F(CopiesTest, BuildsOnNoDistrustedCopyButKeepsItForARecovery) {
   EXPECT_EQ(copies_.newest(1).step, 8);
 }
 
+TEST_F(CopiesTest, DamageTaintsASaveWhoseCopiesAreStillOnTheirWay) {
+  add(4, 1);
+  copies_.keep_only(4, 8);
+  copies_.distrust("a bad file");
+  add(8, 1);
+  copies_.keep_only(8, 12);
+  EXPECT_THAT(copies_.newest(1).fields, IsEmpty());
+  EXPECT_EQ(copies_.damage(8), "a bad file");
+  add(12, 1);
+  EXPECT_EQ(copies_.damage(12), "");
+}
+
 }  // namespace
 }  // namespace bellows::protocol

@@ -25,9 +25,20 @@ void Saver::repair(const wire::Cursor& cursor) {
   *office_.edit_order().mutable_save() = *office_.edit_order().mutable_kept() = save;
 }
 
+/// The next save mends it, since the node builds on none of its copies any more.
+void Saver::note_flaw(const wire::Flaw& flaw) {
+  if (flaw.save() != office_.order().kept().id() || flaw.save() == flaw_.save()) return;
+  if (flaw.what() != flaw_.what()) {
+    office_.chronicle.warn("saving again, because of a bad copy on " + flaw.what());
+  }
+  flaw_ = flaw;
+  office_.needs_review = true;
+}
+
 // ---- The save under way.
 
 void Saver::follow() {
+  if (office_.total != nullptr && office_.total->has_flaw()) note_flaw(office_.total->flaw());
   const auto& order = office_.order();
   if (!order.has_save() || keeping_) return;
   const auto& save = order.save();
@@ -165,6 +176,7 @@ bool Saver::is_due() const {
   const auto& kept = order.kept();
   if (!order.has_kept() || kept.level() < wire::SAVE_WHOLE || has_leavers(kept.layout()))
     return true;
+  if (flaw_.save() == kept.id()) return true;
   const auto& settings = office_.context.settings();
   const Step since = order.cursor().step() + 1 - kept.step();
   // Supersteps wait for the tiles that are handed over, so a save stands aside for a while.

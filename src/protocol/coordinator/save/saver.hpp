@@ -36,6 +36,7 @@ class Saver {
   bool is_kept(const wire::SaveOrder& save) const {
     return save.id() == office_.order().kept().id();
   }
+  void note_flaw(const wire::Flaw& flaw);
   bool is_for_aborted_plan(const wire::SaveOrder& save) const;
   void progressed(const wire::SaveTally& tally);
   void keep(wire::SaveLevel level);
@@ -54,6 +55,7 @@ class Saver {
   bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
   std::uint64_t one_copy_will_do_ = 0;
   std::optional<Step> exposed_after_;
+  wire::Flaw flaw_;
   Seconds ordered_at_ = -kNever;
   Seconds last_took_ = kNever;  ///< From its order until the last save could be kept.
   Seconds retry_at_ = 0;

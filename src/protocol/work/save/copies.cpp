@@ -20,6 +20,13 @@ const store::Copy* Copies::find(Step step, TileId tile) const {
   return copy == save->second.tiles.end() ? nullptr : &copy->second;
 }
 
+const store::Copy* Copies::find_from(Step step, TileId tile) const {
+  const auto save = saves_.find(step);
+  if (save == saves_.end()) return nullptr;
+  const auto copy = save->second.tiles.lower_bound(tile);
+  return copy == save->second.tiles.end() ? nullptr : &copy->second;
+}
+
 store::Copy Copies::newest(TileId tile) const {
   for (auto save = saves_.rbegin(); save != saves_.rend(); ++save) {
     const auto* copy = find(save->first, tile);
@@ -28,12 +35,23 @@ store::Copy Copies::newest(TileId tile) const {
   return {};
 }
 
-void Copies::distrust() {
-  for (auto& [step, save] : saves_) save.is_trusted = false;
+void Copies::distrust(const std::string& damage) {
+  // Though it holds nothing yet, its copies may be on their way with blobs of the others.
+  if (under_way_) saves_.try_emplace(*under_way_);
+  for (auto& [step, save] : saves_) {
+    save.is_trusted = false;
+    if (save.damage.empty()) save.damage = damage;
+  }
+}
+
+std::string Copies::damage(Step step) const {
+  const auto save = saves_.find(step);
+  return save == saves_.end() ? "" : save->second.damage;
 }
 
 void Copies::keep_only(std::optional<Step> kept, std::optional<Step> under_way) {
   kept_ = kept;
+  under_way_ = under_way;
   std::erase_if(saves_,
                 [&](const auto& entry) { return entry.first != kept && entry.first != under_way; });
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 
 #include "store/shelf.hpp"
 #include "wire/message.pb.h"
@@ -14,12 +15,16 @@ class Copies {
   void add(store::Copy copy);
   void remove(Step step, TileId tile);
   const store::Copy* find(Step step, TileId tile) const;
+  /// The first that is held of this tile and those after it.
+  const store::Copy* find_from(Step step, TileId tile) const;
 
   /// The newest copy of a tile, whose unchanged fields the next can share; empty if there is none.
   store::Copy newest(TileId tile) const;
 
-  /// Some blob is damaged, so the next copies are to share nothing with these.
-  void distrust();
+  /// Some blob may be damaged, so the next copies are to share nothing with these. `damage` says
+  /// what is wrong, if that is known for certain.
+  void distrust(const std::string& damage = "");
+  std::string damage(Step step) const;
 
   void set_cursor(const wire::Cursor& cursor) { saves_[cursor.step()].cursor = cursor; }
   bool has_cursor(Step step) const { return saves_.contains(step) && saves_.at(step).cursor; }
@@ -34,10 +39,12 @@ class Copies {
     std::optional<wire::Cursor> cursor;
     std::map<TileId, store::Copy> tiles;
     bool is_trusted = true;
+    std::string damage;
   };
 
   std::map<Step, Save> saves_;
   std::optional<Step> kept_;
+  std::optional<Step> under_way_;
 };
 
 }  // namespace bellows::protocol

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "base/hash.hpp"
+#include "protocol/work/save/shelving.hpp"
 #include "store/checkpoints.hpp"
 
 namespace bellows::protocol {
@@ -18,10 +18,7 @@ Make from_memory(const Context& context, const Copies& copies, TileId tile) {
     if (copy.fields.empty()) throw Error("the saved copy of tile {} is gone", tile);
     std::vector<grid::PackedField> fields;
     for (const auto& [version, blob] : copy.fields) {
-      fields.push_back({version, blob->fetch()});
-      if (hash_bytes(*fields.back().bytes) != blob->hash()) {
-        throw Error("the saved copy of tile {} is damaged", tile);
-      }
+      fields.push_back({version, fetch_checked(tile, *blob)});
     }
     return engine->unpack(tile, step, fields, {});
   };

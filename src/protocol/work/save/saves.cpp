@@ -207,7 +207,7 @@ void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
   tasks_.run(Pool::kCopy, "fetch", pull.tile(), work, [this, pull, loaded](Result<Cargo> cargo) {
     if (!cargo.value) {
       copies_.remove(pull.step(), pull.tile());
-      copies_.distrust();
+      copies_.distrust(cargo.error);
       if (duty_) duty_->error = cargo.error;
     }
     loaded(std::move(cargo.value));
@@ -273,6 +273,12 @@ void Saves::fill(wire::Tally& tally) const {
     if (!duty_->error.empty()) {
       save.set_error(fmt::format("node {}: {}", context_.config().info.name(), duty_->error));
     }
+  }
+  const auto& kept = context_.order().kept();
+  if (const auto damage = copies_.damage(kept.step()); kept.id() != 0 && !damage.empty()) {
+    tally.mutable_flaw()->set_save(kept.id());
+    tally.mutable_flaw()->set_what(
+        fmt::format("node {}: {}", context_.config().info.name(), damage));
   }
   const auto& name = context_.order().checkpoint();
   if (name.empty() || is_writing_checkpoint()) return;

@@ -41,6 +41,12 @@ store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, st
   return copy;
 }
 
+SharedBytes fetch_checked(TileId tile, const store::Blob& blob) {
+  auto bytes = blob.fetch();
+  if (hash_bytes(*bytes) != blob.hash()) throw Error("the saved copy of tile {} is damaged", tile);
+  return bytes;
+}
+
 Cargo fetch(const store::Copy& copy, const wire::Pull& pull) {
   Cargo cargo{copy.step};
   for (const auto& [version, blob] : copy.fields) {

@@ -15,6 +15,9 @@ store::Copy shelve(TileId id, const grid::Tile& tile, std::uint32_t field_count,
                    const store::Copy& earlier, store::Shelf& shelf);
 store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, store::Shelf& shelf);
 
+/// Checks the bytes even if they never left memory.
+SharedBytes fetch_checked(TileId tile, const store::Blob& blob);
+
 /// Leaves out the fields that the pull says it has.
 Cargo fetch(const store::Copy& copy, const wire::Pull& pull);
 

@@ -1,0 +1,39 @@
+#include "protocol/work/save/scrubber.hpp"
+
+#include <utility>
+
+#include "protocol/work/save/shelving.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr Seconds kBetweenRounds = 20;
+constexpr double kShareOfTime = 0.01;  // Of one thread, and of the scratch disk.
+
+}  // namespace
+
+void Scrubber::advance() {
+  if (!context_.is_stepping() || !context_.order().has_kept() || !context_.due(next_check_)) return;
+  const Step kept = context_.order().kept().step();
+  const auto* copy = up_to_version_ ? copies_.find_from(kept, next_tile_) : nullptr;
+  if (copy != nullptr && copies_.damage(kept).empty()) return check(*copy);
+  up_to_version_ = kept;
+  next_tile_ = 0;
+  next_check_ = context_.after(kBetweenRounds);
+}
+
+void Scrubber::check(const store::Copy& copy) {
+  next_tile_ = copy.tile + 1;
+  next_check_ = kNever;
+  auto old = copy;
+  std::erase_if(old.fields, [&](const auto& field) { return field.version > *up_to_version_; });
+  const auto work = [old = std::move(old)] {
+    for (const auto& field : old.fields) fetch_checked(old.tile, *field.blob);
+  };
+  tasks_.run(Pool::kCopy, "scrub", copy.tile, work, [this](auto checked) {
+    next_check_ = context_.after(checked.took / kShareOfTime);
+    if (!checked.value) copies_.distrust(checked.error);
+  });
+}
+
+}  // namespace bellows::protocol
