@@ -142,7 +142,7 @@ void Checkpoints::write_part(const std::string& name, NodeId writer, std::span<c
   write_part_file(*job_, file_of(name, part_name(writer)), copies, is_wanted);
 }
 
-void Checkpoints::publish(const wire::Manifest& manifest) const {
+std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest) const {
   const std::string& name = manifest.name();
   const std::string path = file_of(name, kManifest);
   if (job_->size(path)) {
@@ -159,22 +159,23 @@ void Checkpoints::publish(const wire::Manifest& manifest) const {
     throw Error("{}", *gap);
   }
   try {
-    prune(name);
+    return prune(name);
   } catch (const Error&) {
     // The checkpoint stands, and the next one prunes what this one could not.
-    return;
+    return {};
   }
 }
 
 /// A deposed coordinator that finds a successor's checkpoint deletes nothing: its own may be going
 /// away as a leftover at this moment.
-void Checkpoints::prune(const std::string& published) const {
+std::vector<Step> Checkpoints::prune(const std::string& published) const {
   const auto attempts = list_attempts(*job_);
   const auto own = std::ranges::find(attempts, published, &Attempt::name);
   const auto is_successors = [&](const Attempt& other) {
     return other.begun > own->begun && is_published(*job_, other.name);
   };
-  if (own == attempts.end() || std::ranges::any_of(attempts, is_successors)) return;
+  if (own == attempts.end() || std::ranges::any_of(attempts, is_successors)) return {};
+  std::vector<Step> others;
   int kept = 0;
   for (const auto& [step, begun, name] : attempts) {
     if (name == published) {
@@ -186,10 +187,12 @@ void Checkpoints::prune(const std::string& published) const {
     } else if (kept < kKept && is_whole(*job_, name)) {
       sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before it could.
       ++kept;
+      others.push_back(step);
     } else {
       erase(*job_, name);
     }
   }
+  return others;
 }
 
 void Checkpoints::abandon(const std::string& name) const {

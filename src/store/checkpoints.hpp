@@ -44,7 +44,8 @@ class Checkpoints {
 
   /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
   /// deletes all but it and the two newest, and what abandoned attempts before it left behind.
-  void publish(const wire::Manifest& manifest) const;
+  /// Gives the steps of the others that are kept, newest first.
+  std::vector<Step> publish(const wire::Manifest& manifest) const;
 
   /// Deletes an attempt that was never published. One that was is left alone.
   void abandon(const std::string& name) const;
@@ -57,7 +58,7 @@ class Checkpoints {
   std::unique_ptr<CheckpointReader> open(const std::string& name) const;
 
  private:
-  void prune(const std::string& published) const;
+  std::vector<Step> prune(const std::string& published) const;
 
   std::shared_ptr<Disk> job_;
 };

@@ -68,6 +68,15 @@ void Scribe::reconcile(const store::Summary& history) {
       long_gone.push_back(info.id());
   }
   for (const NodeId node : long_gone) remove_member(record, node, wire::Departure::LOST);
+  auto forgotten = chronicle_.loose_ends().nodes;
+  for (const auto& member : record.members()) {
+    if (member.joined_at() > 0) forgotten.erase(member.info().name());
+  }
+  for (const auto& name : forgotten) {
+    auto event = chronicle_.event("lost");
+    event.set_node(name);
+    announce(std::move(event));
+  }
   for (const auto resize : chronicle_.loose_ends().resizes) {
     auto event = chronicle_.event("resize_abort");
     event.set_resize(resize);
@@ -141,6 +150,9 @@ void Scribe::answered(std::optional<LedgerEntry> entry) {
     deposed_ = true;
   } else if (!is_knock(entry->stamp)) {
     chronicle_.warn("the ledger has gone back to an older state; writing the current one over it");
+    // It has also forgotten any successor of ours. A sync finds that one in the history.
+    busy_ = true;
+    chronicle_.after_writing(true, [this] { busy_ = false; });
   }
 }
 

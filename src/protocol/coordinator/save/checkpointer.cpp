@@ -92,22 +92,32 @@ void Checkpointer::advance() {
 
 void Checkpointer::publish() {
   const auto work = [disk = office_.context.config().job_disk, manifest = attempt_->manifest] {
-    store::Checkpoints(disk).publish(manifest);
+    return store::Checkpoints(disk).publish(manifest);
   };
   tasks_.run(Pool::kCheckpoint, "publish checkpoint", {}, work,
-             [this](auto published) { finish(published.error); });
+             [this](auto published) { finish(published); });
 }
 
-void Checkpointer::finish(const std::string& error) {
-  attempt_->publishing = false;
-  if (!error.empty()) return fail(error);
-  office_.needs_review = true;
-  const auto attempt = *std::exchange(attempt_, std::nullopt);
-  const Step step = attempt.manifest.cursor().step();
+void Checkpointer::report(Step step) {
   auto event = office_.chronicle.event("checkpoint");
   event.set_step(step);
   office_.chronicle.log(std::move(event));
   office_.edit_order().set_checkpoint_step(step);
+  reported_ = step;
+}
+
+void Checkpointer::finish(const Result<std::vector<Step>>& others_kept) {
+  attempt_->publishing = false;
+  if (!others_kept.value) return fail(others_kept.error);
+  office_.needs_review = true;
+  const auto attempt = *std::exchange(attempt_, std::nullopt);
+  const Step step = attempt.manifest.cursor().step();
+  const Step last_reported = reported_.value_or(office_.chronicle.inherited().checkpoint);
+  // One whose coordinator did not live to report it has now displaced one that was reported.
+  for (const Step other : *others_kept.value) {
+    if (other > last_reported && other < step) report(other);
+  }
+  report(step);
   schedule_next();
   office_.chronicle.after_writing(false, [step, waiting = attempt.waiting] {
     for (const auto& done : waiting) done(step, "");

@@ -41,13 +41,15 @@ class Checkpointer {
   };
 
   void publish();
-  void finish(const std::string& error);
+  void report(Step step);
+  void finish(const Result<std::vector<Step>>& others_kept);
   void schedule_next();
 
   Office& office_;
   Tasks tasks_;
   std::vector<Done> waiting_;
   std::optional<Attempt> attempt_;
+  std::optional<Step> reported_;  ///< The last, in this term.
 };
 
 }  // namespace bellows::protocol
