@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <csignal>
-#include <set>
 
 #include "base/check.hpp"
 #include "cli/text.hpp"
 #include "net/address.hpp"
 #include "node/describe.hpp"
 #include "node/machine.hpp"
-#include "store/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -22,16 +20,6 @@ constexpr std::size_t kMaxNameLength = 128;
 
 std::string log_file(const std::string& name) {
   return fmt::format("{}/{}.log", kLogFolder, name);
-}
-
-std::set<std::string> names_in_history(const Job& job) {
-  std::set<std::string> names;
-  store::HistoryReader(*job.disk).read_new([&names](std::string_view line) {
-    // Nearly all lines are about supersteps, and not worth parsing.
-    if (line.find("joined") == std::string_view::npos) return;
-    if (const auto event = store::parse_event(line)) names.insert(event->node());
-  });
-  return names;
 }
 
 void make_absolute(std::string& path) {
@@ -46,13 +34,22 @@ fs::path log_path(const Job& job, const std::string& name) {
 
 // A name belongs to whoever creates its log.
 std::vector<std::string> reserve_names(const Job& job, std::uint32_t count) {
-  const std::set<std::string> used = names_in_history(job);
   std::vector<std::string> names;
   for (std::uint64_t number = 1; names.size() < count; ++number) {
     std::string name = fmt::format("n{}", number);
-    if (!used.contains(name) && job.disk->create(log_file(name))) names.push_back(std::move(name));
+    if (job.disk->create(log_file(name))) names.push_back(std::move(name));
   }
   return names;
+}
+
+void claim_name(const Job& job, const std::string& name) try {
+  if (!name.starts_with('n') || name.find_first_not_of("0123456789", 1) != name.npos) return;
+  if (const auto log = job.disk->create(log_file(name))) {
+    log->append("this node was started by `bellows node`, and logs to its standard error\n");
+  }
+} catch (const Error& error) {
+  // A full disk is no reason to turn a node away.
+  fmt::print(stderr, "bellows: warning: {}\n", error.what());
 }
 
 void share_machine(node::Options& node, std::uint32_t nodes) {

@@ -21,6 +21,9 @@ std::filesystem::path log_path(const Job& job, const std::string& name);
 /// now be given.
 std::vector<std::string> reserve_names(const Job& job, std::uint32_t count);
 
+/// Keeps reserve_names() from giving out a name that the user has chosen for a node.
+void claim_name(const Job& job, const std::string& name);
+
 /// Where threads and memory are not given, divides this machine's between so many nodes.
 void share_machine(node::Options& node, std::uint32_t nodes);
 

@@ -26,7 +26,7 @@ class Supervisor {
  public:
   explicit Supervisor(const Job& job)
       : job_(job), coordinator_(job), history_(*job.disk), crew_(job) {
-    history_.read_new([](std::string_view) {});
+    history_.skip_to_end();
   }
 
   /// Starts the private ledger, unless it is served already.

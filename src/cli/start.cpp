@@ -80,6 +80,7 @@ void become_node(const Job& job, node::Options node) {
   const auto last = job.final_status();
   if (last && last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
   node.may_resume = last.has_value();
+  claim_name(job, node.name);
   become(node_launch(job, std::move(node)));
 }
 

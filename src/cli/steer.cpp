@@ -115,7 +115,7 @@ void release_nodes(const Job& job, const ReleaseOptions& options) {
 
   // Earlier nodes may have had the same names.
   store::HistoryReader history(*job.disk);
-  if (options.wait) history.read_new([](std::string_view) {});
+  if (options.wait) history.skip_to_end();
 
   const Seconds began = steady_seconds();
   Coordinator coordinator(job);

@@ -89,6 +89,13 @@ void HistoryReader::read_new(const LineHandler& handle) {
   }
 }
 
+void HistoryReader::skip_to_end() {
+  const auto tip = find_tip(*job_, list_segments(*job_));
+  if (!tip) return;
+  segment_ = tip->span.path;
+  offset_ = tip->span.length;
+}
+
 Summary summarise(Disk& job) {
   const auto tip = find_tip(job, list_segments(job));
   return tip ? tip->summary : Summary{};

@@ -30,6 +30,9 @@ class HistoryReader {
   /// Gives the events that no earlier call gave. Call it again and again to follow a job.
   void read_new(const LineHandler& handle);
 
+  /// Passes over all that read_new() would give now. It reads only the history's end.
+  void skip_to_end();
+
  private:
   Disk* job_;
   std::string segment_;  ///< Everything before `offset_` in this segment has been given.

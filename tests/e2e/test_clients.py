@@ -27,6 +27,13 @@ def test_status_answers_without_a_coordinator_and_a_release_finds_the_next(job, 
     assert_exact(job)
 
 
+def test_add_does_not_give_out_the_name_of_a_node_that_has_left(job):
+    job.start(["n1", "n2"], GAUNTLET.command(pace=0.1))
+    job.wait_steady(2)
+    job.release("n1")
+    assert job.add(1) == ["n3"]
+
+
 @pytest.mark.sanitize
 def test_status_layout_and_checkpoint_need_no_ledger(job):
     ledger = job.start(["a", "b"], GAUNTLET.command(pace=0.1))

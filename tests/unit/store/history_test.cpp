@@ -62,6 +62,8 @@ class Follower {
     return steps_;
   }
 
+  void skip() { reader_.skip_to_end(); }
+
  private:
   DiskPtr disk_;
   HistoryReader reader_;
@@ -328,6 +330,21 @@ TEST(History, KeepsLayoutsWithTheirNames) {
   EXPECT_THAT(list_layouts(*disk), ElementsAre(9, 10));
   EXPECT_EQ(read_layout(*disk, 9).members(0).info().name(), "n0");
   EXPECT_THROW(read_layout(*disk, 8), Error);
+}
+
+TEST(History, AReaderThatSkipsToTheEndGetsOnlyWhatComesLater) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Follower early(disk);
+  early.skip();
+  take_over(disk, 1);
+  const auto writer = open(disk, 2);
+  writer->append(supersteps({2}), true);
+  Follower late(disk);
+  late.skip();
+  writer->append(supersteps({3}), true);
+  take_over(disk, 3);
+  EXPECT_THAT(early.read(), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(late.read(), ElementsAre(3, 4));
 }
 
 }  // namespace
