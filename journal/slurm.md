@@ -39,4 +39,18 @@ the digest was the reference's. A large job needs what `bellows estimate` says i
 - The story once released five nodes for an urgent job of three, which waited 43 s. We guessed at staggered releases,
   and then at nodes in the state COMPLETING; plain Slurm jobs reproduced neither. Repeating the real story did, and
   `DebugFlags=Backfill` showed backfill reserving n5 to n7 while n3 to n5 were preempted. It happened in 6 of 91
-  preemptions with backfill every 2 s, and in 0 of 57 with `sched/builtin`, which the private cluster now uses.
+  preemptions with backfill every 2 s. We first turned backfill off, which hid it: no site runs like that.
+
+## Making way
+
+The job that backfill started on the freed node was one of our own waiting extras. So an extra that has been
+preempted now cancels those that wait, before it gives up its machine, and the core asks again 8 s after the last
+has left. With backfill every 2 s, an urgent job for 3 of 8 nodes, and two extras waiting:
+
+| | Preemptions | Urgent job waited over 40 s | Longest wait |
+|---|---|---|---|
+| before | 80 | 2 | 42.8 s |
+| after | 200 | 0 | 3.0 s |
+
+The price is that the waiting extras lose their place in the queue. Holding them would leave them there for
+ever if the core died. Another user's waiting job can still take the node; only Slurm can mend that.

@@ -86,6 +86,18 @@ def test_waiting_extras_are_cancelled_when_the_job_ends(job, slurm):
     assert len(job.events.all("joined")) == 6
 
 
+def test_no_extra_waits_for_the_machines_that_are_preempted(job, slurm):
+    """Backfill gives it one now and then, so this looks for the chance and not for the theft."""
+    submit(job, extras=6)
+    job.wait_steady(6)
+    waiting = set(slurm.queue("--states=PD"))
+    urgent = slurm.sbatch("sleep 3600", "--partition=urgent", "--nodes=2")
+    wait_until(lambda: urgent in slurm.queue("--states=R"), "the urgent job")
+    assert len(waiting) == 2 and not waiting & set(slurm.queue())
+    wait_until(lambda: len(slurm.queue("--states=PD")) == 4, "extras to be asked for again")
+    assert len(job.events.all("released")) == 2
+
+
 def test_nodes_leave_before_their_time_limits(job, slurm, reference):
     submit(job)
     job.wait_steady(4)

@@ -34,7 +34,7 @@ class Core {
         submission_(read_submission(job)),
         history_(*job.disk),
         extras_(job, submission_) {
-    history_.read_new([](std::string_view) {});
+    history_.skip_to_end();
   }
 
   /// Gives the status that the job ended or was suspended with. Throws Error if it did neither.
@@ -175,6 +175,7 @@ void run_extra(const Job& job) {
     const std::optional<Step> before = std::exchange(step, store::summarise(*job.disk).last_step);
     if (step == before && is_orphan(job)) throw Error("the job's core is gone");
   }
+  make_way(job);
   if (srun.gave_up()) throw Error("the node failed; see {}", nodes_log(job).string());
 }
 

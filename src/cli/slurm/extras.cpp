@@ -11,8 +11,9 @@ namespace bellows::cli::slurm {
 namespace {
 
 constexpr Seconds kUsualGap = 60;
-constexpr Seconds kEagerGap = 3;
-constexpr Seconds kEagerFor = 10;  // A node's Slurm job ends a moment after the node has left.
+/// For a node's Slurm job to end after the node has left, and for the job that it made way for to
+/// start.
+constexpr Seconds kSettling = 8;
 constexpr Seconds kDismissGap = 1;
 
 std::vector<Request> list_extras(const Job& job) {
@@ -21,22 +22,36 @@ std::vector<Request> list_extras(const Job& job) {
   return requests;
 }
 
+bool is_under_preemption(const std::vector<Request>& extras) {
+  return std::ranges::any_of(extras, &Request::is_preempted);
+}
+
 void warn(const Error& error) {
   print_line(fmt::format("warning: {}", error.what()));
 }
 
 }  // namespace
 
+void make_way(const Job& job) try {
+  const std::vector<Request> extras = list_extras(job);
+  if (is_under_preemption(extras)) cancel_pending(extras);
+} catch (const Error& error) {
+  warn(error);
+}
+
 void Extras::node_left() {
-  eager_until_ = steady_seconds() + kEagerFor;
-  next_look_ = std::min(next_look_, steady_seconds() + kEagerGap);
+  next_look_ = steady_seconds() + kSettling;
 }
 
 void Extras::top_up_if_due() try {
-  const Seconds now = steady_seconds();
-  if (now < next_look_ || submission_.extras == 0) return;
-  next_look_ = now + (now < eager_until_ ? kEagerGap : kUsualGap);
-  const auto present = static_cast<std::uint32_t>(list_extras(job_).size());
+  if (steady_seconds() < next_look_ || submission_.extras == 0) return;
+  next_look_ = steady_seconds() + kUsualGap;
+  const std::vector<Request> extras = list_extras(job_);
+  if (is_under_preemption(extras)) {
+    next_look_ = steady_seconds() + kSettling;
+    return;
+  }
+  const auto present = static_cast<std::uint32_t>(extras.size());
   if (present >= submission_.extras) return;
   request_extras(job_, submission_, submission_.extras - present);
   print_line("asked Slurm for " + counted(submission_.extras - present, "extra node"));

@@ -6,8 +6,12 @@
 
 namespace bellows::cli::slurm {
 
-/// Keeps as many extras waiting or running as the submission wants. It asks Slurm often only just
-/// after a node has left, so extras that fail as they start are replaced once a minute at most.
+/// For an extra to call before it gives up its machine. While any is being preempted, none may be
+/// waiting: backfill would start it on the freed machine, and the urgent job would wait again.
+void make_way(const Job& job);
+
+/// Keeps as many extras waiting or running as the submission wants. It asks Slurm early only after
+/// a node has left, so extras that fail as they start are replaced once a minute at most.
 /// Slurm's failures are logged, and never end the job.
 class Extras {
  public:
@@ -27,7 +31,6 @@ class Extras {
   const Job& job_;
   const Submission& submission_;
   Seconds next_look_ = 0;
-  Seconds eager_until_ = 0;
 };
 
 }  // namespace bellows::cli::slurm

@@ -114,16 +114,20 @@ void cancel(Words command, const std::vector<Request>& requests) {
 
 std::vector<Request> list_requests(const Job& job) {
   std::vector<Request> requests;
-  for (const std::string& line : ask({"squeue", "--me", "--all", "--array", "--noheader",
-                                      "--states=PD,CF,R,S", "--format=%i %t %Z"})) {
+  for (const std::string& line :
+       ask({"squeue", "--me", "--all", "--array", "--noheader", "--states=PD,CF,R,S",
+            "--Format=JobArrayID: ,StateCompact: ,PreemptTime: ,WorkDir:"})) {
     std::istringstream fields(line);
     std::string id;
     std::string state;
+    std::string preempted_at;
     std::string directory;
-    std::getline(fields >> id >> state >> std::ws, directory);
+    std::getline(fields >> id >> state >> preempted_at >> std::ws, directory);
     if (directory != working_directory(job)) continue;
-    const bool in_array = id.find('_') != std::string::npos;
-    requests.push_back({.id = id, .is_core = !in_array, .is_pending = state == "PD"});
+    requests.push_back({.id = id,
+                        .is_core = id.find('_') == std::string::npos,
+                        .is_pending = state == "PD",
+                        .is_preempted = preempted_at != "N/A" && preempted_at != "None"});
   }
   return requests;
 }

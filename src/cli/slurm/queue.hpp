@@ -16,6 +16,7 @@ struct Request {
   std::string id;
   bool is_core = false;
   bool is_pending = false;
+  bool is_preempted = false;  ///< It still runs, in its grace time.
 };
 
 /// They are known by their working directory, so no list of ids can go stale, and the user is free

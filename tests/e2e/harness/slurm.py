@@ -36,9 +36,7 @@ ReturnToService=2
 SelectType=select/cons_tres
 SelectTypeParameters=CR_Core_Memory
 DefMemPerNode={memory}
-# Backfill may give a node that was just preempted to a waiting extra: see docs/slurm.md.
-SchedulerType=sched/builtin
-SchedulerParameters=sched_interval=2,batch_sched_delay=0
+SchedulerParameters=sched_interval=2,batch_sched_delay=0,bf_interval=2
 TopologyPlugin=topology/tree
 PreemptType=preempt/partition_prio
 PreemptMode=CANCEL
@@ -54,12 +52,12 @@ def _program(name):
     return path
 
 
-def _free_ports(count):
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in sockets]
-    for listener in sockets:
-        listener.close()
-    return ports
+def _reserve_port():
+    """While this socket is open, only a daemon that asks for its port by number can have it."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation
 
 
 class Slurm:
@@ -73,6 +71,7 @@ class Slurm:
         # Not under the test's folder, since a socket's path has to be short.
         self.folder = Path(tempfile.mkdtemp(prefix="bellows-slurm-"))
         self._daemons = []
+        self._reserved = [_reserve_port() for _ in range(1 + nodes)]
         self._environment = dict(os.environ)
 
     def __enter__(self):
@@ -130,7 +129,7 @@ class Slurm:
 
     def _configure(self):
         host = socket.gethostname().split(".")[0]
-        port, *ports = _free_ports(1 + len(self.names))
+        port, *ports = [reservation.getsockname()[1] for reservation in self._reserved]
         values = dict(folder=self.folder, host=host, port=port, user=pwd.getpwuid(os.getuid())[0])
         lines = [
             f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} "
@@ -175,6 +174,8 @@ class Slurm:
     def _stop(self):
         for daemon in reversed(self._daemons):
             daemon.kill()
+        for reservation in self._reserved:
+            reservation.close()
         os.environ.clear()
         os.environ.update(self._environment)
         shutil.rmtree(self.folder)
