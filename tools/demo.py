@@ -5,13 +5,10 @@ import json
 import os
 import signal
 import statistics
-import sys
-import tempfile
 import threading
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
-from harness import Job, Workload, wait_until  # noqa: E402
+from storytelling import say, tell  # First, as it makes the harness importable.
+from harness import Workload, wait_until
 
 KESTREL = Workload("kestrel --grid 96,96,96 --noise 1 --steps {steps}")
 STEPS = 90
@@ -26,11 +23,6 @@ STORY = {
     "lost": "{node} is lost",
     "rollback": "back to step {step}, from {source}",
 }
-
-
-def say(line=""):
-    sys.stdout.write(line + "\n")  # One write, since two threads print.
-    sys.stdout.flush()
 
 
 def step_line(event, seconds):
@@ -123,31 +115,11 @@ def play(job):
     give_back(job)
     let_run(job, 4)
     crash_in_mid_move(job)
-    digest = job.digest()
+    job.digest()
     narrator.join()
     summarise(job)
-    return digest
-
-
-def main():
-    with tempfile.TemporaryDirectory(prefix="bellows-demo-") as folder:
-        with Job(Path(folder) / "malleable") as job:
-            digest = play(job)
-        say("\nThe same job again, on 2 nodes that never change, at full speed...")
-        with Job(Path(folder) / "fixed") as fixed:
-            fixed.run(2, KESTREL.command(STEPS))
-            reference = fixed.digest()
-    say(f"  grown, shrunk and crashed: digest {digest}")
-    say(f"  fixed size:                digest {reference}")
-    if digest != reference:
-        sys.exit("The digests differ.")
-    say("The digests are equal.")
+    return KESTREL.command(STEPS)
 
 
 if __name__ == "__main__":
-    try:
-        main()
-    except KeyboardInterrupt:
-        sys.exit(130)
-    except AssertionError as error:
-        sys.exit(f"The demo failed: {error}")
+    tell(play, "grown, shrunk and crashed")

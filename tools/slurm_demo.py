@@ -1,23 +1,16 @@
 #!/usr/bin/python3
 """On a private Slurm cluster, Kestrel grows, gives way to an urgent job, and grows again."""
 
-import signal
-import sys
-import tempfile
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
-from harness import KESTREL, Job, put_end_near, wait_until  # noqa: E402
-from harness.slurm import GRACE_S, Slurm  # noqa: E402
+from storytelling import say, tell  # First, as it makes the harness importable.
+from harness import KESTREL, put_end_near, wait_until
+from harness.slurm import GRACE_S, Slurm
 
 NODES, CORE, URGENT = 8, 2, 3
 EXTRAS = 8  # More than there is room for, so that some are still waiting at the end.
 PACE = 1.0  # Node-seconds a superstep, by sleeping, so that eight nodes fit on a small machine.
-
-
-def say(line=""):
-    print(line, flush=True)
+TILE = "12,10,12"
 
 
 def show(slurm, job, nodes):
@@ -38,7 +31,7 @@ def submit(job, *args):
 def grow_into_idle_nodes(slurm, job):
     wishes = [f"--nodes={CORE}", f"--extras={EXTRAS}", "--extras-with=--partition=scavenge"]
     command = KESTREL.command(pace=PACE)
-    submit(job, *wishes, "--job-name=kestrel", "--time=60", "--tile=12,10,12", "--", *command)
+    submit(job, *wishes, "--job-name=kestrel", "--time=60", f"--tile={TILE}", "--", *command)
     assert show(slurm, job, NODES) == set(slurm.names)
 
 
@@ -77,29 +70,13 @@ def finish(slurm, job):
     return command
 
 
-def main():
-    with tempfile.TemporaryDirectory(prefix="bellows-demo-") as folder:
-        say(f"Starting a private Slurm cluster of {NODES} nodes on this machine...\n")
-        with Job(Path(folder) / "malleable") as job, Slurm(NODES) as slurm:
-            grow_into_idle_nodes(slurm, job)
-            grow_again(slurm, job, give_way(slurm, job))
-            command = finish(slurm, job)
-            digest = job.digest()
-        with Job(Path(folder) / "fixed") as fixed:
-            fixed.run(2, command, tile="12,10,12")
-            reference = fixed.digest()
-    say(f"  under Slurm: digest {digest}")
-    say(f"  fixed size:  digest {reference}")
-    if digest != reference:
-        sys.exit("The digests differ.")
-    say("The digests are equal.")
+def play(job):
+    say(f"Starting a private Slurm cluster of {NODES} nodes on this machine...\n")
+    with Slurm(NODES) as slurm:
+        grow_into_idle_nodes(slurm, job)
+        grow_again(slurm, job, give_way(slurm, job))
+        return finish(slurm, job)
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is taken down.
-    try:
-        main()
-    except KeyboardInterrupt:
-        sys.exit(130)
-    except AssertionError as error:
-        sys.exit(f"The demo failed: {error}")
+    tell(play, "under Slurm", tile=TILE)
