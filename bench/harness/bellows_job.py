@@ -6,6 +6,17 @@ import time
 from .job import Job
 from .processes import Process, RunFailed, follow_lines, output_of
 
+# An unpaced transfer can starve a connection for longer than the usual failure timeout. The job
+# would then go back to a save and begin the transfer again, which is not these designs' best.
+PATIENT = ["--failure-timeout", "120"]
+CREATE_OPTIONS = {
+    "shadows": [],
+    "unsaved": ["--save-every", "0"],
+    "handover": ["--move-by", "handover"],
+    "stopping": ["--move-by", "stopping", *PATIENT],
+    "storm": ["--move-by", "storm", *PATIENT],
+}
+
 
 class BellowsJob(Job):
     def __init__(self, scenario, site, folder, programs, method):
@@ -15,13 +26,12 @@ class BellowsJob(Job):
         self._killed = set()
 
     def start(self, slots):
-        how = ["--save-every", "0"] if self._method == "unsaved" else ["--move-by", self._method]
         output_of(
             self._command(
                 "create",
                 "--nodes",
                 len(slots),
-                *how,
+                *CREATE_OPTIONS[self._method],
                 *self.scenario.create_options,
                 *self.scenario.tiling_options(),
                 "--",
@@ -36,12 +46,21 @@ class BellowsJob(Job):
             self.folder / "ledger.log",
         )
         for slot in slots:
-            self._start_node(slot)
+            self._start(self.add_node(slot))
         follow_lines(self._command("events", "--follow"), self._on_event)
 
     def grant(self, request, slots):
+        """Like MPI, the design that stops does so once, after the last of a grant in dribs."""
+        gathered = []
         for slot in slots:
-            request.granted.append(self._start_node(slot).name)
+            node = self.add_node(slot)
+            request.granted.append(node.name)
+            if self._method == "stopping":
+                gathered.append(node)
+            else:
+                self._start(node)
+        for node in gathered:
+            self._start(node)
 
     def release(self, request, count, within_s):
         command = self._command("release", "--any", count, "--within", within_s, "--json")
@@ -79,8 +98,8 @@ class BellowsJob(Job):
     def check(self):
         """Notes the nodes that have exited. Returns whether the job is over."""
         for node in self.present():
-            process = self._processes[node.name]
-            if process.ended is None:
+            process = self._processes.get(node.name)
+            if process is None or process.ended is None:
                 continue
             node.left = process.ended
             if self.site.runs_nodes_here:
@@ -100,8 +119,8 @@ class BellowsJob(Job):
     def _layout(self):
         return json.loads(output_of(self._command("layout", "--json")))
 
-    def _start_node(self, slot):
-        scenario, host, node = self.scenario, self.site.hosts[slot], self.add_node(slot)
+    def _start(self, node):
+        scenario, host = self.scenario, self.site.hosts[node.slot]
         command = self._command(
             "node",
             "--name",
@@ -121,9 +140,8 @@ class BellowsJob(Job):
         self._processes[node.name] = Process(
             host.launcher + command,
             self.folder / f"{node.name}.log",
-            {"WAVE_SLOWDOWN": str(scenario.slowdown_of(slot))},
+            {"WAVE_SLOWDOWN": str(scenario.slowdown_of(node.slot))},
         )
-        return node
 
     def _on_event(self, line):
         event = json.loads(line)
