@@ -8,9 +8,7 @@ include(cmake/Layers.cmake)
 
 # Lowest first: a layer may use only those before it.
 foreach(layer base wire grid plan store hdf5 protocol net ledger node cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
-    add_subdirectory(src/${layer})
-  endif()
+  add_subdirectory(src/${layer})
 endforeach()
 
 add_subdirectory(apps/kestrel)

@@ -11,6 +11,9 @@ install(TARGETS bellows_program ${libraries} EXPORT Bellows
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/bellows TYPE INCLUDE)
 install(TARGETS bellows kestrel)
+file(WRITE ${PROJECT_BINARY_DIR}/completion/bellows "source <(bellows completion)\n")
+install(FILES ${PROJECT_BINARY_DIR}/completion/bellows
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/Bellows)
 write_basic_package_version_file(BellowsConfigVersion.cmake COMPATIBILITY SameMinorVersion)

@@ -193,9 +193,20 @@ int fail(std::string why, int exit_code) {
 }
 
 int fail_usage(const CLI::App& app, const CLI::ParseError& error) {
-  const auto commands = app.get_subcommands();
-  if (commands.empty()) return fail("give one of the commands in `bellows --help`", kUsageExit);
-  return fail(fmt::format("{}; see `bellows {} --help`", error.what(), commands[0]->get_name()),
+  if (app.get_subcommands().empty()) {
+    const std::vector<std::string> words = app.remaining();
+    if (words.empty()) return fail("give one of the commands in `bellows --help`", kUsageExit);
+    return fail(fmt::format("{} is no command; see `bellows --help`", words[0]), kUsageExit);
+  }
+  const CLI::App& command = *app.get_subcommands()[0];
+  const std::vector<std::string> stray = command.remaining();
+  const bool takes_program = command.get_option_no_throw("--tile") != nullptr;
+  if (takes_program && !stray.empty() && !stray[0].starts_with('-') &&
+      !command.get_allow_extras()) {
+    return fail(fmt::format("a program comes after two dashes, as in `-- {}`", stray[0]),
+                kUsageExit);
+  }
+  return fail(fmt::format("{}; see `bellows {} --help`", error.what(), command.get_name()),
               kUsageExit);
 }
 

@@ -7,4 +7,4 @@ bellows_layer(node bellows_grid bellows_store bellows_protocol bellows_ledger
 add_library(bellows_program INTERFACE)
 add_library(Bellows::bellows ALIAS bellows_program)
 target_link_libraries(bellows_program INTERFACE bellows_node)
-target_compile_options(bellows_program INTERFACE -O3 -ffp-contract=off)
+target_compile_options(bellows_program INTERFACE $<$<NOT:$<CONFIG:Debug>>:-O3> -ffp-contract=off)
