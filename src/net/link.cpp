@@ -80,12 +80,12 @@ void Link::dial_again_soon() {
 }
 
 void Link::give_up_waiting() {
-  if (state_ == State::kProbing) return fail(Suspicion::RESET, "the connection broke");
+  if (state_ == State::kProbing) return fail(Suspicion::RESET, breakage_);
   fail(Suspicion::UNREACHABLE, "no answer in time");
 }
 
 void Link::greeted(Connection& connection) {
-  if (state_ == State::kProbing) report(Suspicion::RESET, "the connection broke");
+  if (state_ == State::kProbing) report(Suspicion::RESET, breakage_);
   state_ = State::kOpen;
   connection.send(std::exchange(waiting_, {}));
   used_lately_ = true;
@@ -103,6 +103,7 @@ void Link::ended(Connection&, Ending ending, const std::string& why) {
     hang_up();
     if (!waiting_.empty()) connect();
   } else {
+    breakage_ = "the connection broke: " + why;
     begin_dialling(State::kProbing, std::min(kProbeTimeout, station_.options.failure_timeout));
   }
 }

@@ -52,7 +52,8 @@ class Link final : public Connection::Owner, public std::enable_shared_from_this
   const wire::Lane lane_;
   State state_ = State::kUnused;
   std::shared_ptr<Connection> connection_;
-  FrameQueue waiting_;  // For the connection to open.
+  FrameQueue waiting_;    // For the connection to open.
+  std::string breakage_;  // What is reported if the probe finds the peer alive.
 
   asio::steady_timer alarm_;
   std::uint64_t alarms_set_ = 0;

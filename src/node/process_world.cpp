@@ -63,7 +63,9 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
   }
   const auto& failure = std::get<net::LinkFailure>(event);
   if (std::exchange(last_link_failure_, failure.why) != failure.why) {
-    process_.log.debug("link to {}", failure.why);
+    process_.log.log(
+        failure.sign == wire::Suspicion::GONE ? spdlog::level::debug : spdlog::level::info,
+        "link to {}", failure.why);
   }
   node.link_failed(failure.node, failure.sign);
 }
