@@ -10,20 +10,15 @@
 
 namespace bellows::protocol {
 
-/// How long some kernels take on a node. One kernel cannot be shared between threads, nor can one
-/// tile's supersteps, which matters when there are few tiles for each thread.
+/// How long some kernels take on a node. One kernel cannot be shared between threads, which
+/// matters when there are few tiles for each thread.
 class Load {
  public:
   explicit Load(std::uint32_t threads) : threads_(std::max(1U, threads)) {}
 
-  /// So many supersteps of one tile.
-  void add_steps(Seconds each, std::size_t steps) {
-    add_tiles(each, steps);
-    longest_ = std::max(longest_, each * static_cast<double>(steps));
-  }
-
   /// One superstep of so many tiles.
-  void add_tiles(Seconds each, std::size_t tiles) {
+  void add(Seconds each, std::size_t tiles = 1) {
+    if (tiles > 0) longest_ = std::max(longest_, each);
     sum_ += each * static_cast<double>(tiles);
     kernels_ += tiles;
     if (are_few()) few_.insert(few_.end(), tiles, each);

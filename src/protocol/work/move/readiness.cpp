@@ -19,35 +19,47 @@ Seconds Shadows::full_step() const {
   replicas_.for_each([&](const Replica& replica) {
     if (replica.samples == 0) return;
     cheapest = std::min(cheapest, replica.cost);
-    both.add_steps(replica.cost, 1);
-    if (owner_of(target, replica.id) == context_.self()) after.add_steps(replica.cost, 1);
+    both.add(replica.cost);
+    if (owner_of(target, replica.id) == context_.self()) after.add(replica.cost);
     if (contains(replica.id)) --unmeasured;
   });
   if (cheapest != kNever) {
-    both.add_tiles(cheapest, unmeasured);
-    after.add_tiles(cheapest, unmeasured);
+    both.add(cheapest, unmeasured);
+    after.add(cheapest, unmeasured);
   }
   // What this node is giving away is no excuse for a stall, whatever the plan took it to cost.
   constexpr Seconds kMostOverlap = 0.4;
   return std::min(both.seconds(), std::max(after.seconds(), step_before_) + kMostOverlap);
 }
 
+/// The compute until every replica has done the current superstep. Tiles wait for their neighbours,
+/// so threads that one superstep leaves idle cannot start on the next.
+Seconds Shadows::backlog() const {
+  std::multimap<Step, Seconds> costs;
+  replicas_.for_each([&](const Replica& replica) {
+    if (replica.step <= latest_.step()) costs.emplace(replica.step, replica.cost);
+  });
+  Load load(context_.config().info.threads());
+  Seconds backlog = 0;
+  for (auto next = costs.begin(); next != costs.end();) {
+    const auto [step, cost] = *next++;
+    load.add(cost);
+    const Step until = next == costs.end() ? latest_.step() + 1 : next->first;
+    if (until > step) backlog += static_cast<double>(until - step) * load.seconds();
+  }
+  return backlog;
+}
+
 /// How much longer than usual the first superstep after a switch would take.
 Seconds Shadows::expected_stall() const {
   Load each_step(context_.config().info.threads());
-  Load backlog = each_step;  // Until every replica has done the current superstep.
-  replicas_.for_each([&](const Replica& replica) {
-    each_step.add_steps(replica.cost, 1);
-    if (replica.step > latest_.step()) return;
-    backlog.add_steps(replica.cost, latest_.step() + 1 - replica.step);
-  });
+  replicas_.for_each([&](const Replica& replica) { each_step.add(replica.cost); });
   const Seconds usual =
       std::max(context_.order().step_s(), holds_barrier_ ? each_step.seconds() : 0);
   const Seconds step_s = std::max(usual, context_.order().pace_s());
   const Seconds elapsed = std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
   // A kernel that overruns is the first sign that this node has begun to crawl.
-  const Seconds late =
-      std::max(0.0, elapsed + backlog.seconds() - step_s) + 10 * replicas_.overrun();
+  const Seconds late = std::max(0.0, elapsed + backlog() - step_s) + 10 * replicas_.overrun();
   // After a wave, time that the newcomer has to spare makes up for some of it.
   const Seconds spare = step_s - each_step.seconds();
   return purpose_ == wire::GROW && context_.order().pace_s() == 0 ? late - spare : late;
@@ -93,7 +105,7 @@ void Shadows::report() {
     checked = checked && shadow.checked;
     if (replica == nullptr) continue;
     seeding.set_bytes_done(seeding.bytes_done() + context_.engine().packed_bytes(tile));
-    load.add_steps(replica->cost, 1);
+    load.add(replica->cost);
   }
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
   // With a leaver's time nearly up, any stall is better than waiting.

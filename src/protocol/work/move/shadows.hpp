@@ -80,6 +80,7 @@ class Shadows {
   void tell_owners();
   void report();
   Seconds full_step() const;
+  Seconds backlog() const;
   Seconds expected_stall() const;
   /// The stall that is worth paying to be done with the resize. It grows as that drags on.
   Seconds tolerance() const;
