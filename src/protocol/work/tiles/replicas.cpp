@@ -93,7 +93,7 @@ bool Replicas::start_visit(Slot& slot) {
 /// Short tasks are queued ahead, so that no thread waits for this one. Long ones are not, so that
 /// the next is chosen as late as possible.
 bool Replicas::has_free_thread() const {
-  constexpr Seconds kAhead = 0.02;
+  constexpr Seconds kAhead = 0.1;
   constexpr std::size_t kMaxAhead = 8;
   const std::size_t threads = std::max(1U, context_.config().info.threads());
   return running_ < threads ||
