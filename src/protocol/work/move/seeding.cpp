@@ -212,7 +212,8 @@ void Shadows::forecast_seeds() {
   next_forecast_ = context_.after(kInterval);
 
   forecast_.observe(context_.now(), receiver_.bytes_received());
-  const auto time_left = forecast_.time_left(bytes_left);
+  // With time to spare a debt is soon paid, so it is better to hope for the earlier boundary.
+  const auto time_left = forecast_.time_left((has_time_to_spare_ ? 0.6 : 1) * bytes_left);
   if (!time_left) return;
   // One boundary ahead is enough for the owners to hear of it before they start.
   const double boundaries = (context_.job_time() + *time_left - latest_.issued_at()) / step_s;

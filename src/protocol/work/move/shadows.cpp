@@ -19,7 +19,6 @@ Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Recei
 void Shadows::new_cursor(const wire::Cursor& cursor) {
   if (cursor.step() >= latest_.step()) latest_ = cursor;
   changed_ = true;
-  if (!shadows_.empty()) next_forecast_ = 0;
   expect_seeds();
 }
 
