@@ -11,6 +11,8 @@ install(TARGETS bellows_program ${libraries} EXPORT Bellows
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/bellows TYPE INCLUDE)
 install(TARGETS bellows kestrel)
+install(PROGRAMS apps/kestrel/plot.py apps/kestrel/models.py
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 file(WRITE ${PROJECT_BINARY_DIR}/completion/bellows "source <(bellows completion)\n")
 install(FILES ${PROJECT_BINARY_DIR}/completion/bellows
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

@@ -175,17 +175,10 @@ void add_node_options(CLI::App& command, node::Options& node) {
   add("--bulk-listen", node.bulk_listen, "HOST", "The same for moves and saves, if it differs");
   add("--host-id", node.host_id, "ID", "Nodes that fail together share one (default: host name)");
   add("--rack", node.rack, "NAME", "Second copies go to another rack where they can");
+  add("--metrics", node.metrics, "HOST:PORT|DIR", "Serve Prometheus metrics, or keep NAME.prom");
+  add("--trace", node.trace, "DIR", "Write NAME.json, a timeline for Perfetto");
   command.add_flag("--preemptible", node.preemptible, "The scheduler may well take the node back")
       ->group("Node options");
-}
-
-void add_single_node_options(CLI::App& command, node::Options& node) {
-  command.add_option("--name", node.name, "Unique in the job (default: HOST-PID)")
-      ->option_text("NAME");
-  command.add_option("--metrics", node.metrics, "Where to serve or keep Prometheus metrics")
-      ->option_text("HOST:PORT|FILE");
-  command.add_option("--trace", node.trace, "Write a trace that Perfetto opens")
-      ->option_text("FILE");
 }
 
 std::string bash_completion(const CLI::App& app) {

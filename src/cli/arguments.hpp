@@ -38,9 +38,6 @@ void refuse_job_options_on_resume(const CLI::App& command);
 /// Those that nodes on one machine have in common.
 void add_node_options(CLI::App& command, node::Options& node);
 
-/// Those that no two nodes can share.
-void add_single_node_options(CLI::App& command, node::Options& node);
-
 /// Accepts a finite number from `least` to `most`.
 CLI::Validator between(double least, double most);
 

@@ -99,7 +99,8 @@ released or the job is done.
 
 Example:
   bellows node quake --listen ib0 --rack r12 --scratch /local/tmp)");
-  add_single_node_options(node, args.node);
+  node.add_option("--name", args.node.name, "Unique in the job (default: HOST-PID)")
+      ->option_text("NAME");
   add_node_options(node, args.node);
   node.callback([&args] { become_node(Job::open(args.folder), args.node); });
 }

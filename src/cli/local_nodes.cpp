@@ -87,8 +87,7 @@ Launch node_launch(const Job& job, node::Options node) {
   node.job = job.path;
   make_absolute(node.scratch);
   make_absolute(node.trace);
-  const bool metrics_are_served = node.metrics.find(':') != std::string::npos;
-  if (!metrics_are_served) make_absolute(node.metrics);
+  if (!node::is_address(node.metrics)) make_absolute(node.metrics);
   return {{job.settings.command().begin(), job.settings.command().end()},
           environment_with(node::kNodeVariable, node::encode_options(node)),
           job.settings.directory(),

@@ -15,7 +15,9 @@ constexpr std::chrono::milliseconds kChoresEvery{500};
 Housekeeper::Housekeeper(const Options& options, const std::string& job_id)
     : memory_(options.memory_bytes) {
   if (!options.metrics.empty()) metrics_.emplace(options.metrics, job_id, options.name);
-  if (!options.trace.empty()) trace_.emplace(options.trace, options.name);
+  if (!options.trace.empty()) {
+    trace_.emplace(own_file(options.trace, options.name, ".json"), options.name);
+  }
   thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "node/options.hpp"
 
 namespace bellows::node {
 namespace {
@@ -19,7 +20,7 @@ using prometheus::ClientMetric;
 using prometheus::MetricFamily;
 using prometheus::MetricType;
 
-MetricFamily gauge(const std::string& name, const char* help, std::uint64_t value) {
+MetricFamily gauge(const std::string& name, const char* help, auto value) {
   ClientMetric metric;
   metric.gauge.value = static_cast<double>(value);
   return {"bellows_" + name, help, MetricType::Gauge, {metric}};
@@ -69,8 +70,8 @@ class Metrics::Latest final : public prometheus::Collectable {
 Metrics::Metrics(const std::string& target, const std::string& job_id, const std::string& node)
     : latest_(std::make_shared<Latest>(
           std::vector<ClientMetric::Label>{{"job_id", job_id}, {"node", node}})) {
-  if (target.find('/') != std::string::npos || target.find(':') == std::string::npos) {
-    file_ = target;
+  if (!is_address(target)) {
+    file_ = own_file(target, node, ".prom");
     if (!flush()) throw Error("cannot write metrics to {}", target);
     return;
   }
@@ -88,6 +89,9 @@ Metrics::~Metrics() = default;
 void Metrics::update(const protocol::NodeGauges& gauges, const store::Shelf& shelf) {
   latest_->set({
       gauge("step", "Supersteps done, as far as this node knows.", gauges.step),
+      gauge("saved_step", "The superstep that a loss would go back to.", gauges.saved_step),
+      gauge("step_seconds", "How long the job's supersteps take.", gauges.step_s),
+      gauge("busy_seconds", "How much of a superstep this node computes for.", gauges.busy_s),
       gauge("layout", "The number of the layout in force.", gauges.layout),
       gauge("tiles", "Tiles that this node owns.", gauges.tiles),
       gauge("shadows", "Tiles that this node follows as their future owner.", gauges.shadows),

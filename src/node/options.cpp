@@ -10,6 +10,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Options, job, name, listen, bulk
                                                 rack, scratch, threads, memory_bytes, link_mbit,
                                                 preemptible, metrics, trace, may_resume)
 
+bool is_address(const std::string& metrics) {
+  return metrics.find(':') != std::string::npos && metrics.find('/') == std::string::npos;
+}
+
+std::filesystem::path own_file(const std::filesystem::path& path, const std::string& node,
+                               const std::string& extension) {
+  if (path.extension() == extension) return path;
+  std::error_code ignored;  // Writing the file will tell.
+  std::filesystem::create_directories(path, ignored);
+  return path / (node + extension);
+}
+
 std::string encode_options(const Options& options) {
   try {
     return nlohmann::json(options).dump();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -20,10 +21,18 @@ struct Options {
   std::uint64_t memory_bytes = 0;  ///< Default: the cgroup's limit, or the machine's memory.
   double link_mbit = 0;
   bool preemptible = false;
-  std::string metrics;     ///< HOST:PORT to serve Prometheus metrics on, or a file to keep them in.
-  std::string trace;       ///< A file for a Chrome trace.
+  std::string metrics;     ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.
+  std::string trace;       ///< A file or folder for a Chrome trace.
   bool may_resume = true;  ///< As in protocol::NodeConfig.
 };
+
+/// Whether Options::metrics is HOST:PORT, and not a path.
+bool is_address(const std::string& metrics);
+
+/// `path` if it has that extension. Otherwise it is a folder for many nodes, and is made if need
+/// be.
+std::filesystem::path own_file(const std::filesystem::path& path, const std::string& node,
+                               const std::string& extension);
 
 /// A program that finds this variable set to encode_options() runs as a node.
 inline constexpr const char* kNodeVariable = "BELLOWS_NODE";

@@ -26,6 +26,9 @@ struct NodeConfig {
 /// What a node is doing, for metrics, and for tests that aim a fault.
 struct NodeGauges {
   Step step = 0;
+  Step saved_step = 0;
+  Seconds step_s = 0;
+  Seconds busy_s = 0;  ///< In a superstep, of each compute thread.
   std::uint64_t layout = 0;
   std::uint32_t tiles = 0;
   std::uint32_t shadows = 0;

@@ -84,6 +84,18 @@ def test_metrics_and_trace_of_a_node_with_a_bulk_address(running, tmp_path):
     assert tracks >= {"compute 0", "halo in", "halo out", "bulk in"}
 
 
+def test_nodes_that_start_together_each_leave_metrics_and_a_trace(job, tmp_path):
+    job.run(2, GAUNTLET.command(30, pace=0.1), metrics=tmp_path / "seen", trace=tmp_path / "seen")
+    job.digest()
+    for name in ("n1", "n2"):
+        metrics = (tmp_path / "seen" / f"{name}.prom").read_text()
+        assert float(re.search(r"^bellows_step_seconds\S* (.*)", metrics, re.M)[1]) > 0
+        spans = json.loads((tmp_path / "seen" / f"{name}.json").read_text())
+        spans = sorted((s["tid"], s["ts"], s["ts"] + s["dur"]) for s in spans if s["ph"] == "X")
+        # Perfetto drops spans that overlap on one track.
+        assert spans and all((a[0], a[2]) <= b[:2] for a, b in zip(spans, spans[1:]))
+
+
 def test_a_fenced_node_rejoins_in_the_same_process(job, assert_exact):
     job.start(["a", "b", "c"], GAUNTLET.command(pace=0.1), failure_timeout=2)
     job.events.wait("saved")

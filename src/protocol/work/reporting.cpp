@@ -60,6 +60,10 @@ std::optional<wire::Tally> Work::tally() {
 
 void Work::fill(NodeGauges& gauges) const {
   gauges.step = cursor_step_ == kNoStep ? 0 : cursor_step_;
+  gauges.saved_step = context_.order().kept().step();
+  gauges.step_s = context_.order().step_s();
+  replicas_.for_each([&](const Replica& replica) { gauges.busy_s += replica.cost; });
+  gauges.busy_s /= std::max(1U, context_.config().info.threads());
   gauges.layout = layout_ ? layout_->number() : 0;
   gauges.tiles = static_cast<std::uint32_t>(owned_.size());
   gauges.shadows = static_cast<std::uint32_t>(shadows_.size());
