@@ -84,7 +84,7 @@ def main():
     y = (recovered.shape[1] // 2) if args.y is None else args.y
     sections = {title: model[:, y, :] for title, model in models.items() if model is not None}
     spacing = float(settings(output, "survey:").get("spacing", 1))
-    draw(sections, misfits(output), spacing).savefig(args.picture, dpi=110)
+    draw(sections, misfits(output), spacing).savefig(args.picture, dpi=110, bbox_inches="tight")
 
 
 if __name__ == "__main__":
