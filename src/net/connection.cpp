@@ -47,7 +47,7 @@ std::shared_ptr<Connection> Connection::dial(Station& station, Owner& owner, con
     asio::post(io, [made, error] { made->fail(error); });
     return made;
   }
-  tune_dialled(made->socket_.native_handle(), station.options.failure_timeout);
+  tune_dialled(made->socket_.native_handle());
   made->socket_.async_connect(endpoint,
                               [made](asio::error_code outcome) { made->connected(outcome); });
   return made;
@@ -216,6 +216,11 @@ bool Connection::take_message(std::string_view frame) {
 
 // ---- Writing
 
+Connection::Progress Connection::progress() {
+  const std::size_t waiting = unacknowledged_bytes(socket_.native_handle());
+  return {written_ - waiting, waiting};
+}
+
 void Connection::write() {
   if (!unsent_.empty()) {
     unsent_.erase(0, write_some(unsent_));
@@ -235,6 +240,7 @@ void Connection::write() {
 std::size_t Connection::write_some(std::string_view bytes) {
   asio::error_code error;
   const std::size_t written = socket_.write_some(asio::buffer(bytes), error);
+  written_ += written;
   if (error && error != asio::error::would_block) {
     fail(error);
   } else if (written < bytes.size()) {

@@ -55,6 +55,13 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   wire::Lane lane() const { return lane_; }
   std::size_t queued_bytes() const { return queue_.bytes() + unsent_.size(); }
 
+  /// Of the bytes that the kernel has been given.
+  struct Progress {
+    std::uint64_t acknowledged = 0;
+    std::size_t waiting = 0;
+  };
+  Progress progress();
+
   /// Whether the dialler, be it this end or the other, has begun the TLS handshake.
   bool has_spoken() const { return greeted_ || tls_.has_value(); }
 
@@ -92,6 +99,7 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   FrameReader reader_;
   FrameQueue queue_;
   Bytes unsent_;  // Sealed already, so it goes before the queue.
+  std::uint64_t written_ = 0;
   bool readable_ = false;
   bool writable_ = false;
 };

@@ -18,10 +18,16 @@ constexpr Seconds kLongestBackoff = 0.25;
 // The kernel waits a whole second before it repeats a lost SYN, and full queues do lose them.
 constexpr Seconds kFirstPatience = 0.1;
 
+constexpr int kChecksInATimeout = 16;
+
 }  // namespace
 
 Link::Link(Station& station, wire::Peer peer, wire::Lane lane)
-    : station_(station), peer_(std::move(peer)), lane_(lane), alarm_(station.reactor.io()) {}
+    : station_(station),
+      peer_(std::move(peer)),
+      lane_(lane),
+      alarm_(station.reactor.io()),
+      watchdog_(station.reactor.io()) {}
 
 Link::~Link() {
   if (connection_) connection_->close();
@@ -38,6 +44,7 @@ void Link::send(const wire::Message& message) {
   }
   if (state_ == State::kOpen) {
     connection_->send(message);
+    watch();
   } else {
     waiting_.push(message);
   }
@@ -88,6 +95,8 @@ void Link::greeted(Connection& connection) {
   if (state_ == State::kProbing) report(Suspicion::RESET, breakage_);
   state_ = State::kOpen;
   connection.send(std::exchange(waiting_, {}));
+  acknowledged_ = 0;
+  watch();
   used_lately_ = true;
   close_if_idle();
 }
@@ -116,6 +125,29 @@ void Link::close_if_idle() {
   state_ = State::kClosing;
   connection_->finish();
   set_alarm(from_now(station_.options.failure_timeout), &Link::give_up_waiting);
+}
+
+void Link::watch() {
+  if (std::exchange(watching_, true)) return;
+  watchdog_.expires_at(from_now(station_.options.failure_timeout / kChecksInATimeout));
+  watchdog_.async_wait([weak = weak_from_this()](asio::error_code) {
+    if (const std::shared_ptr<Link> link = weak.lock()) link->check_progress();
+  });
+}
+
+// It counts checks, not seconds, so that a pause of our own is not held against the peer.
+void Link::check_progress() {
+  watching_ = false;
+  const int stuck_for = std::exchange(checks_without_progress_, 0);
+  if (state_ != State::kOpen) return;
+  const auto [acknowledged, waiting] = connection_->progress();
+  if (std::exchange(acknowledged_, acknowledged) == acknowledged && waiting > 0) {
+    if (stuck_for + 1 == kChecksInATimeout) {
+      return fail(Suspicion::UNREACHABLE, "nothing was acknowledged in time");
+    }
+    checks_without_progress_ = stuck_for + 1;
+  }
+  if (waiting > 0 || queued_bytes() > 0) watch();
 }
 
 void Link::report(Suspicion::Sign sign, const std::string& why) {

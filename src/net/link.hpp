@@ -41,6 +41,8 @@ class Link final : public Connection::Owner, public std::enable_shared_from_this
   void dial_again_soon();
   void give_up_waiting();
   void close_if_idle();
+  void watch();
+  void check_progress();
 
   void report(wire::Suspicion::Sign sign, const std::string& why);
   void fail(wire::Suspicion::Sign sign, const std::string& why);
@@ -61,6 +63,11 @@ class Link final : public Connection::Owner, public std::enable_shared_from_this
   Seconds patience_ = 0;        // For an answer to this attempt's SYN.
   Seconds backoff_ = 0;         // Before the next attempt, if this one breaks.
   bool used_lately_ = false;
+
+  asio::steady_timer watchdog_;  // Runs while anything sent is unacknowledged.
+  bool watching_ = false;
+  std::uint64_t acknowledged_ = 0;
+  int checks_without_progress_ = 0;
 };
 
 }  // namespace bellows::net

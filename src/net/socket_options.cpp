@@ -1,10 +1,12 @@
 #include "net/socket_options.hpp"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
-#include <algorithm>
+#include <limits>
 
 namespace bellows::net {
 namespace {
@@ -30,10 +32,10 @@ void set_option(int socket, int level, int name, int value) {
 
 }  // namespace
 
-void tune_dialled(int socket, Seconds failure_timeout) {
-  const auto milliseconds = static_cast<int>(std::clamp(failure_timeout * 1e3, 1.0, 1e9));
+void tune_dialled(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, milliseconds);
+  // With a real timeout here, Linux 6.18 ends healthy connections whose local queue overflows.
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, std::numeric_limits<int>::max());
   set_option(socket, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds);
   set_option(socket, IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMilliseconds);
 }
@@ -45,6 +47,11 @@ void tune_accepted(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbes);
+}
+
+std::size_t unacknowledged_bytes(int socket) {
+  int bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &bytes) == 0 ? static_cast<std::size_t>(bytes) : 0;
 }
 
 }  // namespace bellows::net

@@ -1,14 +1,17 @@
 #pragma once
 
-#include "base/types.hpp"
+#include <cstddef>
 
 namespace bellows::net {
 
-/// For a connection that sends: no delay, quick retransmission, and an error once data has gone
-/// unacknowledged for `failure_timeout`.
-void tune_dialled(int socket, Seconds failure_timeout);
+/// For a connection that sends: no delay, quick retransmission, and no giving up. That is left
+/// to its Link.
+void tune_dialled(int socket);
 
 /// For a connection that receives: it ends by itself if the machine that dialled it vanishes.
 void tune_accepted(int socket);
+
+/// Of the bytes written to it, those that the other end has yet to acknowledge.
+std::size_t unacknowledged_bytes(int socket);
 
 }  // namespace bellows::net
