@@ -15,7 +15,7 @@ Options:
 
 I tried only the last, first in a ten-line script. It works across `exec`, and also before `run` has accepted
 the connection. It has two side gains: `run` learns who is alive, and the socket's name stops a second
-`run`. It is `src/cli/tether.cpp`.
+`run`. It is `src/cli/os/tether.cpp`.
 
 ## Resuming past a final status
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 # Lowest first. A layer may include its own headers and those of the layers before it.
 LAYERS = "base wire grid plan store hdf5 protocol net ledger node cli".split()
+CLI_LAYERS = "os show client local slurm report commands".split()  # The same, within src/cli/.
 
 # A seeded simulator runs these, so they touch no socket, clock, thread or disk.
 PURE = {"grid", "plan", "protocol"}
@@ -35,6 +36,10 @@ def objection(path, header):
         return f"src/{layer} is not a layer"
     if target in LAYERS and LAYERS.index(target) > LAYERS.index(layer):
         return f"{layer} lies below {target}"
+    part, used = path.parts[2], header.removeprefix("cli/").split("/")[0]
+    if layer == target == "cli" and part in CLI_LAYERS and used in CLI_LAYERS:
+        if CLI_LAYERS.index(used) > CLI_LAYERS.index(part):
+            return f"cli/{part} lies below cli/{used}"
     if layer in PURE and IMPURE_HEADER.fullmatch(header):
         return f"{layer} touches no socket, clock, thread or disk"
     return None

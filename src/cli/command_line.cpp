@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "cli/arguments.hpp"
-#include "cli/estimate.hpp"
-#include "cli/process.hpp"
-#include "cli/slurm/commands.hpp"
-#include "cli/text.hpp"
+#include "cli/commands/arguments.hpp"
+#include "cli/commands/estimate.hpp"
+#include "cli/commands/submit.hpp"
+#include "cli/os/process.hpp"
+#include "cli/show/text.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -176,7 +176,7 @@ Example:
 void add_commands(CLI::App& app, Arguments& args) {
   add_local_commands(app, args);
   add_cluster_commands(app, args);
-  slurm::add_commands(app, args);
+  add_slurm_commands(app, args);
   add_release_command(app, args);
   add_steering_commands(app, args);
   add_looking_commands(app, args);

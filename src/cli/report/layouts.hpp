@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/json.hpp"
+#include "cli/show/json.hpp"
 #include "store/disk.hpp"
 
 namespace bellows::cli::report {

@@ -1,19 +1,16 @@
-#include <cmath>
-#include <cstring>
-#include <fstream>
+#include "cli/report/report.hpp"
 
-#include "base/check.hpp"
-#include "cli/commands.hpp"
+#include <cmath>
+
+#include "cli/client/sighting.hpp"
 #include "cli/report/accounts.hpp"
 #include "cli/report/layouts.hpp"
 #include "cli/report/timeline.hpp"
 #include "cli/report_page.hpp"
-#include "cli/sighting.hpp"
-#include "cli/text.hpp"
+#include "cli/show/text.hpp"
 #include "store/history_reader.hpp"
 
-namespace bellows::cli {
-namespace report {
+namespace bellows::cli::report {
 namespace {
 
 constexpr std::string_view kDataPlace = "DATA_GOES_HERE";
@@ -50,7 +47,7 @@ Json balance_json(const Balance& balance) {
 }
 
 Json job_json(const Job& job) {
-  Coordinator coordinator(job);
+  CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
   return {{"name", job.path.filename()},
           {"command", job.settings.command()},
@@ -92,16 +89,10 @@ std::string fit_for_script(const Json& json) {
 }
 
 }  // namespace
-}  // namespace report
 
-void write_report(const Job& job, const std::string& out) {
-  std::string page(report::kPage);
-  page.replace(page.find(report::kDataPlace), report::kDataPlace.size(),
-               report::fit_for_script(report::gather(job)));
-  std::ofstream file(out, std::ios::binary);
-  file << page << std::flush;
-  if (!file) throw Error("cannot write {}: {}", out, std::strerror(errno));
-  print_line(fmt::format("wrote {} ({})", out, bytes_text(page.size())));
+std::string page(const Job& job) {
+  std::string html(kPage);
+  return html.replace(html.find(kDataPlace), kDataPlace.size(), fit_for_script(gather(job)));
 }
 
-}  // namespace bellows::cli
+}  // namespace bellows::cli::report

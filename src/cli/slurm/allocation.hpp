@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "cli/job.hpp"
-#include "cli/process.hpp"
+#include "cli/client/job.hpp"
+#include "cli/os/process.hpp"
 #include "node/options.hpp"
 
 // What a process learns from, and does in, the allocation that Slurm started it in.

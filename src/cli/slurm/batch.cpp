@@ -4,12 +4,12 @@
 #include <csignal>
 
 #include "base/check.hpp"
-#include "cli/local_ledger.hpp"
-#include "cli/local_nodes.hpp"
+#include "cli/local/ledger.hpp"
+#include "cli/local/nodes.hpp"
+#include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/extras.hpp"
 #include "cli/slurm/queue.hpp"
-#include "cli/text.hpp"
 #include "store/history_reader.hpp"
 #include "store/settings.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/job.hpp"
+#include "cli/client/job.hpp"
 
 // The two batch scripts. Each throws Error unless its nodes left in good order.
 namespace bellows::cli::slurm {

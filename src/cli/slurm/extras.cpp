@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "cli/process.hpp"
+#include "cli/os/process.hpp"
+#include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
-#include "cli/text.hpp"
 
 namespace bellows::cli::slurm {
 namespace {

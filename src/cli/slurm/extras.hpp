@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/types.hpp"
-#include "cli/job.hpp"
+#include "cli/client/job.hpp"
 #include "cli/slurm/submission.hpp"
 
 namespace bellows::cli::slurm {

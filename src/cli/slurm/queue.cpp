@@ -10,8 +10,7 @@
 #include <sstream>
 
 #include "base/check.hpp"
-#include "cli/local_nodes.hpp"
-#include "cli/process.hpp"
+#include "cli/os/process.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
@@ -162,7 +161,7 @@ void cancel_all(const std::vector<Request>& requests) {
 }
 
 void withdraw_waiting(const Job& job) try {
-  if (was_submitted(job)) cancel_pending(list_requests(job));
+  if (job.was_submitted()) cancel_pending(list_requests(job));
 } catch (const Error& error) {
   fmt::print(stderr, "bellows: warning: requests may be left in Slurm's queue: {}\n", error.what());
 }

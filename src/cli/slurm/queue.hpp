@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/job.hpp"
+#include "cli/client/job.hpp"
 #include "cli/slurm/submission.hpp"
 
 // All that is asked of Slurm's controller, through its own commands, whose output is far more

@@ -10,29 +10,21 @@ namespace bellows::cli::slurm {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Submission, core, extras, margin_s, renew, core_options,
                                    extra_options)
 
-namespace {
-
-constexpr const char* kFile = "slurm.json";
-
-}  // namespace
-
 void write_submission(const Job& job, const Submission& submission) {
   nlohmann::json json = submission;
   json["node"] = nlohmann::json::parse(node::encode_options(submission.node));
-  store::replace_file(*job.disk, kFile, "submit", json.dump(2) + "\n");
-}
-
-bool was_submitted(const Job& job) {
-  return job.disk->size(kFile).has_value();
+  store::replace_file(*job.disk, kSubmissionFile, "submit", json.dump(2) + "\n");
 }
 
 Submission read_submission(const Job& job) try {
-  const auto json = nlohmann::json::parse(store::read_file(*job.disk, kFile).value_or(""));
+  const auto json =
+      nlohmann::json::parse(store::read_file(*job.disk, kSubmissionFile).value_or(""));
   auto submission = json.get<Submission>();
   submission.node = node::decode_options(json.at("node").dump());
   return submission;
 } catch (const nlohmann::json::exception&) {
-  throw Error("{0}/{1} is missing or damaged; run `bellows submit {0}` again", job.name, kFile);
+  throw Error("{0}/{1} is missing or damaged; run `bellows submit {0}` again", job.name,
+              kSubmissionFile);
 }
 
 }  // namespace bellows::cli::slurm

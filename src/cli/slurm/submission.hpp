@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/job.hpp"
+#include "cli/client/job.hpp"
 #include "node/options.hpp"
 
 namespace bellows::cli::slurm {
@@ -22,8 +22,6 @@ struct Submission {
 };
 
 void write_submission(const Job& job, const Submission& submission);
-
-bool was_submitted(const Job& job);
 
 /// Throws Error if there is none.
 Submission read_submission(const Job& job);

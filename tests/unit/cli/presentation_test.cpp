@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/check.hpp"
-#include "cli/json.hpp"
-#include "cli/text.hpp"
+#include "cli/show/json.hpp"
+#include "cli/show/text.hpp"
 
 namespace bellows::cli {
 namespace {

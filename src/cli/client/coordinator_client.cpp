@@ -1,0 +1,145 @@
+#include "cli/client/coordinator_client.hpp"
+
+#include <algorithm>
+#include <random>
+
+#include "base/check.hpp"
+#include "cli/os/process.hpp"
+#include "store/history.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kAskTimeout = 1;
+constexpr Seconds kProbeTimeout = 0.25;
+constexpr Seconds kRetryGap = 0.05;
+constexpr Seconds kStartUpPatience = 5;
+constexpr int kProbes = 4;
+
+std::uint64_t new_request_id() {
+  std::random_device source;
+  return std::uniform_int_distribution<std::uint64_t>(1)(source);
+}
+
+wire::Request status_request(bool with_layout) {
+  wire::Request request;
+  request.set_id(new_request_id());
+  request.mutable_status()->set_with_layout(with_layout);
+  return request;
+}
+
+wire::Peer peer_of(const wire::Member& member) {
+  return {member.info().id(), member.info().address()};
+}
+
+}  // namespace
+
+CoordinatorClient::CoordinatorClient(const Job& job)
+    : job_(job),
+      client_(net::load_credentials(job.path), job.settings),
+      etcd_(job.path, job.settings) {}
+
+std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
+  request.set_id(new_request_id());
+  // A checkpoint is answered only when it is durable, however long that takes.
+  const Seconds timeout = request.has_checkpoint() ? recovery_patience() : 3 * kAskTimeout;
+  Seconds heard_at = steady_seconds();
+  while (!job_.final_status()) {
+    if (auto reply = find_and_ask(request, timeout)) {
+      if (!reply->error().empty()) throw Error("{}", reply->error());
+      return reply;
+    }
+    if (request.has_checkpoint() && glance()) heard_at = steady_seconds();
+    give_up_if_hopeless(heard_at);
+    sleep_for(kRetryGap);
+  }
+  return std::nullopt;
+}
+
+std::optional<wire::JobStatus> CoordinatorClient::status(Seconds patience, bool with_layout) {
+  const Seconds deadline = steady_seconds() + patience;
+  const Seconds timeout = with_layout ? 3 * kAskTimeout : kAskTimeout;
+  while (true) {
+    if (auto last = job_.final_status()) return last;
+    if (auto reply = find_and_ask(status_request(with_layout), timeout)) return reply->status();
+    if (steady_seconds() >= deadline) return job_.final_status();
+    sleep_for(kRetryGap);
+  }
+}
+
+std::optional<wire::JobStatus> CoordinatorClient::glance() {
+  follow_history();
+  const auto reply = ask_once(status_request(false), kAskTimeout);
+  return reply ? std::optional(reply->status()) : std::nullopt;
+}
+
+std::optional<wire::Record> CoordinatorClient::read_record() {
+  const auto entry = etcd_.read();
+  if (!entry) return std::nullopt;
+  return entry->stamp.empty() ? wire::Record() : wire::unpack_record(entry->value);
+}
+
+bool CoordinatorClient::any_member_answers(const wire::Record& record) {
+  const int members = record.members_size();
+  const int probes = std::min(members, kProbes);
+  for (int probe = 1; probe <= probes; ++probe) {
+    const wire::Member& member = record.members(probe * members / probes - 1);
+    if (client_.ask(peer_of(member), status_request(false), kProbeTimeout)) return true;
+  }
+  return false;
+}
+
+Seconds CoordinatorClient::recovery_patience() const {
+  return 3 * job_.settings.failure_timeout_s() + 15;
+}
+
+void CoordinatorClient::give_up_if_hopeless(Seconds heard_at) {
+  const Seconds silence = steady_seconds() - heard_at;
+  if (silence > recovery_patience()) {
+    throw Error("no coordinator has answered for {:.0f} s; see `bellows status {}`", silence,
+                job_.name);
+  }
+  if (silence > kStartUpPatience && !read_record() && !glance() && !job_.final_status()) {
+    throw Error(
+        "neither a coordinator nor the ledger answers; if the job was stopped, resume it "
+        "with {}",
+        job_.resume_command());
+  }
+}
+
+void CoordinatorClient::follow_history() {
+  if (const auto head = store::read_head(*job_.disk)) follow(head->term, head->coordinator);
+}
+
+void CoordinatorClient::follow(std::uint64_t term, wire::Peer coordinator) {
+  if (term < term_) return;
+  if (term > term_) peer_.reset();
+  term_ = term;
+  if (!coordinator.address.empty()) peer_ = std::move(coordinator);
+}
+
+std::optional<wire::Reply> CoordinatorClient::ask_once(const wire::Request& request,
+                                                       Seconds timeout) {
+  if (!peer_) return std::nullopt;
+  auto reply = client_.ask(*peer_, request, timeout);
+  return reply && !reply->retry() ? reply : std::nullopt;
+}
+
+// The history comes first, because it answers while the ledger is away.
+std::optional<wire::Reply> CoordinatorClient::find_and_ask(const wire::Request& request,
+                                                           Seconds timeout) {
+  follow_history();
+  if (auto reply = ask_once(request, timeout)) return reply;
+  const std::uint64_t asked_term = term_;
+  follow_history();
+  if (term_ == asked_term) {
+    const wire::Record record = read_record().value_or(wire::Record());
+    for (const wire::Member& member : record.members()) {
+      if (member.info().id() == record.coordinator()) follow(record.term(), peer_of(member));
+    }
+  }
+  return term_ > asked_term ? ask_once(request, timeout) : std::nullopt;
+}
+
+}  // namespace bellows::cli

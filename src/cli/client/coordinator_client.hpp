@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/types.hpp"
+#include "cli/client/job.hpp"
+#include "ledger/etcd.hpp"
+#include "net/client.hpp"
+#include "wire/client.pb.h"
+#include "wire/record.pb.h"
+
+namespace bellows::cli {
+
+/// Whichever node coordinates a job, as a client sees it. It never turns to the coordinator of a
+/// term lower than one it has heard of.
+class CoordinatorClient {
+ public:
+  /// The job must outlive this.
+  explicit CoordinatorClient(const Job& job);
+
+  /// Asks until there is an answer, with one id so that the request is acted on once. Gives nothing
+  /// if the job ends first. Throws Error if the request is refused, or no coordinator is found.
+  std::optional<wire::Reply> request(wire::Request request);
+
+  /// From the coordinator, or as the job left it at its end. Nothing if neither is had in time.
+  std::optional<wire::JobStatus> status(Seconds patience, bool with_layout = false);
+
+  /// One try, from a live coordinator only, and never delayed by the ledger.
+  std::optional<wire::JobStatus> glance();
+
+  /// What the ledger holds now: an empty record before any node has joined, and nothing if it
+  /// does not answer.
+  std::optional<wire::Record> read_record();
+
+  /// Tries a few of the record's members, spread over the tree.
+  bool any_member_answers(const wire::Record& record);
+
+  /// How long a job that is alive may be without a coordinator.
+  Seconds recovery_patience() const;
+
+  /// Throws Error if the job has been without a coordinator for too long since `heard_at`, or if
+  /// nothing is left that could become one.
+  void give_up_if_hopeless(Seconds heard_at);
+
+ private:
+  void follow_history();
+  void follow(std::uint64_t term, wire::Peer coordinator);
+  std::optional<wire::Reply> ask_once(const wire::Request& request, Seconds timeout);
+  std::optional<wire::Reply> find_and_ask(const wire::Request& request, Seconds timeout);
+
+  const Job& job_;
+  net::Client client_;
+  ledger::Etcd etcd_;
+  std::uint64_t term_ = 0;
+  std::optional<wire::Peer> peer_;
+};
+
+}  // namespace bellows::cli

@@ -1,0 +1,62 @@
+#include "cli/client/job.hpp"
+
+#include <unistd.h>
+
+#include "base/check.hpp"
+#include "store/history.hpp"
+#include "store/posix_disk.hpp"
+#include "store/settings.hpp"
+
+namespace bellows::cli {
+
+Job Job::open(const std::string& folder) {
+  if (access(folder.c_str(), R_OK | X_OK) != 0 && errno == EACCES) {
+    throw Error("permission denied for {}: the folder's owner decides who controls the job",
+                folder);
+  }
+  Job job{.name = folder};
+  std::optional<wire::Settings> settings;
+  if (std::filesystem::is_directory(folder)) {
+    job.path = std::filesystem::canonical(folder);
+    job.disk = store::posix_disk(job.path);
+    settings = store::read_settings(*job.disk);
+  }
+  if (!settings) {
+    throw Error("{0} holds no job; start one with `bellows run {0} --nodes N -- PROGRAM`", folder);
+  }
+  job.settings = std::move(*settings);
+  return job;
+}
+
+std::optional<wire::JobStatus> Job::final_status() const {
+  return store::read_final_status(*disk);
+}
+
+std::string Job::explain_end(const wire::JobStatus& status) const {
+  switch (status.state()) {
+    case wire::FINISHED:
+      return fmt::format("the job has finished; `bellows export {} OUT.h5` gives its result", name);
+    case wire::SUSPENDED:
+      return fmt::format("the job is suspended at step {} ({}); resume it with {}",
+                         status.checkpoint_step(), status.outcome(), resume_command());
+    default:
+      return fmt::format("the job failed: {}", status.outcome());
+  }
+}
+
+std::string Job::resume_command() const {
+  return fmt::format("`bellows {} {} --nodes N`", was_submitted() ? "submit" : "run", name);
+}
+
+std::uint64_t Job::tile_count() const {
+  std::uint64_t count = 1;
+  for (const std::uint32_t tiles : settings.schema().tiles()) count *= tiles;
+  return count;
+}
+
+bool has_ended(const wire::JobStatus& status) {
+  return status.state() == wire::SUSPENDED || status.state() == wire::FINISHED ||
+         status.state() == wire::FAILED;
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "store/disk.hpp"
+#include "wire/client.pb.h"
+#include "wire/job.pb.h"
+
+namespace bellows::cli {
+
+inline constexpr const char* kLogFolder = "logs";
+inline constexpr const char* kSubmissionFile = "slurm.json";
+
+/// A folder that holds a job.
+struct Job {
+  /// Throws Error if there is no job there, or the caller may not read it.
+  static Job open(const std::string& folder);
+
+  /// The status that the job left, if it has ended or is suspended.
+  std::optional<wire::JobStatus> final_status() const;
+
+  /// Why a job with that status cannot be given work, and what to do instead.
+  std::string explain_end(const wire::JobStatus& status) const;
+
+  /// The command that resumes it, quoted.
+  std::string resume_command() const;
+
+  bool was_submitted() const { return disk->size(kSubmissionFile).has_value(); }
+  std::uint64_t tile_count() const;
+
+  std::string name;            ///< As the user wrote it, for messages.
+  std::filesystem::path path;  ///< Absolute.
+  std::shared_ptr<store::Disk> disk;
+  wire::Settings settings;
+};
+
+/// Suspended counts too.
+bool has_ended(const wire::JobStatus& status);
+
+}  // namespace bellows::cli

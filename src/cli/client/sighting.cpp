@@ -1,0 +1,67 @@
+#include "cli/client/sighting.hpp"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "store/history_reader.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kPatience = 1;
+
+void list_members(const wire::Record& record, wire::JobStatus& status) {
+  std::map<NodeId, std::uint32_t> tiles;
+  const wire::Layout& layout = record.layout();
+  for (const std::uint32_t owner : layout.owners()) ++tiles[layout.nodes(static_cast<int>(owner))];
+  for (const wire::Member& member : record.members()) {
+    wire::NodeStatus& node = *status.add_nodes();
+    *node.mutable_info() = member.info();
+    node.set_state(member.has_deadline() ? "leaving" : member.working() ? "active" : "joining");
+    node.set_tiles(tiles[member.info().id()]);
+  }
+}
+
+wire::JobStatus piece_together(const store::Summary& history,
+                               const std::optional<wire::Record>& record) {
+  wire::JobStatus status;
+  status.set_state(history.last_step || history.layout > 0 ? wire::RECOVERING : wire::STARTING);
+  status.set_step(history.last_step.value_or(0));
+  status.set_saved_step(history.saved.value_or(0));
+  status.set_checkpoint_step(history.checkpoint);
+  status.set_layout(history.layout);
+  status.set_ledger_away(!record);
+  // A ledger that was restored from an old copy is behind the history, and is not believed.
+  if (!record || record->version() < history.version) return status;
+  status.set_term(record->term());
+  list_members(*record, status);
+  return status;
+}
+
+std::string note_on(const Job& job, const Sighting& sighting) {
+  const wire::JobStatus& status = sighting.status;
+  if (sighting.nodes_answer) return "no coordinator answers at the moment, but other nodes do";
+  if (status.ledger_away()) {
+    return fmt::format("nothing is running: no coordinator or ledger answers; {} goes on with it",
+                       job.resume_command());
+  }
+  if (status.state() == wire::STARTING && status.nodes().empty()) return "no node has joined yet";
+  return fmt::format("nothing is running but the ledger: no node answers; {} goes on with it",
+                     job.resume_command());
+}
+
+}  // namespace
+
+Sighting look_at(const Job& job, CoordinatorClient& coordinator) {
+  if (auto status = coordinator.status(kPatience)) {
+    return {.status = *status, .nodes_answer = !has_ended(*status)};
+  }
+  const auto record = coordinator.read_record();
+  const bool nodes_answer = record && coordinator.any_member_answers(*record);
+  Sighting sighting{piece_together(store::summarise(*job.disk), record), "", nodes_answer};
+  sighting.note = note_on(job, sighting);
+  return sighting;
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "cli/client/coordinator_client.hpp"
+#include "cli/client/job.hpp"
+#include "wire/client.pb.h"
+
+namespace bellows::cli {
+
+/// The best that can be learnt of a job within a second or two.
+struct Sighting {
+  wire::JobStatus status;
+  std::string note;  ///< Empty unless the status is pieced together for want of a coordinator.
+  bool nodes_answer = false;
+};
+
+Sighting look_at(const Job& job, CoordinatorClient& coordinator);
+
+}  // namespace bellows::cli

@@ -1,0 +1,205 @@
+#include "cli/commands/arguments.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr double kYear = 365 * 24 * 3600;
+
+const std::map<std::string, wire::MoveBy> kWaysToMove = {{"shadows", wire::MOVE_BY_SHADOWS},
+                                                         {"stopping", wire::MOVE_BY_STOPPING},
+                                                         {"storm", wire::MOVE_BY_STORM},
+                                                         {"handover", wire::MOVE_BY_HANDOVER}};
+
+class UsageEndingIn : public CLI::Formatter {
+ public:
+  explicit UsageEndingIn(std::string ending) : ending_(std::move(ending)) {}
+
+  std::string make_usage(const CLI::App* command, std::string name) const override {
+    std::string line = CLI::Formatter::make_usage(command, std::move(name));
+    return line.insert(line.size() - 1, " " + ending_);
+  }
+
+ private:
+  std::string ending_;
+};
+
+// The settings are a message, whose fields cannot be bound to directly.
+template <class Value>
+CLI::Option* add_setting(CLI::App& command, const std::string& name, wire::Settings& settings,
+                         void (wire::Settings::*set)(Value), const std::string& help) {
+  const auto assign = [&settings, set](const Value& value) { (settings.*set)(value); };
+  return command.add_option_function<Value>(name, assign, help)->group(kJobOptions);
+}
+
+void add_durability_options(CLI::App& command, wire::Settings& settings) {
+  using wire::Settings;
+  settings.set_checkpoint_every_s(600);
+  settings.set_failure_timeout_s(10);
+  const auto set_etcd = [&settings](const std::vector<std::string>& urls) {
+    settings.mutable_etcd()->Assign(urls.begin(), urls.end());
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--etcd", set_etcd,
+                                                     "The site's etcd (default: a private one)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->option_text("URL,...")
+      ->group(kJobOptions);
+  add_setting(command, "--save-every", settings, &Settings::set_save_every,
+              "Between saves on two nodes; 0 for none (default: 4 to 7, at most twice a second)")
+      ->check(between(0, 1e9))
+      ->option_text("SUPERSTEPS");
+  add_setting(command, "--checkpoint-every", settings, &Settings::set_checkpoint_every_s,
+              "Between checkpoints; 0 for only on request and at the end (default: 600)")
+      ->check(between(0, kYear))
+      ->option_text("SECONDS");
+  add_setting(command, "--failure-timeout", settings, &Settings::set_failure_timeout_s,
+              "How long a node may be silent before it counts as lost (default: 10)")
+      ->check(between(0.1, kYear))
+      ->option_text("SECONDS");
+}
+
+void add_ports_option(CLI::App& command, wire::Settings& settings) {
+  using Ends = std::pair<std::uint32_t, std::uint32_t>;
+  const auto set_ports = [&settings](const Ends& ends) {
+    settings.set_lowest_port(ends.first);
+    settings.set_highest_port(ends.second);
+  };
+  command
+      .add_option_function<Ends>("--ports", set_ports,
+                                 "What nodes and a private etcd may listen on (default: any)")
+      ->delimiter('-')
+      ->check(between(1, 65535))
+      ->option_text("LOW-HIGH")
+      ->group(kJobOptions);
+}
+
+std::string option_words(const CLI::App& command) {
+  std::vector<std::string> words;
+  for (const CLI::Option* option : command.get_options()) {
+    for (const std::string& name : option->get_lnames()) words.push_back("--" + name);
+  }
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
+}  // namespace
+
+CLI::App& add_command(CLI::App& app, Arguments& args, const char* name, const char* summary,
+                      const char* footer) {
+  CLI::App& command = *app.add_subcommand(name, summary)->footer(footer)->group("Commands");
+  command.add_option("JOB", args.folder, "The job's folder")->required()->option_text(" ");
+  return command;
+}
+
+void end_usage_with(CLI::App& command, const char* ending) {
+  command.formatter(std::make_shared<UsageEndingIn>(ending));
+}
+
+void refuse_job_options_on_resume(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->get_group() == kJobOptions && option->count() > 0) {
+      throw Error("{} is for a new job: leave it out to resume, or add `-- PROGRAM ARGS...`",
+                  option->get_name());
+    }
+  }
+}
+
+CLI::Validator between(double least, double most) {
+  const auto complaint = [least, most](const std::string& text) {
+    char* end = nullptr;
+    const double value = std::strtod(text.c_str(), &end);
+    if (!text.empty() && *end == '\0' && value >= least && value <= most) return std::string();
+    return fmt::format("{} is not a number from {} to {}", text, least, most);
+  };
+  return {complaint, ""};
+}
+
+void add_job_options(CLI::App& command, JobOptions& job) {
+  wire::Settings& settings = job.settings;
+  add_durability_options(command, settings);
+  add_ports_option(command, settings);
+  command.add_option("--tile", job.tile, "The extent of a tile (default: chosen for the grid)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(between(1, 1e12))
+      ->option_text("NX[,NY[,NZ]]")
+      ->group(kJobOptions);
+  command
+      .add_flag_callback(
+          "--no-encryption", [&settings] { settings.set_no_encryption(true); },
+          "Authenticate connections, but send in the clear")
+      ->group(kJobOptions);
+  command
+      .add_flag_callback(
+          "--no-balancing", [&settings] { settings.set_no_balancing(true); },
+          "Never move tiles only to even out the load")
+      ->group(kJobOptions);
+  command
+      .add_flag_callback(
+          "--saves-within-rack", [&settings] { settings.set_saves_within_rack(true); },
+          "Keep saves off the uplinks; losing a rack then goes back to a checkpoint")
+      ->group(kJobOptions);
+  add_setting(command, "--max-waves", settings, &wire::Settings::set_max_waves,
+              "How many grows may be under way at once")
+      ->check(between(1, 1000))
+      ->option_text("N");
+  command
+      .add_option_function<std::string>(
+          "--move-by",
+          [&settings](const std::string& way) { settings.set_move_by(kWaysToMove.at(way)); },
+          "shadows (default); or, to compare with: stopping, storm, handover")
+      ->check(CLI::IsMember(kWaysToMove))
+      ->option_text("WAY")
+      ->group(kJobOptions);
+}
+
+void add_node_options(CLI::App& command, node::Options& node) {
+  const auto add = [&command](const char* name, auto& value, const char* text, const char* help) {
+    return command.add_option(name, value, help)->option_text(text)->group("Node options");
+  };
+  add("--threads", node.threads, "N", "Compute threads (default: the node's share of the cores)")
+      ->check(between(1, 4096));
+  add("--memory", node.memory_bytes, "SIZE", "Such as 512M or 64G (default: the node's share)")
+      ->transform(CLI::AsSizeValue(false));
+  add("--link-mbit", node.link_mbit, "N", "The link's rate, as a hint (default: measured)")
+      ->check(between(0, 1e9));
+  add("--scratch", node.scratch, "DIR", "Local disk for saved copies that do not fit in memory");
+  add("--listen", node.listen, "HOST", "A host name, address or interface (default: loopback)");
+  add("--bulk-listen", node.bulk_listen, "HOST", "The same for moves and saves, if it differs");
+  add("--host-id", node.host_id, "ID", "Nodes that fail together share one (default: host name)");
+  add("--rack", node.rack, "NAME", "Second copies go to another rack where they can");
+  add("--metrics", node.metrics, "HOST:PORT|DIR", "Serve Prometheus metrics, or keep NAME.prom");
+  add("--trace", node.trace, "DIR", "Write NAME.json, a timeline for Perfetto");
+  command.add_flag("--preemptible", node.preemptible, "The scheduler may well take the node back")
+      ->group("Node options");
+}
+
+std::string bash_completion(const CLI::App& app) {
+  std::string commands;
+  std::string cases;
+  for (const CLI::App* command : app.get_subcommands({})) {
+    if (command->get_group().empty()) continue;  // Hidden.
+    commands += command->get_name() + " ";
+    cases += fmt::format("    {}) words='{}' ;;\n", command->get_name(), option_words(*command));
+  }
+  return fmt::format(R"(_bellows() {{
+  local word=${{COMP_WORDS[COMP_CWORD]}} words=
+  [[ " ${{COMP_WORDS[*]:0:COMP_CWORD}} " == *" -- "* ]] && return
+  if ((COMP_CWORD == 1)); then
+    words='{}{}'
+  elif [[ $word == -* ]]; then case ${{COMP_WORDS[1]}} in
+{}  esac; fi
+  mapfile -t COMPREPLY < <(compgen -W "$words" -- "$word")
+}}
+complete -o default -F _bellows bellows)",
+                     commands, option_words(app), cases);
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+#include "cli/client/job.hpp"
+#include "ledger/private_etcd.hpp"
+#include "node/options.hpp"
+#include "wire/job.pb.h"
+
+// What each command does, once its arguments are parsed. All throw Error when they fail.
+namespace bellows::cli {
+
+struct JobOptions {
+  wire::Settings settings;  ///< As far as the user chooses them.
+  std::vector<std::int64_t> tile;
+};
+
+struct ReleaseOptions {
+  std::uint32_t any = 0;
+  std::vector<std::string> names;
+  Seconds within_s = 120;
+  bool wait = false;
+  bool json = false;
+};
+
+// Starting.
+Job create_job(const std::string& folder, JobOptions options);
+void run_job(const std::string& folder, JobOptions options, node::Options node);
+void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool json);
+void serve_ledger(const Job& job, ledger::MemberOptions options);
+[[noreturn]] void become_node(const Job& job, node::Options node);
+
+// Steering.
+void release_nodes(const Job& job, const ReleaseOptions& options);
+void checkpoint_job(const Job& job);
+void suspend_job(const Job& job);
+void cancel_job(const Job& job);
+
+// Looking.
+void show_status(const Job& job, bool json, bool watch);
+void show_layout(const Job& job, bool json);
+void show_events(const Job& job, bool follow);
+void export_job(const Job& job, const std::string& out);
+void write_report(const Job& job, const std::string& out);
+
+}  // namespace bellows::cli

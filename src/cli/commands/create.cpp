@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cstring>
+#include <random>
+
+#include "base/check.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/local/nodes.hpp"
+#include "cli/os/process.hpp"
+#include "cli/show/text.hpp"
+#include "ledger/etcd.hpp"
+#include "net/credentials.hpp"
+#include "node/describe.hpp"
+#include "store/posix_disk.hpp"
+#include "store/settings.hpp"
+
+namespace bellows::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The folder of a job in the making. Unless it is kept, everything is put back as it was.
+class Draft {
+ public:
+  explicit Draft(const std::string& folder) : path_(fs::weakly_canonical(fs::absolute(folder))) {
+    if (!path_.has_filename()) path_ = path_.parent_path();
+    for (fs::path above = path_; !fs::exists(above); above = above.parent_path()) {
+      made_.push_back(above);
+    }
+    std::error_code reported_below;
+    fs::create_directories(path_.parent_path(), reported_below);
+    if (mkdir(path_.c_str(), 0700) != 0 && errno != EEXIST) {
+      throw Error("cannot make {}: {}", folder, std::strerror(errno));
+    }
+    // Of two commands that create the same job at once, only one can make this.
+    if (mkdir((path_ / kLogFolder).c_str(), 0777) != 0) {
+      if (errno == EEXIST) throw Error("{} already holds another job", folder);
+      throw Error("cannot write in {}: {}", folder, std::strerror(errno));
+    }
+  }
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+
+  ~Draft() {
+    if (kept_) return;
+    std::error_code ignored;
+    for (const auto& entry : fs::directory_iterator(path_, ignored)) fs::remove_all(entry, ignored);
+    for (const fs::path& folder : made_) fs::remove(folder, ignored);
+  }
+
+  const fs::path& path() const { return path_; }
+  void keep() { kept_ = true; }
+
+ private:
+  fs::path path_;
+  std::vector<fs::path> made_;  ///< Deepest first.
+  bool kept_ = false;
+};
+
+void check_folder_is_free(const std::string& folder) {
+  if (folder.empty()) throw Error("JOB is empty; give the name of a folder");
+  if (!fs::exists(folder)) return;
+  if (!fs::is_directory(folder)) throw Error("{} is a file; JOB must be a folder", folder);
+  if (fs::is_empty(folder)) return;
+  if (!store::read_settings(*store::posix_disk(folder))) {
+    throw Error("{} holds other files; give the job a new or empty folder", folder);
+  }
+  throw Error("{} already holds another job; choose a new folder, or resume that job with {}",
+              folder, Job::open(folder).resume_command());
+}
+
+void check_ledger_answers(const fs::path& job, const wire::Settings& settings) {
+  ledger::Etcd etcd(job, settings);
+  if (!etcd.read()) {
+    throw Error("etcd is unreachable ({}); check --etcd, or leave it out for a private one",
+                etcd.error());
+  }
+}
+
+std::string new_job_id() {
+  std::random_device source;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", source(), source(), source(), source());
+}
+
+void describe_program(wire::Settings& settings, const std::vector<std::int64_t>& tile) {
+  if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
+  settings.set_command(0, find_program(settings.command(0)));
+  settings.set_directory(fs::current_path());
+  const node::Description program = node::describe_program(
+      {settings.command().begin(), settings.command().end()}, settings.directory(), tile);
+  *settings.mutable_schema() = program.schema;
+  settings.set_binary_hash(program.binary_hash);
+}
+
+}  // namespace
+
+Job create_job(const std::string& folder, JobOptions options) {
+  wire::Settings& settings = options.settings;
+  check_folder_is_free(folder);
+  describe_program(settings, options.tile);
+  settings.set_job_id(new_job_id());
+
+  catch_stop_signals();  // So that no half-made folder is left.
+  Draft draft(folder);
+  net::create_credentials(draft.path());
+  if (!settings.etcd().empty()) check_ledger_answers(draft.path(), settings);
+  if (stop_signal() != 0) throw Error("interrupted before the job was created");
+  store::write_settings(*store::posix_disk(draft.path()), settings);
+  draft.keep();
+
+  Job job = Job::open(folder);
+  print_line(fmt::format("created {}: a grid of {} in {}", folder,
+                         fmt::join(settings.schema().extent(), " x "),
+                         counted(job.tile_count(), "tile")));
+  if (const auto note = spares_note(job, settings.nodes())) print_line(*note);
+  return job;
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,118 @@
+// The commands that only look: status, layout, events and report.
+
+#include <cstring>
+#include <fstream>
+#include <limits>
+#include <map>
+
+#include "base/check.hpp"
+#include "cli/client/coordinator_client.hpp"
+#include "cli/client/sighting.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/os/process.hpp"
+#include "cli/report/report.hpp"
+#include "cli/show/json.hpp"
+#include "cli/show/screen.hpp"
+#include "cli/show/text.hpp"
+#include "store/history_reader.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kWatchGap = 1;
+constexpr Seconds kPollGap = 0.05;
+constexpr Seconds kFirstLayoutPatience = 5;
+
+void print_status_json(const Sighting& sighting) {
+  Json json = status_json(sighting.status);
+  json["note"] = sighting.note.empty() ? Json() : Json(sighting.note);
+  print_json(json);
+}
+
+void print_status_page(const Sighting& sighting, bool redraw) {
+  constexpr std::size_t kRowsAboveNodes = 13;
+  std::size_t max_nodes = std::numeric_limits<std::size_t>::max();
+  std::string page;
+  if (const auto terminal = terminal_size(); terminal && redraw) {
+    const std::size_t taken = kRowsAboveNodes + sighting.status.resizes().size();
+    max_nodes = std::max(terminal->rows, taken + 1) - taken;
+    page = "\033[H\033[J";
+  }
+  if (!sighting.note.empty()) page += sighting.note + "\n\n";
+  print_line(page + status_page(sighting.status, max_nodes));
+}
+
+// Only a coordinator knows who holds the copies, and the ledger may have gone back, so this waits
+// rather than piece a layout together.
+wire::JobStatus wait_for_layout(const Job& job) {
+  CoordinatorClient coordinator(job);
+  const Seconds began = steady_seconds();
+  const std::uint64_t logged = store::summarise(*job.disk).layout;
+  while (true) {
+    const auto status = coordinator.status(0, true);
+    if (status && !status->owners().empty() && status->layout() >= logged) return *status;
+    if (status && has_ended(*status)) throw Error("no layout: {}", job.explain_end(*status));
+    if (logged == 0 && steady_seconds() > began + kFirstLayoutPatience) {
+      throw Error("no layout yet: the job starts when it has {}",
+                  counted(job.settings.nodes(), "node"));
+    }
+    coordinator.give_up_if_hopeless(began);
+    sleep_for(kPollGap);
+  }
+}
+
+void print_layout_table(const Json& layout) {
+  struct Counts {
+    int owned = 0;
+    int held = 0;
+  };
+  std::map<std::string, Counts> nodes;
+  for (const Json& owner : layout["owners"]) ++nodes[owner].owned;
+  for (const Json& holders : layout["holders"]) {
+    for (const Json& holder : holders) ++nodes[holder].held;
+  }
+  fmt::print("layout {} of {}; saved step {}\n\n OWNS  HOLDS  NODE\n", layout["layout"].dump(),
+             counted(layout["owners"].size(), "tile"), layout["saved_step"].dump());
+  for (const auto& [name, counts] : nodes) {
+    fmt::print("{:>5}  {:>5}  {}\n", counts.owned, counts.held, name);
+  }
+}
+
+}  // namespace
+
+void show_status(const Job& job, bool json, bool watch) {
+  CoordinatorClient coordinator(job);
+  while (true) {
+    const Sighting sighting = look_at(job, coordinator);
+    json ? print_status_json(sighting) : print_status_page(sighting, watch);
+    if (!watch || has_ended(sighting.status)) return;
+    sleep_for(kWatchGap);
+  }
+}
+
+void show_layout(const Job& job, bool json) {
+  const Json layout = layout_json(wait_for_layout(job));
+  json ? print_json(layout) : print_layout_table(layout);
+}
+
+void show_events(const Job& job, bool follow) {
+  store::HistoryReader history(*job.disk);
+  while (true) {
+    // The final status is written after the last event, so this order misses none.
+    const bool last_round = !follow || job.final_status();
+    history.read_new([](std::string_view line) { fmt::print("{}\n", line); });
+    std::fflush(stdout);
+    if (last_round) return;
+    sleep_for(kPollGap);
+  }
+}
+
+void write_report(const Job& job, const std::string& out) {
+  const std::string page = report::page(job);
+  std::ofstream file(out, std::ios::binary);
+  file << page << std::flush;
+  if (!file) throw Error("cannot write {}: {}", out, std::strerror(errno));
+  print_line(fmt::format("wrote {} ({})", out, bytes_text(page.size())));
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,197 @@
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "cli/client/coordinator_client.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/local/crew.hpp"
+#include "cli/local/ledger.hpp"
+#include "cli/local/nodes.hpp"
+#include "cli/show/screen.hpp"
+#include "cli/show/text.hpp"
+#include "node/machine.hpp"
+#include "store/history_reader.hpp"
+#include "store/settings.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kPollGap = 0.03;
+constexpr Seconds kProgressGap = 0.25;
+constexpr Seconds kExitPatience = 5;      // For nodes to exit by themselves once the job has ended.
+constexpr Seconds kDesertedPatience = 3;  // For a node to be added once none is left.
+
+/// Looks after a job on this machine, and tells its story.
+class Supervisor {
+ public:
+  explicit Supervisor(const Job& job)
+      : job_(job), coordinator_(job), history_(*job.disk), crew_(job) {
+    history_.skip_to_end();
+  }
+
+  /// Starts the private ledger, unless it is served already.
+  void ensure_ledger(const std::string& listen);
+
+  /// Throws Error if nodes elsewhere are still at work on the job.
+  void refuse_if_running();
+
+  /// Returns the final status. Throws Error if the job is interrupted, or runs out of nodes.
+  wire::JobStatus run(const std::vector<std::string>& names, const node::Options& node);
+
+ private:
+  void tell_events();
+  void tell_progress();
+  void look_after_processes();
+  void give_up_if_deserted();
+
+  const Job& job_;
+  CoordinatorClient coordinator_;
+  store::HistoryReader history_;
+  Screen screen_;
+  std::optional<LocalLedger> ledger_;
+  Crew crew_;  ///< After the ledger, so that it goes first.
+  bool stepping_ = false;
+  bool has_other_nodes_ = false;  ///< Than the crew's, when the coordinator last answered.
+  Seconds asked_at_ = 0;
+  Seconds alive_at_ = 0;
+  std::string last_complaint_;
+};
+
+void Supervisor::ensure_ledger(const std::string& listen) {
+  if (coordinator_.read_record()) return;
+  if (!job_.settings.etcd().empty()) {
+    throw Error("etcd is unreachable at {}; try again when it is back", job_.settings.etcd(0));
+  }
+  ledger::MemberOptions member{.job = job_.path, .ports = net::ports_of(job_.settings)};
+  if (!listen.empty()) member.listen = listen;
+  ledger_.emplace(member);
+}
+
+void Supervisor::refuse_if_running() {
+  if (job_.final_status()) return;
+  const auto record = coordinator_.read_record();
+  if (coordinator_.glance() || (record && coordinator_.any_member_answers(*record))) {
+    throw Error("{0} is still running; give it more nodes with `bellows add {0}`", job_.name);
+  }
+}
+
+wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const node::Options& node) {
+  if (stop_signal() == 0) crew_.start(names, node);
+  std::optional<wire::JobStatus> last;
+  for (; !(last = job_.final_status()); sleep_for(kPollGap)) {
+    if (stop_signal() != 0) {
+      throw Error("interrupted; resume from the last checkpoint with {}", job_.resume_command());
+    }
+    tell_events();
+    look_after_processes();
+    tell_progress();
+    give_up_if_deserted();
+  }
+  tell_events();
+  const Seconds deadline = steady_seconds() + kExitPatience;
+  for (; !crew_.empty() && steady_seconds() < deadline && stop_signal() == 0; sleep_for(kPollGap)) {
+    crew_.take_roll();
+  }
+  return *last;
+}
+
+void Supervisor::tell_events() {
+  history_.read_new([this](std::string_view line) {
+    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+    if (event.event() == "step") stepping_ = true;
+    if (const auto text = event_line(event)) screen_.say(*text);
+  });
+}
+
+void Supervisor::tell_progress() {
+  if (steady_seconds() < asked_at_ + kProgressGap) return;
+  const auto status = coordinator_.glance();
+  asked_at_ = steady_seconds();
+  if (!status) return;
+  alive_at_ = asked_at_;
+  has_other_nodes_ = std::ranges::any_of(status->nodes(), [this](const wire::NodeStatus& node) {
+    return !crew_.includes(static_cast<pid_t>(node.info().pid()));
+  });
+  if (!has_ended(*status)) screen_.show_progress(*status);
+}
+
+void Supervisor::look_after_processes() {
+  for (const auto& [name, complaint] : crew_.take_roll()) {
+    if (job_.final_status()) return;
+    last_complaint_ = fmt::format(" ({} said: {})", name, complaint);
+    // The job would wait for ever for its full count.
+    if (!stepping_) throw Error("{} could not start: {}", name, complaint);
+    screen_.say(fmt::format("warning: {} exited: {}", name, complaint));
+  }
+  if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) {
+    screen_.say("warning: " + *news);
+  }
+}
+
+void Supervisor::give_up_if_deserted() {
+  if (!crew_.empty()) alive_at_ = steady_seconds();
+  const Seconds patience = has_other_nodes_ ? coordinator_.recovery_patience() : kDesertedPatience;
+  if (steady_seconds() > alive_at_ + patience) {
+    throw Error("no node is left{}; resume from the last checkpoint with {}", last_complaint_,
+                job_.resume_command());
+  }
+}
+
+// `suspend` returns a moment before the `run` that it ends has exited.
+void wait_for_earlier_run(const Job& job) {
+  const Seconds deadline = steady_seconds() + 2 * kExitPatience;
+  while (job.final_status() && tether_is_held(job.path) && steady_seconds() < deadline) {
+    sleep_for(kPollGap);
+  }
+}
+
+void prepare_resume(Job& job, std::uint32_t nodes) {
+  job.settings.set_nodes(nodes);
+  store::write_settings(*job.disk, job.settings);
+  store::clear_final_status(*job.disk);
+  print_line(fmt::format("resuming {} on {}", job.name, counted(nodes, "node")));
+  if (const auto note = spares_note(job, nodes)) print_line(*note);
+}
+
+wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Options node) {
+  if (resuming) check_program_is_unchanged(job);
+  wait_for_earlier_run(job);
+  node::raise_file_limit();  // Each node from `add` costs a descriptor here.
+  catch_stop_signals();
+  share_machine(node, nodes);
+  node.may_resume = false;  // By the time that they start, the job is no longer suspended.
+  Supervisor supervisor(job);
+  // A new job's first names are taken before a prompt `add` can have them.
+  std::vector<std::string> names = reserve_names(job, resuming ? 0 : nodes);
+  supervisor.ensure_ledger(node.listen);
+  if (resuming) {
+    supervisor.refuse_if_running();
+    names = reserve_names(job, nodes);
+    prepare_resume(job, nodes);
+  }
+  return supervisor.run(names, node);
+}
+
+void report_end(const Job& job, const wire::JobStatus& last) {
+  if (last.state() == wire::FINISHED) {
+    print_line(fmt::format("finished at step {} with digest {}", last.step(), last.outcome()));
+  } else if (last.state() == wire::SUSPENDED && last.outcome() == wire::kSuspendedOnRequest) {
+    print_line(job.explain_end(last));
+  } else {
+    throw Error("{}", job.explain_end(last));
+  }
+}
+
+}  // namespace
+
+void run_job(const std::string& folder, JobOptions options, node::Options node) {
+  check_node_options(node);
+  const std::uint32_t nodes = options.settings.nodes();
+  const bool resuming = options.settings.command().empty();
+  Job job = resuming ? Job::open(folder) : create_job(folder, std::move(options));
+  const auto last = job.final_status();
+  const bool over = last && last->state() != wire::SUSPENDED;
+  report_end(job, over ? *last : supervise(job, resuming, nodes, std::move(node)));
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,102 @@
+// The commands that start one part of a job: add, node and ledger.
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "cli/client/sighting.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/local/ledger.hpp"
+#include "cli/local/nodes.hpp"
+#include "cli/os/tether.hpp"
+#include "cli/show/json.hpp"
+#include "cli/show/text.hpp"
+#include "net/credentials.hpp"
+#include "node/machine.hpp"
+#include "node/memory.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kLedgerPatience = 5;
+constexpr Seconds kPollGap = 0.05;
+
+// Equal nodes get equal shares of the grid, which is what a user who adds some expects.
+void imitate_local_node(const wire::JobStatus& status, node::Options& node) {
+  const std::string host = node.host_id.empty() ? node::host_name() : node.host_id;
+  const auto peer = std::ranges::find(status.nodes(), host,
+                                      [](const auto& other) { return other.info().host(); });
+  if (peer == status.nodes().end()) return;
+  if (node.threads == 0) node.threads = peer->info().threads();
+  if (node.memory_bytes == 0) node.memory_bytes = node::memory_for(peer->info().memory_bytes());
+  if (node.link_mbit == 0) node.link_mbit = peer->info().link_bytes_per_s() * 8 / 1e6;
+}
+
+/// Throws Error if new nodes would only wait in the background for a job that is not there.
+wire::JobStatus status_for_joining(const Job& job) {
+  CoordinatorClient coordinator(job);
+  const Seconds deadline = steady_seconds() + kLedgerPatience;
+  while (true) {
+    const Sighting sighting = look_at(job, coordinator);
+    const wire::JobStatus& status = sighting.status;
+    const bool over = status.state() == wire::FINISHED || status.state() == wire::FAILED;
+    const bool suspended = status.state() == wire::SUSPENDED;
+    // The `run` of a suspended job is about to take its ledger away.
+    if (over || (suspended && (tether_is_held(job.path) || !coordinator.read_record()))) {
+      throw Error("{}", job.explain_end(status));
+    }
+    if (sighting.nodes_answer || !status.ledger_away() || tether_is_held(job.path)) return status;
+    if (steady_seconds() > deadline) throw Error("{}", sighting.note);
+  }
+}
+
+}  // namespace
+
+void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool json) {
+  check_node_options(node);
+  check_program_is_unchanged(job);
+  const wire::JobStatus status = status_for_joining(job);
+  node.may_resume = status.state() == wire::SUSPENDED;
+  imitate_local_node(status, node);
+  share_machine(node, std::max(count, job.settings.nodes()));
+
+  const bool tied = tether_is_held(job.path);
+  Json started = Json::array();
+  for (const std::string& name : reserve_names(job, count)) {
+    node.name = name;
+    const pid_t pid = spawn(node_launch(job, node), log_path(job, name), [&] {
+      if (tied) tie_to_tether(job.path);
+    });
+    started.push_back({{"name", name}, {"pid", pid}});
+    if (!json) print_line(fmt::format("started {} (pid {})", name, pid));
+  }
+  const auto note = spares_note(job, status.nodes().size() + std::uint64_t{count});
+  if (json) print_json({{"nodes", started}, {"note", note ? Json(*note) : Json()}});
+  if (!json && note) print_line(*note);
+}
+
+void become_node(const Job& job, node::Options node) {
+  check_node_options(node);
+  net::load_credentials(job.path);
+  const auto last = job.final_status();
+  if (last && last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
+  node.may_resume = last.has_value();
+  claim_name(job, node.name);
+  become(node_launch(job, std::move(node)));
+}
+
+void serve_ledger(const Job& job, ledger::MemberOptions options) {
+  if (!job.settings.etcd().empty()) {
+    throw Error("{} uses the etcd at {}, and needs no other", job.name, job.settings.etcd(0));
+  }
+  catch_stop_signals();
+  options.job = job.path;
+  options.ports = net::ports_of(job.settings);
+  LocalLedger member(options);
+  if (stop_signal() != 0) return;
+  print_line(fmt::format("the ledger of {} is at {}", job.name, member.endpoint()));
+  for (; stop_signal() == 0; sleep_for(kPollGap)) {
+    if (!member.process().running()) throw Error("etcd stopped: {}", member.process().last_words());
+  }
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,179 @@
+// The commands that ask something of the coordinator: release, checkpoint, suspend and cancel.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "base/check.hpp"
+#include "cli/client/coordinator_client.hpp"
+#include "cli/client/sighting.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/os/process.hpp"
+#include "cli/show/json.hpp"
+#include "cli/show/text.hpp"
+#include "cli/slurm/queue.hpp"
+#include "store/history_reader.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kPollGap = 0.02;
+constexpr Seconds kPulseGap = 1;
+
+using Pulse = std::function<void(const wire::JobStatus&)>;
+
+/// Waits for as long as the job shows signs of life, and now and then gives `pulse` its status.
+void wait_until(CoordinatorClient& coordinator, const std::function<bool()>& done,
+                const Pulse& pulse = {}) {
+  Seconds heard_at = steady_seconds();
+  Seconds asked_at = heard_at;
+  for (; !done(); sleep_for(kPollGap)) {
+    if (steady_seconds() < asked_at + kPulseGap) continue;
+    if (const auto status = coordinator.glance()) {
+      if (pulse && !has_ended(*status)) pulse(*status);
+      heard_at = steady_seconds();
+    }
+    coordinator.give_up_if_hopeless(heard_at);
+    asked_at = steady_seconds();
+  }
+}
+
+wire::JobStatus wait_for_end(const Job& job, CoordinatorClient& coordinator,
+                             const Pulse& pulse = {}) {
+  std::optional<wire::JobStatus> last;
+  const auto has_status = [&] { return (last = job.final_status()).has_value(); };
+  wait_until(coordinator, has_status, pulse);
+  return *last;
+}
+
+void print_release(const wire::Reply& reply, bool json) {
+  const std::vector<std::string> names(reply.names().begin(), reply.names().end());
+  if (json) {
+    print_json({{"names", names},
+                {"estimate_s", reply.estimate_s()},
+                {"warning", reply.warning().empty() ? Json() : Json(reply.warning())}});
+    return;
+  }
+  print_line(
+      fmt::format("releasing {}: estimate {:.1f} s", fmt::join(names, ","), reply.estimate_s()));
+  if (!reply.warning().empty()) print_line("warning: " + reply.warning());
+}
+
+void wait_for_leavers(const Job& job, CoordinatorClient& coordinator, store::HistoryReader& history,
+                      const wire::Reply& reply) {
+  std::set<std::string> leavers(reply.names().begin(), reply.names().end());
+  for (const std::string& name : reply.released()) leavers.erase(name);
+  std::vector<std::string> lost;
+  const auto note = [&](std::string_view line) {
+    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+    if (event.event() == "released") leavers.erase(event.node());
+    if (event.event() == "lost" && leavers.erase(event.node()) > 0) lost.push_back(event.node());
+  };
+  std::optional<wire::JobStatus> last;
+  wait_until(coordinator, [&] {
+    last = job.final_status();
+    history.read_new(note);
+    return leavers.empty() || last;
+  });
+  // A job that finishes or suspends lets go of all its nodes.
+  if (!leavers.empty() && last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
+  if (!lost.empty()) {
+    throw Error("lost before the release: {}; the job recovers by itself", fmt::join(lost, ","));
+  }
+}
+
+/// For a job with no node to ask. Taking the next term deposes a coordinator that was only slow,
+/// and any node that comes later reads the final status and leaves.
+void cancel_in_history(const Job& job, wire::JobStatus status) {
+  const store::Head head = store::read_head(*job.disk).value_or(store::Head());
+  status.set_term(std::max(status.term(), head.term) + 1);
+  const auto history = store::open_history(job.disk, {.term = status.term()});
+  if (!history) return;  // A node has just taken over, and can be asked.
+  status.set_state(wire::FAILED);
+  status.set_outcome(wire::kCancelled);
+  wire::Event event;
+  event.set_t(node::unix_seconds());
+  event.set_event("failed");
+  event.set_step(status.step());
+  event.set_why(status.outcome());
+  history->append({&event, 1}, true);
+  history->write_final_status(status);
+}
+
+}  // namespace
+
+void release_nodes(const Job& job, const ReleaseOptions& options) {
+  if (options.any == 0 && options.names.empty()) {
+    throw Error("say which nodes to release, with --any N or --names A,B,...");
+  }
+  wire::Request request;
+  request.mutable_release()->set_any(options.any);
+  request.mutable_release()->mutable_names()->Assign(options.names.begin(), options.names.end());
+  request.mutable_release()->set_within_s(options.within_s);
+
+  // Earlier nodes may have had the same names.
+  store::HistoryReader history(*job.disk);
+  if (options.wait) history.skip_to_end();
+
+  const Seconds began = steady_seconds();
+  CoordinatorClient coordinator(job);
+  const auto reply = coordinator.request(request);
+  if (!reply)
+    throw Error("no nodes to release: {}", job.explain_end(wait_for_end(job, coordinator)));
+  print_release(*reply, options.json);
+  if (!options.wait) return;
+  wait_for_leavers(job, coordinator, history, *reply);
+  if (!options.json) print_line(fmt::format("released after {:.1f} s", steady_seconds() - began));
+}
+
+void checkpoint_job(const Job& job) {
+  wire::Request request;
+  request.mutable_checkpoint();
+  CoordinatorClient coordinator(job);
+  if (const auto reply = coordinator.request(request)) {
+    print_line(fmt::format("checkpoint at step {}", reply->step()));
+    return;
+  }
+  const wire::JobStatus last = wait_for_end(job, coordinator);
+  if (last.state() == wire::FAILED) throw Error("{}", job.explain_end(last));
+  print_line(fmt::format("checkpoint at step {}; the job is {}", last.checkpoint_step(),
+                         state_name(last.state())));
+}
+
+void suspend_job(const Job& job) {
+  slurm::withdraw_waiting(job);
+  wire::Request request;
+  request.mutable_suspend();
+  CoordinatorClient coordinator(job);
+  coordinator.request(request);
+  const wire::JobStatus last = wait_for_end(job, coordinator, [&](const wire::JobStatus& status) {
+    if (status.suspending()) return;
+    throw Error("the job could not be suspended, and goes on; `bellows events {}` says why",
+                job.name);
+  });
+  if (last.state() != wire::SUSPENDED) throw Error("{}", job.explain_end(last));
+  print_line(job.explain_end(last));
+}
+
+void cancel_job(const Job& job) {
+  slurm::withdraw_waiting(job);
+  CoordinatorClient coordinator(job);
+  const Sighting sighting = look_at(job, coordinator);
+  const wire::JobState state = sighting.status.state();
+  if (!sighting.nodes_answer && state != wire::FINISHED && state != wire::FAILED) {
+    cancel_in_history(job, sighting.status);
+  }
+  wire::Request request;
+  request.mutable_cancel();
+  coordinator.request(request);
+  // This is answered before it is in the ledger, so it can be lost with its coordinator.
+  const wire::JobStatus last =
+      wait_for_end(job, coordinator, [&](const auto&) { coordinator.request(request); });
+  if (last.state() != wire::FAILED) throw Error("nothing to cancel: {}", job.explain_end(last));
+  print_line(fmt::format("{} (at step {})", last.outcome(), last.step()));
+}
+
+}  // namespace bellows::cli

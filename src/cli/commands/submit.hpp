@@ -1,0 +1,12 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands/arguments.hpp"
+
+namespace bellows::cli {
+
+/// `submit`, and the hidden command that its batch scripts run.
+void add_slurm_commands(CLI::App& app, Arguments& args);
+
+}  // namespace bellows::cli

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cli/client/job.hpp"
+#include "cli/os/process.hpp"
+#include "cli/os/tether.hpp"
+#include "node/options.hpp"
+
+namespace bellows::cli {
+
+/// The nodes that must not outlive a `run`: its own, and those that `add` starts on this machine.
+class Crew {
+ public:
+  struct Exit {
+    std::string name;
+    std::string complaint;
+  };
+
+  /// The job must outlive this. Throws Error if it has a crew on this machine already.
+  explicit Crew(const Job& job) : job_(job), tether_(job.path) {}
+  ~Crew();
+
+  void start(const std::vector<std::string>& names, node::Options node);
+
+  /// Notes who has come and gone. Gives those of its own that have since exited with an error.
+  std::vector<Exit> take_roll();
+
+  bool empty();
+
+  /// Whether the process is, or ever was, one of these nodes.
+  bool includes(pid_t pid) const { return known_.contains(pid); }
+
+ private:
+  const Job& job_;
+  Tether tether_;
+  std::map<std::string, Child> own_;
+  std::set<pid_t> known_;
+};
+
+}  // namespace bellows::cli

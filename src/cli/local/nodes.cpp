@@ -1,0 +1,104 @@
+#include "cli/local/nodes.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/check.hpp"
+#include "cli/show/text.hpp"
+#include "net/address.hpp"
+#include "node/describe.hpp"
+#include "node/machine.hpp"
+
+namespace bellows::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxNameLength = 128;
+
+std::string log_file(const std::string& name) {
+  return fmt::format("{}/{}.log", kLogFolder, name);
+}
+
+void make_absolute(std::string& path) {
+  if (!path.empty()) path = fs::absolute(path);
+}
+
+}  // namespace
+
+fs::path log_path(const Job& job, const std::string& name) {
+  return job.path / log_file(name);
+}
+
+// A name belongs to whoever creates its log.
+std::vector<std::string> reserve_names(const Job& job, std::uint32_t count) {
+  std::vector<std::string> names;
+  for (std::uint64_t number = 1; names.size() < count; ++number) {
+    std::string name = fmt::format("n{}", number);
+    if (job.disk->create(log_file(name))) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+void claim_name(const Job& job, const std::string& name) try {
+  if (!name.starts_with('n') || name.find_first_not_of("0123456789", 1) != name.npos) return;
+  if (const auto log = job.disk->create(log_file(name))) {
+    log->append("this node was started by `bellows node`, and logs to its standard error\n");
+  }
+} catch (const Error& error) {
+  // A full disk is no reason to turn a node away.
+  fmt::print(stderr, "bellows: warning: {}\n", error.what());
+}
+
+void share_machine(node::Options& node, std::uint32_t nodes) {
+  const node::Options whole = node::with_defaults({});
+  if (node.threads == 0) node.threads = std::max(1U, whole.threads / nodes);
+  if (node.memory_bytes == 0) node.memory_bytes = whole.memory_bytes / nodes;
+}
+
+void check_node_options(const node::Options& node) {
+  const auto unfit = [](unsigned char letter) { return letter <= ' ' || letter == ','; };
+  if (node.name.size() > kMaxNameLength || std::ranges::any_of(node.name, unfit)) {
+    throw Error("a node's name has at most {} characters, and no space or comma", kMaxNameLength);
+  }
+  net::local_address(node.listen);
+  net::local_address(node.bulk_listen);
+  if (node.scratch.empty()) return;
+  std::error_code ignored;
+  fs::create_directories(node.scratch, ignored);
+  if (!fs::is_directory(node.scratch, ignored) || access(node.scratch.c_str(), W_OK) != 0) {
+    throw Error("--scratch {} is not a folder that you can write in", node.scratch);
+  }
+}
+
+void check_program_is_unchanged(const Job& job) {
+  const wire::Settings& settings = job.settings;
+  const node::Description program = node::describe_program(
+      {settings.command().begin(), settings.command().end()}, settings.directory(), {});
+  if (program.binary_hash != settings.binary_hash()) {
+    throw Error("{} is no longer the binary that the job was created with; put that one back",
+                settings.command(0));
+  }
+}
+
+Launch node_launch(const Job& job, node::Options node) {
+  node.job = job.path;
+  make_absolute(node.scratch);
+  make_absolute(node.trace);
+  if (!node::is_address(node.metrics)) make_absolute(node.metrics);
+  return {{job.settings.command().begin(), job.settings.command().end()},
+          environment_with(node::kNodeVariable, node::encode_options(node)),
+          job.settings.directory(),
+          {SIGTERM, SIGINT}};
+}
+
+std::optional<std::string> spares_note(const Job& job, std::uint64_t nodes) {
+  if (nodes <= job.tile_count()) return std::nullopt;
+  return fmt::format("{} for {} leaves {}; a smaller --tile at creation would use them all",
+                     counted(nodes, "node"), counted(job.tile_count(), "tile"),
+                     counted(nodes - job.tile_count(), "spare"));
+}
+
+}  // namespace bellows::cli

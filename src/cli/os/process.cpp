@@ -1,0 +1,170 @@
+#include "cli/os/process.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "base/check.hpp"
+
+namespace bellows::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+volatile std::sig_atomic_t caught_signal = 0;
+
+std::vector<char*> as_argv(const std::vector<std::string>& words) {
+  std::vector<char*> argv;
+  for (const std::string& word : words) argv.push_back(const_cast<char*>(word.c_str()));
+  argv.push_back(nullptr);
+  return argv;
+}
+
+bool is_program(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_regular_file(path, ignored) && access(path.c_str(), X_OK) == 0;
+}
+
+// A caller that reads our output through a pipe would otherwise wait for the new process to end.
+void redirect_descriptors(int log) {
+  dup2(log, STDOUT_FILENO);
+  dup2(log, STDERR_FILENO);
+  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  closefrom(STDERR_FILENO + 1);
+}
+
+// The kernel drops this wish if the parent has died already, hence the second look.
+std::function<void()> die_with(pid_t parent) {
+  return [parent] {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) raise(SIGKILL);
+  };
+}
+
+}  // namespace
+
+std::vector<std::string> environment_with(const std::string& name, const std::string& value) {
+  std::vector<std::string> environment{name + "=" + value};
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!std::string_view(*entry).starts_with(name + "=")) environment.emplace_back(*entry);
+  }
+  return environment;
+}
+
+fs::path find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) {
+    if (!is_program(name))
+      throw Error("{} is not a program that you can run; check the path", name);
+    return fs::absolute(name).lexically_normal();
+  }
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(
+      fmt::format("{}:{}", path ? path : "", this_program().parent_path().string()));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    if (is_program(fs::path(folder) / name)) return fs::absolute(fs::path(folder) / name);
+  }
+  throw Error("there is no program {0} on the PATH; give its path, such as ./{0}", name);
+}
+
+fs::path this_program() {
+  return fs::read_symlink("/proc/self/exe");
+}
+
+void become(const Launch& launch) {
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  for (const int number : launch.blocked_signals) sigaddset(&blocked, number);
+  sigprocmask(SIG_SETMASK, &blocked, nullptr);
+  if (!launch.directory.empty() && chdir(launch.directory.c_str()) != 0) {
+    throw Error("cannot enter {}: {}; every node needs the folder that the job was created from",
+                launch.directory.string(), std::strerror(errno));
+  }
+  execve(launch.command.front().c_str(), as_argv(launch.command).data(),
+         as_argv(launch.environment).data());
+  throw Error("cannot run {}: {}; every node needs it at that path", launch.command.front(),
+              std::strerror(errno));
+}
+
+pid_t spawn(const Launch& launch, const fs::path& log, const std::function<void()>& prepare) {
+  const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0666);
+  if (output < 0) throw Error("cannot write {}: {}", log.string(), std::strerror(errno));
+  std::fflush(nullptr);
+  const pid_t pid = fork();
+  if (pid == 0) {
+    try {
+      setsid();
+      redirect_descriptors(output);
+      prepare();
+      become(launch);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "{}\n", error.what());
+    }
+    _exit(EXIT_FAILURE);
+  }
+  const int fork_error = errno;
+  close(output);
+  if (pid < 0) throw Error("cannot start another process: {}", std::strerror(fork_error));
+  return pid;
+}
+
+Child::Child(const Launch& launch, fs::path log)
+    : log_(std::move(log)), pid_(spawn(launch, log_, die_with(getpid()))) {}
+
+Child::~Child() {
+  kill();
+  while (!wait_status_ && waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+bool Child::running() {
+  int status = 0;
+  if (!wait_status_ && waitpid(pid_, &status, WNOHANG) != 0) wait_status_ = status;
+  return !wait_status_;
+}
+
+void Child::kill() {
+  if (running()) ::kill(pid_, SIGKILL);
+}
+
+bool Child::gave_up() {
+  return !running() && WIFEXITED(*wait_status_) && WEXITSTATUS(*wait_status_) != 0;
+}
+
+std::string Child::last_words() const {
+  BELLOWS_CHECK(wait_status_.has_value());
+  if (WIFSIGNALED(*wait_status_)) return strsignal(WTERMSIG(*wait_status_));
+  std::string last = fmt::format("exit code {}", WEXITSTATUS(*wait_status_));
+  std::ifstream log(log_);
+  for (std::string line; std::getline(log, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last;
+}
+
+void catch_stop_signals() {
+  for (const int number : {SIGINT, SIGTERM}) {
+    std::signal(number, [](int caught) { caught_signal = caught; });
+  }
+  // Under nohup a hangup is to be ignored.
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
+    std::signal(SIGHUP, [](int caught) { caught_signal = caught; });
+  }
+}
+
+int stop_signal() {
+  return caught_signal;
+}
+
+void sleep_for(Seconds duration) {
+  std::this_thread::sleep_for(std::chrono::duration<Seconds>(duration));
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,87 @@
+#include "cli/show/json.hpp"
+
+#include "base/check.hpp"
+#include "cli/show/text.hpp"
+
+namespace bellows::cli {
+namespace {
+
+Json text_or_null(const std::string& text) {
+  return text.empty() ? Json() : Json(text);
+}
+
+Json resize_json(const wire::ResizeStatus& resize) {
+  return {{"id", resize.id()},
+          {"from", resize.from()},
+          {"to", resize.to()},
+          {"phase", resize.phase()},
+          {"bytes", resize.bytes()},
+          {"bytes_done", resize.bytes_done()},
+          {"seconds_left", resize.seconds_left()}};
+}
+
+Json node_json(const wire::NodeStatus& node, Seconds now) {
+  return {{"name", node.info().name()},
+          {"state", node.state()},
+          {"pid", node.info().pid()},
+          {"host", node.info().host()},
+          {"tiles", node.tiles()},
+          {"rack", node.info().rack()},
+          {"address", node.info().address()},
+          {"threads", node.info().threads()},
+          {"busy_s", node.busy_s()},
+          {"deadline_in_s", node.has_deadline() ? Json(node.deadline() - now) : Json()}};
+}
+
+Json names_of(const google::protobuf::RepeatedField<std::uint32_t>& indices,
+              const wire::JobStatus& status) {
+  Json names = Json::array();
+  for (const std::uint32_t index : indices) {
+    if (index >= static_cast<std::uint32_t>(status.nodes_size())) {
+      throw Error("layout {} names a node that the job does not list", status.layout());
+    }
+    names.push_back(status.nodes(static_cast<int>(index)).info().name());
+  }
+  return names;
+}
+
+}  // namespace
+
+Json status_json(const wire::JobStatus& status) {
+  Json resizes = Json::array();
+  for (const wire::ResizeStatus& resize : status.resizes()) resizes.push_back(resize_json(resize));
+  Json nodes = Json::array();
+  for (const auto& node : status.nodes()) nodes.push_back(node_json(node, status.now()));
+  return {{"state", state_name(status.state())},
+          {"step", status.step()},
+          {"saved_step", status.saved_step()},
+          {"checkpoint_step", status.checkpoint_step()},
+          {"layout", status.layout()},
+          {"coordinator", text_or_null(status.coordinator())},
+          {"resize", resizes.empty() ? Json() : resizes.front()},
+          {"resizes", resizes},
+          {"nodes", nodes},
+          {"term", status.term()},
+          {"step_s", status.step_s()},
+          {"expected_steps", status.expected_steps()},
+          {"exposed", status.exposed()},
+          {"ledger_away", status.ledger_away()},
+          {"outcome", text_or_null(status.outcome())}};
+}
+
+Json layout_json(const wire::JobStatus& status) {
+  Json holders = Json::array();
+  for (const auto& tile : status.holders()) holders.push_back(names_of(tile.nodes(), status));
+  // Before the first save nobody holds one.
+  while (std::ssize(holders) < status.owners_size()) holders.push_back(Json::array());
+  return {{"layout", status.layout()},
+          {"owners", names_of(status.owners(), status)},
+          {"saved_step", status.saved_step()},
+          {"holders", holders}};
+}
+
+void print_json(const Json& json) {
+  print_line(json.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,63 @@
+#include "cli/show/screen.hpp"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+
+#include "cli/os/process.hpp"
+#include "cli/show/text.hpp"
+
+namespace bellows::cli {
+
+std::optional<TerminalSize> terminal_size() {
+  const char* kind = std::getenv("TERM");
+  winsize size{};
+  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) != 0 || (kind && std::string_view(kind) == "dumb")) {
+    return std::nullopt;
+  }
+  return size.ws_col > 0 ? TerminalSize{size.ws_row, size.ws_col} : TerminalSize{24, 80};
+}
+
+Screen::~Screen() {
+  erase_bar();
+  std::fflush(stdout);
+}
+
+void Screen::say(std::string_view line) {
+  erase_bar();
+  print_line(line);
+  draw_bar();
+}
+
+void Screen::show_progress(const wire::JobStatus& status) {
+  if (const auto terminal = terminal_size()) {
+    // A bar that wrapped could not be erased, so on a narrow terminal the picture goes first.
+    bar_ = progress_line(status, true);
+    if (bar_.size() >= terminal->columns) {
+      bar_ = progress_line(status, false).substr(0, terminal->columns - 1);
+    }
+    erase_bar();
+    draw_bar();
+    return;
+  }
+  const Seconds now = steady_seconds();
+  if (now < next_plain_at_) return;
+  if (!first_plain_at_) first_plain_at_ = now;
+  // Ever rarer, so that the log of a three-day job stays short.
+  next_plain_at_ = now + std::clamp((now - *first_plain_at_) / 10, 2.0, 300.0);
+  print_line(progress_line(status, false));
+}
+
+void Screen::erase_bar() const {
+  if (!bar_.empty()) std::fputs("\r\033[K", stdout);
+}
+
+void Screen::draw_bar() const {
+  std::fputs(bar_.c_str(), stdout);
+  std::fflush(stdout);
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,168 @@
+#include "cli/show/text.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+#include <vector>
+
+namespace bellows::cli {
+namespace {
+
+constexpr std::size_t kBarCells = 16;
+
+std::string bar(double fraction) {
+  const auto filled = static_cast<std::size_t>(std::clamp(fraction, 0.0, 1.0) * kBarCells);
+  return fmt::format("[{:<{}}]", std::string(filled, '#'), kBarCells);
+}
+
+std::string steps_text(const wire::JobStatus& status) {
+  if (status.expected_steps() == 0) return fmt::format("step {}", status.step());
+  return fmt::format("step {}/{}", status.step(), status.expected_steps());
+}
+
+std::optional<Seconds> time_left(const wire::JobStatus& status) {
+  const bool known = status.state() == wire::RUNNING && status.step_s() > 0 &&
+                     status.expected_steps() > status.step();
+  if (!known) return std::nullopt;
+  return static_cast<double>(status.expected_steps() - status.step()) * status.step_s();
+}
+
+std::string summary_lines(const wire::JobStatus& status) {
+  std::string page = fmt::format("state        {}\n", state_name(status.state()));
+  const auto row = [&page](std::string_view label, const std::string& text) {
+    page += fmt::format("{:<12} {}\n", label, text);
+  };
+  if (!status.outcome().empty()) {
+    row(status.state() == wire::FINISHED ? "digest" : "why", status.outcome());
+  }
+  std::string progress = steps_text(status);
+  if (status.step_s() > 0) progress += fmt::format(", {} each", duration_text(status.step_s()));
+  if (const auto left = time_left(status)) progress += ", " + duration_text(*left) + " left";
+  row("progress", progress);
+  row("saved", fmt::format("step {}{}", status.saved_step(),
+                           status.exposed() ? ", EXPOSED: some tiles have one copy" : ""));
+  row("checkpoint", fmt::format("step {}", status.checkpoint_step()));
+  row("layout", std::to_string(status.layout()));
+  if (!status.coordinator().empty()) row("coordinator", status.coordinator());
+  if (status.ledger_away()) row("ledger", "away: resizes and recoveries wait for it");
+  for (const wire::ResizeStatus& resize : status.resizes()) {
+    row(fmt::format("resize {}", resize.id()), resize_text(resize));
+  }
+  return page;
+}
+
+// Leavers first, then the slowest: these are the nodes that an operator looks for.
+std::string node_table(const wire::JobStatus& status, std::size_t max_nodes) {
+  std::vector<wire::NodeStatus> nodes(status.nodes().begin(), status.nodes().end());
+  std::ranges::stable_sort(nodes, std::less(), [](const wire::NodeStatus& node) {
+    return std::tuple(!node.has_deadline(), node.deadline(), -node.busy_s());
+  });
+  const std::size_t hidden = nodes.size() - std::min(nodes.size(), max_nodes);
+  nodes.resize(nodes.size() - hidden);
+  std::size_t width = 4;
+  for (const auto& node : nodes) width = std::max(width, node.info().name().size());
+
+  constexpr std::string_view kRow = "{:<{}}  {:<8} {:>6} {:>8} {:>9} {:>8}  {}\n";
+  std::string table =
+      fmt::format(kRow, "NODE", width, "STATE", "TILES", "BUSY", "DEADLINE", "PID", "HOST");
+  for (const wire::NodeStatus& node : nodes) {
+    const Seconds left = std::max(0.0, node.deadline() - status.now());
+    table += fmt::format(kRow, node.info().name(), width, node.state(), node.tiles(),
+                         node.busy_s() > 0 ? duration_text(node.busy_s()) : "-",
+                         node.has_deadline() ? duration_text(left) : "-", node.info().pid(),
+                         node.info().host());
+  }
+  return hidden == 0 ? table : table + fmt::format("and {} more\n", hidden);
+}
+
+}  // namespace
+
+std::string duration_text(Seconds duration) {
+  if (duration < 0.01) return fmt::format("{:.1f} ms", duration * 1000);
+  if (duration < 1) return fmt::format("{:.0f} ms", duration * 1000);
+  if (duration < 60) return fmt::format("{:.1f} s", duration);
+  const long seconds = std::lround(duration);
+  if (seconds < 3600) return fmt::format("{}m {:02}s", seconds / 60, seconds % 60);
+  return fmt::format("{}h {:02}m", seconds / 3600, seconds / 60 % 60);
+}
+
+std::string bytes_text(std::uint64_t bytes) {
+  if (bytes < 1024) return fmt::format("{} B", bytes);
+  double size = static_cast<double>(bytes) / 1024;
+  const char* prefix = "KMGTPE";
+  for (; size >= 1024; size /= 1024) ++prefix;
+  return fmt::format("{:.1f} {}iB", size, *prefix);
+}
+
+std::string counted(std::uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string state_name(wire::JobState state) {
+  std::string name = wire::JobState_Name(state);
+  for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+  return name;
+}
+
+std::string resize_text(const wire::ResizeStatus& resize) {
+  std::string text = fmt::format("{} to {}, ", resize.from(), counted(resize.to(), "node"));
+  if (resize.bytes_done() >= resize.bytes()) return text + resize.phase();
+  text += fmt::format("{}% of {}", resize.bytes_done() * 100 / resize.bytes(),
+                      bytes_text(resize.bytes()));
+  if (resize.seconds_left() > 0) text += ", " + duration_text(resize.seconds_left()) + " left";
+  return text;
+}
+
+std::string progress_line(const wire::JobStatus& status, bool with_bar) {
+  std::vector<std::string> parts{steps_text(status)};
+  if (with_bar && status.expected_steps() > 0) {
+    const auto done = static_cast<double>(status.step());
+    parts[0] = bar(done / static_cast<double>(status.expected_steps())) + " " + parts[0];
+  }
+  if (status.state() != wire::RUNNING) parts.push_back(state_name(status.state()));
+  const auto owners = std::ranges::count_if(status.nodes(), &wire::NodeStatus::tiles);
+  parts.push_back(counted(owners > 0 ? owners : status.nodes_size(), "node"));
+  parts.push_back(fmt::format("saved {}", status.saved_step()));
+  if (const auto left = time_left(status)) parts.push_back(duration_text(*left) + " left");
+  if (status.exposed()) parts.emplace_back("exposed");
+  if (status.ledger_away()) parts.emplace_back("ledger away");
+  if (!status.resizes().empty()) parts.push_back("resizing " + resize_text(status.resizes(0)));
+  return fmt::format("{}", fmt::join(parts, " | "));
+}
+
+std::string status_page(const wire::JobStatus& status, std::size_t max_nodes) {
+  const std::string summary = summary_lines(status);
+  return status.nodes().empty() ? summary : summary + "\n" + node_table(status, max_nodes);
+}
+
+std::optional<std::string> event_line(const wire::Event& event) {
+  const std::string& kind = event.event();
+  if (kind == "output") return event.text();
+  if (kind == "warning") return "warning: " + event.why();
+  if (kind == "released") return event.node() + " is released";
+  if (kind == "lost") return event.node() + " is lost";
+  if (kind == "exposed") return "warning: some tiles have only one copy until the next save";
+  if (kind == "resize_begin") {
+    return fmt::format("resize {} begins: {} to {}, moving {}", event.resize(), event.from(),
+                       counted(event.to(), "node"), bytes_text(event.bytes()));
+  }
+  if (kind == "resize_commit") {
+    return fmt::format("resize {} committed at step {}", event.resize(), event.step());
+  }
+  if (kind == "resize_abort") {
+    return fmt::format("resize {} aborted: {}", event.resize(), event.why());
+  }
+  if (kind == "rollback") {
+    return fmt::format("going on from step {} ({})", event.step(), event.source());
+  }
+  return std::nullopt;
+}
+
+void print_line(std::string_view line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+}  // namespace bellows::cli
