@@ -103,12 +103,12 @@ class Shelf::Store {
   }
 
   /// A few may stay even when the budget is spent, so that what comes in can take the place of what
-  /// has just been spilled. And a node whose share has shrunk does not keep its old size for ever.
+  /// has just been spilled. More than the next save is likely to need would only hoard memory.
   std::uint64_t room_for_spares() const {
     const std::lock_guard lock(mutex_);
     const std::uint64_t unused =
         budget_bytes_ - std::min(budget_bytes_, memory_bytes_ + live_bytes_);
-    return std::min(std::max(unused, budget_bytes_ / 256), 2 * memory_bytes_);
+    return std::min(std::max(unused, budget_bytes_ / 256), memory_bytes_ + memory_bytes_ / 8);
   }
 
   /// False if all that nobody else is spilling fits in the budget.

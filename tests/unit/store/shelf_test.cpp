@@ -81,7 +81,7 @@ TEST(Shelf, KeepsFewSparesWhenItHoldsLittle) {
   Shelf shelf(std::make_shared<FakeDisk>(), 100 * kBlock);
   put_blanks(shelf, 20);
   const auto kept = put_blanks(shelf, 1);
-  EXPECT_EQ(shelf.bytes_spare(), 2 * kBlock);
+  EXPECT_EQ(shelf.bytes_spare(), kBlock);
 }
 
 TEST(Shelf, MakesRoomForLiveTiles) {
