@@ -20,8 +20,9 @@ constexpr std::uint64_t kTightBytes = 256 << 10;
 constexpr std::uint64_t kRoomyBytes = 32 << 20;  // The most that malloc will take.
 constexpr Seconds kRoomyTrimEvery = 30;
 
-// Each arena strands some free memory, and kernels hardly allocate.
-constexpr int kArenas = 4;
+// Each arena strands some free memory. But with four, the protocol's thread shared one with tiles
+// and faces, and spent a seventh of its time searching the holes that they left.
+constexpr int kArenas = 8;
 
 // A large node must not map each chunk and each batch of faces, however tight it is.
 void tune_malloc(bool tight, std::uint64_t memory_bytes) {
