@@ -48,6 +48,7 @@ class Scenario:
     create_options: list[str] = field(default_factory=lambda: ["--checkpoint-every", "60"])
     # The site.
     threads: int = 1
+    pinned: bool = False  # Each node has a core for each of its threads, and no other.
     memory_shares: float = 0  # A node's memory, in shares of the state at the job's smallest.
     slowdown: float = 1  # Of every second node.
     link_mbit: float = 72

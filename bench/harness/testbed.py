@@ -7,6 +7,7 @@ address lookup to a thousand ports, which costs more than the job's own traffic.
 """
 
 import json
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -111,7 +112,15 @@ class Testbed:
             list(pool.map(self._connect_node, nodes, addresses, [rack] * len(slots)))
         name = f"rack{rack}" if self._scenario.oversubscription else None
         for slot, node, address in zip(slots, nodes, addresses):
-            self.hosts.append(Host(f"host{slot}", address, ["nsenter", f"--net={node.path}"], name))
+            launcher = [*self._pinning(slot), "nsenter", f"--net={node.path}"]
+            self.hosts.append(Host(f"host{slot}", address, launcher, name))
+
+    def _pinning(self, slot):
+        if not self._scenario.pinned:
+            return []
+        cores, threads = sorted(os.sched_getaffinity(0)), self._scenario.threads
+        own = (cores[(slot * threads + i) % len(cores)] for i in range(threads))
+        return ["taskset", "--cpu-list", ",".join(map(str, own))]
 
     def _add_switch(self, rack):
         switch = self._namespace()
