@@ -81,10 +81,11 @@ void Shadows::advance() {
   forecast_seeds();
   take_over();
   tell_owners();
-  constexpr Seconds kReportInterval = 0.004;
+  // A report looks at every replica, and must leave this thread time to carry the seeds.
+  const Seconds interval = std::max(0.004, 2e-5 * static_cast<double>(replicas_.size()));
   if (changed_ && context_.due(next_report_)) {
     changed_ = false;
-    next_report_ = context_.now() + kReportInterval;
+    next_report_ = context_.now() + interval;
     report();
   }
 }
