@@ -17,6 +17,8 @@ constexpr Seconds kLongestBackoff = 0.25;
 
 // The kernel waits a whole second before it repeats a lost SYN, and full queues do lose them.
 constexpr Seconds kFirstPatience = 0.1;
+// A link that has healed must show it soon, or it is taken to be still bad.
+constexpr Seconds kLongestPatience = 0.8;
 
 constexpr int kChecksInATimeout = 16;
 
@@ -75,7 +77,7 @@ void Link::dial_again_if_unheard() {
     return set_alarm(deadline_, &Link::give_up_waiting);
   }
   connection_->close();
-  patience_ *= 2;
+  patience_ = std::min(patience_ * 2, kLongestPatience);
   dial();
 }
 
@@ -152,7 +154,7 @@ void Link::check_progress() {
 
 void Link::report(Suspicion::Sign sign, const std::string& why) {
   waiting_ = {};
-  station_.events.emplace_back(LinkFailure{peer_.id, sign, peer_.address + ": " + why});
+  station_.events.emplace_back(LinkFailure{peer_.id, lane_, sign, peer_.address + ": " + why});
 }
 
 void Link::fail(Suspicion::Sign sign, const std::string& why) {

@@ -19,6 +19,7 @@ struct Arrival {
 /// Messages to a node may have been lost, and those still queued for it on that lane are dropped.
 struct LinkFailure {
   NodeId node = 0;
+  wire::Lane lane = wire::Lane::kControl;
   wire::Suspicion::Sign sign = wire::Suspicion::RESET;
   std::string why;
 };

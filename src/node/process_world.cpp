@@ -67,7 +67,7 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
         failure.sign == wire::Suspicion::GONE ? spdlog::level::debug : spdlog::level::info,
         "link to {}", failure.why);
   }
-  node.link_failed(failure.node, failure.sign);
+  node.link_failed(failure.node, failure.lane, failure.sign);
 }
 
 void ProcessWorld::complete(std::function<void()> completion, Seconds wake_by) {
@@ -106,7 +106,7 @@ Seconds ProcessWorld::unix_time() const {
   return unix_seconds();
 }
 
-void ProcessWorld::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
+void ProcessWorld::send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) {
   if (process_.trace != nullptr) {
     process_.trace->message(lane, Trace::Direction::kOut, message.ByteSizeLong(), now());
   }

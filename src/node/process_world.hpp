@@ -48,7 +48,7 @@ class ProcessWorld final : public protocol::World {
 
   Seconds now() const override;
   Seconds unix_time() const override;
-  void send(const wire::Peer& to, wire::Lane lane, wire::Message message) override;
+  void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) override;
   void connect(const wire::Peer& to, wire::Lane lane) override;
   void disconnect(NodeId node) override;
   void run(protocol::Task task) override;

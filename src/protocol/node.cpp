@@ -26,7 +26,7 @@ class Node::Parts {
         watch_(context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }) {}
 
   void receive(const wire::Peer& from, wire::Message message);
-  void link_failed(NodeId node, wire::Suspicion::Sign sign);
+  void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
   void demand_release(Seconds within);
   Seconds advance();
   NodeGauges gauges();
@@ -59,6 +59,7 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
   if (context_.has_stopped() || from.id == context_.self()) return;
   contacts_.note_running();
   if (!from.address.empty()) contacts_.heard(from.id);
+  if (!context_.post().admit(from, message)) return;
   using Kind = wire::Message;
   switch (message.kind_case()) {
     case Kind::kNews:
@@ -77,7 +78,7 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
     case Kind::kPing: {
       wire::Message pong;
       pong.mutable_pong()->set_coordinating(coordinator_.has_value());
-      return context_.send(from, wire::Lane::kControl, std::move(pong));
+      return context_.send_once(from, pong);
     }
     case Kind::kPong:
       contacts_.heard_pong(from.id, message.pong());
@@ -110,9 +111,11 @@ bool Node::Parts::turn_away_if_departed(const wire::Peer& from) {
   return true;
 }
 
-void Node::Parts::link_failed(NodeId node, wire::Suspicion::Sign sign) {
-  if (sign == wire::Suspicion::GONE) contacts_.found_gone(node);
-  watch_.link_failed(node, sign);
+void Node::Parts::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
+  context_.post().link_failed(node, lane, sign);
+  if (sign != wire::Suspicion::GONE) return;
+  contacts_.found_gone(node);
+  watch_.found_gone(node);
   if (coordinator_) coordinator_->look_again();
 }
 
@@ -122,7 +125,7 @@ void Node::Parts::accuse(const wire::Suspicion& suspicion) {
   if (coordinator == context_.self()) return;
   wire::Message message;
   *message.mutable_suspicion() = suspicion;
-  context_.send(coordinator, wire::Lane::kControl, std::move(message));
+  context_.send_once(peer_of(*context_.view().member(coordinator)), message);
 }
 
 void Node::Parts::demand_release(Seconds within) {
@@ -162,8 +165,6 @@ void Node::Parts::follow_view() {
                            previous->member(departure.id()) != nullptr;
       if (is_lost) context_.world().disconnect(departure.id());
     }
-  } else if (record.coordinator() != context_.self()) {
-    contacts_.hang_up_on_unanswered();
   }
   if (!previous || previous->record().term() != record.term()) election_.reset();
   if (!work_ || work_->era() != record.era()) work_.emplace(context_, copies_);
@@ -234,6 +235,7 @@ void Node::Parts::advance_parts() {
     if (is_deposed()) coordinator_.reset();
   }
   seek_coordinator();
+  context_.due(context_.post().advance());
 }
 
 Seconds Node::Parts::advance() {
@@ -264,8 +266,8 @@ void Node::receive(const wire::Peer& from, wire::Message message) {
   parts_->receive(from, std::move(message));
 }
 
-void Node::link_failed(NodeId node, wire::Suspicion::Sign sign) {
-  parts_->link_failed(node, sign);
+void Node::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
+  parts_->link_failed(node, lane, sign);
 }
 
 void Node::demand_release(Seconds within) {

@@ -47,7 +47,7 @@ class Node {
   void receive(const wire::Peer& from, wire::Message message);
 
   /// A connection to `node` failed, so messages to it may have been lost. The sign is never QUIET.
-  void link_failed(NodeId node, wire::Suspicion::Sign sign);
+  void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
 
   /// The scheduler wants this node back within so many seconds.
   void demand_release(Seconds within);

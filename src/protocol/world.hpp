@@ -63,7 +63,7 @@ class World {
   virtual Seconds unix_time() const = 0;  ///< May be skewed, and may jump.
 
   /// Messages to one peer on one lane arrive in order, or Node::link_failed() is called.
-  virtual void send(const wire::Peer& to, wire::Lane lane, wire::Message message) = 0;
+  virtual void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) = 0;
 
   /// Opens a connection ahead of its first message.
   virtual void connect(const wire::Peer& to, wire::Lane lane) = 0;

@@ -215,7 +215,6 @@ void Receiver::receive(NodeId from, wire::Chunk chunk) {
   const auto found = transfers_.find(chunk.transfer());
   if (found == transfers_.end() || found->second.queued.source() != from) return;
   auto& transfer = found->second;
-  // Only a broken connection puts chunks out of step, and that is reported by the sender.
   if (transfer.granted.empty() || transfer.granted.front().bytes != chunk.data().size()) return;
 
   const auto [bytes, granted_at] = transfer.granted.front();

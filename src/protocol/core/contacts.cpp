@@ -19,8 +19,7 @@ void Contacts::heard_pong(NodeId node, const wire::Pong& pong) {
 void Contacts::ping(const wire::Peer& peer) {
   wire::Message message;
   message.mutable_ping();
-  contacts_[peer.id].pinged_at = context_.now();
-  context_.send(peer, wire::Lane::kControl, std::move(message));
+  context_.send_once(peer, message);
 }
 
 std::vector<NodeId> Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
@@ -54,14 +53,6 @@ void Contacts::note_running() {
   const Seconds now = context_.now();
   if (now - last_ran_ > 3 * context_.heartbeat_interval()) running_since_ = now;
   last_ran_ = now;
-}
-
-void Contacts::hang_up_on_unanswered() {
-  for (const auto& [node, contact] : contacts_) {
-    if (contact.pinged_at > contact.answered_at && node != context_.record().coordinator()) {
-      context_.world().disconnect(node);
-    }
-  }
 }
 
 void Contacts::forget_strangers() {

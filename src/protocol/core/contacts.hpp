@@ -10,6 +10,9 @@ namespace bellows::protocol {
 /// How long a live node may take to answer a ping, once it has been silent for the failure timeout.
 inline constexpr Seconds kProbePatience = 0.7;
 
+/// How often a member repeats a suspicion that still holds.
+inline constexpr Seconds kAccusationInterval = 0.25;
+
 /// When each peer was last heard from, and which are certainly dead.
 class Contacts {
  public:
@@ -40,14 +43,9 @@ class Contacts {
 
   void forget_strangers();
 
-  /// For a node that has just been admitted. What it sent while it looked for the coordinator is of
-  /// no use now, and the loss of it must not count against the link.
-  void hang_up_on_unanswered();
-
  private:
   struct Contact {
     Seconds heard_at = -kNever;
-    Seconds pinged_at = -kNever;
     Seconds answered_at = -kNever;
     Seconds coordinated_at = -kNever;
     bool gone = false;

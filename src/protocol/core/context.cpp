@@ -42,6 +42,7 @@ Seconds Context::take_alarm() {
 
 void Context::set_view(std::shared_ptr<const View> view) {
   view_ = std::move(view);
+  post_.view_changed(*view_);
   const auto remember = [&](const wire::Layout& layout) {
     if (layout.number() == 0 || layouts_.contains(layout.number())) return;
     BELLOWS_CHECK(static_cast<TileId>(layout.owners_size()) == tile_count());
@@ -97,7 +98,12 @@ void Context::send(const wire::Peer& to, wire::Lane lane, wire::Message message)
   BELLOWS_CHECK(to.id != self());
   if (stopped_) return;
   if (has_view()) message.set_era(record().era());
-  world_.send(to, lane, std::move(message));
+  if (!has_view() || view_->member(to.id) == nullptr) return world_.send(to, lane, message);
+  post_.send(to, lane, std::move(message));
+}
+
+void Context::send_once(const wire::Peer& to, const wire::Message& message) {
+  if (!stopped_) world_.send(to, wire::Lane::kControl, message);
 }
 
 void Context::connect(NodeId to, wire::Lane lane) {

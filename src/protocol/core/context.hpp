@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "protocol/core/post.hpp"
 #include "protocol/core/view.hpp"
 #include "protocol/node.hpp"
 #include "protocol/world.hpp"
@@ -68,7 +69,11 @@ class Context {
 
   /// To a member; dropped if it is none.
   void send(NodeId to, wire::Lane lane, wire::Message message);
+  /// To anyone, but only what goes to a member outlives a broken connection.
   void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
+  /// For one that is of use only now, and so is not sent again if its connection breaks.
+  void send_once(const wire::Peer& to, const wire::Message& message);
+  Post& post() { return post_; }
   void connect(NodeId to, wire::Lane lane);
 
   /// What this node has to tell the coordinator. Editing it sends it.
@@ -87,6 +92,7 @@ class Context {
 
   World& world_;
   const NodeConfig config_;
+  Post post_{world_, failure_timeout()};
   Seconds job_time_offset_;
   bool heard_job_time_ = false;
   Seconds alarm_ = kNever;

@@ -13,48 +13,37 @@ void Watch::view_changed() {
   for (const NodeId node : neighbours) {
     neighbours_since_[node] = before.contains(node) ? before.at(node) : context_.now();
   }
-
-  // A new era needs nothing that was lost in the last one, but the dead stay dead.
-  const bool new_era = std::exchange(era_, view.record().era()) != view.record().era();
-  std::erase_if(suspects_, [&](const auto& entry) {
-    const auto& [node, suspect] = entry;
-    if (view.member(node) == nullptr) return true;
-    if (suspect.sign == wire::Suspicion::QUIET) return !neighbours_since_.contains(node);
-    return new_era && !contacts_.is_gone(node);
-  });
 }
 
-void Watch::link_failed(NodeId node, wire::Suspicion::Sign sign) {
-  if (!context_.has_view() || context_.view().member(node) == nullptr) return;
-  auto& suspect = suspects_[node];
-  if (sign > suspect.sign) suspect = {sign, context_.now()};
+void Watch::found_gone(NodeId node) {
+  if (context_.has_view()) gone_.insert(node);
+}
+
+Watch::Suspects Watch::find_suspects() {
+  Suspects suspects;
+  for (const auto& [node, since] : neighbours_since_) {
+    const Seconds heard = std::max({since, contacts_.heard_at(node), contacts_.running_since()});
+    if (context_.due(heard + context_.failure_timeout())) suspects[node] = wire::Suspicion::QUIET;
+  }
+  std::erase_if(gone_, [&](NodeId node) {
+    return context_.view().member(node) == nullptr || !contacts_.is_gone(node);
+  });
+  for (const NodeId node : gone_) suspects[node] = wire::Suspicion::GONE;
+  for (const NodeId node : context_.post().out_of_reach())
+    suspects[node] = wire::Suspicion::UNREACHABLE;
+  return suspects;
 }
 
 void Watch::advance() {
-  for (const auto& [node, since] : neighbours_since_) {
-    const Seconds heard = std::max({since, contacts_.heard_at(node), contacts_.running_since()});
-    const auto suspect = suspects_.find(node);
-    if (context_.due(heard + context_.failure_timeout())) {
-      suspects_.try_emplace(node);
-    } else if (suspect != suspects_.end() && suspect->second.sign == wire::Suspicion::QUIET) {
-      suspects_.erase(suspect);
-    }
-  }
-  for (auto& [node, suspect] : suspects_) {
-    // A link that works again has only lost messages, and neither end need go.
-    const bool timed_out = suspect.sign == wire::Suspicion::UNREACHABLE;
-    if (timed_out && contacts_.answered_at(node) > suspect.since)
-      suspect = {wire::Suspicion::RESET};
-    if (!context_.due(suspect.next_accusation)) continue;
-    // The coordinator gives a link only so long to show that it works again.
-    const bool is_urgent = suspect.sign == wire::Suspicion::UNREACHABLE;
-    if (is_urgent) contacts_.ping(peer_of(*context_.view().member(node)));
-    suspect.next_accusation =
-        context_.after(is_urgent ? kProbePatience / 3 : context_.heartbeat_interval());
+  const auto before = std::exchange(suspects_, find_suspects());
+  if (suspects_.empty()) return;
+  const bool repeats = context_.due(next_accusation_);
+  if (repeats) next_accusation_ = context_.after(kAccusationInterval);
+  for (const auto& [node, sign] : suspects_) {
+    if (!repeats && before.contains(node) && before.at(node) == sign) continue;
     wire::Suspicion suspicion;
     suspicion.set_node(node);
-    suspicion.set_sign(suspect.sign);
-    suspicion.set_era(era_);
+    suspicion.set_sign(sign);
     accuse_(suspicion);
   }
 }

@@ -2,13 +2,15 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
 
 namespace bellows::protocol {
 
-/// Notices silent neighbours in the tree and broken connections, and tells the coordinator.
+/// Notices neighbours in the tree that are silent, and members that are dead or out of reach, and
+/// tells the coordinator for as long as that lasts.
 class Watch {
  public:
   using Accuse = std::function<void(const wire::Suspicion&)>;
@@ -17,25 +19,24 @@ class Watch {
       : context_(context), contacts_(contacts), accuse_(std::move(accuse)) {}
 
   void view_changed();
-  void link_failed(NodeId node, wire::Suspicion::Sign sign);
+  void found_gone(NodeId node);
   void advance();
 
   /// While this is so, the coordinator should be doing something about it.
   bool sees_trouble() const { return !suspects_.empty(); }
 
  private:
-  struct Suspect {
-    wire::Suspicion::Sign sign = wire::Suspicion::QUIET;
-    Seconds since = 0;
-    Seconds next_accusation = 0;
-  };
+  using Suspects = std::map<NodeId, wire::Suspicion::Sign>;
+
+  Suspects find_suspects();
 
   Context& context_;
   Contacts& contacts_;
   Accuse accuse_;
   std::map<NodeId, Seconds> neighbours_since_;
-  std::map<NodeId, Suspect> suspects_;
-  std::uint64_t era_ = 0;
+  std::set<NodeId> gone_;
+  Suspects suspects_;
+  Seconds next_accusation_ = 0;
 };
 
 }  // namespace bellows::protocol

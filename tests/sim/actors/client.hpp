@@ -19,7 +19,7 @@ class Client : public Endpoint {
   bool waiting() const { return !open_.empty(); }
 
   void receive(const wire::Peer& from, wire::Message message) override;
-  void link_failed(NodeId /*node*/, wire::Suspicion::Sign /*sign*/) override {}
+  void link_failed(NodeId /*node*/, wire::Lane /*lane*/, wire::Suspicion::Sign /*sign*/) override {}
 
  private:
   struct Open {

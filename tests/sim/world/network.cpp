@@ -209,7 +209,7 @@ void Network::fail(Connection& connection, wire::Suspicion::Sign sign) {
   drop(connection);
   timeline_.after(fabric_.latency * random_.uniform(1, 3), [&connection, sign] {
     if (connection.from->state != Station::State::kUp) return;
-    connection.from->endpoint->link_failed(connection.to->peer.id, sign);
+    connection.from->endpoint->link_failed(connection.to->peer.id, connection.lane, sign);
   });
 }
 

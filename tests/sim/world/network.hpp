@@ -36,7 +36,7 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
   virtual void receive(const wire::Peer& from, wire::Message message) = 0;
-  virtual void link_failed(NodeId node, wire::Suspicion::Sign sign) = 0;
+  virtual void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) = 0;
 };
 
 /// Connections that keep order, over links with a rate and a queue, and the ways they fail.

@@ -172,10 +172,10 @@ Seconds Process::unix_time() const {
   return kUnixOrigin + cluster_.now() + machine_.clock_skew;
 }
 
-void Process::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
+void Process::send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) {
   if (!alive_) return;
   cluster_.tell(&Watcher::on_message, message);
-  cluster_.network().send(id_, to.id, lane, std::move(message));
+  cluster_.network().send(id_, to.id, lane, message);
 }
 
 void Process::connect(const wire::Peer& to, wire::Lane lane) {
@@ -194,8 +194,8 @@ void Process::receive(const wire::Peer& from, wire::Message message) {
   });
 }
 
-void Process::link_failed(NodeId node, wire::Suspicion::Sign sign) {
-  enter([this, node, sign] { node_->link_failed(node, sign); });
+void Process::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
+  enter([this, node, lane, sign] { node_->link_failed(node, lane, sign); });
 }
 
 void Process::run(protocol::Task task) {

@@ -49,7 +49,7 @@ class Process : public protocol::World, public Endpoint {
 
   Seconds now() const override;
   Seconds unix_time() const override;
-  void send(const wire::Peer& to, wire::Lane lane, wire::Message message) override;
+  void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) override;
   void connect(const wire::Peer& to, wire::Lane lane) override;
   void disconnect(NodeId node) override;
   void run(protocol::Task task) override;
@@ -60,7 +60,7 @@ class Process : public protocol::World, public Endpoint {
   void stop(protocol::Outcome outcome) override;
 
   void receive(const wire::Peer& from, wire::Message message) override;
-  void link_failed(NodeId node, wire::Suspicion::Sign sign) override;
+  void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) override;
 
  private:
   struct Pool {

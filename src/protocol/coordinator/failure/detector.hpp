@@ -1,12 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/links.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
@@ -26,7 +25,7 @@ class Detector {
   void probe(NodeId node);
 
   void review();
-  bool is_idle() const { return cases_.empty() && bad_links_.empty(); }
+  bool is_idle() const { return cases_.empty() && verdicts_.empty() && links_.is_idle(); }
 
  private:
   struct Case {
@@ -36,29 +35,22 @@ class Detector {
     std::optional<std::vector<NodeId>> sample;
     Seconds sampled_at = 0;
     bool was_in_touch = false;
-    std::map<NodeId, wire::Suspicion::Sign> accusers;  ///< Those who lost messages in `era`.
-    std::uint64_t era = 0;
   };
-  struct Link {
-    NodeId a = 0;
-    NodeId b = 0;
+  /// An eviction that the ledger has yet to confirm.
+  struct Verdict {
+    wire::Member member;
     Seconds at = 0;
-    bool timed_out = false;
-    std::uint64_t era = 0;
   };
 
-  Case& open(NodeId node, Seconds patience);
+  void open(NodeId node, Seconds patience);
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
-  void note(const Link& link);
   bool may_convict(NodeId node, Case& open_case);
   std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
   std::vector<NodeId> sample_for(NodeId node);
-  void judge_links();
-  void cut_off(NodeId node, const std::string& why);
-  bool fell_silent(NodeId end, const Link& link) const;
-  NodeId choose_end(const Link& link) const;
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
+  /// Returns whether the verdict is done with.
+  bool review(const Verdict& verdict);
 
   Office& office_;
   Contacts& contacts_;
@@ -66,10 +58,8 @@ class Detector {
   Checkpointer& checkpointer_;
   Seconds ledger_away_at_ = -kNever;
   std::map<NodeId, Case> cases_;
-  std::vector<Link> bad_links_;  ///< Between nodes that both answer, and not yet dealt with.
-  std::deque<Link> past_links_;
-  std::deque<Link> silences_;  ///< `a` has missed the heartbeats of `b`.
-  std::deque<std::string> cut_off_names_;
+  std::vector<Verdict> verdicts_;
+  Links links_{office_, contacts_};
 };
 
 }  // namespace bellows::protocol

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/coordinator/office/chronicle.hpp"
@@ -51,6 +52,8 @@ class Office {
 
   /// The last step that was reported saved. The order follows once that is in the history.
   Step saved_step = 0;
+  /// Newcomers with a link that fails. They stay, but are given no tiles until it works.
+  std::set<NodeId> cut_off;
   /// Something has happened that the parts which look at every member should see.
   bool needs_review = true;
 

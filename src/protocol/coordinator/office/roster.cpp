@@ -47,6 +47,13 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) 
   members.erase(found);
 }
 
+void reinstate_member(wire::Record& record, const wire::Member& member) {
+  auto& departures = *record.mutable_departures();
+  const auto is_its = [&](const auto& departure) { return departure.id() == member.info().id(); };
+  departures.erase(std::remove_if(departures.begin(), departures.end(), is_its), departures.end());
+  *record.add_members() = member;
+}
+
 void arrange_tree(wire::Record& record, const wire::Record& previous) {
   // Leavers come after those who stay, so that their going moves few others.
   const auto place = [&](const wire::Member* member) {

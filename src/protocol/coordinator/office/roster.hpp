@@ -10,6 +10,8 @@ wire::Member* find_member(wire::Record& record, NodeId node);
 
 wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node);
 void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why);
+/// Undoes remove_member().
+void reinstate_member(wire::Record& record, const wire::Member& member);
 void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why);
 
 /// Puts the members in the order of the tree, and counts a new shape if the working part of it is

@@ -23,6 +23,7 @@ Scribe::Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hook
       draft_(record),
       written_(std::move(record)),
       ledger_stamp_(stamp_of(written_)),
+      confirmed_(written_.version()),
       published_(written_.version()),
       kept_layout_(written_.layout().number()),
       next_audit_(context.now() + kAuditInterval) {
@@ -33,6 +34,23 @@ wire::Record& Scribe::edit() {
   dirty_ = true;
   context_.again();
   return draft_;
+}
+
+/// The ledger may have taken that write, or may yet. Then the next one goes over it, and as it was
+/// never published nothing rests on it.
+bool Scribe::retract(const std::function<bool(const wire::Event&)>& is_it) {
+  if (busy_ || written_.term() != term_) return false;
+  std::vector<wire::Event> events;
+  for (const auto& event : written_.events()) {
+    if (writing_ && event.version() == written_.version()) events.push_back(event);
+  }
+  events.insert(events.end(), draft_.events().begin(), draft_.events().end());
+  const auto found = std::ranges::find_if(events, is_it);
+  if (found == events.end()) return false;
+  events.erase(found);
+  edit().mutable_events()->Assign(events.begin(), events.end());
+  writing_ = false;
+  return true;
 }
 
 void Scribe::when_published(std::function<void()> callback) {
@@ -148,7 +166,7 @@ void Scribe::answered(std::optional<LedgerEntry> entry) {
   const auto found = wire::unpack_record(entry->value);
   if (found && found->term() >= term_ && found->coordinator() != context_.self()) {
     deposed_ = true;
-  } else if (!is_knock(entry->stamp)) {
+  } else if (!is_knock(entry->stamp) && (!found || found->version() <= confirmed_)) {
     chronicle_.warn("the ledger has gone back to an older state; writing the current one over it");
     // It has also forgotten any successor of ours. A sync finds that one in the history.
     busy_ = true;
@@ -158,6 +176,7 @@ void Scribe::answered(std::optional<LedgerEntry> entry) {
 
 void Scribe::committed() {
   writing_ = false;
+  confirmed_ = written_.version();
   lost_.clear();
   for (const auto& departure : written_.departures()) {
     if (departure.why() != wire::Departure::RELEASED) lost_.insert(departure.id());

@@ -31,6 +31,10 @@ class Scribe {
   /// An event that is logged if and when the draft commits.
   void announce(wire::Event event) { *edit().add_events() = std::move(event); }
 
+  /// Takes back an announcement, and with it the write that carries it, if the ledger has not
+  /// confirmed that. Not while a call is under way. Returns whether it did.
+  bool retract(const std::function<bool(const wire::Event&)>& is_it);
+
   void when_published(std::function<void()> callback);
 
   /// Calls back once the program's output so far would outlive this node: on disk, or failing that
@@ -67,6 +71,7 @@ class Scribe {
   wire::Record written_;  ///< The last that was, or is being, written.
   std::set<NodeId> lost_;
   std::string ledger_stamp_;
+  std::uint64_t confirmed_;  ///< The last version that the ledger is known to have taken.
   std::uint64_t published_;
   std::uint64_t kept_layout_;
   std::deque<std::pair<std::uint64_t, std::function<void()>>> waiters_;

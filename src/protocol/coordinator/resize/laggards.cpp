@@ -123,7 +123,8 @@ bool Laggards::is_on_trial(NodeId node) const {
 
 bool Laggards::is_set_aside(NodeId node) const {
   const auto found = aside_.find(node);
-  return found != aside_.end() && office_.context.now() < found->second.until;
+  return office_.cut_off.contains(node) ||
+         (found != aside_.end() && office_.context.now() < found->second.until);
 }
 
 void Laggards::forget_old() {

@@ -89,7 +89,10 @@ Situation Resizer::situation_for(Aim aim) const {
            !laggards_.is_set_aside(member.info().id());
   });
   // A slow node is better than suspending the job.
-  if (aim == Aim::kDrain && !plan::fits(situation.problem)) situation = survey_.situation();
+  if (aim == Aim::kDrain && !plan::fits(situation.problem)) {
+    situation = survey_.situation(
+        [&](const wire::Member& member) { return !office_.cut_off.contains(member.info().id()); });
+  }
   auto& problem = situation.problem;
   if (aim == Aim::kDrain || flaw_) {
     replace_resizes(situation, office_.draft().resizes());

@@ -114,6 +114,9 @@ void Resizer::find_flaw() {
       if (member != nullptr && member->has_deadline()) {
         flaw_ = fmt::format("node {} was reclaimed", member->info().name());
       }
+      if (member != nullptr && office_.cut_off.contains(node)) {
+        flaw_ = fmt::format("a link of node {} fails", member->info().name());
+      }
     }
     const bool needs_pace =
         !resize.wave() &&

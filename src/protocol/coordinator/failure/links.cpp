@@ -1,0 +1,107 @@
+#include "protocol/coordinator/failure/links.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace bellows::protocol {
+namespace {
+
+/// Enough for a link that has just healed to be dialled, probed and used.
+constexpr Seconds kTrial = 2;
+/// Accusations are repeated while they hold.
+constexpr Seconds kLapse = 4 * kAccusationInterval;
+/// Nothing waits for a newcomer, so it keeps its place for this many failure timeouts.
+constexpr int kNewcomersGrace = 6;
+
+}  // namespace
+
+bool Links::is_working(NodeId node) const {
+  const auto* member = find_member(office_.draft(), node);
+  return member != nullptr && member->working();
+}
+
+void Links::complain(NodeId accuser, NodeId accused, wire::Suspicion::Sign sign) {
+  const Ends ends = std::minmax(accuser, accused);
+  complaints_[ends] = office_.context.now();
+  if (sign == wire::Suspicion::UNREACHABLE) trials_[ends].accused_at = office_.context.now();
+}
+
+bool Links::is_idle() const {
+  return std::ranges::none_of(trials_, [&](const auto& entry) {
+    return is_working(entry.first.first) && is_working(entry.first.second);
+  });
+}
+
+std::optional<Links::Sentence> Links::review() {
+  const Seconds now = office_.context.now();
+  const Seconds timeout = office_.context.failure_timeout();
+  std::erase_if(complaints_, [&](const auto& entry) { return now > entry.second + 2 * timeout; });
+  std::erase_if(trials_, [&](const auto& entry) {
+    const auto& [ends, trial] = entry;
+    return now > trial.accused_at + kLapse || find_member(office_.draft(), ends.first) == nullptr ||
+           find_member(office_.draft(), ends.second) == nullptr;
+  });
+  office_.cut_off.clear();
+  std::optional<Ends> worst;
+  for (auto& [ends, trial] : trials_) {
+    const Seconds failed_for = try_link(ends, trial);
+    if (failed_for < kTrial) continue;
+    for (const NodeId end : {ends.first, ends.second}) {
+      if (!is_working(end)) office_.cut_off.insert(end);
+    }
+    const bool stops_job = is_working(ends.first) && is_working(ends.second);
+    if (stops_job || (failed_for >= kNewcomersGrace * timeout && !is_working(choose_end(ends))))
+      worst = ends;
+  }
+  if (!worst || office_.scribe.is_ledger_away()) return std::nullopt;
+  return sentence(*worst);
+}
+
+Seconds Links::try_link(const Ends& ends, Trial& trial) {
+  auto& context = office_.context;
+  const bool pings = context.due(trial.next_ping);
+  if (pings) trial.next_ping = context.after(kAccusationInterval);
+  Seconds answered_at = context.now();
+  for (const NodeId end : {ends.first, ends.second}) {
+    if (end == context.self()) continue;
+    if (pings) contacts_.ping(peer_of(*find_member(office_.draft(), end)));
+    answered_at = std::min(answered_at, contacts_.answered_at(end));
+  }
+  const bool has_gap = context.now() > answered_at + kAccusationInterval + kProbePatience ||
+                       trial.answering_since < contacts_.running_since();
+  trial.answering_since = has_gap ? kNever : std::min(trial.answering_since, context.now());
+  return std::min(answered_at, trial.accused_at) - trial.answering_since;
+}
+
+/// One that has trouble with others too is the likelier cause. Otherwise the younger goes, so that
+/// a node which rejoins does not push out its old partner.
+NodeId Links::choose_end(const Ends& ends) const {
+  const auto blame = [&](NodeId node) {
+    const auto troubles = std::ranges::count_if(complaints_, [&](const auto& entry) {
+      const auto [a, b] = entry.first;
+      return (a == node && is_working(b)) || (b == node && is_working(a)) || entry.first == ends;
+    });
+    const auto& member = *find_member(office_.draft(), node);
+    const bool was_sentenced = std::ranges::count(sentenced_, member.info().name()) > 0;
+    return std::tuple(node != office_.context.self(), troubles, !member.working(), was_sentenced,
+                      member.joined_at(), node);
+  };
+  return blame(ends.first) > blame(ends.second) ? ends.first : ends.second;
+}
+
+Links::Sentence Links::sentence(const Ends& ends) {
+  const auto name = [&](NodeId node) { return find_member(office_.draft(), node)->info().name(); };
+  const NodeId node = choose_end(ends);
+  constexpr int kMaxRejoins = 3;
+  constexpr std::size_t kMaxRemembered = 256;
+  const bool is_hopeless = std::ranges::count(sentenced_, name(node)) >= kMaxRejoins;
+  sentenced_.push_back(name(node));
+  if (sentenced_.size() > kMaxRemembered) sentenced_.pop_front();
+  return {node,
+          fmt::format("the link between {} and {} fails", name(ends.first), name(ends.second)),
+          is_hopeless ? wire::Departure::REFUSED : wire::Departure::LOST};
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/core/contacts.hpp"
+
+namespace bellows::protocol {
+
+/// Tries the links that members complain of. A link is bad only if it goes on failing while both
+/// its ends answer the coordinator. Otherwise the fault is in one node, or is over.
+class Links {
+ public:
+  /// The end of a bad link that has to leave the job.
+  struct Sentence {
+    NodeId node = 0;
+    std::string why;
+    wire::Departure::Why how = wire::Departure::LOST;
+  };
+
+  Links(Office& office, Contacts& contacts) : office_(office), contacts_(contacts) {}
+
+  void complain(NodeId accuser, NodeId accused, wire::Suspicion::Sign sign);
+
+  /// Keeps the office's list of newcomers who are to be given no tiles for now.
+  std::optional<Sentence> review();
+
+  /// Nothing that the job is waiting for is in doubt.
+  bool is_idle() const;
+
+ private:
+  using Ends = std::pair<NodeId, NodeId>;
+
+  struct Trial {
+    Seconds accused_at = 0;
+    Seconds answering_since = kNever;  ///< Both ends, without a gap.
+    Seconds next_ping = 0;
+  };
+
+  /// How long the link is known to have failed with both ends answering.
+  Seconds try_link(const Ends& ends, Trial& trial);
+  NodeId choose_end(const Ends& ends) const;
+  Sentence sentence(const Ends& ends);
+  bool is_working(NodeId node) const;
+
+  Office& office_;
+  Contacts& contacts_;
+  std::map<Ends, Trial> trials_;
+  std::map<Ends, Seconds> complaints_;  ///< Of late, of any kind, and when each was last made.
+  std::deque<std::string> sentenced_;   ///< By name, as they come back under new ids.
+};
+
+}  // namespace bellows::protocol

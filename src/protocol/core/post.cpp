@@ -1,0 +1,131 @@
+#include "protocol/core/post.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace bellows::protocol {
+namespace {
+
+/// Most acks ride on messages that go the other way. This bounds what is kept when none does.
+constexpr std::size_t kAskAfterBytes = 128 << 10;
+constexpr std::size_t kBookkeepingBytes = 512;
+
+/// A link may pass probes and nothing else: one lane's network is down, or large packets are lost.
+constexpr int kMaxStrikes = 20;
+
+}  // namespace
+
+/// A line that was forgotten begins again above any number that the peer may remember.
+Post::Line& Post::line_to(const wire::Peer& peer, wire::Lane lane) {
+  const auto [found, is_new] = lines_.try_emplace({peer.id, lane});
+  if (is_new) found->second = {.peer = peer, .lane = lane, .sent = total_sent_};
+  return found->second;
+}
+
+void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
+  auto& line = line_to(to, lane);
+  line.was_member = true;
+  ++total_sent_;
+  message.set_number(++line.sent);
+  auto& kept = line.kept.emplace_back(std::move(message));
+  const auto trouble = troubles_.find({to.id, lane});
+  if (trouble != troubles_.end() && !trouble->second.is_resent) return;
+  line.unasked_bytes += kept.ByteSizeLong() + kBookkeepingBytes;
+  kept.set_wants_ack(line.unasked_bytes >= kAskAfterBytes);
+  if (kept.wants_ack()) line.unasked_bytes = 0;
+  transmit(line, kept);
+}
+
+void Post::transmit(Line& line, wire::Message& message) {
+  message.set_lane(static_cast<std::uint32_t>(line.lane));
+  message.set_is_oldest(&message == &line.kept.front());
+  message.set_received(line.received);
+  world_.send(line.peer, line.lane, message);
+}
+
+/// Probes take the control lane, where a full link cannot pass for a broken one.
+void Post::send_ack(const Line& line, wire::Ack::Why why) {
+  wire::Message message;
+  message.mutable_ack()->set_why(why);
+  message.set_lane(static_cast<std::uint32_t>(line.lane));
+  message.set_received(line.received);
+  world_.send(line.peer, why == wire::Ack::ASKED ? line.lane : wire::Lane::kControl, message);
+}
+
+bool Post::admit(const wire::Peer& from, const wire::Message& message) {
+  if (message.number() == 0 && !message.has_ack()) return true;
+  if (from.address.empty() || message.lane() > static_cast<std::uint32_t>(wire::Lane::kBulk))
+    return false;
+  auto& line = line_to(from, static_cast<wire::Lane>(message.lane()));
+  const bool is_next = message.number() > line.received &&
+                       (message.is_oldest() || message.number() == line.received + 1);
+  if (is_next) line.received = message.number();
+  if (message.number() > line.received) send_ack(line, wire::Ack::GAP);
+  if (message.wants_ack()) send_ack(line, wire::Ack::ASKED);
+  if (message.ack().why() == wire::Ack::PROBE) send_ack(line, wire::Ack::ANSWER);
+  count_off(line, message);
+  return is_next;
+}
+
+void Post::count_off(Line& line, const wire::Message& message) {
+  const auto before = line.kept.size();
+  while (!line.kept.empty() && line.kept.front().number() <= message.received())
+    line.kept.pop_front();
+  if (line.kept.empty()) line.unasked_bytes = 0;
+
+  const auto why = message.ack().why();
+  const auto trouble = troubles_.find({line.peer.id, line.lane});
+  if (trouble == troubles_.end()) {
+    if (why == wire::Ack::GAP) link_failed(line.peer.id, line.lane, wire::Suspicion::RESET);
+  } else if (line.kept.empty() || (trouble->second.is_resent && line.kept.size() < before)) {
+    troubles_.erase(trouble);
+  } else if (why == wire::Ack::ANSWER && !std::exchange(trouble->second.is_resent, true)) {
+    for (auto& kept : line.kept) transmit(line, kept);
+  }
+}
+
+void Post::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
+  const auto line = lines_.find({node, lane});
+  if (line == lines_.end() || line->second.kept.empty()) return;
+  const bool timed_out = sign == wire::Suspicion::UNREACHABLE;
+  const Seconds since = world_.now() - (timed_out ? failure_timeout_ : 0);
+  auto& trouble = troubles_.try_emplace({node, lane}, Trouble{since}).first->second;
+  trouble.since = std::min(trouble.since, since);
+  if (std::exchange(trouble.is_resent, false)) trouble.strikes += timed_out ? kMaxStrikes / 2 : 1;
+}
+
+void Post::view_changed(const View& view) {
+  for (auto next = lines_.begin(); next != lines_.end();) {
+    auto& [key, line] = *next;
+    const bool is_member = view.member(key.first) != nullptr;
+    // One that this node has yet to hear of may have spoken already.
+    const bool has_left = !is_member && (line.was_member || why_departed(view.record(), key.first));
+    line.was_member = is_member;
+    if (has_left) troubles_.erase(key);
+    next = has_left ? lines_.erase(next) : std::next(next);
+  }
+}
+
+/// Probes go on after the resend, to learn when it has arrived.
+Seconds Post::advance() {
+  Seconds alarm = std::numeric_limits<Seconds>::infinity();
+  for (auto& [key, trouble] : troubles_) {
+    if (world_.now() >= trouble.next_probe) {
+      send_ack(lines_.at(key), wire::Ack::PROBE);
+      trouble.next_probe = world_.now() + kProbeInterval;
+    }
+    alarm = std::min(alarm, trouble.next_probe);
+  }
+  return alarm;
+}
+
+std::vector<NodeId> Post::out_of_reach() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [key, trouble] : troubles_) {
+    const bool is_stuck = !trouble.is_resent || trouble.strikes >= kMaxStrikes;
+    if (is_stuck && world_.now() >= trouble.since + failure_timeout_) nodes.push_back(key.first);
+  }
+  return nodes;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "protocol/core/view.hpp"
+#include "protocol/world.hpp"
+
+namespace bellows::protocol {
+
+/// Makes a broken connection lose nothing. Messages are numbered for each peer and lane, and kept
+/// until the peer has counted them. After a break they wait until it answers a probe, and are then
+/// sent again from where it stands.
+class Post {
+ public:
+  static constexpr Seconds kProbeInterval = 0.25;
+
+  Post(World& world, Seconds failure_timeout) : world_(world), failure_timeout_(failure_timeout) {}
+
+  /// Arrives once and in order, unless either end leaves the job.
+  void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
+
+  /// Returns whether the message is one to act on: not a repeat, out of turn, or a mere ack.
+  bool admit(const wire::Peer& from, const wire::Message& message);
+
+  void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
+
+  /// Gives up on those who have left.
+  void view_changed(const View& view);
+
+  /// Returns the time by which it must be called again.
+  Seconds advance();
+
+  /// The peers to whom messages have not got through for a failure timeout, and still do not.
+  /// A resend that is only slow does not count.
+  std::vector<NodeId> out_of_reach() const;
+
+ private:
+  using Key = std::pair<NodeId, wire::Lane>;
+
+  /// Both directions of one lane to one peer.
+  struct Line {
+    wire::Peer peer;
+    wire::Lane lane = wire::Lane::kControl;
+    bool was_member = false;
+    std::uint64_t received = 0;
+    std::uint64_t sent = 0;
+    std::deque<wire::Message> kept;
+    std::size_t unasked_bytes = 0;  ///< Sent since an ack last came or was asked for.
+  };
+  /// Lasts from a break until a message that was sent again has arrived.
+  struct Trouble {
+    Seconds since = 0;
+    Seconds next_probe = 0;
+    bool is_resent = false;
+    int strikes = 0;  ///< For resends that failed in their turn.
+  };
+
+  Line& line_to(const wire::Peer& peer, wire::Lane lane);
+  void transmit(Line& line, wire::Message& message);
+  void send_ack(const Line& line, wire::Ack::Why why);
+  void count_off(Line& line, const wire::Message& message);
+
+  World& world_;
+  const Seconds failure_timeout_;
+  std::map<Key, Line> lines_;
+  std::map<Key, Trouble> troubles_;
+  std::uint64_t total_sent_ = 0;
+};
+
+}  // namespace bellows::protocol
