@@ -59,19 +59,20 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
   if (context_.has_stopped() || from.id == context_.self()) return;
   contacts_.note_running();
   if (!from.address.empty()) contacts_.heard(from.id);
-  if (!context_.post().admit(from, message)) return;
   using Kind = wire::Message;
+  const bool expects_answer = message.has_order() || message.has_tally() || message.has_join() ||
+                              message.has_suspicion() || message.has_ack();
+  if (expects_answer && turn_away_if_departed(from)) return;
+  if (!context_.post().admit(from, message)) return;
   switch (message.kind_case()) {
     case Kind::kNews:
       broadcast_.receive(from, message.news());
       return follow_view();
     case Kind::kOrder:
-      if (turn_away_if_departed(from)) return;
       return broadcast_.receive(from, std::move(*message.mutable_order()));
     case Kind::kBehind:
       return broadcast_.tell(from);
     case Kind::kTally:
-      if (turn_away_if_departed(from)) return;
       return gather_.receive(from.id, std::move(*message.mutable_tally()));
     case Kind::kReports:
       return gather_.receive(std::move(*message.mutable_reports()));
@@ -94,7 +95,6 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
     case Kind::kJoin:
     case Kind::kSuspicion:
     case Kind::kRequest:
-      if (turn_away_if_departed(from)) return;
       if (coordinator_) return coordinator_->receive(from, message);
       if (message.has_request()) ask_to_retry(context_, from, message.request());
       return;

@@ -110,7 +110,10 @@ LooseEnds loose_ends(Disk& job) {
     if (name == "resize_begin") ends.resizes.insert(event->resize());
     if (name == "resize_commit" || name == "resize_abort") ends.resizes.erase(event->resize());
     if (name == "joined") ends.nodes.insert(event->node());
+    if (name == "joined") ends.released.erase(event->node());
+    if (name == "released") ends.released.insert(event->node());
     if (name == "released" || name == "lost") ends.nodes.erase(event->node());
+    if (name == "granted") ends.grants.push_back(*event);
   });
   return ends;
 }

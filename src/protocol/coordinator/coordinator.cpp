@@ -70,6 +70,7 @@ void Coordinator::take_office() {
   stage_ = Stage::kInOffice;
   const auto& history = office_.chronicle.inherited();
   office_.scribe.reconcile(history);
+  releaser_.recall(office_.chronicle.loose_ends().grants);
   if (inherits_order_) {
     office_.saved_step = std::max(office_.saved_step, history.saved.value_or(0));
     return;
@@ -265,6 +266,9 @@ void Coordinator::hand_over_if_leaving() {
     if (successor == nullptr || merit(member) > merit(*successor)) successor = &member;
   }
   if (successor == nullptr) return;
+  // It may have died unnoticed, and the job would then have to elect another.
+  const NodeId id = successor->info().id();
+  if (context_.now() > tree_.contacts.answered_at(id) + kProbePatience) return detector_.probe(id);
   office_.scribe.edit().set_coordinator(successor->info().id());
   office_.scribe.edit().set_term(record.term() + 1);
   stage_ = Stage::kHandingOver;

@@ -22,31 +22,38 @@ void Contacts::ping(const wire::Peer& peer) {
   context_.send_once(peer, message);
 }
 
-std::vector<NodeId> Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
-  constexpr std::size_t kSampleSize = 12;
+Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
+  constexpr std::size_t kSampleSize = 32;
   // The side of a partition that should win is the one with the data.
   const bool any_work = std::ranges::any_of(record.members(), &wire::Member::working);
+  Sample sample;
   std::vector<const wire::Member*> others;
   for (const auto& member : record.members()) {
     const NodeId id = member.info().id();
-    if (id == suspect || id == context_.self()) continue;
-    if (member.working() || !any_work) others.push_back(&member);
+    if (any_work && !member.working()) continue;
+    if (id == context_.self()) {
+      ++sample.own_lead;
+    } else if (id == suspect) {
+      --sample.own_lead;
+    } else {
+      others.push_back(&member);
+    }
   }
-  std::vector<NodeId> sample;
   const auto count = std::min(kSampleSize, others.size());
   for (std::size_t i = 0; i < count; ++i) {
     const auto peer = peer_of(*others[i * others.size() / count]);
     ping(peer);
-    sample.push_back(peer.id);
+    sample.nodes.push_back(peer.id);
   }
   return sample;
 }
 
-bool Contacts::is_in_touch(const std::vector<NodeId>& sample, Seconds since) const {
-  const auto living = std::ranges::count_if(sample, [&](NodeId node) { return !is_gone(node); });
-  const auto reached =
-      std::ranges::count_if(sample, [&](NodeId node) { return answered_at(node) >= since; });
-  return 2 * reached >= living;
+bool Contacts::is_in_touch(const Sample& sample, Seconds since) const {
+  int lead = sample.own_lead;
+  for (const NodeId node : sample.nodes) {
+    if (!is_gone(node)) lead += answered_at(node) >= since ? 1 : -1;
+  }
+  return lead >= 0;
 }
 
 void Contacts::note_running() {

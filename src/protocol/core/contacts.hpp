@@ -13,6 +13,12 @@ inline constexpr Seconds kProbePatience = 0.7;
 /// How often a member repeats a suspicion that still holds.
 inline constexpr Seconds kAccusationInterval = 0.25;
 
+/// Those who were asked whether it is this node or its suspect that is cut off.
+struct Sample {
+  std::vector<NodeId> nodes;
+  int own_lead = 0;  ///< This node's vote less its suspect's. Only working members have one.
+};
+
 /// When each peer was last heard from, and which are certainly dead.
 class Contacts {
  public:
@@ -30,12 +36,13 @@ class Contacts {
 
   void ping(const wire::Peer& peer);
 
-  /// Pings a few working members other than `suspect`, spread over the tree, and returns them.
-  std::vector<NodeId> ping_sample(const wire::Record& record, NodeId suspect);
+  /// Pings working members other than `suspect`: all, or in a large job some from all over the
+  /// tree.
+  Sample ping_sample(const wire::Record& record, NodeId suspect);
 
-  /// Whether at least half of the living have answered since then. If not, the fault may well be
-  /// this node's own.
-  bool is_in_touch(const std::vector<NodeId>& sample, Seconds since) const;
+  /// Whether this node's side, by those who have answered since then, is no smaller than the other.
+  /// If it is, the fault may well be this node's own.
+  bool is_in_touch(const Sample& sample, Seconds since) const;
 
   /// Time during which this node did not run is no evidence against anyone else.
   void note_running();

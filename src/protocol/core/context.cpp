@@ -41,8 +41,8 @@ Seconds Context::take_alarm() {
 }
 
 void Context::set_view(std::shared_ptr<const View> view) {
+  post_.view_changed(*view, view_.get());
   view_ = std::move(view);
-  post_.view_changed(*view_);
   const auto remember = [&](const wire::Layout& layout) {
     if (layout.number() == 0 || layouts_.contains(layout.number())) return;
     BELLOWS_CHECK(static_cast<TileId>(layout.owners_size()) == tile_count());
@@ -98,7 +98,10 @@ void Context::send(const wire::Peer& to, wire::Lane lane, wire::Message message)
   BELLOWS_CHECK(to.id != self());
   if (stopped_) return;
   if (has_view()) message.set_era(record().era());
-  if (!has_view() || view_->member(to.id) == nullptr) return world_.send(to, lane, message);
+  const bool is_in_job =
+      has_view() && (view_->member(to.id) != nullptr ||
+                     (post_.knows(to.id, lane) && !why_departed(record(), to.id)));
+  if (!is_in_job) return world_.send(to, lane, message);
   post_.send(to, lane, std::move(message));
 }
 

@@ -24,7 +24,6 @@ Post::Line& Post::line_to(const wire::Peer& peer, wire::Lane lane) {
 
 void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   auto& line = line_to(to, lane);
-  line.was_member = true;
   ++total_sent_;
   message.set_number(++line.sent);
   auto& kept = line.kept.emplace_back(std::move(message));
@@ -79,6 +78,8 @@ void Post::count_off(Line& line, const wire::Message& message) {
     if (why == wire::Ack::GAP) link_failed(line.peer.id, line.lane, wire::Suspicion::RESET);
   } else if (line.kept.empty() || (trouble->second.is_resent && line.kept.size() < before)) {
     troubles_.erase(trouble);
+  } else if (why == wire::Ack::GAP) {
+    trouble->second.is_resent = false;
   } else if (why == wire::Ack::ANSWER && !std::exchange(trouble->second.is_resent, true)) {
     for (auto& kept : line.kept) transmit(line, kept);
   }
@@ -94,16 +95,16 @@ void Post::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign)
   if (std::exchange(trouble.is_resent, false)) trouble.strikes += timed_out ? kMaxStrikes / 2 : 1;
 }
 
-void Post::view_changed(const View& view) {
-  for (auto next = lines_.begin(); next != lines_.end();) {
-    auto& [key, line] = *next;
-    const bool is_member = view.member(key.first) != nullptr;
-    // One that this node has yet to hear of may have spoken already.
-    const bool has_left = !is_member && (line.was_member || why_departed(view.record(), key.first));
-    line.was_member = is_member;
-    if (has_left) troubles_.erase(key);
-    next = has_left ? lines_.erase(next) : std::next(next);
-  }
+void Post::view_changed(const View& view, const View* previous) {
+  // One that this node has yet to hear of may have spoken already.
+  const auto has_left = [&](const auto& entry) {
+    const NodeId node = entry.first.first;
+    if (view.member(node) != nullptr) return false;
+    return (previous != nullptr && previous->member(node) != nullptr) ||
+           why_departed(view.record(), node);
+  };
+  std::erase_if(lines_, has_left);
+  std::erase_if(troubles_, has_left);
 }
 
 /// Probes go on after the resend, to learn when it has arrived.

@@ -23,13 +23,16 @@ class Post {
   /// Arrives once and in order, unless either end leaves the job.
   void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
 
+  /// Whether it has sent numbered messages, and so counts on the answers.
+  bool knows(NodeId node, wire::Lane lane) const { return lines_.contains({node, lane}); }
+
   /// Returns whether the message is one to act on: not a repeat, out of turn, or a mere ack.
   bool admit(const wire::Peer& from, const wire::Message& message);
 
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
 
   /// Gives up on those who have left.
-  void view_changed(const View& view);
+  void view_changed(const View& view, const View* previous);
 
   /// Returns the time by which it must be called again.
   Seconds advance();
@@ -45,7 +48,6 @@ class Post {
   struct Line {
     wire::Peer peer;
     wire::Lane lane = wire::Lane::kControl;
-    bool was_member = false;
     std::uint64_t received = 0;
     std::uint64_t sent = 0;
     std::deque<wire::Message> kept;

@@ -187,7 +187,7 @@ bool Election::may_depose() {
   const auto dead = [&](NodeId node) { return contacts_.is_gone(node); };
   // A ledger that has gone back may not list the members that there are.
   const bool knows_members = record_.term() >= head_.term;
-  if (is_gone && knows_members && std::ranges::all_of(*sample_, dead)) return true;
+  if (is_gone && knows_members && std::ranges::all_of(sample_->nodes, dead)) return true;
   if (!context_.due(asked_at_ + kProbePatience)) return false;
 
   const Seconds silence = context_.now() - std::max(unanswered_since_, contacts_.running_since());
@@ -195,7 +195,7 @@ bool Election::may_depose() {
   if (is_joining()) {
     // A newcomer knows nothing that a member does not, so any live member goes first.
     const auto alive = [&](NodeId node) { return contacts_.answered_at(node) >= asked_at_; };
-    return silence >= 2 * timeout && std::ranges::none_of(*sample_, alive);
+    return silence >= 2 * timeout && std::ranges::none_of(sample_->nodes, alive);
   }
   return silence >= (is_sure() ? timeout : 2 * timeout);
 }
@@ -203,7 +203,9 @@ bool Election::may_depose() {
 /// Otherwise this node may be the one that is cut off. One that holds nothing can never tell.
 bool Election::is_sure() const {
   if (contacts_.is_gone(head_.coordinator.id)) return true;
-  return !is_joining() && context_.view().is_working(context_.self()) &&
+  // By the ledger: the news that it has been put to work may be what was cut off.
+  const auto* self = find_member(record_, context_.self());
+  return !is_joining() && self != nullptr && self->working() &&
          contacts_.is_in_touch(*sample_, asked_at_);
 }
 

@@ -72,7 +72,7 @@ class Election {
   Seconds knocked_at_ = kNever;
   int awaited_rounds_ = 0;
   bool has_claimed_ = false;
-  std::optional<std::vector<NodeId>> sample_;
+  std::optional<Sample> sample_;
   bool asked_to_join_ = false;
   std::uint64_t rechecked_term_ = 0;
   bool claiming_ = false;

@@ -29,8 +29,9 @@ Watch::Suspects Watch::find_suspects() {
     return context_.view().member(node) == nullptr || !contacts_.is_gone(node);
   });
   for (const NodeId node : gone_) suspects[node] = wire::Suspicion::GONE;
-  for (const NodeId node : context_.post().out_of_reach())
-    suspects[node] = wire::Suspicion::UNREACHABLE;
+  for (const NodeId node : context_.post().out_of_reach()) {
+    if (context_.view().member(node) != nullptr) suspects[node] = wire::Suspicion::UNREACHABLE;
+  }
   return suspects;
 }
 

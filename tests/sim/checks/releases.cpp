@@ -23,12 +23,6 @@ class ReleaseCheck : public Watcher {
     on_demand(process.id(), cluster_.now(), within);
   }
 
-  /// Receipts are kept nowhere else once the nodes have gone.
-  void on_fault(const Fault& fault) override {
-    if (fault.kind == FaultKind::kLedgerRestored || fault.kind == FaultKind::kLedgerWiped)
-      granted_.clear();
-  }
-
   void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds asked_at) override {
     if (!asked.has_release() || !reply.error().empty()) return;
     const auto& release = asked.release();

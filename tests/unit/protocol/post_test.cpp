@@ -157,11 +157,12 @@ TEST(Post, KeepsLittleOfAFlowThatGoesOneWay) {
 
 TEST(Post, GoesOnWhenEitherEndHasForgottenTheOther) {
   Pair pair;
-  const View without_them{wire::Record()};
+  wire::Record record;
+  record.add_departures()->set_id(pair.a.peer.id);
   pair.send(pair.b);
   pair.send(pair.a);
   pair.run();
-  pair.b.post.view_changed(without_them);
+  pair.b.post.view_changed(View(record), nullptr);
   pair.send(pair.a);
   pair.send(pair.b);
   pair.run();

@@ -36,6 +36,8 @@ void Detector::open(NodeId node, Seconds patience) {
 
 void Detector::review() {
   if (office_.scribe.is_ledger_away()) ledger_away_at_ = office_.context.now();
+  const auto working = std::ranges::count_if(office_.draft().members(), &wire::Member::working);
+  if (working > std::exchange(working_, working)) enlisted_at_ = office_.context.now();
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
@@ -66,8 +68,9 @@ bool Detector::review(NodeId node, Case& open_case) {
 bool Detector::may_convict(NodeId node, Case& open_case) {
   auto& context = office_.context;
   if (!context.due(open_case.verdict_at - kProbePatience)) return false;
-  const bool is_fresh = open_case.sample && open_case.sampled_at >= contacts_.running_since();
-  if (!is_fresh) {
+  // Those who have just been put to work have a say, and need time to use it.
+  const Seconds settled_at = std::max(contacts_.running_since(), enlisted_at_);
+  if (!open_case.sample || open_case.sampled_at < settled_at) {
     open_case.sampled_at = context.now();
     open_case.sample = sample_for(node);
   }
@@ -79,8 +82,8 @@ bool Detector::may_convict(NodeId node, Case& open_case) {
   // If we are the ones who are cut off, the others will have replaced us by then. They may not
   // know of a coordinator that has only just joined, so it waits longer.
   // One that we still hear is alive, and it is we who are not heard.
-  const Seconds since = std::max(
-      {open_case.verdict_at, contacts_.running_since(), ledger_away_at_, contacts_.heard_at(node)});
+  const Seconds since =
+      std::max({open_case.verdict_at, settled_at, ledger_away_at_, contacts_.heard_at(node)});
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
   const bool has_waited_for_rival =
       context.now() >= since + timeouts * context.failure_timeout() + 3;
@@ -95,7 +98,7 @@ bool Detector::may_convict(NodeId node, Case& open_case) {
 }
 
 /// Also pings the suspect's host, unless that is ours.
-std::vector<NodeId> Detector::sample_for(NodeId node) {
+Sample Detector::sample_for(NodeId node) {
   const auto& host = find_member(office_.draft(), node)->info().host();
   for (const auto& member : office_.draft().members()) {
     const bool is_asked =

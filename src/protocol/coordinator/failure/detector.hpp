@@ -32,7 +32,7 @@ class Detector {
     Seconds opened_at = 0;
     Seconds verdict_at = 0;
     Seconds next_ping = 0;
-    std::optional<std::vector<NodeId>> sample;
+    std::optional<Sample> sample;
     Seconds sampled_at = 0;
     bool was_in_touch = false;
   };
@@ -47,7 +47,7 @@ class Detector {
   bool review(NodeId node, Case& open_case);
   bool may_convict(NodeId node, Case& open_case);
   std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
-  std::vector<NodeId> sample_for(NodeId node);
+  Sample sample_for(NodeId node);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
   /// Returns whether the verdict is done with.
   bool review(const Verdict& verdict);
@@ -57,6 +57,8 @@ class Detector {
   Recovery& recovery_;
   Checkpointer& checkpointer_;
   Seconds ledger_away_at_ = -kNever;
+  std::ptrdiff_t working_ = 0;
+  Seconds enlisted_at_ = -kNever;  ///< When there last were more working members than before.
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Links links_{office_, contacts_};

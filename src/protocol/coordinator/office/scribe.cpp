@@ -77,16 +77,15 @@ void Scribe::reconcile(const store::Summary& history) {
   record.set_last_number(std::max(record.last_number(), history.layout) + kLeap);
   record.set_last_resize(std::max(record.last_resize(), history.resize) + kLeap);
   record.clear_resizes();
-  std::vector<NodeId> long_gone;
-  for (const auto& member : record.members()) {
+  const auto& ends = chronicle_.loose_ends();
+  for (const auto& member : written_.members()) {
     const auto& info = member.info();
-    // One that asked to join a moment ago is not in the history yet.
-    const bool is_old = find_member(written_, info.id()) != nullptr && info.id() != context_.self();
-    if (is_old && !chronicle_.loose_ends().nodes.contains(info.name()))
-      long_gone.push_back(info.id());
+    if (info.id() == context_.self() || ends.nodes.contains(info.name())) continue;
+    const bool was_released = ends.released.contains(info.name());
+    remove_member(record, info.id(),
+                  was_released ? wire::Departure::RELEASED : wire::Departure::LOST);
   }
-  for (const NodeId node : long_gone) remove_member(record, node, wire::Departure::LOST);
-  auto forgotten = chronicle_.loose_ends().nodes;
+  auto forgotten = ends.nodes;
   for (const auto& member : record.members()) {
     if (member.joined_at() > 0) forgotten.erase(member.info().name());
   }
@@ -95,7 +94,7 @@ void Scribe::reconcile(const store::Summary& history) {
     event.set_node(name);
     announce(std::move(event));
   }
-  for (const auto resize : chronicle_.loose_ends().resizes) {
+  for (const auto resize : ends.resizes) {
     auto event = chronicle_.event("resize_abort");
     event.set_resize(resize);
     event.set_why("the ledger has forgotten it");

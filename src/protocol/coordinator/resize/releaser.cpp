@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
@@ -35,11 +36,8 @@ wire::Reply Releaser::request(std::uint64_t id, const wire::Request::Release& re
     return reply;
   }
   if (is_new) {
-    for (const NodeId node : receipt.ids()) mark(node, office_.context.job_time() + within);
     receipt.set_request(id);
-    auto& kept = *office_.scribe.edit().mutable_receipts();
-    if (kept.size() >= kMaxReceipts) kept.DeleteSubrange(0, 1);
-    *kept.Add() = receipt;
+    grant(receipt, office_.context.job_time() + within);
   }
   *reply.mutable_names() = receipt.names();
   *reply.mutable_ids() = receipt.ids();
@@ -51,6 +49,40 @@ wire::Reply Releaser::request(std::uint64_t id, const wire::Request::Release& re
   estimate(reply, within);
   if (is_new && !reply.warning().empty()) office_.chronicle.warn(reply.warning());
   return reply;
+}
+
+void Releaser::grant(wire::Receipt receipt, Seconds deadline) {
+  for (int i = 0; i < receipt.ids_size(); ++i) {
+    auto event = office_.chronicle.event("granted");
+    event.set_request(receipt.request());
+    event.set_node(receipt.names(i));
+    event.set_id(receipt.ids(i));
+    event.set_deadline(deadline);
+    office_.scribe.announce(std::move(event));
+    mark(receipt.ids(i), deadline);
+  }
+  keep(std::move(receipt));
+}
+
+void Releaser::keep(wire::Receipt receipt) {
+  auto& kept = *office_.scribe.edit().mutable_receipts();
+  const auto earlier =
+      std::ranges::find(std::as_const(kept), receipt.request(), &wire::Receipt::request);
+  if (earlier != kept.cend()) kept.erase(earlier);
+  if (kept.size() >= kMaxReceipts) kept.DeleteSubrange(0, 1);
+  *kept.Add() = std::move(receipt);
+}
+
+void Releaser::recall(const std::vector<wire::Event>& grants) {
+  wire::Receipt receipt;
+  for (const auto& granted : grants) {
+    if (granted.request() != receipt.request()) receipt.Clear();
+    receipt.set_request(granted.request());
+    receipt.add_names(granted.node());
+    receipt.add_ids(granted.id());
+    keep(receipt);
+    mark(granted.id(), granted.deadline());
+  }
 }
 
 wire::Receipt Releaser::choose(const wire::Request::Release& release) const {

@@ -22,10 +22,15 @@ class Releaser {
   /// The reply holds only once the draft has been published.
   wire::Reply request(std::uint64_t id, const wire::Request::Release& release);
 
+  /// Takes up the requests that the history knows of, in case the ledger has forgotten them.
+  void recall(const std::vector<wire::Event>& grants);
+
   void review();
 
  private:
   wire::Receipt choose(const wire::Request::Release& release) const;
+  void grant(wire::Receipt receipt, Seconds deadline);
+  void keep(wire::Receipt receipt);
   void mark(NodeId node, Seconds deadline);
   void estimate(wire::Reply& reply, Seconds within) const;
   std::optional<Seconds> time_to_drain() const;
