@@ -113,7 +113,7 @@ LooseEnds loose_ends(Disk& job) {
     if (name == "joined") ends.released.erase(event->node());
     if (name == "released") ends.released.insert(event->node());
     if (name == "released" || name == "lost") ends.nodes.erase(event->node());
-    if (name == "granted") ends.grants.push_back(*event);
+    if (name == "receipt") ends.receipts.push_back(*event);
   });
   return ends;
 }

@@ -46,8 +46,8 @@ Summary summarise(Disk& job);
 struct LooseEnds {
   std::set<std::uint64_t> resizes;
   std::set<std::string> nodes;
-  std::set<std::string> released;   ///< Of the names that are not in `nodes`.
-  std::vector<wire::Event> grants;  ///< The `granted` events, oldest first.
+  std::set<std::string> released;     ///< Of the names that are not in `nodes`.
+  std::vector<wire::Event> receipts;  ///< The `receipt` events, oldest first.
 };
 LooseEnds loose_ends(Disk& job);
 

@@ -70,7 +70,7 @@ void Coordinator::take_office() {
   stage_ = Stage::kInOffice;
   const auto& history = office_.chronicle.inherited();
   office_.scribe.reconcile(history);
-  releaser_.recall(office_.chronicle.loose_ends().grants);
+  releaser_.recall(office_.chronicle.loose_ends().receipts);
   if (inherits_order_) {
     office_.saved_step = std::max(office_.saved_step, history.saved.value_or(0));
     return;

@@ -95,7 +95,9 @@ void Desk::answer_status(const wire::Peer& from, const wire::Request& request) {
   const auto& view = office_.context.view();
   const bool with_layout = request.status().with_layout();
   const bool is_outdated = view.record().layout().number() < office_.chronicle.inherited().layout;
-  if (with_layout && (is_outdated || !has_whole_layout(view)))
+  // Until a recovery has taken stock, nobody knows where the copies are.
+  const bool is_taking_stock = view.record().has_layout() && !view.record().has_restore();
+  if (with_layout && (is_outdated || is_taking_stock || !has_whole_layout(view)))
     return ask_to_retry(office_.context, from, request);
   wire::Reply answer;
   *answer.mutable_status() = describe_job(office_, parts_.survey, view, with_layout);

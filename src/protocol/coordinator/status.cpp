@@ -57,20 +57,29 @@ void describe_nodes(const Survey& survey, const View& view, wire::JobStatus& sta
 }
 
 /// Only copies that are known to exist.
-void describe_holders(const Office& office, const View& view, wire::JobStatus& status) {
+std::set<NodeId> holders_of(const Office& office, const View& view, TileId tile) {
   const auto& kept = office.order().kept();
   const auto target = office.context.layout(kept.layout());
   const auto source = office.context.layout(kept.source_layout());
+  std::set<NodeId> nodes;
+  const bool is_as_recovered =
+      !office.order().has_cursor() || (kept.repair() && kept.level() < wire::SAVE_SAFE);
+  if (is_as_recovered && tile < office.recovered_copies.size())
+    nodes.insert(office.recovered_copies[tile].begin(), office.recovered_copies[tile].end());
+  if (!target) return nodes;
+  nodes.insert(owner_of(*target, tile));
+  if (kept.level() >= wire::SAVE_SAFE) {
+    const bool stands_in = kept.level() == wire::SAVE_SAFE && source;
+    const NodeId interim = stands_in ? interim_holder(view, *source, *target, tile) : 0;
+    nodes.insert(interim != 0 ? interim : keeper_of(*target, tile));
+  }
+  return nodes;
+}
+
+void describe_holders(const Office& office, const View& view, wire::JobStatus& status) {
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     auto& holders = *status.add_holders();
-    if (!target) continue;
-    std::set<NodeId> nodes{owner_of(*target, tile)};
-    if (kept.level() >= wire::SAVE_SAFE) {
-      const bool stands_in = kept.level() == wire::SAVE_SAFE && source;
-      const NodeId interim = stands_in ? interim_holder(view, *source, *target, tile) : 0;
-      nodes.insert(interim != 0 ? interim : keeper_of(*target, tile));
-    }
-    for (const NodeId node : nodes) {
+    for (const NodeId node : holders_of(office, view, tile)) {
       if (office.scribe.is_lost(node)) continue;
       if (const auto at = view.position(node)) holders.add_nodes(static_cast<std::uint32_t>(*at));
     }
@@ -94,7 +103,9 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_now(office.context.job_time());
   status.set_step(order.has_cursor() ? order.cursor().step() : order.saved_step());
   if (record.state() == wire::SUSPENDED) status.set_step(order.checkpoint_step());
-  status.set_saved_step(order.saved_step());
+  const bool gives_up_save = !order.has_cursor() && record.has_restore() &&
+                             record.restore().source() != wire::Restore::MEMORY;
+  status.set_saved_step(gives_up_save ? 0 : order.saved_step());
   status.set_checkpoint_step(order.checkpoint_step());
   // A ledger that was restored from an old copy has an older one than clients have seen.
   status.set_layout(std::max(record.layout().number(), office.chronicle.inherited().layout));

@@ -76,6 +76,7 @@ void Election::learn_record(const std::optional<LedgerEntry>& entry) {
   if (entry) {
     ledger_stamp_ = entry->stamp;
     const auto record = wire::unpack_record(entry->value);
+    ledger_term_ = record ? record->term() : 0;
     if (record && is_newer(*record, record_)) {
       record_ = *record;
       if (std::exchange(knocked_at_, kNever) != kNever) unanswered_since_ = kNever;
@@ -212,8 +213,8 @@ bool Election::is_sure() const {
 /// Changes the ledger's stamp and nothing else. A live coordinator answers with a new version.
 void Election::knock() {
   if (!ledger_stamp_) return wait(kRoundInterval);
-  // One knock serves all who are waiting.
-  if (is_knock(*ledger_stamp_)) {
+  // One knock serves all who are waiting, unless it comes from one who knows nothing of them.
+  if (is_knock(*ledger_stamp_) && ledger_term_ >= record_.term()) {
     knocked_at_ = context_.now();
     return wait(kRoundInterval);
   }
@@ -243,6 +244,10 @@ void Election::claim() {
     record.set_state(wire::STARTING);
     record.clear_outcome();
   }
+  // With no member left to ask, the ledger may have gone back and a full disk hidden it.
+  constexpr std::uint64_t kLeap = 1000;
+  if (is_joining() && highest_term_ > 0 && record_.state() != wire::SUSPENDED)
+    record.set_last_number(record.last_number() + kLeap);
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);
   record.set_coordinator(context_.self());

@@ -64,8 +64,9 @@ class Election {
   Stage stage_ = Stage::kWaiting;
   Seconds next_round_ = 0;
   std::optional<std::string> ledger_stamp_;  ///< None while the ledger does not answer.
-  wire::Record record_;                      ///< The newest known.
-  store::Head head_;                         ///< The newest coordinator known.
+  std::uint64_t ledger_term_ = 0;
+  wire::Record record_;  ///< The newest known.
+  store::Head head_;     ///< The newest coordinator known.
   std::uint64_t highest_term_ = 0;
   Seconds unanswered_since_ = kNever;
   Seconds asked_at_ = 0;

@@ -58,9 +58,6 @@ def save_is_on_two_hosts(record):
         span = {"after": saved["t"], "before": poll["t"] + SLACK_S}
         if record.events("lost", "exposed", "rollback", "started", "suspended", "finished", **span):
             continue
-        # A new coordinator knows of no copies until their holders have reported.
-        if record.last("step", "coordinator", before=poll["t"])["event"] == "coordinator":
-            continue
         if not _on_two_hosts(record, answer["holders"]):
             yield f"superstep {saved['step']} is not on two hosts {record.when(poll['t'])}"
 
@@ -164,16 +161,17 @@ def rollback_has_a_cause(record):
         losses = record.events("lost", after=since, before=t)
         if any(not record.is_newcomer(lost["node"], lost["t"]) for lost in losses):
             continue
-        if _silenced_a_working_node(record, t):
+        if _verdict_may_have_lapsed(record, t):
             continue
         if not _took_over_from_a_faulty_node(record, since, t):
             names = [lost["node"] for lost in losses]
             yield f"a rollback {record.when(t)}, though only newcomers were lost: {names}"
 
 
-def _silenced_a_working_node(record, t):
-    """Its connections may then have broken, and lost faces, though it is not counted as lost."""
-    faults = record.faults(*SILENCING, after=_silences_count_since(record, t), before=t)
+def _verdict_may_have_lapsed(record, t):
+    """Its eviction is taken back if the ledger stays away, but the job has stopped by then."""
+    span = {"after": _silences_count_since(record, t), "before": t}
+    faults = record.faults(*SILENCING, **span) if record.faults(*LEDGER, **span) else []
     just_before = math.nextafter(t, 0)
     return any(not record.is_newcomer(node, just_before) for f in faults for node in f.nodes)
 

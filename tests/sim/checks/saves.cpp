@@ -8,6 +8,10 @@
 namespace bellows::sim {
 namespace {
 
+bool takes_a_copy(const wire::Event& event) {
+  return event.event() == "lost" || event.event() == "exposed";
+}
+
 /// It takes nobody's word for where the copies are. Nodes are killed the moment that a save or a
 /// release is reported, a released node's data is gone at once, and the next rollback tells.
 class SaveCheck : public Watcher {
@@ -15,6 +19,7 @@ class SaveCheck : public Watcher {
   explicit SaveCheck(Cluster& cluster) : cluster_(cluster) {}
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (std::ranges::any_of(written.events(), takes_a_copy)) is_save_untouched_ = false;
     for (const wire::Member& member : before.members()) {
       if (member.working() || cluster_.member(member.info().id()) != nullptr) continue;
       harmless_.emplace(member.info().name(), written.version());
@@ -37,6 +42,17 @@ class SaveCheck : public Watcher {
     if (fault.kind == FaultKind::kSpillDamage) damaged_.insert(fault.machines[0]->process);
   }
 
+  /// Clients are told where the copies are, for as long as nothing can have taken one.
+  void on_reply(const wire::Request& /*asked*/, const wire::Reply& reply, Seconds) override {
+    const wire::JobStatus& status = reply.status();
+    if (status.saved_step() != saved_ || !is_save_untouched_ || !damaged_.empty()) return;
+    for (const auto& holders : status.holders()) {
+      if (holders.nodes_size() >= 2) continue;
+      return cluster_.fail("saves: a tile of step {} was shown with {} holders", *saved_,
+                           holders.nodes_size());
+    }
+  }
+
   void on_event(const wire::Event& event) override {
     const std::string& kind = event.event();
     if (event.has_layout()) layouts_since_save_.insert(event.layout());
@@ -51,6 +67,7 @@ class SaveCheck : public Watcher {
  private:
   void on_saved(Step step) {
     saved_ = step;
+    is_save_untouched_ = std::ranges::none_of(cluster_.record().events(), takes_a_copy);
     losses_.clear();
     layouts_since_save_.erase(layouts_since_save_.begin(),
                               layouts_since_save_.lower_bound(layout_of_step_[step]));
@@ -82,6 +99,7 @@ class SaveCheck : public Watcher {
 
   Cluster& cluster_;
   std::optional<Step> saved_;
+  bool is_save_untouched_ = false;
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.
   std::set<const Process*> damaged_;                          ///< Whose spilled copies may be bad.
   std::set<std::pair<std::string, std::uint64_t>> harmless_;  ///< Newcomers, by when they went.

@@ -73,7 +73,12 @@ void Recovery::review() {
   });
   if (!has_stock) return;
   auto situation = survey_.situation(is_working);
+  office_.recovered_copies.clear();
   if (auto save = find_save(situation)) {
+    for (const auto& holders : save->holders) {
+      auto& copies = office_.recovered_copies.emplace_back();
+      for (const auto holder : holders) copies.push_back(situation.ids[holder]);
+    }
     restore_from_memory(std::move(situation), std::move(*save));
   } else if (!enlist_everyone()) {
     restore_from_disk();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "protocol/coordinator/office/chronicle.hpp"
 #include "protocol/coordinator/office/scribe.hpp"
@@ -52,6 +53,8 @@ class Office {
 
   /// The last step that was reported saved. The order follows once that is in the history.
   Step saved_step = 0;
+  /// For each tile, who had a copy of the save that this era began from. Empty if none was used.
+  std::vector<std::vector<NodeId>> recovered_copies;
   /// Newcomers with a link that fails. They stay, but are given no tiles until it works.
   std::set<NodeId> cut_off;
   /// Something has happened that the parts which look at every member should see.

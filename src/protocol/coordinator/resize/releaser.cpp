@@ -53,7 +53,7 @@ wire::Reply Releaser::request(std::uint64_t id, const wire::Request::Release& re
 
 void Releaser::grant(wire::Receipt receipt, Seconds deadline) {
   for (int i = 0; i < receipt.ids_size(); ++i) {
-    auto event = office_.chronicle.event("granted");
+    auto event = office_.chronicle.event("receipt");
     event.set_request(receipt.request());
     event.set_node(receipt.names(i));
     event.set_id(receipt.ids(i));
@@ -73,9 +73,9 @@ void Releaser::keep(wire::Receipt receipt) {
   *kept.Add() = std::move(receipt);
 }
 
-void Releaser::recall(const std::vector<wire::Event>& grants) {
+void Releaser::recall(const std::vector<wire::Event>& events) {
   wire::Receipt receipt;
-  for (const auto& granted : grants) {
+  for (const auto& granted : events) {
     if (granted.request() != receipt.request()) receipt.Clear();
     receipt.set_request(granted.request());
     receipt.add_names(granted.node());

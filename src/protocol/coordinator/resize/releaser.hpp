@@ -23,7 +23,7 @@ class Releaser {
   wire::Reply request(std::uint64_t id, const wire::Request::Release& release);
 
   /// Takes up the requests that the history knows of, in case the ledger has forgotten them.
-  void recall(const std::vector<wire::Event>& grants);
+  void recall(const std::vector<wire::Event>& events);
 
   void review();
 
