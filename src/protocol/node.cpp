@@ -37,7 +37,7 @@ class Node::Parts {
   void leave(const wire::Record& record);
   void accuse(const wire::Suspicion& suspicion);
   void seek_coordinator();
-  void take_office(wire::Record record, std::optional<wire::Order> order);
+  void take_office(wire::Record record, const wire::Succession* succession);
   bool turn_away_if_departed(const wire::Peer& from);
   void ask_to_leave();
 
@@ -88,10 +88,8 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
     case Kind::kRefusal:
       if (!context_.has_view()) context_.stop(Outcome::Kind::kFailed, message.refusal().why());
       return;
-    case Kind::kSuccession: {
-      auto& succession = *message.mutable_succession();
-      return take_office(std::move(*succession.mutable_record()), succession.order());
-    }
+    case Kind::kSuccession:
+      return take_office(message.succession().record(), &message.succession());
     case Kind::kJoin:
     case Kind::kSuspicion:
     case Kind::kRequest:
@@ -193,10 +191,10 @@ void Node::Parts::leave(const wire::Record& record) {
   context_.stop(Kind::kFenced, "this node was counted as lost");
 }
 
-void Node::Parts::take_office(wire::Record record, std::optional<wire::Order> order) {
+void Node::Parts::take_office(wire::Record record, const wire::Succession* succession) {
   if (coordinator_ || (context_.has_view() && !is_newer(record, context_.record()))) return;
   coordinator_.emplace(context_, Coordinator::Tree{contacts_, broadcast_, gather_},
-                       std::move(record), std::move(order));
+                       std::move(record), succession);
   context_.again();
 }
 

@@ -1,6 +1,7 @@
 #include "protocol/coordinator/coordinator.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
@@ -32,13 +33,15 @@ wire::Order inherited(wire::Order order) {
 }  // namespace
 
 Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
-                         std::optional<wire::Order> order)
+                         const wire::Succession* succession)
     : context_(context),
       tree_(tree),
-      inherits_order_(order.has_value()),
-      office_(context, record, order ? inherited(*order) : carried_over(context.order()),
-              {[this](const auto& written) { committed(written); },
-               [this](auto written) { publish(std::move(written)); }}),
+      inherits_order_(succession != nullptr),
+      office_(
+          context, record,
+          succession != nullptr ? inherited(succession->order()) : carried_over(context.order()),
+          {[this](const auto& written) { committed(written); },
+           [this](auto written) { publish(std::move(written)); }}),
       survey_(office_),
       stepper_(office_),
       checkpointer_(office_),
@@ -50,7 +53,12 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       detector_(office_, tree.contacts, recovery_, checkpointer_),
       desk_({office_, tree.contacts, survey_, detector_, resizer_, releaser_, checkpointer_}) {
   office_.saved_step = office_.order().saved_step();
-  if (order) office_.layout_handing_over = order->handing_over();
+  if (succession != nullptr) {
+    office_.layout_handing_over = succession->order().handing_over();
+    for (const auto& layout : succession->layouts()) context.remember(layout);
+    for (const auto& holders : succession->recovered())
+      office_.recovered_copies.emplace_back(holders.nodes().begin(), holders.nodes().end());
+  }
   auto event = office_.chronicle.event("coordinator");
   event.set_node(context.config().info.name());
   office_.chronicle.log(std::move(event));
@@ -101,19 +109,29 @@ void Coordinator::committed(const wire::Record& record) {
   office_.chronicle.also([status](auto& writer) { writer.write_final_status(status); });
 }
 
-void Coordinator::publish(wire::Record record) {
-  if (record.coordinator() != context_.self()) {
-    wire::Message message;
-    *message.mutable_succession()->mutable_order() = office_.order();
-    message.mutable_succession()->mutable_order()->set_handing_over(office_.layout_handing_over);
-    const auto successor = peer_of(*find_member(record, record.coordinator()));
-    record.clear_events();
-    office_.chronicle.entrust(record, true);
-    *message.mutable_succession()->mutable_record() = std::move(record);
-    context_.send(successor, wire::Lane::kControl, std::move(message));
-    stage_ = Stage::kOver;
-    return;
+void Coordinator::hand_over(wire::Record record) {
+  wire::Message message;
+  auto& succession = *message.mutable_succession();
+  *succession.mutable_order() = office_.order();
+  succession.mutable_order()->set_handing_over(office_.layout_handing_over);
+  const auto& kept = office_.order().kept();
+  for (const auto number : std::set{kept.layout(), kept.source_layout()}) {
+    if (const auto layout = context_.layout(number)) *succession.add_layouts() = *layout;
   }
+  for (const auto& nodes : office_.recovered_copies) {
+    if (kept.repair())
+      succession.add_recovered()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  }
+  const auto successor = peer_of(*find_member(record, record.coordinator()));
+  record.clear_events();
+  office_.chronicle.entrust(record, true);
+  *succession.mutable_record() = std::move(record);
+  context_.send(successor, wire::Lane::kControl, std::move(message));
+  stage_ = Stage::kOver;
+}
+
+void Coordinator::publish(wire::Record record) {
+  if (record.coordinator() != context_.self()) return hand_over(std::move(record));
   if (record.era() != office_.order().era()) {
     checkpointer_.abandon();
     saver_.reset();

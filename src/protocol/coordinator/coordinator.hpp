@@ -30,7 +30,7 @@ class Coordinator {
 
   /// `record` is in the ledger, and names this node. With the order of a predecessor that handed
   /// over, the job goes on; without, it recovers.
-  Coordinator(Context& context, Tree tree, wire::Record record, std::optional<wire::Order> order);
+  Coordinator(Context& context, Tree tree, wire::Record record, const wire::Succession* succession);
 
   void receive(const wire::Peer& from, const wire::Message& message);
   void suspect(NodeId accuser, const wire::Suspicion& suspicion);
@@ -49,6 +49,7 @@ class Coordinator {
   void take_office();
   void committed(const wire::Record& record);
   void publish(wire::Record record);
+  void hand_over(wire::Record record);
   void read_reports();
   void step();
   void review();

@@ -43,13 +43,13 @@ Seconds Context::take_alarm() {
 void Context::set_view(std::shared_ptr<const View> view) {
   post_.view_changed(*view, view_.get());
   view_ = std::move(view);
-  const auto remember = [&](const wire::Layout& layout) {
+  const auto share = [&](const wire::Layout& layout) {
     if (layout.number() == 0 || layouts_.contains(layout.number())) return;
     BELLOWS_CHECK(static_cast<TileId>(layout.owners_size()) == tile_count());
     layouts_[layout.number()] = std::shared_ptr<const wire::Layout>(view_, &layout);
   };
-  remember(record().layout());
-  for (const auto& resize : record().resizes()) remember(resize.target());
+  share(record().layout());
+  for (const auto& resize : record().resizes()) share(resize.target());
   if (report_.era() != record().era()) {
     wire::Report fresh;
     fresh.set_node(self());
@@ -59,6 +59,11 @@ void Context::set_view(std::shared_ptr<const View> view) {
     edit_report() = fresh;
   }
   again();
+}
+
+void Context::remember(const wire::Layout& layout) {
+  BELLOWS_CHECK(static_cast<TileId>(layout.owners_size()) == tile_count());
+  layouts_.try_emplace(layout.number(), std::make_shared<const wire::Layout>(layout));
 }
 
 void Context::set_order(wire::Order order) {

@@ -64,6 +64,8 @@ class Context {
   /// Null for one that was out of use before this node joined, or was never committed.
   std::shared_ptr<const wire::Layout> layout(std::uint64_t number) const;
   std::shared_ptr<const wire::Layout> layout_in_force() const;
+  /// For one that did not come in a record.
+  void remember(const wire::Layout& layout);
 
   // ---- Messages.
 

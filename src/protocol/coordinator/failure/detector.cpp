@@ -35,9 +35,14 @@ void Detector::open(NodeId node, Seconds patience) {
 }
 
 void Detector::review() {
-  if (office_.scribe.is_ledger_away()) ledger_away_at_ = office_.context.now();
-  const auto working = std::ranges::count_if(office_.draft().members(), &wire::Member::working);
-  if (working > std::exchange(working_, working)) enlisted_at_ = office_.context.now();
+  const auto is_ripe = [&](const auto& entry) {
+    return office_.context.due(entry.second.verdict_at - kProbePatience);
+  };
+  if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe))) {
+    for (auto& entry : cases_) {
+      if (is_ripe(entry)) press(entry.first, entry.second);
+    }
+  }
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
@@ -59,53 +64,35 @@ bool Detector::review(NodeId node, Case& open_case) {
     open_case.next_ping = context.after(context.heartbeat_interval() / 2);
   }
   if (!may_convict(node, open_case)) return false;
-  const auto neighbours = silent_neighbours_on_host(node, open_case.sampled_at);
+  const auto neighbours = silent_neighbours_on_host(node, open_case.pressed_at);
   evict(node, "it does not answer", wire::Departure::LOST);
   for (const NodeId other : neighbours) evict(other, "its host is silent", wire::Departure::LOST);
   return true;
 }
 
-bool Detector::may_convict(NodeId node, Case& open_case) {
-  auto& context = office_.context;
-  if (!context.due(open_case.verdict_at - kProbePatience)) return false;
-  // Those who have just been put to work have a say, and need time to use it.
-  const Seconds settled_at = std::max(contacts_.running_since(), enlisted_at_);
-  if (!open_case.sample || open_case.sampled_at < settled_at) {
-    open_case.sampled_at = context.now();
-    open_case.sample = sample_for(node);
+/// Also pings the suspect's host, unless that is ours.
+void Detector::press(NodeId node, Case& open_case) {
+  const auto* suspect = find_member(office_.draft(), node);
+  if (suspect == nullptr) return;
+  open_case.pressed_at = std::min(open_case.pressed_at, office_.context.now());
+  const auto& host = suspect->info().host();
+  for (const auto& member : office_.draft().members()) {
+    const bool is_asked = host != office_.context.config().info.host() || &member == suspect;
+    if (member.info().host() == host && is_asked) contacts_.ping(peer_of(member));
   }
-  if (context.now() < open_case.sampled_at + kProbePatience / 2 && !open_case.was_in_touch) {
-    open_case.was_in_touch = contacts_.is_in_touch(*open_case.sample, open_case.sampled_at);
-    if (open_case.was_in_touch) open_case.next_ping = 0;
-  }
-  if (!context.due(open_case.sampled_at + kProbePatience)) return false;
+}
+
+bool Detector::may_convict(NodeId node, const Case& open_case) const {
+  if (roll_call_.in_touch_for(open_case.pressed_at) >= kProbePatience) return true;
+  if (roll_call_.is_in_touch()) return false;
   // If we are the ones who are cut off, the others will have replaced us by then. They may not
   // know of a coordinator that has only just joined, so it waits longer.
   // One that we still hear is alive, and it is we who are not heard.
+  auto& context = office_.context;
   const Seconds since =
-      std::max({open_case.verdict_at, settled_at, ledger_away_at_, contacts_.heard_at(node)});
+      std::max({open_case.verdict_at, roll_call_.valid_since(), contacts_.heard_at(node)});
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
-  const bool has_waited_for_rival =
-      context.now() >= since + timeouts * context.failure_timeout() + 3;
-  // If we are only just back in touch, the suspect has had no time to answer.
-  const bool is_in_touch = contacts_.is_in_touch(*open_case.sample, open_case.sampled_at);
-  const bool was_in_touch = std::exchange(open_case.was_in_touch, is_in_touch);
-  // A verdict that had to wait for the ledger would be out of date by then.
-  const bool is_proven = is_in_touch ? was_in_touch : has_waited_for_rival;
-  if (is_proven && !office_.scribe.is_ledger_away()) return true;
-  open_case.sample.reset();
-  return false;
-}
-
-/// Also pings the suspect's host, unless that is ours.
-Sample Detector::sample_for(NodeId node) {
-  const auto& host = find_member(office_.draft(), node)->info().host();
-  for (const auto& member : office_.draft().members()) {
-    const bool is_asked =
-        host != office_.context.config().info.host() || member.info().id() == node;
-    if (member.info().host() == host && is_asked) contacts_.ping(peer_of(member));
-  }
-  return contacts_.ping_sample(office_.draft(), node);
+  return context.now() >= since + timeouts * context.failure_timeout() + 3;
 }
 
 /// When a whole host goes silent, those of its nodes whose parents died with them have no accuser.

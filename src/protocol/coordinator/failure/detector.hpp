@@ -1,12 +1,12 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/coordinator/failure/links.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
+#include "protocol/coordinator/failure/roll_call.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
@@ -32,9 +32,7 @@ class Detector {
     Seconds opened_at = 0;
     Seconds verdict_at = 0;
     Seconds next_ping = 0;
-    std::optional<Sample> sample;
-    Seconds sampled_at = 0;
-    bool was_in_touch = false;
+    Seconds pressed_at = kNever;  ///< Since then it is pinged in every round of the roll call.
   };
   /// An eviction that the ledger has yet to confirm.
   struct Verdict {
@@ -45,9 +43,9 @@ class Detector {
   void open(NodeId node, Seconds patience);
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
-  bool may_convict(NodeId node, Case& open_case);
+  void press(NodeId node, Case& open_case);
+  bool may_convict(NodeId node, const Case& open_case) const;
   std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
-  Sample sample_for(NodeId node);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
   /// Returns whether the verdict is done with.
   bool review(const Verdict& verdict);
@@ -56,9 +54,7 @@ class Detector {
   Contacts& contacts_;
   Recovery& recovery_;
   Checkpointer& checkpointer_;
-  Seconds ledger_away_at_ = -kNever;
-  std::ptrdiff_t working_ = 0;
-  Seconds enlisted_at_ = -kNever;  ///< When there last were more working members than before.
+  RollCall roll_call_{office_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Links links_{office_, contacts_};

@@ -8,7 +8,6 @@ namespace bellows::protocol {
 
 void Saver::reset() {
   final_digest_.reset();
-  exposed_after_.reset();
   retry_at_ = 0;
 }
 
@@ -140,7 +139,9 @@ void Saver::mark_exposed() {
 
 bool Saver::report_if_exposed(const wire::SaveOrder& save) {
   if (save.level() >= wire::SAVE_SAFE && is_on_two_nodes(save)) return false;
-  if (std::exchange(exposed_after_, office_.saved_step) == office_.saved_step) return false;
+  const auto& order = office_.order();
+  if (order.has_exposed_after() && order.exposed_after() == office_.saved_step) return false;
+  office_.edit_order().set_exposed_after(office_.saved_step);
   auto event = office_.chronicle.event("exposed");
   event.set_step(save.step());
   office_.scribe.announce(std::move(event));

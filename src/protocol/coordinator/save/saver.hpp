@@ -53,7 +53,6 @@ class Saver {
   Checkpointer& checkpointer_;
   bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
   std::uint64_t one_copy_will_do_ = 0;
-  std::optional<Step> exposed_after_;
   wire::Flaw flaw_;
   Seconds ordered_at_ = -kNever;
   Seconds last_took_ = kNever;  ///< From its order until the last save could be kept.

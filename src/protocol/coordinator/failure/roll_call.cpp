@@ -1,0 +1,38 @@
+#include "protocol/coordinator/failure/roll_call.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+
+bool RollCall::advance(bool wanted) {
+  auto& context = office_.context;
+  // Those who have just been put to work have a say, and need time to use it.
+  const auto working = std::ranges::count_if(office_.draft().members(), &wire::Member::working);
+  if (working > std::exchange(working_, working) || office_.scribe.is_ledger_away())
+    upset_at_ = context.now();
+
+  if (sample_ && contacts_.is_in_touch(*sample_, asked_at_)) {
+    first_answered_at_ = std::min(first_answered_at_, context.now());
+    last_asked_at_ = asked_at_;
+    sample_.reset();
+  }
+  if (!wanted || (sample_ && context.due(asked_at_ + kProbePatience))) {
+    first_answered_at_ = kNever;
+    sample_.reset();
+  }
+  if (!wanted || sample_ || !context.due(asked_at_ + kAccusationInterval)) return false;
+  asked_at_ = context.now();
+  sample_ = contacts_.ping_sample(office_.draft(), 0);
+  return true;
+}
+
+Seconds RollCall::in_touch_for(Seconds since) const {
+  return last_asked_at_ - std::max({since, first_answered_at_, valid_since()});
+}
+
+Seconds RollCall::valid_since() const {
+  return std::max(upset_at_, contacts_.running_since());
+}
+
+}  // namespace bellows::protocol

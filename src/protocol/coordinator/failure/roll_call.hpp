@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/core/contacts.hpp"
+
+namespace bellows::protocol {
+
+/// Pings the working members in rounds, to tell whether the coordinator is on the larger side of
+/// whatever is wrong. A suspect's silence proves something only while it is.
+class RollCall {
+ public:
+  RollCall(Office& office, Contacts& contacts) : office_(office), contacts_(contacts) {}
+
+  /// Returns whether a round has just begun. Rounds go on for as long as they are `wanted`.
+  bool advance(bool wanted);
+
+  bool is_in_touch() const { return first_answered_at_ != kNever; }
+  /// For how long after `since` every round has been answered by the larger side.
+  Seconds in_touch_for(Seconds since) const;
+
+  /// Before this the coordinator did not run, or the ledger was away, or others had a vote.
+  Seconds valid_since() const;
+
+ private:
+  Office& office_;
+  Contacts& contacts_;
+  std::optional<Sample> sample_;  ///< Of a round that is waiting for answers.
+  Seconds asked_at_ = -kNever;
+  Seconds first_answered_at_ = kNever;  ///< Of an unbroken run of rounds,
+  Seconds last_asked_at_ = -kNever;     ///< and the beginning of its last.
+  std::ptrdiff_t working_ = 0;
+  Seconds upset_at_ = -kNever;
+};
+
+}  // namespace bellows::protocol
