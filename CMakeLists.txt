@@ -27,6 +27,7 @@ if(BELLOWS_TESTS)
     add_subdirectory(tests/fuzz)
   endif()
   add_subdirectory(tests/sim)
+  add_subdirectory(tests/scripted)
   # Under a sanitizer these would be built and never run.
   if(NOT BELLOWS_SANITIZE)
     add_subdirectory(tests/scale)

@@ -25,6 +25,7 @@ struct NodeConfig {
 
 /// What a node is doing, for metrics, and for tests that aim a fault.
 struct NodeGauges {
+  std::uint64_t era = 0;
   Step step = 0;
   Step saved_step = 0;
   Seconds step_s = 0;

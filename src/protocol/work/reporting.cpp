@@ -59,6 +59,7 @@ std::optional<wire::Tally> Work::tally() {
 }
 
 void Work::fill(NodeGauges& gauges) const {
+  gauges.era = era_;
   gauges.step = cursor_step_ == kNoStep ? 0 : cursor_step_;
   gauges.saved_step = context_.order().kept().step();
   gauges.step_s = context_.order().step_s();

@@ -22,6 +22,16 @@ Seconds processor_time() {
   return static_cast<Seconds>(time.tv_sec) + 1e-9 * static_cast<Seconds>(time.tv_nsec);
 }
 
+/// A replay makes the same faces again, so a stale one would do no harm here. But an era may have
+/// been ended because a node computed wrongly, so they are made wrong, as a sanitizer does with
+/// freed memory.
+void poison(wire::Message& stale) {
+  if (!stale.has_inputs()) return;
+  for (auto& face : *stale.mutable_inputs()->mutable_faces()) {
+    if (!face.cells().empty()) face.mutable_cells()->back() ^= 1;
+  }
+}
+
 }  // namespace
 
 Process::Process(Cluster& cluster, Machine& machine, NodeId id)
@@ -188,6 +198,7 @@ void Process::disconnect(NodeId node) {
 
 void Process::receive(const wire::Peer& from, wire::Message message) {
   enter([this, &from, message = std::move(message)]() mutable {
+    if (message.era() < cluster_.record().era() && message.era() < gauges().era) poison(message);
     cluster_.trace(from.address, machine_.name, message);
     cluster_.tell(&Watcher::on_delivery, from.id, *this, message);
     timed(nullptr, [&] { node_->receive(from, std::move(message)); });

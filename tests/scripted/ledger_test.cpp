@@ -1,0 +1,99 @@
+// A ledger that is away or has gone back, and changes of coordinator.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::ElementsAreArray;
+using ::testing::IsEmpty;
+
+struct Office : Script {
+  void kill_all() {
+    for (Process* process : cluster().alive()) process->crash();
+  }
+
+  wire::Request release(int any, const Names& names = {}) {
+    wire::Request request;
+    request.mutable_release()->set_any(any);
+    request.mutable_release()->set_within_s(120);
+    request.mutable_release()->mutable_names()->Assign(names.begin(), names.end());
+    return client().ask(request);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Office, ::testing::Range(1, 9));
+
+// Between them the seeds take the ledger away before the verdict, and just as it is given.
+TEST_P(Office, NoVerdictWaitsForTheLedgerAndFallsOnOneThatHasRecovered) {
+  begin(4);
+  node(2).pause(2 * kTimeout);
+  run_for(kTimeout - 0.25 * GetParam());
+  take_ledger_away(8 * kTimeout);
+  run_for(10 * kTimeout);
+  EXPECT_THAT(events("lost"), IsEmpty());
+}
+
+TEST_P(Office, ARetriedReleaseGetsTheSameNodesFromAJobThatLostItsLedger) {
+  begin(4);
+  const auto request = release(1);
+  run_until_event("released");
+  kill_all();
+  cluster().ledger().wipe();
+  for (int number = 0; number < 4; ++number) start(number);
+  run_until_event("rollback");
+  client().ask(request);
+  run_until([&] { return !client().waiting(); });
+  EXPECT_THAT(releases_.back().ids(), ElementsAreArray(releases_.front().ids()));
+  run_for(20);
+  EXPECT_EQ(events("released").size(), 1);
+}
+
+TEST_P(Office, AReleaseOutlivesTheLedgerAndTheOnlyNodeThatKnewOfIt) {
+  begin(4);
+  cut({0}, {1, 2, 3}, 1);
+  release(0, {"n2"});
+  run_until([&] { return !client().waiting(); });
+  node(0).cut_power();
+  cluster().ledger().wipe();
+  run_until_event("released");
+  EXPECT_THAT(events("released"), ElementsAre("n2"));
+}
+
+TEST_P(Office, ANodeWhoseReleaseTheLedgerForgotIsNotCountedAsLost) {
+  begin(3, 1);
+  cut({3}, {1, 2}, 3);
+  start(3);
+  run_until_event("resize_begin");
+  run_for(0.1);
+  cut({0}, {1, 2, 3}, 1);
+  release(0, {"n3"});
+  run_until_event("released");
+  node(0).cut_power();
+  cluster().ledger().wipe();
+  run_until_event("rollback");
+  run_for(2 * kTimeout);
+  EXPECT_EQ(machine(3).process, nullptr);
+  EXPECT_THAT(events("lost"), ElementsAre("n0"));
+}
+
+TEST_P(Office, ALeaverDoesNotHandOverToTheDead) {
+  begin(3);
+  node(1).cut_power();
+  node(0).demand_release(120);
+  run_until_event("released");
+  EXPECT_THAT(events("coordinator"), ElementsAre("n0", "n2"));
+}
+
+// The check of saves reads the holders in every answer to the client.
+TEST_P(Office, ASuccessorThatIsYoungerThanTheSaveKnowsItsHolders) {
+  begin(2, 2);
+  start(2);
+  start(3);
+  run_until_event("resize_commit");
+  release(0, {"n0", "n1"});
+  run_until([&] { return events("released").size() == 2; });
+}
+
+}  // namespace
+}  // namespace bellows::sim

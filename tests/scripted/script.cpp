@@ -1,0 +1,115 @@
+#include "script.hpp"
+
+#include <cstdlib>
+
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+Scenario make_scenario(int nodes, int machines, Seconds timeout) {
+  Scenario scenario{.workload = Workload(64)};
+  for (std::uint32_t host = 0; std::cmp_less(host, machines); ++host)
+    scenario.machines.push_back({.host = host});
+  scenario.settings.set_job_id("scripted");
+  scenario.settings.set_nodes(nodes);
+  scenario.settings.set_save_every(2);
+  scenario.settings.set_failure_timeout_s(timeout);
+  *scenario.settings.mutable_schema() = scenario.workload.schema();
+  const grid::Engine& engine = scenario.workload.engine();
+  const TileId tiles = engine.tiling().tile_count();
+  scenario.kernel_s.assign(tiles, 0.5 * nodes / tiles);
+  scenario.fabric.latency = 1e-3;
+  scenario.fabric.timeout = timeout;
+  // A tile takes a twentieth of a second to cross a link.
+  scenario.fabric.chunk_scale =
+      0.05 * scenario.fabric.link_bytes_per_s / static_cast<double>(engine.packed_bytes(0));
+  scenario.memory_bytes = scenario.shelf_bytes = std::uint64_t{1} << 32;
+  scenario.ledger_latency = scenario.disk_latency = 0.01;
+  return scenario;
+}
+
+}  // namespace
+
+void Script::begin(int nodes, int spare_machines) {
+  cluster_ = std::make_unique<Cluster>(
+      GetParam(), [&](Random&) { return make_scenario(nodes, nodes + spare_machines, kTimeout); },
+      std::getenv("BELLOWS_TELL_STORY") != nullptr ? Verbosity::kStory : Verbosity::kQuiet);
+  client_ = std::make_unique<Client>(*cluster_);
+  for (const auto check : {check_answer, check_saves, check_layouts})
+    cluster_->add(*checks_.emplace_back(check(*cluster_)));
+  cluster_->add(*this);
+  start(0);
+  run_until_event("joined");
+  for (int number = 1; number < nodes; ++number) {
+    start(number);
+    run_until_event("joined");
+  }
+  run_until_event("saved");
+}
+
+void Script::TearDown() {
+  cluster_->scenario().workload.end_soon();
+  run_until([&] { return cluster_->finished() && cluster_->alive().empty(); });
+  if (cluster_->failure().empty()) cluster_->tell(&Watcher::on_end, cluster_->whole_history());
+  EXPECT_EQ(cluster_->failure(), "");
+}
+
+void Script::run_for(Seconds time) {
+  const Seconds until = cluster_->now() + time;
+  cluster_->timeline().at(until, [] {});
+  run_until([&] { return cluster_->now() >= until; });
+}
+
+void Script::run_until(const std::function<bool()>& done) {
+  constexpr Seconds kPatience = 300;
+  const Seconds limit = cluster_->now() + kPatience;
+  while (cluster_->failure().empty() && !done()) {
+    if (cluster_->now() > limit) cluster_->fail("the script waited in vain");
+    cluster_->timeline().step();
+  }
+}
+
+void Script::run_until_event(const std::string& kind) {
+  run_until([&, seen = events_.size()]() mutable {
+    while (seen < events_.size() && events_[seen].event() != kind) ++seen;
+    return seen < events_.size();
+  });
+}
+
+bool Script::works(int number) {
+  return machine(number).process != nullptr && node(number).gauges().tiles > 0;
+}
+
+void Script::cut(const std::vector<int>& near, const std::vector<int>& far, Seconds lasts) {
+  const auto one_way = [&](Port from, Port to) {
+    cluster_->network().cut(from, to);
+    cluster_->timeline().after(lasts, [this, from, to] { cluster_->network().mend(from, to); });
+  };
+  for (const int a : near) {
+    for (const int b : far) {
+      one_way(machine(a).port, machine(b).port);
+      one_way(machine(b).port, machine(a).port);
+    }
+  }
+}
+
+void Script::take_ledger_away(Seconds lasts) {
+  cluster_->ledger().set_health(Ledger::Health::kAway);
+  cluster_->timeline().after(lasts,
+                             [this] { cluster_->ledger().set_health(Ledger::Health::kWell); });
+}
+
+Names Script::events(const std::string& kind) const {
+  Names nodes;
+  for (const auto& event : events_) {
+    if (event.event() == kind) nodes.push_back(event.node());
+  }
+  return nodes;
+}
+
+void Script::on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) {
+  if (asked.has_release()) releases_.push_back(reply);
+}
+
+}  // namespace bellows::sim

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/actors/client.hpp"
+#include "sim/world/cluster.hpp"
+
+namespace bellows::sim {
+
+using Names = std::vector<std::string>;
+
+/// A simulated job that suffers only the faults that a test deals it. A seed tells another story
+/// after every change to the protocol; a script goes on passing through the same flaw.
+///
+/// Machines are given by number. The first coordinates, and each is a host of its own.
+class Script : public ::testing::TestWithParam<int>, private Watcher {
+ protected:
+  static constexpr Seconds kTimeout = 4;
+
+  /// Starts a job on the first `nodes` machines, and runs it until it has a save.
+  void begin(int nodes, int spare_machines = 0);
+  /// Ends the job, and expects the right answer and no broken promise.
+  void TearDown() override;
+
+  void run_for(Seconds time);
+  void run_until(const std::function<bool()>& done);
+  void run_until_event(const std::string& kind);
+
+  Cluster& cluster() { return *cluster_; }
+  Client& client() { return *client_; }
+  Machine& machine(int number) { return cluster_->machines().at(number); }
+  Process& node(int number) { return *machine(number).process; }
+  void start(int number) { cluster_->start(machine(number)); }
+  bool works(int number);
+
+  /// Both ways, between every machine of one list and every one of the other.
+  void cut(const std::vector<int>& near, const std::vector<int>& far, Seconds lasts);
+  void take_ledger_away(Seconds lasts);
+
+  /// The `node` of each such event so far.
+  Names events(const std::string& kind) const;
+
+  std::vector<wire::Reply> releases_;
+
+ private:
+  void on_event(const wire::Event& event) override { events_.push_back(event); }
+  void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) override;
+
+  std::unique_ptr<Cluster> cluster_;
+  std::unique_ptr<Client> client_;
+  std::vector<std::unique_ptr<Watcher>> checks_;
+  std::vector<wire::Event> events_;
+};
+
+}  // namespace bellows::sim
