@@ -166,7 +166,8 @@ void Volume::Mount::remove(const std::string& path) {
 }
 
 void Volume::Mount::sync_file(const std::string& path) {
-  if (File* file = find(path); file != nullptr && node_ != 0) file->synced = file->bytes.size();
+  if (File* file = find(path); file != nullptr && node_ != 0)
+    file->synced = file->on_server = file->bytes.size();
 }
 
 void Volume::Mount::sync_folder(const std::string& folder) {
