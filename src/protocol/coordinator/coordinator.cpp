@@ -114,6 +114,10 @@ void Coordinator::hand_over(wire::Record record) {
   auto& succession = *message.mutable_succession();
   *succession.mutable_order() = office_.order();
   succession.mutable_order()->set_handing_over(office_.layout_handing_over);
+  // What was announced after the last write goes with this node, and must be announced again.
+  const auto& unwritten = office_.draft().events();
+  if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
+    succession.mutable_order()->clear_exposed_after();
   const auto& kept = office_.order().kept();
   for (const auto number : std::set{kept.layout(), kept.source_layout()}) {
     if (const auto layout = context_.layout(number)) *succession.add_layouts() = *layout;
@@ -273,7 +277,8 @@ void Coordinator::hand_over_if_leaving() {
   if (!office_.scribe.is_settled() || !self.has_deadline() || !detector_.is_idle()) return;
   const bool is_steady = office_.is_running() && !office_.order().cursor().finished() &&
                          !record.suspending() && !office_.next_cursor && office_.has_switched();
-  if (self.working() && !is_steady) return;
+  // A successor that holds nothing can join a recovery's barrier only while it takes stock.
+  if ((self.working() || record.has_restore()) && !is_steady) return;
   // The oldest is the most likely to know every layout that a save still rests on.
   const wire::Member* successor = nullptr;
   const auto merit = [](const wire::Member& member) {

@@ -62,8 +62,8 @@ std::set<NodeId> holders_of(const Office& office, const View& view, TileId tile)
   const auto target = office.context.layout(kept.layout());
   const auto source = office.context.layout(kept.source_layout());
   std::set<NodeId> nodes;
-  const bool is_as_recovered =
-      !office.order().has_cursor() || (kept.repair() && kept.level() < wire::SAVE_SAFE);
+  const bool is_repaired = kept.level() >= wire::SAVE_SAFE && target && target->nodes_size() > 1;
+  const bool is_as_recovered = !office.order().has_cursor() || (kept.repair() && !is_repaired);
   if (is_as_recovered && tile < office.recovered_copies.size())
     nodes.insert(office.recovered_copies[tile].begin(), office.recovered_copies[tile].end());
   if (!target) return nodes;
