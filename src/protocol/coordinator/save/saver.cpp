@@ -11,15 +11,6 @@ void Saver::reset() {
   retry_at_ = 0;
 }
 
-Saver::Saver(Office& office, Checkpointer& checkpointer)
-    : office_(office), checkpointer_(checkpointer) {
-  // Whoever kept a save on one node has said so already.
-  const auto& order = office.order();
-  if (order.has_kept() && !order.kept().repair() && !is_on_two_nodes(order.kept())) {
-    exposed_after_ = order.saved_step();
-  }
-}
-
 void Saver::repair(const wire::Cursor& cursor) {
   wire::SaveOrder save;
   save.set_id(office_.next_id());

@@ -10,7 +10,8 @@ namespace bellows::protocol {
 /// Decides when to save and for which layout, and when a save takes the last one's place.
 class Saver {
  public:
-  Saver(Office& office, Checkpointer& checkpointer);
+  Saver(Office& office, Checkpointer& checkpointer)
+      : office_(office), checkpointer_(checkpointer) {}
 
   /// After a recovery from memory: restores the second copies of the save that was rolled back to.
   void repair(const wire::Cursor& cursor);
