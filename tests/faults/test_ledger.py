@@ -63,6 +63,8 @@ def test_an_old_copy_is_not_believed(new_job, also):
     job.release(job.followers()[:2], "--wait")
     job.settle()
     step, newest, coordinator = job.checkpoint(), job.layout()["layout"], job.coordinator()
+    # A rollback goes to the last save, which may be older than the checkpoint.
+    floor = step if also == "everyone" else job.client.events("saved")[-1]["step"]
 
     restart = job.faults.kill_ledger()
     shutil.rmtree(data_of(job))
@@ -73,7 +75,8 @@ def test_an_old_copy_is_not_believed(new_job, also):
     job.grant(4 if also == "everyone" else 1)
     job.settle()
     assert job.layout()["layout"] > newest
-    assert job.client.events("step")[-1]["step"] > step
+    assert all(rollback["step"] >= floor for rollback in job.client.events("rollback"))
+    job.client.wait_until(lambda: job.client.events("step")[-1]["step"] > step, "new supersteps")
 
 
 def test_three_members_outlive_a_lost_disk(new_job):
