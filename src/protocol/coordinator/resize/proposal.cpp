@@ -69,6 +69,21 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   return plan::choose_owners(no_trades).value_or(*owners);
 }
 
+/// A newcomer cannot give tiles to those who come before its switch, so it would then be the slowest
+/// node. As many are expected as came during the last wave, and it is given its share among all.
+void allow_for_later_arrivals(plan::Problem& problem,
+                              const google::protobuf::RepeatedPtrField<wire::Resize>& waves) {
+  constexpr double kLeastShare = 0.85;
+  double expected = 0;
+  for (const auto& wave : waves) expected += wave.nodes_size();
+  const auto nodes = static_cast<double>(problem.nodes.size());
+  const double share = std::max(nodes / (nodes + expected), kLeastShare);
+  const std::set owners(problem.owners.begin(), problem.owners.end());
+  for (plan::NodeIndex node = 0; node < problem.nodes.size(); ++node) {
+    if (!owners.contains(node)) problem.nodes[node].speed *= share;
+  }
+}
+
 }  // namespace
 
 void forbid_trades(plan::Problem& problem) {
@@ -98,6 +113,7 @@ void add_to_waves(Situation& situation,
       problem.nodes[problem.owners[tile]].may_receive = false;
     });
   }
+  allow_for_later_arrivals(problem, waves);
 }
 
 std::optional<Proposal> propose(const Situation& situation, Aim aim) {
