@@ -161,14 +161,18 @@ Seconds Receiver::common_queue() const {
   return least == kNever ? 0 : std::min(least, kTargetDelay / 2);
 }
 
-/// While others are under way, one is enough to fill the gaps that they leave.
+/// While others are under way, one is enough to fill the gaps that they leave. Even that would take
+/// half the link, as it comes from an idle node, so there must be a gap.
 bool Receiver::has_room_to_free_sources() const {
+  constexpr double kFull = 0.85;
   std::size_t freeing = 0;
   bool any_other = false;
   for (const auto& [id, transfer] : transfers_) {
     if (transfer.verifying) continue;
-    any_other = any_other || !transfer.queued.errand.frees_source;
-    if (transfer.queued.errand.frees_source) ++freeing;
+    const bool frees = transfer.queued.errand.frees_source;
+    if (!frees && transfer.offer && last_rate_ > kFull * best_rate_) return false;
+    any_other = any_other || !frees;
+    if (frees) ++freeing;
   }
   return freeing < (any_other ? 1 : kMaxFreeing);
 }
@@ -279,7 +283,9 @@ void Receiver::measure(std::uint64_t bytes, Seconds granted_at) {
   bytes_received_ += bytes;
   measured_bytes_ += static_cast<double>(bytes);
   if (measured_time_ < kSample) return;
-  best_rate_ = std::max(kForgetting * best_rate_, measured_bytes_ / measured_time_);
+  last_rate_ = measured_bytes_ / measured_time_;
+  best_rate_ = std::max(kForgetting * best_rate_, last_rate_);
+  may_start_ = true;
   measured_time_ = measured_bytes_ = 0;
 }
 

@@ -92,6 +92,7 @@ class Receiver {
   Seconds next_start_ = kNever;
   /// One for each purpose, as a sender may sit on the grants of the less urgent.
   std::map<std::pair<NodeId, wire::Purpose>, Window> windows_;
+  double last_rate_ = 0;
   double best_rate_ = 0;
   double measured_bytes_ = 0;
   Seconds measured_time_ = 0;
