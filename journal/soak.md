@@ -27,8 +27,9 @@ So it is bounded by 6,000 records, which is more for a job with many nodes. The 
 visitors, none of its 40 largest sources of live memory was a table of nodes that had left, but for the record's
 own bounded list of departures. The 40th held 3.4 kB. We found no leak.
 
-**What does grow** is the time that `add` and `release --wait` take, since each reads the whole history once. That is
-probably why the first 155 rounds took 1.4 s each, and the last 95 took 2.0 s.
+**What did grow** was the time that `add` and `release --wait` took, since each read the whole history once. That is
+probably why the first 155 rounds took 1.4 s each, and the last 95 took 2.0 s. They now read only its end. After
+150,000 supersteps `add` took 0.40 s before that change, and 0.055 s after.
 
 A second run, on commit 2a3277b, also passed: 197,764 supersteps and 500 resizes in 465 s. The coordinator had 5.1,
 5.3, 5.6 and 5.6 MiB, and the other nodes 4.1 to 4.3 MiB. Descriptors were as above.

@@ -15,7 +15,7 @@ IMPURE_HEADER = re.compile(
     r"(chrono|ctime|time\.h|thread|mutex|shared_mutex|condition_variable|future|semaphore|latch"
     r"|barrier|stop_token|pthread\.h|filesystem|fstream|iostream|cstdio|stdio\.h|unistd\.h|fcntl\.h"
     r"|csignal|signal\.h|netdb\.h|poll\.h|asio\.hpp|hdf5\.h|store/posix_disk\.hpp"
-    r"|(sys|netinet|arpa|asio|openssl|curl|spdlog|tbb|hdf5)/.*)"
+    r"|base/environment\.hpp|(sys|netinet|arpa|asio|openssl|curl|spdlog|tbb|hdf5)/.*)"
 )
 
 INCLUDE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')

@@ -3,10 +3,10 @@
 #include <openssl/evp.h>
 
 #include <chrono>
-#include <cstdlib>
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "ledger/members.hpp"
 
 namespace bellows::ledger {
@@ -17,11 +17,6 @@ namespace {
 constexpr long kAttemptMilliseconds = 1500;
 constexpr std::chrono::milliseconds kNoNewAttemptAfter{2 * kAttemptMilliseconds + 500};
 constexpr std::size_t kMaxAnswerBytes = std::size_t{32} << 20;
-
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
 
 std::size_t collect(char* data, std::size_t, std::size_t size, void* target) {
   std::string& answer = *static_cast<std::string*>(target);

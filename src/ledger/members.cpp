@@ -1,16 +1,13 @@
 #include "ledger/members.hpp"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
-#include <cstdio>
-#include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "base/check.hpp"
+#include "store/files.hpp"
+#include "store/posix_disk.hpp"
 
 namespace bellows::ledger {
 
@@ -37,17 +34,9 @@ std::vector<Member> read_members(const fs::path& job) {
 }
 
 void publish_member(const fs::path& job, const Member& member) {
-  const fs::path path = ledger_folder(job) / (member.name + ".json");
-  const fs::path draft = path.string() + ".draft";
-  const std::string text =
-      nlohmann::json{{"client_url", member.client_url}, {"peer_url", member.peer_url}}.dump() +
-      "\n";
-  const int file = open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-  const bool published = file >= 0 && write(file, text.data(), text.size()) == std::ssize(text) &&
-                         fsync(file) == 0 && std::rename(draft.c_str(), path.c_str()) == 0;
-  const int cause = errno;
-  if (file >= 0) close(file);
-  if (!published) throw Error("cannot write {}: {}", path.string(), std::strerror(cause));
+  const nlohmann::json urls{{"client_url", member.client_url}, {"peer_url", member.peer_url}};
+  store::replace_file(*store::posix_disk(ledger_folder(job)), member.name + ".json",
+                      std::to_string(getpid()), urls.dump() + "\n");
 }
 
 }  // namespace bellows::ledger

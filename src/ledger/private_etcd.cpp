@@ -9,12 +9,11 @@
 #include <cctype>
 #include <cerrno>
 #include <chrono>
-#include <cstdlib>
 #include <cstring>
-#include <sstream>
 #include <thread>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "ledger/gateway.hpp"
 #include "ledger/membership.hpp"
 #include "net/address.hpp"
@@ -49,12 +48,7 @@ class FolderLock {
 };
 
 std::string find_etcd() {
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(std::string(path != nullptr ? path : "") + ":/usr/bin");
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    const fs::path program = fs::absolute(fs::path(folder) / "etcd");
-    if (access(program.c_str(), X_OK) == 0 && fs::is_regular_file(program)) return program;
-  }
+  if (const auto program = find_on_path("etcd", "/usr/bin")) return *program;
   throw Error("etcd is not on the PATH: install etcd-server, or name a site's etcd with --etcd");
 }
 

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "base/hash.hpp"
 
 namespace bellows::node {
@@ -77,10 +78,8 @@ Options with_defaults(Options options) {
   if (options.host_id.empty()) options.host_id = host_name();
   if (options.threads == 0) options.threads = usable_cores();
   if (options.memory_bytes == 0) options.memory_bytes = usable_memory();
-  if (options.scratch.empty()) {
-    const char* temporary = std::getenv("TMPDIR");
-    options.scratch = temporary != nullptr && *temporary != '\0' ? temporary : "/tmp";
-  }
+  if (options.scratch.empty()) options.scratch = variable("TMPDIR");
+  if (options.scratch.empty()) options.scratch = "/tmp";
   return options;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/environment.hpp"
 #include "grid/check_mode.hpp"
 #include "grid/program.hpp"
 #include "grid/serial_run.hpp"
@@ -15,16 +16,11 @@
 namespace bellows::node {
 namespace {
 
-std::string_view environment(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
-
 void run_to_end(std::shared_ptr<const grid::Definition> definition) {
-  const std::string_view tile = environment("BELLOWS_TILE");
+  const std::string tile = variable("BELLOWS_TILE");
   const wire::Schema schema = grid::describe(
       *definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
-  if (environment("BELLOWS_CHECK") == "1") definition = grid::with_checks(std::move(definition));
+  if (variable("BELLOWS_CHECK") == "1") definition = grid::with_checks(std::move(definition));
 
   grid::SerialRun run(grid::make_engine(std::move(definition), schema));
   while (!run.finished()) {

@@ -9,10 +9,10 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <sstream>
 #include <thread>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -26,11 +26,6 @@ std::vector<char*> as_argv(const std::vector<std::string>& words) {
   for (const std::string& word : words) argv.push_back(const_cast<char*>(word.c_str()));
   argv.push_back(nullptr);
   return argv;
-}
-
-bool is_program(const fs::path& path) {
-  std::error_code ignored;
-  return fs::is_regular_file(path, ignored) && access(path.c_str(), X_OK) == 0;
 }
 
 // A caller that reads our output through a pipe would otherwise wait for the new process to end.
@@ -65,12 +60,7 @@ fs::path find_program(const std::string& name) {
       throw Error("{} is not a program that you can run; check the path", name);
     return fs::absolute(name).lexically_normal();
   }
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(
-      fmt::format("{}:{}", path ? path : "", this_program().parent_path().string()));
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    if (is_program(fs::path(folder) / name)) return fs::absolute(fs::path(folder) / name);
-  }
+  if (const auto program = find_on_path(name, this_program().parent_path())) return *program;
   throw Error("there is no program {0} on the PATH; give its path, such as ./{0}", name);
 }
 

@@ -5,17 +5,16 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <cstdlib>
 
+#include "base/environment.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 
 namespace bellows::cli {
 
 std::optional<TerminalSize> terminal_size() {
-  const char* kind = std::getenv("TERM");
   winsize size{};
-  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) != 0 || (kind && std::string_view(kind) == "dumb")) {
+  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) != 0 || variable("TERM") == "dumb") {
     return std::nullopt;
   }
   return size.ws_col > 0 ? TerminalSize{size.ws_row, size.ws_col} : TerminalSize{24, 80};

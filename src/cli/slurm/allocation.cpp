@@ -3,15 +3,11 @@
 #include <cstdlib>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "cli/slurm/queue.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
-
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
 
 std::uint64_t number(const char* name) {
   return std::strtoull(variable(name).c_str(), nullptr, 10);
