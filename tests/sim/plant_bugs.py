@@ -34,6 +34,12 @@ BUGS = {
         ("protocol/coordinator/office/scribe.cpp", "deposed_ = true;", ""),
         ("protocol/coordinator/office/chronicle.cpp", "deposed_ = *written.value;", ""),
     ],
+    "no fencing of tile traffic from an earlier era": [
+        ("protocol/node.cpp", "work_ && message.era() == work_->era()", "work_")
+    ],
+    "what a broken connection lost is not sent again": [
+        ("protocol/core/post.cpp", "for (auto& kept : line.kept) transmit(line, kept);", "")
+    ],
     "a halo dropped on its way to a shadow": [
         (
             "protocol/work/move/feeds.cpp",

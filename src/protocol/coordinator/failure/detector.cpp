@@ -87,10 +87,11 @@ bool Detector::may_convict(NodeId node, const Case& open_case) const {
   if (roll_call_.is_in_touch()) return false;
   // If we are the ones who are cut off, the others will have replaced us by then. They may not
   // know of a coordinator that has only just joined, so it waits longer.
-  // One that we still hear is alive, and it is we who are not heard.
+  // One that we still hear is alive, and it is we who are not heard. One that we heard of late may
+  // need a timeout even to notice.
   auto& context = office_.context;
-  const Seconds since =
-      std::max({open_case.verdict_at, roll_call_.valid_since(), contacts_.heard_at(node)});
+  const Seconds since = std::max({open_case.verdict_at, roll_call_.valid_since(),
+                                  contacts_.heard_at(node) + context.failure_timeout()});
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
   return context.now() >= since + timeouts * context.failure_timeout() + 3;
 }
