@@ -25,6 +25,7 @@ current ones are in the [README](../README.md).
 
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
 - [The history](history.md): one story from many coordinators.
+- [Who is evicted](evictions.md): resending instead of evicting, trying a link, and verdicts that lapse.
 - [Checkpoints](checkpoints.md): which two are the newest, spilling copies, and export.
 
 ## Processes and the network

@@ -62,8 +62,9 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
   using Kind = wire::Message;
   const bool expects_answer = message.has_order() || message.has_tally() || message.has_join() ||
                               message.has_suspicion() || message.has_ack();
-  if (expects_answer && turn_away_if_departed(from)) return;
-  if (!context_.post().admit(from, message)) return;
+  // Its probes are answered even so: a ledger that went back may have made it the coordinator.
+  const bool is_turned_away = expects_answer && turn_away_if_departed(from);
+  if (!context_.post().admit(from, message) || is_turned_away) return;
   switch (message.kind_case()) {
     case Kind::kNews:
       broadcast_.receive(from, message.news());

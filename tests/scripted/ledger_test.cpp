@@ -5,6 +5,8 @@
 namespace bellows::sim {
 namespace {
 
+using ::testing::AnyOf;
+using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::ElementsAreArray;
 using ::testing::IsEmpty;
@@ -75,6 +77,20 @@ TEST_P(Office, ANodeWhoseReleaseTheLedgerForgotIsNotCountedAsLost) {
   run_for(2 * kTimeout);
   EXPECT_EQ(machine(3).process, nullptr);
   EXPECT_THAT(events("lost"), ElementsAre("n0"));
+}
+
+TEST_P(Office, OneThatWasLostAndTakesOverThroughAWipedLedgerIsFollowed) {
+  begin(4);
+  cut({1}, {0, 2, 3}, 4.5 * kTimeout);
+  ++machine(1).ledger_cuts;
+  run_until_event("rollback");
+  node(0).crash();
+  cluster().ledger().wipe();
+  --machine(1).ledger_cuts;
+  for (const int other : {2, 3}) ++machine(other).ledger_cuts;
+  run_until_event("rollback");
+  for (const int other : {2, 3}) --machine(other).ledger_cuts;
+  EXPECT_THAT(events("lost"), Each(AnyOf("n0", "n1")));
 }
 
 TEST_P(Office, ALeaverDoesNotHandOverToTheDead) {
