@@ -51,6 +51,21 @@ TEST_P(Office, ARetriedReleaseGetsTheSameNodesFromAJobThatLostItsLedger) {
   EXPECT_EQ(events("released").size(), 1);
 }
 
+TEST_P(Office, ARetriedReleaseThatMayHaveLeftNoTraceIsRefused) {
+  begin(4);
+  cluster().job_volume()->set_full(true);
+  const auto request = release(1);
+  run_until([&] { return cluster().alive().size() == 3; });
+  kill_all();
+  cluster().ledger().wipe();
+  cluster().job_volume()->set_full(false);
+  for (int number = 0; number < 4; ++number) start(number);
+  run_until_event("rollback");
+  client().ask(request);
+  run_until([&] { return !client().waiting(); });
+  EXPECT_THAT(releases_.back().error(), ::testing::HasSubstr("may have granted it already"));
+}
+
 TEST_P(Office, AReleaseOutlivesTheLedgerAndTheOnlyNodeThatKnewOfIt) {
   begin(4);
   cut({0}, {1, 2, 3}, 1);

@@ -46,7 +46,7 @@ std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
   const Seconds timeout = request.has_checkpoint() ? recovery_patience() : 3 * kAskTimeout;
   Seconds heard_at = steady_seconds();
   while (!job_.final_status()) {
-    if (auto reply = find_and_ask(request, timeout)) {
+    if (auto reply = address(request) ? find_and_ask(request, timeout) : std::nullopt) {
       if (!reply->error().empty()) throw Error("{}", reply->error());
       return reply;
     }
@@ -55,6 +55,14 @@ std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
     sleep_for(kRetryGap);
   }
   return std::nullopt;
+}
+
+/// A release is not sent until a live coordinator is found, so it is known when it was first heard.
+bool CoordinatorClient::address(wire::Request& request) {
+  if (!request.has_release() || request.release().first_term() != 0) return true;
+  const auto reply = find_and_ask(status_request(false), kAskTimeout);
+  if (reply) request.mutable_release()->set_first_term(reply->status().term());
+  return reply.has_value();
 }
 
 std::optional<wire::JobStatus> CoordinatorClient::status(Seconds patience, bool with_layout) {

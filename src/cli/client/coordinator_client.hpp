@@ -44,6 +44,7 @@ class CoordinatorClient {
   void give_up_if_hopeless(Seconds heard_at);
 
  private:
+  bool address(wire::Request& request);
   void follow_history();
   void follow(std::uint64_t term, wire::Peer coordinator);
   std::optional<wire::Reply> ask_once(const wire::Request& request, Seconds timeout);

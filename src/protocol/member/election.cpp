@@ -73,17 +73,16 @@ void Election::found(const std::optional<LedgerEntry>& entry, const Files& files
 void Election::learn_record(const std::optional<LedgerEntry>& entry) {
   ledger_stamp_.reset();
   if (!entry) knocked_at_ = kNever;  // The coordinator may not have been able to answer.
-  if (entry) {
-    ledger_stamp_ = entry->stamp;
-    const auto record = wire::unpack_record(entry->value);
-    ledger_term_ = record ? record->term() : 0;
-    if (record && is_newer(*record, record_)) {
-      record_ = *record;
-      if (std::exchange(knocked_at_, kNever) != kNever) unanswered_since_ = kNever;
-    }
+  if (entry) ledger_stamp_ = entry->stamp;
+  const auto found =
+      (entry ? wire::unpack_record(entry->value) : std::nullopt).value_or(wire::Record());
+  if (is_newer(found, record_)) {
+    record_ = found;
+    if (std::exchange(knocked_at_, kNever) != kNever) unanswered_since_ = kNever;
   }
   // A ledger that was restored from an old copy knows less than we do.
   if (!is_joining() && is_newer(context_.record(), record_)) record_ = context_.record();
+  is_ledger_behind_ = is_newer(record_, found);
 }
 
 void Election::learn_coordinator(const Files& files) {
@@ -214,7 +213,7 @@ bool Election::is_sure() const {
 void Election::knock() {
   if (!ledger_stamp_) return wait(kRoundInterval);
   // One knock serves all who are waiting, unless it comes from one who knows nothing of them.
-  if (is_knock(*ledger_stamp_) && ledger_term_ >= record_.term()) {
+  if (is_knock(*ledger_stamp_) && !is_ledger_behind_) {
     knocked_at_ = context_.now();
     return wait(kRoundInterval);
   }
@@ -226,6 +225,13 @@ void Election::knock() {
     wait(kRoundInterval);
   };
   context_.world().swap_ledger(*ledger_stamp_, entry, tasks_.guard(swapped));
+}
+
+/// The history would tell of a ledger that went back, but not of what happened while its disk was
+/// full. And with no member left to ask, a ledger that looks sound may have gone back too.
+bool Election::may_have_forgotten() const {
+  if (is_ledger_behind_ || highest_term_ > record_.term()) return true;
+  return is_joining() && record_.term() > 0 && record_.state() != wire::SUSPENDED;
 }
 
 void Election::claim() {
@@ -244,13 +250,14 @@ void Election::claim() {
     record.set_state(wire::STARTING);
     record.clear_outcome();
   }
-  // With no member left to ask, the ledger may have gone back and a full disk hidden it.
-  constexpr std::uint64_t kLeap = 1000;
-  if (is_joining() && highest_term_ > 0 && record_.state() != wire::SUSPENDED)
-    record.set_last_number(record.last_number() + kLeap);
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);
   record.set_coordinator(context_.self());
+  if (may_have_forgotten()) {
+    constexpr std::uint64_t kLeap = 1000;
+    record.set_last_number(record.last_number() + kLeap);
+    record.set_receipts_since(record.term());
+  }
   record.clear_restore();  // The new term opens with a recovery, which chooses afresh.
   if (find_member(record, context_.self()) == nullptr) {
     *record.add_members()->mutable_info() = context_.config().info;

@@ -54,6 +54,7 @@ class Election {
   bool may_depose();
   bool is_sure() const;
   void knock();
+  bool may_have_forgotten() const;
   void claim();
   void wait(Seconds delay);
 
@@ -64,7 +65,7 @@ class Election {
   Stage stage_ = Stage::kWaiting;
   Seconds next_round_ = 0;
   std::optional<std::string> ledger_stamp_;  ///< None while the ledger does not answer.
-  std::uint64_t ledger_term_ = 0;
+  bool is_ledger_behind_ = false;
   wire::Record record_;  ///< The newest known.
   store::Head head_;     ///< The newest coordinator known.
   std::uint64_t highest_term_ = 0;

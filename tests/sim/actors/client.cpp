@@ -15,7 +15,11 @@ Client::Client(Cluster& cluster, bool polls_layout) : cluster_(cluster) {
 }
 
 wire::Request Client::ask(wire::Request request) {
-  if (request.id() == 0) request.set_id(cluster_.random().bits() | 1);
+  if (request.id() == 0) {
+    request.set_id(cluster_.random().bits() | 1);
+    const auto head = store::read_head(cluster_.job_disk());
+    if (request.has_release() && head) request.mutable_release()->set_first_term(head->term);
+  }
   cluster_.note("client asks {}", request.ShortDebugString());
   if (open_.try_emplace(request.id(), request, cluster_.now()).second) keep_asking(request.id());
   return request;

@@ -30,6 +30,11 @@ wire::Reply Releaser::request(std::uint64_t id, const wire::Request::Release& re
   wire::Receipt receipt;
   try {
     if (!std::isfinite(within) || within < 0) throw Error("the deadline must not be negative");
+    if (is_new && release.first_term() < office_.draft().receipts_since()) {
+      throw Error(
+          "the job lost its nodes or its ledger while this request was open, and may have "
+          "granted it already; see `bellows status`, and ask again if need be");
+    }
     receipt = is_new ? choose(release) : *earlier;
   } catch (const Error& error) {
     reply.set_error(error.what());
