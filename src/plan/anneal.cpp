@@ -20,17 +20,25 @@ constexpr double kRackPrice = 0.5;
 constexpr double kLinkAllowance = 1.01;
 
 // The effort is counted, not timed, so that the same problem always has the same answer.
-constexpr int kLeastSweeps = 10;
-constexpr std::size_t kMostSweeps = 200;
 constexpr std::size_t kMostTrials = 5'000'000;
+
+/// How to anneal. Where a face between racks weighs more, racks take shape at a higher temperature
+/// than nodes do, and being larger they take longer.
+struct Schedule {
+  double uplink_weight = 0;  ///< Added to the weight of a face between racks, which is 1.
+  std::size_t least_sweeps = 0;
+  std::size_t most_sweeps = 0;
+};
+constexpr Schedule kForNodes{0, 10, 200};
+constexpr Schedule kForRacks{4, 100, 1200};
 
 /// Simulated annealing on the tiles at the edges of regions, with energies in tile faces. A node's
 /// load may stray from its target, against a spring, so that tiles can pass along chains of nodes.
 /// Bytes have a price, which rises and falls so that the allowance is just spent.
 class Annealer {
  public:
-  Annealer(Draft& draft, std::span<const TileId> tiles, double allowance)
-      : draft_(draft), tiles_(tiles), accounts_(draft.node_count()) {
+  Annealer(Draft& draft, std::span<const TileId> tiles, double allowance, double uplink_weight)
+      : draft_(draft), tiles_(tiles), uplink_weight_(uplink_weight), accounts_(draft.node_count()) {
     std::vector<double> had(accounts_.size());
     for (const TileId tile : tiles) {
       const double work = draft.work()[tile];
@@ -55,10 +63,11 @@ class Annealer {
   }
 
   bool run(int sweeps) {
+    if (needed_ < unit_ * 1e-6) return false;
     for (int sweep = 0; sweep < sweeps; ++sweep) {
       const double progress = (sweep + 1.0) / sweeps;
-      temperature_ = kHot + (kCold - kHot) * progress;
-      spring_ = kLooseSpring + (kTightSpring - kLooseSpring) * std::pow(progress, 12);
+      temperature_ = std::lerp(scale_ * kHot, kCold, progress);
+      spring_ = scale_ * std::lerp(kLooseSpring, kTightSpring, std::pow(progress, 12));
       for (const TileId tile : tiles_) try_move(tile);
       price_ *= moved_ - needed_ > 0.8 * (max_moved_ - needed_) ? 1.1 : 0.9;
       price_ = std::clamp(price_, kLeastPrice, kMostPrice);
@@ -111,11 +120,13 @@ class Annealer {
         return;
     }
     const double stretch = 2 * work * (accounts_[to].surplus - accounts_[from].surplus + work);
-    double energy = (spring_ * stretch / unit_ + price_ * more_moved) / unit_;
+    double energy = (spring_ * stretch / unit_ + scale_ * price_ * more_moved) / unit_;
     for (const auto& face : faces) {
       energy += face.area * ((owner(face.other) == from) - (owner(face.other) == to));
     }
-    energy += kRackPrice * (draft_.crosses_racks(tile, to) - draft_.crosses_racks(tile, from));
+    energy +=
+        scale_ * kRackPrice * (draft_.crosses_racks(tile, to) - draft_.crosses_racks(tile, from));
+    if (uplink_weight_ > 0) energy += uplink_weight_ * draft_.extra_rack_surface(tile, to);
     if (energy > 0) {
       if (energy > 10 * temperature_) return;
       if (random_() > random_.max() * std::exp(-energy / temperature_)) return;
@@ -166,6 +177,8 @@ class Annealer {
 
   Draft& draft_;
   const std::span<const TileId> tiles_;
+  const double uplink_weight_;
+  const double scale_ = 1 + uplink_weight_;  ///< Of the energies, with the heaviest face.
   std::vector<Account> accounts_;
   std::minstd_rand random_;  ///< Always the same seed: a plan is a pure function.
   double unit_ = 0;          ///< The average tile's work.
@@ -177,30 +190,45 @@ class Annealer {
   double spring_ = 0;
 };
 
-double surface(const Draft& draft, std::span<const TileId> tiles) {
+double surface(const Draft& draft, std::span<const TileId> tiles, double uplink_weight) {
+  const auto& nodes = draft.problem().nodes;
   double area = 0;
   for (const TileId tile : tiles) {
+    const NodeIndex owner = draft.owners()[tile];
     for (const auto& face : draft.geometry().faces(tile)) {
-      area += draft.owners()[face.other] == draft.owners()[tile] ? 0 : face.area;
+      const NodeIndex beside = draft.owners()[face.other];
+      if (beside == owner) continue;
+      const bool crosses_racks = beside != kNobody && nodes[beside].rack != nodes[owner].rack;
+      area += face.area * (crosses_racks ? 1 + uplink_weight : 1);
     }
   }
   return area;
 }
 
+/// Leaves the draft as it was, and says so, unless the result is better.
+bool anneal(Draft& draft, std::span<const TileId> tiles, double allowance,
+            const Schedule& schedule) {
+  const std::size_t all = draft.owners().size();
+  const std::size_t sweeps = std::min({schedule.most_sweeps, all / 3, kMostTrials / all});
+  if (sweeps < schedule.least_sweeps) return false;
+  const Assignment before = draft.owners();
+  const double max_moved_bytes = allowance * draft.moved_bytes();
+  const double weight = schedule.uplink_weight;
+  const double old_surface = surface(draft, tiles, weight);
+  if (Annealer(draft, tiles, allowance, weight).run(static_cast<int>(sweeps)) &&
+      draft.moved_bytes() <= max_moved_bytes && surface(draft, tiles, weight) < old_surface) {
+    return true;
+  }
+  for (const TileId tile : tiles) draft.assign(tile, before[tile]);
+  return false;
+}
+
 }  // namespace
 
 void smooth(Draft& draft, std::span<const TileId> tiles, double allowance) {
-  const std::size_t all = draft.owners().size();
-  const int sweeps = std::min({kMostSweeps, all / 3, kMostTrials / all});
-  if (sweeps < kLeastSweeps || draft.problem().owners.empty()) return;
-  const Assignment before = draft.owners();
-  const double max_moved_bytes = allowance * draft.moved_bytes();
-  const double old_surface = surface(draft, tiles);
-  if (Annealer(draft, tiles, allowance).run(sweeps) && draft.moved_bytes() <= max_moved_bytes &&
-      surface(draft, tiles) < old_surface) {
-    return;
-  }
-  for (const TileId tile : tiles) draft.assign(tile, before[tile]);
+  if (draft.problem().owners.empty()) return;
+  if (draft.has_racks() && anneal(draft, tiles, allowance, kForRacks)) return;
+  anneal(draft, tiles, allowance, kForNodes);
 }
 
 }  // namespace bellows::plan

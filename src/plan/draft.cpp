@@ -27,6 +27,7 @@ Draft::Draft(const Problem& problem)
   double speed = 0;
   double thread_speed = 0;
   for (const Node& node : problem.nodes) {
+    has_racks_ = has_racks_ || node.rack != problem.nodes[0].rack;
     if (node.leaving) continue;
     speed += node.speed;
     thread_speed = std::max(thread_speed, node.speed / node.threads);
@@ -88,6 +89,20 @@ bool Draft::accepts(NodeIndex node, TileId tile) const {
 
 bool Draft::has_room(NodeIndex node, std::uint64_t more_bytes, std::uint64_t freed_bytes) const {
   return live_bytes(node) + more_bytes - freed_bytes <= problem_.nodes[node].capacity_bytes;
+}
+
+float Draft::extra_rack_surface(TileId tile, NodeIndex node) const {
+  constexpr auto kNoRack = std::numeric_limits<std::uint32_t>::max();
+  const auto rack = [&](NodeIndex of) { return of == kNobody ? kNoRack : problem_.nodes[of].rack; };
+  const auto from = rack(owners_[tile]);
+  const auto to = rack(node);
+  if (from == to) return 0;
+  float area = 0;
+  for (const auto& face : geometry_.faces(tile)) {
+    const auto beside = rack(owners_[face.other]);
+    area += face.area * static_cast<float>((beside == from) - (beside == to));
+  }
+  return area;
 }
 
 double Draft::extra_bytes(TileId tile, NodeIndex node) const {

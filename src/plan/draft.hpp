@@ -52,6 +52,9 @@ class Draft {
     const NodeIndex source = old_owner(tile);
     return source != kNobody && problem_.nodes[source].rack != problem_.nodes[node].rack;
   }
+  bool has_racks() const { return has_racks_; }
+  /// How much more surface there would be between racks if `tile` went to `node`.
+  float extra_rack_surface(TileId tile, NodeIndex node) const;
   /// How many more bytes would cross if `tile` went to `node` instead.
   double extra_bytes(TileId tile, NodeIndex node) const;
   double moved_bytes() const { return moved_bytes_; }
@@ -78,6 +81,7 @@ class Draft {
   std::vector<bool> pinned_;
   std::vector<std::uint32_t> place_;  ///< Of each tile in its owner's `movable`.
   std::vector<Load> loads_;
+  bool has_racks_ = false;
   Seconds fair_time_ = 0;
   Seconds least_time_ = 0;
   double moved_bytes_ = 0;

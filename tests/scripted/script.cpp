@@ -7,10 +7,10 @@
 namespace bellows::sim {
 namespace {
 
-Scenario make_scenario(int nodes, int machines, Seconds timeout) {
+Scenario make_scenario(int nodes, int machines, int rack_size, Seconds timeout) {
   Scenario scenario{.workload = Workload(64)};
   for (std::uint32_t host = 0; std::cmp_less(host, machines); ++host)
-    scenario.machines.push_back({.host = host});
+    scenario.machines.push_back({.host = host, .rack = rack_size > 0 ? host / rack_size : 0});
   scenario.settings.set_job_id("scripted");
   scenario.settings.set_nodes(nodes);
   scenario.settings.set_save_every(2);
@@ -21,6 +21,7 @@ Scenario make_scenario(int nodes, int machines, Seconds timeout) {
   scenario.kernel_s.assign(tiles, 0.5 * nodes / tiles);
   scenario.fabric.latency = 1e-3;
   scenario.fabric.timeout = timeout;
+  if (rack_size > 0) scenario.fabric.uplink_bytes_per_s = scenario.fabric.link_bytes_per_s / 2;
   // A tile takes a twentieth of a second to cross a link.
   scenario.fabric.chunk_scale =
       0.05 * scenario.fabric.link_bytes_per_s / static_cast<double>(engine.packed_bytes(0));
@@ -31,9 +32,10 @@ Scenario make_scenario(int nodes, int machines, Seconds timeout) {
 
 }  // namespace
 
-void Script::begin(int nodes, int spare_machines) {
+void Script::begin(int nodes, int spare_machines, int rack_size) {
   cluster_ = std::make_unique<Cluster>(
-      GetParam(), [&](Random&) { return make_scenario(nodes, nodes + spare_machines, kTimeout); },
+      GetParam(),
+      [&](Random&) { return make_scenario(nodes, nodes + spare_machines, rack_size, kTimeout); },
       std::getenv("BELLOWS_TELL_STORY") != nullptr ? Verbosity::kStory : Verbosity::kQuiet);
   client_ = std::make_unique<Client>(*cluster_);
   for (const auto check : {check_answer, check_saves, check_layouts})

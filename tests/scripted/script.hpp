@@ -22,8 +22,9 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
  protected:
   static constexpr Seconds kTimeout = 4;
 
-  /// Starts a job on the first `nodes` machines, and runs it until it has a save.
-  void begin(int nodes, int spare_machines = 0);
+  /// Starts a job on the first `nodes` machines, and runs it until it has a save. With a
+  /// `rack_size`, each rack has an uplink half as fast as a link.
+  void begin(int nodes, int spare_machines = 0, int rack_size = 0);
   /// Ends the job, and expects the right answer and no broken promise.
   void TearDown() override;
 

@@ -51,10 +51,6 @@ void Receiver::add(Errand errand) {
   may_start_ = true;
 }
 
-void Receiver::hold_back_waves(bool hold) {
-  if (std::exchange(waves_held_, hold) != hold) may_start_ = true;
-}
-
 void Receiver::cancel_if(const std::function<bool(const wire::Pull&)>& unwanted) {
   for (auto& [purpose, queue] : queued_) {
     std::erase_if(queue, [&](const Queued& queued) { return unwanted(queued.errand.pull); });
@@ -83,12 +79,17 @@ void Receiver::view_changed() {
   may_start_ = true;
 }
 
+bool Receiver::is_in_other_rack(NodeId node) const {
+  const auto* member = context_.view().member(node);
+  return member != nullptr && member->info().rack() != context_.config().info.rack();
+}
+
 Window& Receiver::window_of(const Transfer& transfer) {
   const auto purpose = transfer.queued.errand.pull.purpose();
-  // A whole rack saves at once, and at its slowest must still leave room on its uplink.
-  const bool is_in_rack = !context_.config().info.rack().empty();
-  const Window fresh = purpose == wire::SAVE && is_in_rack ? Window(0.3) : Window();
-  return windows_.try_emplace({transfer.queued.source(), purpose}, fresh).first->second;
+  using enum Window::Path;
+  const auto across_racks = purpose == wire::SAVE ? kUplinkLeftovers : kUplink;
+  const auto path = is_in_other_rack(transfer.queued.source()) ? across_racks : kLinks;
+  return windows_.try_emplace({transfer.queued.source(), purpose}, path).first->second;
 }
 
 void Receiver::advance() {
@@ -100,7 +101,6 @@ void Receiver::start_pulls() {
   next_start_ = kNever;
   for (auto& [purpose, queue] : queued_) {
     const bool rationed = is_rationed(context_.settings(), purpose);
-    if (purpose == wire::GROW && waves_held_) continue;
     // The queue is long and its sources are few, so each is found to be full only once.
     std::vector<NodeId> full;
     for (auto next = queue.begin(); next != queue.end();) {
@@ -120,7 +120,7 @@ void Receiver::start_pulls() {
         ++next;
       } else if (must_wait) {
         ++next;
-      } else if (!has_room_at(next->source(), purpose)) {
+      } else if (is_uplink_taken(*next) || !has_room_at(next->source(), purpose)) {
         full.push_back(next++->source());
       } else {
         const auto id = context_.unique_number();
@@ -146,8 +146,11 @@ Seconds Receiver::target_delay(const Transfer& transfer) const {
   }
   if (context_.order().hurry()) return kHurriedDelay;
   // A flow that began behind a queue takes that for the empty path, and would starve older ones.
+  // On an uplink each receiver has an oldest, and their windows see to that.
   const bool is_oldest = &transfer == &transfers_.begin()->second;
-  return is_oldest ? 1.5 * kTargetDelay : kTargetDelay;
+  const bool is_on_uplink = transfer.queued.errand.pull.purpose() != wire::SAVE &&
+                            is_in_other_rack(transfer.queued.source());
+  return is_oldest || is_on_uplink ? 1.5 * kTargetDelay : kTargetDelay;
 }
 
 /// The delay that all running flows see, and so is most likely on this node's own link. If it is
@@ -159,6 +162,24 @@ Seconds Receiver::common_queue() const {
       least = std::min(least, window.queueing());
   }
   return least == kNever ? 0 : std::min(least, kTargetDelay / 2);
+}
+
+/// A seed's faces are forwarded from the moment that it is pulled, so a thin uplink gets few at
+/// once.
+bool Receiver::is_uplink_taken(const Queued& queued) const {
+  const auto& pull = queued.errand.pull;
+  if (pull.purpose() != wire::GROW || !is_in_other_rack(queued.source()) ||
+      !is_windowed(context_.settings(), pull)) {
+    return false;
+  }
+  const auto& rack = context_.view().member(queued.source())->info().rack();
+  const auto coming = std::ranges::count_if(transfers_, [&](const auto& entry) {
+    const auto* source = context_.view().member(entry.second.queued.source());
+    return !entry.second.verifying && source != nullptr && source->info().rack() == rack;
+  });
+  constexpr Seconds kAhead = 0.25;
+  const auto bytes = static_cast<double>(coming * context_.engine().packed_bytes(pull.tile()));
+  return std::cmp_greater_equal(coming, kMaxFromOneSource) && bytes > kAhead * recent_rate_;
 }
 
 /// While others are under way, one is enough to fill the gaps that they leave. Even that would take
@@ -282,6 +303,11 @@ void Receiver::measure(std::uint64_t bytes, Seconds granted_at) {
   measured_time_ += now - std::max(granted_at, std::exchange(last_arrival_, now));
   bytes_received_ += bytes;
   measured_bytes_ += static_cast<double>(bytes);
+  if (!mark_) mark_ = {now, bytes_received_};
+  if (now >= mark_->first + kSample) {
+    recent_rate_ = static_cast<double>(bytes_received_ - mark_->second) / (now - mark_->first);
+    mark_ = {now, bytes_received_};
+  }
   if (measured_time_ < kSample) return;
   last_rate_ = measured_bytes_ / measured_time_;
   best_rate_ = std::max(kForgetting * best_rate_, last_rate_);

@@ -33,7 +33,6 @@ class Receiver {
   explicit Receiver(Context& context) : context_(context), tasks_(context.world()) {}
 
   void add(Errand errand);
-  void hold_back_waves(bool hold);
   void cancel_if(const std::function<bool(const wire::Pull&)>& unwanted);
 
   void receive(NodeId from, const wire::Offer& offer);
@@ -47,6 +46,8 @@ class Receiver {
   /// The best that this node's link has carried of late; zero if that is not known yet. The mean
   /// would say more about the neighbours' saves than about what a drain will get.
   double bytes_per_s() const;
+  /// In the last half second, rests included; zero before that.
+  double recent_bytes_per_s() const { return recent_rate_; }
 
  private:
   struct Queued {
@@ -69,10 +70,12 @@ class Receiver {
   };
   using Transfers = std::map<std::uint64_t, Transfer>;
 
+  bool is_in_other_rack(NodeId node) const;
   Window& window_of(const Transfer& transfer);
   void start_pulls();
   Seconds target_delay(const Transfer& transfer) const;
   Seconds common_queue() const;
+  bool is_uplink_taken(const Queued& queued) const;
   bool has_room_to_free_sources() const;
   bool has_room_at(NodeId source, wire::Purpose purpose) const;
   void grant(std::uint64_t id, Transfer& transfer);
@@ -87,11 +90,12 @@ class Receiver {
   Transfers transfers_;
   std::size_t delivering_ = 0;
   bool may_start_ = false;
-  bool waves_held_ = false;
   std::uint64_t bytes_received_ = 0;
   Seconds next_start_ = kNever;
   /// One for each purpose, as a sender may sit on the grants of the less urgent.
   std::map<std::pair<NodeId, wire::Purpose>, Window> windows_;
+  std::optional<std::pair<Seconds, std::uint64_t>> mark_;  ///< A time, and the bytes by then.
+  double recent_rate_ = 0;
   double last_rate_ = 0;
   double best_rate_ = 0;
   double measured_bytes_ = 0;

@@ -4,6 +4,16 @@
 #include <cmath>
 
 namespace bellows::protocol {
+namespace {
+
+/// At its slowest a flow brings one small chunk in this time. All of a rack's, at their slowest,
+/// must still leave room on its uplink.
+Seconds longest_rest(Window::Path path) {
+  if (path == Window::Path::kLinks) return 0.04;
+  return path == Window::Path::kUplink ? 0.2 : 1;
+}
+
+}  // namespace
 
 std::uint64_t Window::room(std::uint64_t all_windows) const {
   // Each chunk costs both ends a wake-up, so its size follows all that the node is receiving. It
@@ -31,7 +41,7 @@ void Window::arrived(const Arrival& chunk, Seconds target_delay) {
   last_arrival_ = now;
   // A chunk larger than the window is paid for by a rest, which keeps the mean within it.
   resting_until_ = granted_at + (now - granted_at) * static_cast<double>(bytes) / bytes_;
-  resting_until_ = std::min(resting_until_, now + longest_rest_);
+  resting_until_ = std::min(resting_until_, now + longest_rest(path_));
   // The least of a round is the standing queue. The rest is noise, such as a busy processor.
   round_trip_ = std::min(round_trip_, now - granted_at);
   base_round_trip_ = std::min(base_round_trip_, round_trip_);
@@ -41,11 +51,17 @@ void Window::arrived(const Arrival& chunk, Seconds target_delay) {
   // Grants wait behind others' chunks, which is no reason to leave this direction idle. But they
   // may then arrive in a bunch, so only so much of their wait is forgiven.
   queueing_ = transit_ - base_transit_;
-  const Seconds queueing = std::max(queueing_, round_trip_ - base_round_trip_ - 2 * target_delay);
+  Seconds queueing = std::max(queueing_, round_trip_ - base_round_trip_ - 2 * target_delay);
+  // A flow that has only ever seen a queue takes it for the empty path, adds its own on top, and
+  // starves the older flows. An empty path in a cluster is short, so a long one is taken for a
+  // queue.
+  if (path_ == Path::kUplink) queueing += std::min(base_round_trip_, 0.9 * target_delay);
 
   // The measurement is a round old, so going only half way avoids oscillation. The small
-  // step makes flows that share a queue converge on equal shares.
-  const double step = std::min(256.0, bytes_ / 16);
+  // step makes flows that share a queue converge on equal shares. On an uplink the queue is noisy,
+  // and a thin flow sees more of the noise: unless its step is as large as theirs, fat ones starve
+  // it.
+  const double step = path_ == Path::kUplink ? 512 : std::min(256.0, bytes_ / 16);
   const double ratio =
       std::max(round_trip_ - queueing + target_delay, 0.0) / std::max(round_trip_, 1e-6);
   const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + step;

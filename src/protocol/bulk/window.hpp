@@ -19,8 +19,13 @@ class Window {
     Seconds now = 0;
   };
 
-  /// `longest_rest` sets the slowest that it will go: one small chunk in that time.
-  explicit Window(Seconds longest_rest = 0.04) : longest_rest_(longest_rest) {}
+  enum class Path : std::uint8_t {
+    kLinks,            ///< Only those of the two ends.
+    kUplink,           ///< A whole rack's flows share its queue, which may never be seen empty.
+    kUplinkLeftovers,  ///< The same, for a flow that should give way to those.
+  };
+
+  explicit Window(Path path = Path::kLinks) : path_(path) {}
 
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
   bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }
@@ -49,7 +54,7 @@ class Window {
   static constexpr Seconds kIdle = 0.05;
   static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
 
-  Seconds longest_rest_;
+  Path path_;
   double bytes_ = kInitial;
   std::uint64_t in_flight_ = 0;
   Seconds base_round_trip_ = kUnknown;

@@ -81,6 +81,25 @@ TEST(Window, GivesWayWhenOthersTakeTheLinkAndComesBack) {
   EXPECT_GT(path.run(1e8, 1).use, 0.95);
 }
 
+/// What a window comes to behind a queue that others have held at its target since before it began.
+std::uint64_t window_of_a_latecomer(Window::Path path) {
+  Window window(path);
+  const Seconds round_trip = kTarget + 2e-4;
+  for (Seconds now = 1; now < 2; now += round_trip) {
+    const auto bytes = window.bytes();
+    window.granted(bytes, now);
+    // Its own bytes lengthen the queue, on a link of 10 MB/s.
+    window.arrived({bytes, now, now, now + round_trip + static_cast<double>(bytes) / 1e7}, kTarget);
+  }
+  return window.bytes();
+}
+
+TEST(Window, OnAnUplinkALatecomerDoesNotAddAQueueOfItsOwn) {
+  constexpr double kTargetsWorth = kTarget * 1e7;
+  EXPECT_GT(window_of_a_latecomer(Window::Path::kLinks), kTargetsWorth);
+  EXPECT_LT(window_of_a_latecomer(Window::Path::kUplink), kTargetsWorth / 2);
+}
+
 TEST(Window, StartsSmallAgainAfterAPause) {
   Window window;
   const auto initial = window.bytes();

@@ -67,7 +67,9 @@ std::optional<Aim> Resizer::choose_aim() {
   }
   if (flaw_) return Aim::kWave;
 
-  if (has_room_for_wave() && !waiting_newcomers().empty()) return Aim::kWave;
+  if (has_room_for_wave() && !waiting_newcomers().empty()) {
+    return uplinks_.may_have_room() ? std::optional(Aim::kWave) : std::nullopt;
+  }
 
   const auto workers = std::ranges::count_if(record.members(), [](const auto& member) {
     return member.working() && !member.has_deadline();
@@ -103,6 +105,8 @@ Situation Resizer::situation_for(Aim aim) const {
   if (aim == Aim::kDrain) forbid_trades(problem);
   if (aim != Aim::kWave) return situation;
 
+  const bool carries_on = uplinks_.recall_plan(situation, waiting_newcomers());
+  if (!carries_on && !flaw_) allow_for_later_arrivals(problem, office_.draft().resizes());
   for (std::size_t node = 0; node < problem.nodes.size(); ++node) {
     if (office_.context.view().is_working(situation.ids[node]))
       problem.nodes[node].may_receive = false;
@@ -122,7 +126,11 @@ void Resizer::plan(Aim aim) {
   busy_ = true;
   first_change_ = kNever;
   if (aim == Aim::kBalance) balanced_census_ = survey_.censuses();
-  const auto work = [situation = situation_for(aim), aim] { return propose(situation, aim); };
+  auto situation = situation_for(aim);
+  auto ration = aim == Aim::kWave ? uplinks_.ration(situation) : std::nullopt;
+  const auto work = [situation = std::move(situation), aim, ration = std::move(ration)] {
+    return propose(situation, aim, ration);
+  };
   const auto done = [this, aim, made_for = standing(), newcomers = waiting_newcomers()](auto made) {
     busy_ = false;
     office_.needs_review = true;
@@ -130,7 +138,9 @@ void Resizer::plan(Aim aim) {
     if (made_for.premise != premise() || !office_.is_running()) return;
     const auto available = [this](NodeId node) { return is_available(node); };
     if (proposal && !std::ranges::all_of(proposal->resize.nodes(), available)) return;
-    const bool moves_nothing = !proposal || proposal->resize.tiles().empty();
+    const bool moves_nothing =
+        !proposal || (proposal->resize.tiles().empty() && proposal->put_off.empty());
+    uplinks_.planned(proposal ? std::move(proposal->put_off) : Moves{});
     if (aim == Aim::kWave && moves_nothing) note_spares(newcomers, made_for);
     planned(aim, std::move(proposal));
   };
@@ -180,7 +190,6 @@ void Resizer::begin(Proposal proposal) {
   auto& resize = *record.add_resizes() = std::move(proposal.resize);
   record.set_last_resize(record.last_resize() + 1);
   resize.set_id(record.last_resize());
-  resize.set_in_turns(resize.wave() && turns_.are_needed(resize));
   resize.set_began_at(office_.context.job_time());
   if (!resize.wave()) resize.mutable_target()->set_number(office_.next_layout_number());
   if (survey_.censuses() > 0)

@@ -69,21 +69,6 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   return plan::choose_owners(no_trades).value_or(*owners);
 }
 
-/// A newcomer cannot give tiles to those who come before its switch, so it would then be the slowest
-/// node. As many are expected as came during the last wave, and it is given its share among all.
-void allow_for_later_arrivals(plan::Problem& problem,
-                              const google::protobuf::RepeatedPtrField<wire::Resize>& waves) {
-  constexpr double kLeastShare = 0.85;
-  double expected = 0;
-  for (const auto& wave : waves) expected += wave.nodes_size();
-  const auto nodes = static_cast<double>(problem.nodes.size());
-  const double share = std::max(nodes / (nodes + expected), kLeastShare);
-  const std::set owners(problem.owners.begin(), problem.owners.end());
-  for (plan::NodeIndex node = 0; node < problem.nodes.size(); ++node) {
-    if (!owners.contains(node)) problem.nodes[node].speed *= share;
-  }
-}
-
 }  // namespace
 
 void forbid_trades(plan::Problem& problem) {
@@ -113,19 +98,33 @@ void add_to_waves(Situation& situation,
       problem.nodes[problem.owners[tile]].may_receive = false;
     });
   }
-  allow_for_later_arrivals(problem, waves);
 }
 
-std::optional<Proposal> propose(const Situation& situation, Aim aim) {
+void allow_for_later_arrivals(plan::Problem& problem,
+                              const google::protobuf::RepeatedPtrField<wire::Resize>& waves) {
+  constexpr double kLeastShare = 0.85;
+  double expected = 0;
+  for (const auto& wave : waves) expected += wave.nodes_size();
+  const auto nodes = static_cast<double>(problem.nodes.size());
+  const double share = std::max(nodes / (nodes + expected), kLeastShare);
+  const std::set owners(problem.owners.begin(), problem.owners.end());
+  for (plan::NodeIndex node = 0; node < problem.nodes.size(); ++node) {
+    if (!owners.contains(node)) problem.nodes[node].speed *= share;
+  }
+}
+
+std::optional<Proposal> propose(const Situation& situation, Aim aim,
+                                const std::optional<plan::Ration>& ration) {
   const auto& problem = situation.problem;
-  const auto owners = choose_owners(problem, aim);
-  if (!owners) return std::nullopt;
-  Proposal proposal{
-      {}, plan::step_time(problem, problem.owners), plan::step_time(problem, *owners)};
+  const auto target = choose_owners(problem, aim);
+  if (!target) return std::nullopt;
+  const auto owners = ration ? plan::next_wave(problem, *target, *ration) : *target;
+  Proposal proposal{{}, plan::step_time(problem, problem.owners), plan::step_time(problem, owners)};
   auto& resize = proposal.resize;
   std::map<plan::NodeIndex, std::uint32_t> receivers;
-  for (TileId tile = 0; tile < owners->size(); ++tile) {
-    const auto to = (*owners)[tile];
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    const auto to = owners[tile];
+    if (to != (*target)[tile]) proposal.put_off.emplace_back(tile, situation.ids[(*target)[tile]]);
     if (to == problem.owners[tile]) continue;
     const auto [receiver, is_new] = receivers.try_emplace(to, resize.nodes_size());
     if (is_new) resize.add_nodes(situation.ids[to]);
@@ -134,9 +133,9 @@ std::optional<Proposal> propose(const Situation& situation, Aim aim) {
     resize.set_bytes(resize.bytes() + problem.bytes[tile]);
   }
   resize.set_from_count(owner_count(problem.owners));
-  resize.set_to_count(owner_count(*owners));
+  resize.set_to_count(owner_count(owners));
   resize.set_wave(aim == Aim::kWave);
-  if (!resize.wave()) *resize.mutable_target() = make_layout(situation, *owners);
+  if (!resize.wave()) *resize.mutable_target() = make_layout(situation, owners);
   return proposal;
 }
 

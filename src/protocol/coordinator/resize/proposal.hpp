@@ -1,8 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "plan/uplinks.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 
 // The pure part of planning a resize, which runs off the protocol's thread.
@@ -14,10 +16,13 @@ enum class Aim : std::uint8_t {
   kBalance,  ///< Even out the load among the working members.
 };
 
+using Moves = std::vector<std::pair<TileId, NodeId>>;
+
 struct Proposal {
   wire::Resize resize;  ///< Without its numbers. It may have no moves.
   Seconds step_before = 0;
   Seconds step_after = 0;
+  Moves put_off;  ///< For later waves, as the uplinks have no room for them yet.
 };
 
 /// Only the leavers' tiles may move.
@@ -31,8 +36,15 @@ void replace_resizes(Situation& situation,
 void add_to_waves(Situation& situation,
                   const google::protobuf::RepeatedPtrField<wire::Resize>& waves);
 
+/// A newcomer cannot give tiles to those who come before its switch, so it would then be the
+/// slowest node. As many are expected as came during the last wave, and it is given its share among
+/// all.
+void allow_for_later_arrivals(plan::Problem& problem,
+                              const google::protobuf::RepeatedPtrField<wire::Resize>& waves);
+
 /// Gives nothing if the tiles do not fit.
-std::optional<Proposal> propose(const Situation& situation, Aim aim);
+std::optional<Proposal> propose(const Situation& situation, Aim aim,
+                                const std::optional<plan::Ration>& ration);
 
 /// The situation's layout after a wave.
 wire::Layout layout_after(const Situation& situation, const wire::Resize& wave);

@@ -39,7 +39,7 @@ bool Resizer::is_available(NodeId node) const {
 void Resizer::review() {
   if (office_.order().cursor().finished() || office_.draft().suspending()) return;
   set_pace();
-  turns_.review();
+  uplinks_.review();
   // From here on the view can stand for the draft.
   if (busy_ || !office_.scribe.is_settled() || abort_on_mismatch()) return;
   laggards_.forget_old();

@@ -9,7 +9,7 @@
 #include "protocol/coordinator/resize/brake.hpp"
 #include "protocol/coordinator/resize/laggards.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
-#include "protocol/coordinator/resize/turns.hpp"
+#include "protocol/coordinator/resize/uplinks.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -79,7 +79,7 @@ class Resizer {
   Office& office_;
   Survey& survey_;
   Laggards laggards_;
-  Turns turns_{office_, survey_};
+  Uplinks uplinks_{office_};
   Brake brake_{office_};
   Tasks tasks_;
   bool busy_ = false;  ///< The planner is.

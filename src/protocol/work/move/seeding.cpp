@@ -36,7 +36,6 @@ std::map<TileId, NodeId> Shadows::wanted() {
   const NodeId self = context_.self();
   const auto& record = context_.record();
   const auto resize_before = std::exchange(resize_, 0);
-  place_in_turns_.reset();
   if (shadows_.empty()) has_time_to_spare_ = false;
   std::map<TileId, NodeId> sources;
   for (const auto& [tile, shadow] : shadows_) {
@@ -46,8 +45,6 @@ std::map<TileId, NodeId> Shadows::wanted() {
   for (const auto& resize : record.resizes()) {
     if (std::ranges::find(resize.nodes(), self) == resize.nodes().end()) continue;
     resize_ = resize.id();
-    const auto place = std::ranges::find(resize.nodes(), self) - resize.nodes().begin();
-    if (resize.in_turns()) place_in_turns_ = static_cast<std::size_t>(place);
     // It never falls, as neighbours' owners may be counting on what was expected.
     has_time_to_spare_ = has_time_to_spare_ || 2 * resize.to_count() >= 3 * resize.from_count();
     purpose_ = resize.wave() ? wire::GROW : wire::RECLAIM;
@@ -224,25 +221,6 @@ void Shadows::forecast_seeds() {
     message.mutable_following()->set_seeds_at(seeds_at);
     context_.send(source, wire::Lane::kHalo, std::move(message));
   }
-}
-
-/// While it is this node's turn, the coordinator wants to know what rate it gets.
-void Shadows::wait_for_turn() {
-  const auto& turns = context_.order().turns();
-  const auto given = turns.find(resize_);
-  const bool may_seed =
-      !place_in_turns_ || (given != turns.end() && *place_in_turns_ < given->second.size() &&
-                           given->second[*place_in_turns_] != 0);
-  receiver_.hold_back_waves(!may_seed);
-  if (!place_in_turns_ || receiver_.transfers() == 0) return rate_sample_.reset();
-  constexpr Seconds kInterval = 0.4;
-  const std::pair now(context_.now(), receiver_.bytes_received());
-  if (!rate_sample_) rate_sample_ = now;
-  if (!context_.due(rate_sample_->first + kInterval)) return;
-  const auto [then, bytes_then] = *std::exchange(rate_sample_, now);
-  bytes_per_s_ = static_cast<double>(now.second - bytes_then) / (now.first - then);
-  changed_ = true;
-  next_progress_ = 0;
 }
 
 }  // namespace bellows::protocol

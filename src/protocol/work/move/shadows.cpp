@@ -77,8 +77,9 @@ void Shadows::diverged(TileId tile, const std::string& why) {
 }
 
 void Shadows::advance() {
-  wait_for_turn();
   forecast_seeds();
+  const double rate = resize_ == 0 ? 0 : receiver_.recent_bytes_per_s();
+  changed_ = std::exchange(bytes_per_s_, rate) != rate || changed_;
   take_over();
   tell_owners();
   // A report looks at every replica, and must leave this thread time to carry the seeds.

@@ -74,7 +74,6 @@ class Shadows {
   void set_supplied(TileId supplier, Step from);
   void expect_seeds();
   void forecast_seeds();
-  void wait_for_turn();
   void compare(TileId tile, Step step);
   void take_over();
   void tell_owners();
@@ -97,8 +96,6 @@ class Shadows {
   std::vector<TileId> switched_;
   std::uint64_t resize_ = 0;
   wire::Purpose purpose_ = wire::GROW;
-  std::optional<std::size_t> place_in_turns_;
-  std::optional<std::pair<Seconds, std::uint64_t>> rate_sample_;
   double bytes_per_s_ = 0;
   Forecast forecast_;
   Seconds next_forecast_ = kNever;

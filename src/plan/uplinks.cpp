@@ -1,0 +1,107 @@
+#include "plan/uplinks.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "plan/geometry.hpp"
+
+namespace bellows::plan {
+namespace {
+
+struct Newcomer {
+  NodeIndex node = 0;
+  Crossing seeds;
+  double rack_surface = 0;  ///< What it would add to the surface between racks, once at work.
+};
+
+std::vector<Newcomer> newcomers_in(const Problem& problem, const Assignment& target) {
+  const Geometry geometry(problem.tiling);
+  const auto rack = [&](NodeIndex node) { return problem.nodes[node].rack; };
+  std::map<NodeIndex, Newcomer> by_node;
+  for (TileId tile = 0; tile < target.size(); ++tile) {
+    const NodeIndex from = problem.owners[tile];
+    const NodeIndex to = target[tile];
+    if (from == to) continue;
+    auto& newcomer = by_node.try_emplace(to, Newcomer{to}).first->second;
+    newcomer.seeds.add(problem.nodes[from], problem.nodes[to],
+                       static_cast<double>(problem.bytes[tile]));
+    for (const auto& face : geometry.faces(tile)) {
+      if (target[face.other] == to) continue;
+      const auto beside = rack(problem.owners[face.other]);
+      newcomer.rack_surface += face.area * ((beside != rack(to)) - (beside != rack(from)));
+    }
+  }
+  std::vector<Newcomer> newcomers;
+  for (auto& [node, newcomer] : by_node) newcomers.push_back(std::move(newcomer));
+  return newcomers;
+}
+
+/// The mean of `others` over the racks in `own`, weighted by that.
+double mean_over(const Crossing::ByRack& own, const Crossing::ByRack& others) {
+  double sum = 0;
+  double weight = 0;
+  for (const auto& [rack, bytes] : own) {
+    if (const auto found = others.find(rack); found != others.end()) sum += bytes * found->second;
+    weight += bytes;
+  }
+  return weight > 0 ? sum / weight : 0;
+}
+
+/// The bytes that these seeds would wait behind. The way into a rack of newcomers counts for less,
+/// as it has fewer halos to carry.
+double bytes_ahead(const Crossing& seeds, const Crossing& waiting) {
+  return std::max(mean_over(seeds.out, waiting.out), mean_over(seeds.in, waiting.in) / 1.5);
+}
+
+}  // namespace
+
+void Crossing::add(const Node& from, const Node& to, double bytes) {
+  if (from.rack == to.rack) return;
+  out[from.rack] += bytes;
+  in[to.rack] += bytes;
+}
+
+void Crossing::add(const Crossing& more) {
+  for (const auto& [rack, bytes] : more.out) out[rack] += bytes;
+  for (const auto& [rack, bytes] : more.in) in[rack] += bytes;
+}
+
+double Crossing::busiest() const {
+  double most = 0;
+  for (const auto& [rack, bytes] : out) most = std::max(most, bytes);
+  for (const auto& [rack, bytes] : in) most = std::max(most, bytes);
+  return most;
+}
+
+Assignment next_wave(const Problem& problem, const Assignment& target, Ration ration) {
+  const double share = std::reduce(problem.bytes.begin(), problem.bytes.end(), 0.0) /
+                       static_cast<double>(std::set(target.begin(), target.end()).size());
+  const double room = ration.shares * share;
+  auto newcomers = newcomers_in(problem, target);
+  std::erase_if(newcomers, [&](const Newcomer& it) { return ration.seeding.contains(it.node); });
+
+  Crossing all = ration.waiting;
+  for (const auto& newcomer : newcomers) all.add(newcomer.seeds);
+  // The last few would gain nothing by waiting.
+  if (all.busiest() <= 2 * room + share / 4) return target;
+
+  // First those whose uplinks have most left to carry, so that all finish together, and those who
+  // add least to the halos between racks, which take room from the seeds of all who follow.
+  std::ranges::stable_sort(newcomers, {}, [&](const Newcomer& it) {
+    constexpr double kFacesForAShare = 20;
+    const double left = mean_over(it.seeds.out, all.out) + mean_over(it.seeds.in, all.in);
+    return it.rack_surface - kFacesForAShare * left / share;
+  });
+  for (const auto& newcomer : newcomers) {
+    if (bytes_ahead(newcomer.seeds, ration.waiting) > room - share / 4) continue;
+    ration.waiting.add(newcomer.seeds);
+    ration.seeding.insert(newcomer.node);
+  }
+  Assignment wave = target;
+  for (TileId tile = 0; tile < wave.size(); ++tile) {
+    if (!ration.seeding.contains(wave[tile])) wave[tile] = problem.owners[tile];
+  }
+  return wave;
+}
+
+}  // namespace bellows::plan

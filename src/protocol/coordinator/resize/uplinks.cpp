@@ -1,0 +1,85 @@
+#include "protocol/coordinator/resize/uplinks.hpp"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace bellows::protocol {
+
+void Uplinks::review() {
+  if (put_off_.empty()) return void(search_ = {});
+  if (search_.is_over) return;
+  // Long enough for a wave to begin, and for its newcomers to say what rate they get.
+  constexpr Seconds kLookInterval = 1.2;
+  if (search_.next_look == 0) search_.next_look = office_.context.after(kLookInterval);
+  const double rate = office_.context.due(search_.next_look) ? mean_rate() : 0;
+  if (rate == 0) return;
+  search_.next_look = office_.context.after(kLookInterval);
+  search_.best_rate = std::max(search_.best_rate, rate);
+  if (rate < 0.6 * search_.best_rate) {
+    search_.shares = std::max(search_.shares / 2, Search{}.shares);
+    search_.is_over = true;
+  } else if (rate > 0.8 * search_.best_rate) {
+    search_.shares *= 2;
+    next_try_ = 0;
+  }
+}
+
+/// Of the newcomers that are seeding; zero if none has said.
+double Uplinks::mean_rate() const {
+  double sum = 0;
+  int count = 0;
+  for (const auto& wave : office_.context.record().resizes()) {
+    for (const NodeId node : wave.nodes()) {
+      const auto& seeding = office_.report_of(node).seeding();
+      if (seeding.resize() != wave.id() || seeding.seeded() || seeding.bytes_per_s() == 0) continue;
+      sum += seeding.bytes_per_s();
+      ++count;
+    }
+  }
+  return count > 0 ? sum / count : 0;
+}
+
+bool Uplinks::recall_plan(Situation& situation, const std::set<NodeId>& waiting) const {
+  std::set<NodeId> planned_for;
+  for (const auto& [tile, node] : put_off_) planned_for.insert(node);
+  if (planned_for.empty() || !std::ranges::includes(planned_for, waiting)) return false;
+  auto& shadows = situation.problem.shadows;
+  shadows.resize(situation.problem.owners.size(), plan::kNobody);
+  for (const auto& [tile, node] : put_off_) {
+    if (shadows[tile] == plan::kNobody) shadows[tile] = situation.index_of(node);
+  }
+  return true;
+}
+
+std::optional<plan::Ration> Uplinks::ration(const Situation& situation) const {
+  if (office_.context.settings().move_by() != wire::MOVE_BY_SHADOWS) return std::nullopt;
+  const auto& problem = situation.problem;
+  const auto is_elsewhere = [&](const auto& node) { return node.rack != problem.nodes[0].rack; };
+  if (std::ranges::none_of(problem.nodes, is_elsewhere)) return std::nullopt;
+
+  plan::Ration ration{search_.shares};
+  for (const auto& wave : office_.draft().resizes()) {
+    std::map<NodeId, double> bytes;
+    for_each_move(wave, [&](TileId tile, NodeId to) { bytes[to] += problem.bytes[tile]; });
+    for_each_move(wave, [&](TileId tile, NodeId to) {
+      const auto source = situation.index_of(owner_of(office_.draft().layout(), tile));
+      const auto receiver = situation.index_of(to);
+      if (source == plan::kNobody || receiver == plan::kNobody) return;
+      const auto& seeding = office_.report_of(to).seeding();
+      const double done = seeding.resize() == wave.id() ? seeding.bytes_done() / bytes[to] : 0;
+      ration.waiting.add(problem.nodes[source], problem.nodes[receiver],
+                         std::max(0.0, 1 - done) * problem.bytes[tile]);
+      ration.seeding.insert(receiver);
+    });
+  }
+  return ration;
+}
+
+void Uplinks::planned(Moves put_off) {
+  constexpr Seconds kInterval = 0.5;
+  put_off_ = std::move(put_off);
+  next_try_ = put_off_.empty() ? 0 : office_.context.after(kInterval);
+}
+
+}  // namespace bellows::protocol
