@@ -90,7 +90,7 @@ void Saver::keep(wire::SaveLevel level) {
   auto save = office_.order().save();
   save.set_level(level);
   if (level >= wire::SAVE_SAFE) report_saved(save);
-  last_took_ = office_.context.now() - ordered_at_;
+  took_ = {took_[1], office_.context.now() - ordered_at_};
   keeping_ = true;
   const auto replace_kept = [this, save] {
     keeping_ = false;
@@ -190,11 +190,12 @@ bool Saver::is_due() const {
 }
 
 /// Saves cost processor time, so they come as seldom as keeps the saved superstep within eight of
-/// the current one, should the next take a quarter longer than the last.
+/// the current one, should the next take a quarter longer than the slower of the last two.
 Step Saver::usual_interval() const {
   constexpr double kLongestTrail = 8;
   const Seconds step_s = office_.order().step_s();
-  const double steps_taken = step_s > 0 ? std::floor(1.25 * last_took_ / step_s) : kNever;
+  const Seconds took = std::ranges::max(took_);
+  const double steps_taken = step_s > 0 ? std::floor(1.25 * took / step_s) : kNever;
   // A save is ordered as its own superstep begins, and that one adds nothing to the trail.
   return static_cast<Step>(std::clamp(kLongestTrail + 1 - steps_taken, 4.0, kLongestTrail - 1));
 }

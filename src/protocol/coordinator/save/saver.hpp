@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -56,7 +57,8 @@ class Saver {
   std::uint64_t one_copy_will_do_ = 0;
   wire::Flaw flaw_;
   Seconds ordered_at_ = -kNever;
-  Seconds last_took_ = kNever;  ///< From its order until the last save could be kept.
+  /// The last two saves, each from its order until it could be kept.
+  std::array<Seconds, 2> took_{kNever, kNever};
   Seconds retry_at_ = 0;
   std::optional<std::uint64_t> final_digest_;
 };
