@@ -7,13 +7,15 @@
 namespace bellows::sim {
 namespace {
 
-/// Each node has the same share, whatever their number.
+/// Each node has the same share, whatever their number. Saves come as often too: they delay a
+/// barrier, so its median depends on how many supersteps have one.
 nlohmann::json play_on(int nodes, std::vector<Act> acts) {
   constexpr int kTilesPerNode = 8;
   auto figures = play({.nodes = nodes,
                        .tiles = static_cast<TileId>(nodes * kTilesPerNode),
                        .state_bytes = nodes * 6e12 / 256,
                        .rest_steps = acts.empty() ? 8 : 3,
+                       .save_every = 4,
                        .acts = std::move(acts)});
   EXPECT_EQ(figures["failure"], "");
   return figures;

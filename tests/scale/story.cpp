@@ -49,6 +49,7 @@ Scenario make_scenario(const Story& story) {
   scenario.settings.set_nodes(story.nodes);
   scenario.settings.set_move_by(kWaysToMove.at(story.move_by));
   scenario.settings.set_failure_timeout_s(10);
+  if (story.save_every > 0) scenario.settings.set_save_every(story.save_every);
   *scenario.settings.mutable_schema() = scenario.workload.schema();
   scenario.fabric = make_fabric(story, scenario.workload.engine());
   scenario.kernel_s.assign(tiles, story.superstep_s * story.nodes / tiles);

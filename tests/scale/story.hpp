@@ -27,6 +27,7 @@ struct Story {
   Seconds latency_s = 5e-5;
   Seconds plan_s = 0.5;
   int rest_steps = 5;  ///< Before the first act, and after each.
+  int save_every = 0;  ///< Zero: as the job sees fit.
   std::string move_by = "shadows";
   std::vector<Act> acts;
   bool verbose = false;
@@ -34,8 +35,8 @@ struct Story {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, sigterm, over_s, crash_after_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
-                                                link_mbit, latency_s, plan_s, rest_steps, move_by,
-                                                acts, verbose)
+                                                link_mbit, latency_s, plan_s, rest_steps,
+                                                save_every, move_by, acts, verbose)
 
 /// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that
 /// docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was lost.
