@@ -186,6 +186,8 @@ bool Saver::is_due() const {
                           (!office_.has_switched() || office_.layout_handing_over != 0);
   if (hands_over && since < kLongestWait) return false;
   if (settings.has_save_every()) return since >= settings.save_every();
+  // It would only wait behind the seeds, and grow stale.
+  if (!office_.context.record().resizes().empty() && since < kLongestWait) return false;
   return since >= usual_interval() && office_.context.now() >= ordered_at_ + 0.5;
 }
 
