@@ -39,6 +39,7 @@ void Post::transmit(Line& line, wire::Message& message) {
   message.set_lane(static_cast<std::uint32_t>(line.lane));
   message.set_is_oldest(&message == &line.kept.front());
   message.set_received(line.received);
+  owed_acks_.erase({line.peer.id, line.lane});
   world_.send(line.peer, line.lane, message);
 }
 
@@ -60,7 +61,7 @@ bool Post::admit(const wire::Peer& from, const wire::Message& message) {
                        (message.is_oldest() || message.number() == line.received + 1);
   if (is_next) line.received = message.number();
   if (message.number() > line.received) send_ack(line, wire::Ack::GAP);
-  if (message.wants_ack()) send_ack(line, wire::Ack::ASKED);
+  if (message.wants_ack()) owed_acks_.insert({from.id, line.lane});
   if (message.ack().why() == wire::Ack::PROBE) send_ack(line, wire::Ack::ANSWER);
   count_off(line, message);
   return is_next;
@@ -109,6 +110,9 @@ void Post::view_changed(const View& view, const View* previous) {
 
 /// Probes go on after the resend, to learn when it has arrived.
 Seconds Post::advance() {
+  for (const Key& key : std::exchange(owed_acks_, {})) {
+    if (lines_.contains(key)) send_ack(lines_.at(key), wire::Ack::ASKED);
+  }
   Seconds alarm = std::numeric_limits<Seconds>::infinity();
   for (auto& [key, trouble] : troubles_) {
     if (world_.now() >= trouble.next_probe) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -70,6 +71,8 @@ class Post {
   const Seconds failure_timeout_;
   std::map<Key, Line> lines_;
   std::map<Key, Trouble> troubles_;
+  /// Asked for in this turn. A chunk's is usually carried by the grant that answers it.
+  std::set<Key> owed_acks_;
   std::uint64_t total_sent_ = 0;
 };
 
