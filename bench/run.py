@@ -6,7 +6,6 @@ import json
 import os
 import sys
 import time
-import tomllib
 from dataclasses import asdict, replace
 from pathlib import Path
 
@@ -57,14 +56,14 @@ def choose(names):
 
 
 def vary(base, arguments):
-    changes = {key: value for line in arguments.set for key, value in tomllib.loads(line).items()}
+    changes = {}
     if arguments.tcp:
         changes["tcp"] = arguments.tcp
     if arguments.hint:
         changes["hint"] = True
     if arguments.racks:
         changes["oversubscription"] = float(arguments.racks.split(":")[0])
-    varied = replace(base, **changes).scaled(arguments.scale)
+    varied = replace(base.overridden(arguments.set), **changes).scaled(arguments.scale)
     return varied.skewed() if arguments.skew else varied
 
 

@@ -64,4 +64,6 @@ class References:
                     *arguments,
                 ]
             )
-            return answer_in(map(json.loads, output_of([bellows, "events", job]).splitlines()))
+            events = [json.loads(line) for line in output_of([bellows, "events", job]).splitlines()]
+        output = [event["text"] for event in events if event["event"] == "output"]
+        return answer_in(events) | {"output": output}

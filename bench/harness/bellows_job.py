@@ -18,6 +18,20 @@ CREATE_OPTIONS = {
 }
 
 
+def create_arguments(scenario, program):
+    options = ["--nodes", scenario.nodes, *scenario.create_options, *scenario.tiling_options()]
+    return [*options, "--", program, *scenario.answer_arguments(), *scenario.cost_arguments()]
+
+
+def node_arguments(scenario, name, host):
+    return [
+        *["--name", name, "--listen", host.address, "--host-id", host.name],
+        *["--threads", scenario.threads, "--memory", f"{scenario.memory_mib()}M"],
+        *(["--rack", host.rack] if host.rack else []),
+        *(["--link-mbit", scenario.link_mbit] if scenario.hint else []),
+    ]
+
+
 class BellowsJob(Job):
     def __init__(self, scenario, site, folder, programs, method):
         super().__init__(scenario, site, folder, programs)
@@ -26,20 +40,8 @@ class BellowsJob(Job):
         self._killed = set()
 
     def start(self, slots):
-        output_of(
-            self._command(
-                "create",
-                "--nodes",
-                len(slots),
-                *CREATE_OPTIONS[self._method],
-                *self.scenario.create_options,
-                *self.scenario.tiling_options(),
-                "--",
-                self.programs["program"],
-                *self.scenario.answer_arguments(),
-                *self.scenario.cost_arguments(),
-            )
-        )
+        arguments = create_arguments(self.scenario, self.programs["program"])
+        output_of(self._command("create", *CREATE_OPTIONS[self._method], *arguments))
         (self.folder / "scratch").mkdir()
         Process(
             self._command("ledger", "--listen", self.site.driver_address),
@@ -123,19 +125,8 @@ class BellowsJob(Job):
         scenario, host = self.scenario, self.site.hosts[node.slot]
         command = self._command(
             "node",
-            "--name",
-            node.name,
-            "--listen",
-            host.address,
-            "--host-id",
-            host.name,
-            "--threads",
-            scenario.threads,
-            "--memory",
-            f"{scenario.memory_mib()}M",
+            *node_arguments(scenario, node.name, host),
             *(["--scratch", self.folder / "scratch"] if self.site.runs_nodes_here else []),
-            *(["--rack", host.rack] if host.rack else []),
-            *(["--link-mbit", scenario.link_mbit] if scenario.hint else []),
         )
         self._processes[node.name] = Process(
             host.launcher + command,

@@ -20,11 +20,18 @@ class Resize:
     within_s: float = 120
     to_neighbour: bool = False  # Each released host is granted to the second job.
     crash_after_s: float | None = None  # A working node that is not leaving is killed.
+    crash_nodes: int = 1  # More where a host has several.
     after_steps: int = 6  # Undisturbed supersteps before the request.
     gates: dict = field(default_factory=dict)
 
     def change(self):
-        return self.grant - self.release - (self.crash_after_s is not None)
+        return self.grant - self.release - (self.crash_after_s is not None) * self.crash_nodes
+
+    def delays(self, count):
+        """When each of `count` dribs comes. Every method and repeat meets the same."""
+        draw = random.Random(0)
+        between = (draw.uniform(0, self.over_s) for _ in range(count - 2))
+        return sorted([0, *between, self.over_s])[:count]
 
 
 @dataclass(frozen=True)
@@ -108,6 +115,10 @@ class Scenario:
         return replace(
             self, nodes=scale(self.nodes), rack_nodes=scale(self.rack_nodes), resizes=resizes
         )
+
+    def overridden(self, lines):
+        """With the keys that some lines of TOML set."""
+        return replace(self, **tomllib.loads("\n".join(lines)))
 
     def skewed(self):
         """With uneven cost, and time to balance it before the first request."""

@@ -98,13 +98,7 @@ class Trial:
         job = self._jobs[0]
         taken = {node.slot for each in self._jobs for node in each.present()}
         free = [slot for slot in range(self._scenario.slots()) if slot not in taken]
-        draw = random.Random(0)  # Every method and repeat meets the same dribs.
-        delays = [
-            0,
-            *(draw.uniform(0, resize.over_s) for _ in range(resize.grant - 2)),
-            resize.over_s,
-        ]
-        for slot, delay in zip(free[: resize.grant], sorted(delays)):
+        for slot, delay in zip(free, resize.delays(resize.grant)):
             crash_s = resize.crash_after_s
             if crash_s is not None and request.crashed_at is None and crash_s <= delay:
                 sleep_until(request.t + crash_s)

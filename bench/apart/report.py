@@ -1,0 +1,84 @@
+"""Puts all hosts' notes together: one record for the checker, and one for the figures."""
+
+import json
+from dataclasses import asdict
+
+from checker import Record
+from harness import results, tables
+from harness.answers import References
+from harness.job import Node, Request
+from harness.series import Series
+from rig.programs import BIN
+
+from .timetable import slot_of
+
+
+def _nodes(record):
+    nodes = {
+        start["node"]: Node(start["node"], slot_of(start["node"]), start["t"])
+        for start in record.entries("node_start")
+    }
+    for poll in reversed(record.answers("layout")):
+        for name in set(poll["answer"]["owners"]) & nodes.keys():
+            nodes[name].first_layout = poll["answer"]["layout"]
+    for fault in record.faults("kill"):
+        for name in fault.nodes:
+            nodes[name].left = fault.began
+    for end in record.entries("node_exit"):
+        nodes[end["node"]].left, nodes[end["node"]].peak_rss_mib = end["t"], end["peak_rss_mib"]
+    return nodes
+
+
+def _least_copies(record, nodes, t):
+    """Of any saved tile at `t`, counting only one on each host, and none on nodes that went."""
+    layout = next(poll["answer"] for poll in record.answers("layout") if poll["began"] > t)
+    gone = {name for name, node in nodes.items() if node.left and node.left <= t}
+    return min((len(record.hosts_of(set(names) - gone)) for names in layout["holders"]), default=0)
+
+
+def _requests(record, nodes):
+    requests = [
+        Request(**{key: value for key, value in entry.items() if key != "kind"})
+        for entry in record.entries("request")
+    ]
+    for request, later in zip(requests, [each.t for each in requests[1:]] + [float("inf")]):
+        for kill in record.faults("kill", after=request.t, before=later)[:1]:
+            request.crashed_at = kill.began
+        if request.released:
+            last = max(nodes[name].left for name in request.released)
+            request.least_copies = _least_copies(record, nodes, last)
+    return requests
+
+
+def _failure(record, scenario, nodes):
+    for entry in record.entries("gave_up"):
+        return f"gave up waiting for {entry['what']}"
+    if not record.events("finished") or len(record.entries("request")) < len(scenario.resizes):
+        return "the job did not get through the scenario"
+    for request in record.entries("request"):
+        if any(name not in nodes or not nodes[name].first_layout for name in request["granted"]):
+            return "a newcomer was never used"
+    return None
+
+
+def report(timetable, options):
+    """Returns whether the run failed or its answer was wrong."""
+    scenario, merged = timetable.scenario, options.out / "record.jsonl"
+    programs = {"bellows": str(BIN / "bellows"), "program": str(BIN / "wave")}
+    references = References(programs, options.out.parent / "references")
+    reference = {"t": 0, "kind": "reference", **references.answer_for(scenario)}
+    notes = [path.read_text() for path in options.out.glob("*.jsonl") if path != merged]
+    merged.write_text("".join(notes) + json.dumps(reference) + "\n")
+
+    record = Record.load(merged)
+    nodes = _nodes(record)
+    run = {"scenario": asdict(scenario), "method": results.OURS, "repeat": 0, "jobs": []}
+    run["failure"] = _failure(record, scenario, nodes)
+    if not run["failure"]:
+        job = {"events": record.history, "nodes": [asdict(node) for node in nodes.values()]}
+        run["jobs"] = [job | {"requests": [asdict(each) for each in _requests(record, nodes)]}]
+        run["exact"] = references.match(scenario, run)
+        print(Series.of(run))
+    (options.out / "record.json").write_text(json.dumps(run))
+    print(*map(tables.every_figure, results.rows_of([run])), sep="\n")
+    return bool(results.fault_of(run))
