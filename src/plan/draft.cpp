@@ -64,7 +64,9 @@ void Draft::keep_shadows() {
     if (owners_[tile] == before[tile]) continue;
     const Node& node = problem_.nodes[owners_[tile]];
     Load& load = loads[owners_[tile]];
-    pinned_[tile] = load.work - work_[tile] < fair_time_ * node.speed * (1 - 1e-9) &&
+    const bool is_too_long = work_[tile] * node.threads / node.speed > 1.05 * least_time_;
+    pinned_[tile] = !is_too_long &&
+                    load.work - work_[tile] < fair_time_ * node.speed * (1 - 1e-9) &&
                     load.live_bytes <= node.capacity_bytes;
     if (pinned_[tile]) continue;
     load.work -= work_[tile];

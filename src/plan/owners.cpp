@@ -78,25 +78,6 @@ bool gains_nothing(const Problem& problem, const Assignment& owners) {
          step_time(problem, owners) >= (1 - kWorthwhileGain) * step_time(problem, problem.owners);
 }
 
-/// With more threads than tiles, a node can be left out at no cost in time. But whoever granted it
-/// expects to see it used, so it gets a tile from the fullest node unless that slows the job.
-void employ_idle_nodes(Draft& draft) {
-  const Problem& problem = draft.problem();
-  const Seconds limit = step_time(problem, draft.owners());
-  const auto nodes = std::views::iota(NodeIndex{0}, draft.node_count());
-  const auto tiles_on = [&](NodeIndex node) { return draft.movable(node).size(); };
-  const auto work = [&](TileId tile) { return problem.work[tile]; };
-  for (const NodeIndex idle : nodes) {
-    if (!draft.receives(idle) || tiles_on(idle) > 0 || draft.live_bytes(idle) > 0) continue;
-    const NodeIndex fullest = std::ranges::max(nodes, {}, tiles_on);
-    if (tiles_on(fullest) < 2) return;
-    const TileId tile = std::ranges::min(draft.movable(fullest), {}, work);
-    const bool is_harmless =
-        work(tile) * problem.nodes[idle].threads / problem.nodes[idle].speed <= limit;
-    if (is_harmless && draft.has_room(idle, problem.live_bytes[tile])) draft.assign(tile, idle);
-  }
-}
-
 /// One tile more than a node has threads for costs it a whole round. While that is what makes the
 /// slowest node slow, the tile goes to a node with a thread to spare.
 void trim_last_rounds(Draft& draft) {
@@ -137,7 +118,6 @@ std::optional<Assignment> balance(const Problem& problem) {
   }
   if (!fits_memory(problem, draft.owners())) return std::nullopt;
   trim_last_rounds(draft);
-  employ_idle_nodes(draft);
   return draft.owners();
 }
 
@@ -151,7 +131,9 @@ std::optional<Assignment> choose_owners(const Problem& problem) {
   if (!fits(problem)) return std::nullopt;
   auto owners = balance(problem);
   if (!owners) owners = pack(problem);
-  if (owners && gains_nothing(problem, *owners)) return problem.owners;
+  if (!owners) return std::nullopt;
+  if (gains_nothing(problem, *owners)) owners = problem.owners;
+  employ_idle_nodes(problem, *owners);
   return owners;
 }
 

@@ -14,6 +14,11 @@ namespace bellows::plan {
 /// Gives nothing if the tiles do not fit in the nodes that stay, or none stays.
 std::optional<Assignment> choose_owners(const Problem& problem);
 
+/// With more threads than tiles, a node can be left out at no cost in time. But whoever granted it
+/// expects to see it used, so it gets a tile that another can spare, unless that slows the job.
+/// choose_owners() ends with this.
+void employ_idle_nodes(const Problem& problem, Assignment& owners);
+
 /// Who holds each tile's second copy, among the nodes that own tiles in `owners`: on another host
 /// whenever there is one, spread evenly, each owner's over a few others, and where it is now if
 /// that is as good. Leavers are chosen only for lack of others. With one node, the owner itself.

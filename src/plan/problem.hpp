@@ -24,6 +24,7 @@ struct Node {
   bool leaving = false;
   bool may_receive = true;  ///< If false it can keep or lose tiles, but gains none.
   bool preemptible = false;
+  bool is_timed = true;  ///< If false, `speed` is a guess.
 };
 
 struct Problem {

@@ -76,6 +76,7 @@ class Receiver {
   Seconds target_delay(const Transfer& transfer) const;
   Seconds common_queue() const;
   bool is_uplink_taken(const Queued& queued) const;
+  bool has_enough_seeds_coming() const;
   bool has_room_to_free_sources() const;
   bool has_room_at(NodeId source, wire::Purpose purpose) const;
   void grant(std::uint64_t id, Transfer& transfer);

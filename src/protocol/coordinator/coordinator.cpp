@@ -207,8 +207,26 @@ void Coordinator::advance() {
     if (auto order = office_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
     office_.total = nullptr;
   }
-  if (stage_ != Stage::kOpening) office_.scribe.advance();
+  if (stage_ != Stage::kOpening && !is_tree_forming()) office_.scribe.advance();
   office_.chronicle.advance();
+}
+
+/// No superstep can end until tallies have come up a tree of the newest shape. So while a barrier
+/// is overdue, further comings and goings wait for that.
+bool Coordinator::is_tree_forming() {
+  constexpr Seconds kPatience = 1;
+  const auto& order = office_.order();
+  const auto* total = tree_.gather.total();
+  const auto& draft = office_.draft();
+  const bool may_wait = has_published_ && office_.is_running() &&
+                        draft.layout().number() == context_.record().layout().number();
+  if (!may_wait || (total != nullptr && total->shape() == draft.shape())) {
+    forming_since_ = kNever;
+    return false;
+  }
+  forming_since_ = std::min(forming_since_, context_.now());
+  const bool is_overdue = context_.job_time() > order.cursor().issued_at() + order.step_s();
+  return is_overdue && !office_.scribe.is_writing() && !context_.due(forming_since_ + kPatience);
 }
 
 /// All that is on the path from one superstep to the next.
@@ -279,6 +297,7 @@ void Coordinator::hand_over_if_leaving() {
                          !record.suspending() && !office_.next_cursor && office_.has_switched();
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.
   if ((self.working() || record.has_restore()) && !is_steady) return;
+  if (self.working() && !releaser_.is_good_time_to_hand_over()) return;
   // The oldest is the most likely to know every layout that a save still rests on.
   const wire::Member* successor = nullptr;
   const auto merit = [](const wire::Member& member) {

@@ -31,11 +31,9 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   const auto& cursor = found->second;
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
-  const bool is_long = replica.cost > long_cost_ && replica.step == cursor_step_;
+  const bool is_long = agenda_.is_long(replica);
   const bool is_wanted = feeds_.is_wanted_later(replica);
-  // Among long tiles, a wanted one passes only those that are about as long.
-  const double length = (is_wanted ? 1.3 : 1) * replica.cost;
-  const auto long_rank = rank(Precedence::kLong, -static_cast<std::int64_t>(length * 1e6));
+  const auto long_rank = rank(Precedence::kLong, agenda_.place(replica, is_wanted));
 
   if (layout && owner_of(*layout, tile) == context_.self()) {
     // A forwarded cursor can overtake the order, which may ask for a save of this step.
@@ -50,17 +48,33 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
     return Run{cursor, rank(Precedence::kOwned, tile), true};
   }
   if (!shadows_.contains(tile)) return std::nullopt;
-  const bool may_go_first = shadows_.is_checked(tile) && !replayed_.contains(tile);
-  if (is_long && may_go_first) return Run{cursor, long_rank, false, true};
-  // One that the current superstep is waiting for comes before all else.
-  const bool is_owed = layout_ && owner_of(*layout_, tile) == context_.self();
-  // So does the rest of the last superstep, or threads would run dry while its faces are awaited.
-  const bool is_left_over =
-      may_go_first && replica.step + 1 == cursor_step_ && context_.config().info.threads() > 1;
-  const auto precedence = is_owed || is_left_over     ? Precedence::kOwed
+  // The current superstep may be waiting for it. And with several threads, some would run dry while
+  // the faces of an earlier superstep were awaited.
+  const bool is_owed =
+      is_owned(tile) || (replica.step < cursor_step_ && context_.config().info.threads() > 1);
+  if (is_long && !is_owed) return Run{cursor, long_rank, false, true};
+  const auto precedence = is_owed                     ? Precedence::kOwed
                           : shadows_.is_checked(tile) ? Precedence::kChecked
                                                       : Precedence::kUnchecked;
-  return Run{cursor, rank(precedence, static_cast<std::int64_t>(replica.step)), false, true};
+  constexpr Step kSteps = 1 << 20;
+  const auto oldest_first = static_cast<std::int64_t>(replica.step % kSteps) << 32;
+  const auto within = oldest_first + (is_long ? agenda_.place(replica) : 0);
+  return Run{cursor, rank(precedence, within), false, true};
+}
+
+bool Work::may_start(const Replica& replica, const Run& run) {
+  if (context_.config().info.threads() == 1) return true;
+  const auto is_due = [&](const Replica& other) {
+    return other.step == cursor_step_ && (is_owned(other.id) || shadows_.contains(other.id));
+  };
+  if (replica.step >= cursor_step_ && agenda_.should_yield(replica, is_due)) return false;
+  if (run.as_owner || owned_.empty() || is_owned(replica.id)) return true;
+  if (replica.cost < Agenda::kShort) {
+    // Each goes ahead of this node's own tiles only once.
+    return replica.step + 1 >= cursor_step_ || share_.has_all_tiles();
+  }
+  const auto guess = replica.samples > 0 ? Shadows::Guess::kLow : Shadows::Guess::kAsOnOwner;
+  return agenda_.has_room_for(replica, owned_, cursor_step_, shadows_.longest_step(guess));
 }
 
 /// A working node has no idle time in which its shadows could keep up, so it holds the barrier for
@@ -70,7 +84,8 @@ bool Work::should_wait_for_shadows() {
   if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
   // By the time that it comes, more may have been measured.
   if (!shadow_deadline_ || context_.due(*shadow_deadline_)) {
-    shadow_deadline_ = share_.began_at() + shadows_.longest_step();
+    const Seconds elapsed = context_.job_time() - context_.order().cursor().issued_at();
+    shadow_deadline_ = context_.now() - elapsed + shadows_.longest_step();
   }
   return !context_.due(*shadow_deadline_);
 }

@@ -119,13 +119,9 @@ void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
 void Work::start_step() {
   const auto& cursor = context_.order().cursor();
   cursor_step_ = cursor.step();
-  if (context_.config().info.threads() > 1 && share_.cost() > 0) {
-    const bool are_few = owned_.size() < 4 * context_.config().info.threads();
-    long_cost_ = are_few ? 0 : 1.3 * share_.mean_cost();
-  }
+  agenda_.begin([&](TileId tile) { return is_owned(tile) || shadows_.contains(tile); });
   if (!cursor.finished()) share_.begin(cursor_step_ + 1, owned_.size());
   shadow_deadline_.reset();
-  replayed_.clear();
   learn(cursor);
   feeds_.forward(cursor);
   cursors_.erase(cursors_.begin(),
@@ -171,15 +167,10 @@ void Work::reserve_memory() {
 void Work::computed(const Replica& replica, Computed computed) {
   if (computed.run.as_owner) {
     share_.add(replica.step, computed.partial, computed.took);
-    if (computed.run.hashed) feeds_.forward_hash(replica.id, replica.step, computed.hash);
+    if (computed.run.hashed) feeds_.forward_hash(replica.id, replica.step, computed);
   } else {
-    shadows_.replayed(replica, computed.hash);
+    shadows_.replayed(replica, computed);
     if (replica.samples == 1) shadow_deadline_.reset();  // It rested on a guess at this one's cost.
-    // The end of a kernel that began in the last superstep need not count, if it is short.
-    constexpr Seconds kShort = 1.5;
-    if (context_.now() - share_.began_at() > std::min(0.9 * computed.took, kShort)) {
-      replayed_.insert(replica.id);
-    }
   }
   saves_.pin_if_wanted(replica);
   route(computed.faces, computed.run.as_owner);

@@ -14,6 +14,7 @@
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/saves.hpp"
 #include "protocol/work/save/scrubber.hpp"
+#include "protocol/work/tiles/agenda.hpp"
 #include "protocol/work/tiles/inbox.hpp"
 #include "protocol/work/tiles/outbox.hpp"
 #include "protocol/work/tiles/replicas.hpp"
@@ -37,6 +38,7 @@ class Work : private Replicas::Rules {
 
  private:
   std::optional<Run> next_run(const Replica& replica) const override;
+  bool may_start(const Replica& replica, const Run& run) override;
   void computed(const Replica& replica, Computed computed) override;
   void threw(TileId tile, const Run& run, const std::string& error) override;
 
@@ -53,6 +55,9 @@ class Work : private Replicas::Rules {
   void route(const std::vector<grid::Face>& faces, bool as_owner);
   void deliver(const grid::Face& face);
 
+  bool is_owned(TileId tile) const {
+    return layout_ && owner_of(*layout_, tile) == context_.self();
+  }
   bool should_wait_for_shadows();
   void report_costs();
   void report_idleness();
@@ -64,6 +69,7 @@ class Work : private Replicas::Rules {
   Inbox inbox_;
   Outbox outbox_;
   Replicas replicas_;
+  Agenda agenda_{context_, replicas_};
   Receiver receiver_;
   Feeds feeds_;
   Shadows shadows_;
@@ -80,8 +86,6 @@ class Work : private Replicas::Rules {
   std::vector<TileId> owned_;
   Step cursor_step_ = kNoStep;  ///< Of the order.
   std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
-  Seconds long_cost_ = kNever;  ///< Tiles that cost more go first.
-  std::set<TileId> replayed_;   ///< Shadows that have run in this superstep, and wait for the rest.
   std::optional<Seconds> shadow_deadline_;
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t prepared_for_ = 0;

@@ -47,6 +47,7 @@ class Scribe {
   void advance();
 
   /// The draft is what the nodes have been told.
+  bool is_writing() const { return writing_; }
   bool is_settled() const { return !dirty_ && published_ == draft_.version(); }
   bool is_deposed() const { return deposed_; }
   bool is_ledger_away() const { return away_; }

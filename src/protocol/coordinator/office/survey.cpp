@@ -67,6 +67,7 @@ Situation Survey::situation(const std::function<bool(const wire::Member&)>& coun
     const auto handicap = handicaps_.find(info.id());
     node.speed =
         node.threads * (handicap != handicaps_.end() ? handicap->second : prices_.speed(info.id()));
+    node.is_timed = handicap != handicaps_.end();
     node.capacity_bytes = capacity_of(info.memory_bytes());
     node.host = number_of(hosts, info.host());
     node.rack = number_of(racks, info.rack());
@@ -112,8 +113,10 @@ void Survey::take_census() {
     busy_.erase(entry.first);
     return true;
   });
+  // A working node is timed afresh, or else has no tiles and would never be rid of its handicap.
   std::erase_if(handicaps_, [&](const auto& entry) {
-    return office_.context.view().member(entry.first) == nullptr;
+    const auto& view = office_.context.view();
+    return view.member(entry.first) == nullptr || view.is_working(entry.first);
   });
 }
 

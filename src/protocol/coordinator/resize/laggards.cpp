@@ -18,7 +18,14 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     const auto& seeding = office_.report_of(node).seeding();
     const bool is_current = seeding.resize() == resize.id();
     if (!is_current || !seeding.ready()) unready.push_back(node);
-    if (!is_current || !seeding.seeded()) continue;
+    if (!is_current) continue;
+    // A drain has no time to wait for the rest of the seeds.
+    if (!resize.wave() && slowness(resize, node) > 0) {
+      // If the plan has it even so, there is nobody else, and another plan can wait a little.
+      if (!is_set_aside(node) || !is_on_trial(node)) why = blame(resize, node);
+      continue;
+    }
+    if (!seeding.seeded()) continue;
     auto& follower = progress.followers.try_emplace(node, Follower{now, now}).first->second;
     // How far behind it is becomes clear only once its shadows have been timed.
     const bool is_early = now < follower.seeded_at + 2 * office_.order().step_s();
@@ -27,8 +34,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     }
     if (follower.gained_at == now)
       follower.behind_s = seeding.ready() ? kNever : seeding.behind_s();
-    if (auto slow = seeding.ready() ? std::nullopt : review_seeded(resize, node, follower))
-      why = slow;
+    if (!seeding.ready() && is_failing(resize, node, follower)) why = blame(resize, node);
   }
   if (why) return why;
 
@@ -54,52 +60,105 @@ Seconds Laggards::usual_step(const wire::Resize& resize) const {
   return resize.wave() ? std::min(planned, office_.barrier_s) : planned;
 }
 
+/// A plan knows nothing of a newcomer's speed, and one that is much slower than the owners may be
+/// crawling. In a drain the job goes at its pace only if there is nobody else.
+Seconds Laggards::usual_step(const wire::Resize& resize, NodeId node) const {
+  const auto progress = progress_.find(resize.id());
+  const bool is_dispensable =
+      progress != progress_.end() && is_suspect(node) && !is_set_aside(node);
+  return std::min(usual_step(resize), is_dispensable ? progress->second.trusted_s : kNever);
+}
+
+bool Laggards::is_suspect(NodeId node) const {
+  constexpr double kMuchSlower = 1.4;
+  return !office_.context.view().is_working(node) &&
+         office_.report_of(node).seeding().slowdown() > kMuchSlower;
+}
+
+/// What the nodes that are not suspect are seen to need.
+void Laggards::time_the_trusted(const wire::Resize& drain) {
+  auto& progress = progress_[drain.id()];
+  const auto suspect = [this](NodeId node) { return is_suspect(node); };
+  progress.are_trusted_timed = true;
+  progress.trusted_s = std::ranges::all_of(drain.target().nodes(), suspect)
+                           ? kNever
+                           : std::max(drain.step_before_s(), survey_.busiest_s());
+  for (const NodeId node : drain.nodes()) {
+    if (is_suspect(node)) continue;
+    const auto& seeding = office_.report_of(node).seeding();
+    if (seeding.resize() != drain.id() || !seeding.checked()) progress.are_trusted_timed = false;
+    progress.trusted_s = std::max(progress.trusted_s, seeding.full_load_s());
+  }
+}
+
 /// The longest superstep that a newcomer may have, and not be slower than the plan took it to be.
-Seconds Laggards::allowance(const wire::Resize& resize) const {
-  return 1.05 * usual_step(resize) + 0.2;
+Seconds Laggards::allowance(const wire::Resize& resize, NodeId node) const {
+  const auto progress = progress_.find(resize.id());
+  const bool can_compare = progress != progress_.end() && progress->second.are_trusted_timed;
+  return 1.05 * (can_compare ? usual_step(resize, node) : usual_step(resize)) + 0.2;
+}
+
+Seconds Laggards::slowness(const wire::Resize& resize, NodeId node) const {
+  if (office_.context.view().is_working(node) || (!resize.wave() && resize.step_s() == 0)) return 0;
+  return std::max(0.0, office_.report_of(node).seeding().load_s() - allowance(resize, node));
 }
 
 Seconds Laggards::pace_for(const wire::Resize& resize) {
   const auto& followers = progress_[resize.id()].followers;
   if (resize.step_s() == 0 && !resize.wave()) return 0;
-  const Seconds allowed = allowance(resize);
+  if (!resize.wave()) time_the_trusted(resize);
   Seconds pace = 0;
   for (const NodeId node : resize.nodes()) {
     const auto& seeding = office_.report_of(node).seeding();
     if (office_.context.view().is_working(node) || seeding.resize() != resize.id()) continue;
+    if (!office_.has_just_reported(node)) continue;
     // In a wave they usually have time to spare, and catch up by themselves.
     const bool is_overdue =
         followers.contains(node) &&
         office_.context.job_time() > followers.at(node).seeded_at + 2 * seeding.load_s() + 1;
-    if (resize.wave() && (!is_overdue || seeding.load_s() > allowed)) continue;
-    const bool may_hurry = !resize.wave() && seeding.load_s() <= allowed;
-    const Seconds catch_up = may_hurry ? seeding.catch_up_s() : std::min(seeding.catch_up_s(), 1.0);
+    if (resize.wave() && (!is_overdue || slowness(resize, node) > 0)) continue;
     // The job may as well slow down to the pace that it will have afterwards, as let them fall
     // behind.
     const Seconds behind = resize.wave() ? 0 : seeding.behind_s();
     const Seconds load =
         std::max(seeding.load_s(), std::min(seeding.load_s() + behind, seeding.full_load_s()));
-    pace = std::max(pace, std::min(load, usual_step(resize) + 0.3) + catch_up);
+    const Seconds usual = usual_step(resize, node);
+    const Seconds catch_up = resize.wave() || load > usual + 0.3
+                                 ? std::min(seeding.catch_up_s(), 1.0)
+                                 : seeding.catch_up_s();
+    pace = std::max(pace, std::min(load, usual + 0.3) + catch_up);
   }
   return pace;
 }
 
-std::optional<std::string> Laggards::review_seeded(const wire::Resize& resize, NodeId node,
-                                                   const Follower& follower) {
+bool Laggards::is_failing(const wire::Resize& resize, NodeId node, const Follower& follower) const {
   const Seconds step_s = office_.order().step_s();
-  const Seconds load_s = office_.report_of(node).seeding().load_s();
-  const bool is_newcomer = !office_.context.view().is_working(node);
-  const bool is_too_slow = is_newcomer && load_s > allowance(resize);
   const bool can_tell = resize.wave() ? office_.barrier_s > 0 : resize.step_s() > 0;
-  const Seconds due =
-      is_too_slow ? follower.seeded_at + step_s : follower.gained_at + 8 * step_s + 16;
-  if (!can_tell || office_.context.job_time() < due) return std::nullopt;
-  const double factor = is_too_slow ? 1.15 * load_s / allowance(resize) : 1.5;
+  const Seconds due = slowness(resize, node) > 0 ? follower.seeded_at + step_s
+                                                 : follower.gained_at + 8 * step_s + 16;
+  return can_tell && office_.context.job_time() >= due;
+}
+
+/// Sees that the next plan gives the node less, or nothing.
+std::string Laggards::blame(const wire::Resize& resize, NodeId node) {
+  const auto& member = *office_.context.view().member(node);
+  auto why = fmt::format("node {} cannot keep up with its share", member.info().name());
   slow_at_[node] = office_.context.now();
+  if (member.working()) return why;
+  const auto& seeding = office_.report_of(node).seeding();
+  const double speed = survey_.handicap(node, 1);
+  double factor =
+      slowness(resize, node) > 0 ? 1.15 * seeding.load_s() / allowance(resize, node) : 1.5;
+  // The measured slowdown is exact, where the plan's share is only what fitted.
+  const bool explains_it = seeding.slowdown() * speed > 1.1;
+  if (explains_it) factor = seeding.slowdown() * speed;
   constexpr double kUseless = 0.3;
-  if (is_newcomer && survey_.handicap(node, factor) < kUseless) try_again_later(node);
-  return fmt::format("node {} cannot keep up with its share",
-                     office_.context.view().member(node)->info().name());
+  if (survey_.handicap(node, factor) < kUseless) {
+    try_again_later(node);
+  } else if (!resize.wave() && speed < 1 && is_suspect(node)) {
+    set_aside(node, 30);
+  }
+  return why;
 }
 
 bool Laggards::try_again_later(NodeId node) {
@@ -110,8 +169,9 @@ bool Laggards::try_again_later(NodeId node) {
 
 void Laggards::set_aside(NodeId node, Seconds first_time) {
   constexpr int kMaxDoublings = 6;
+  const Seconds longest = 60 + 10 * office_.order().step_s();
   auto& aside = aside_[node];
-  aside.until = office_.context.now() + std::ldexp(first_time, aside.times);
+  aside.until = office_.context.now() + std::min(std::ldexp(first_time, aside.times), longest);
   aside.times = std::min(aside.times + 1, kMaxDoublings);
 }
 

@@ -29,6 +29,9 @@ class Laggards {
   void set_aside(NodeId node, Seconds first_time);
   bool is_set_aside(NodeId node) const;
 
+  /// By how much a newcomer would make supersteps longer than the plan allows; usually zero.
+  Seconds slowness(const wire::Resize& resize, NodeId node) const;
+
   /// It has just been found slow, so what it measured before then cannot be trusted.
   bool is_on_trial(NodeId node) const;
 
@@ -44,6 +47,8 @@ class Laggards {
   struct Progress {
     std::map<NodeId, Follower> followers;
     std::optional<Seconds> most_ready_at;
+    Seconds trusted_s = kNever;
+    bool are_trusted_timed = false;
   };
   struct Aside {
     Seconds until = 0;
@@ -51,9 +56,12 @@ class Laggards {
   };
 
   Seconds usual_step(const wire::Resize& resize) const;
-  Seconds allowance(const wire::Resize& resize) const;
-  std::optional<std::string> review_seeded(const wire::Resize& resize, NodeId node,
-                                           const Follower& follower);
+  Seconds usual_step(const wire::Resize& resize, NodeId node) const;
+  bool is_suspect(NodeId node) const;
+  void time_the_trusted(const wire::Resize& drain);
+  Seconds allowance(const wire::Resize& resize, NodeId node) const;
+  bool is_failing(const wire::Resize& resize, NodeId node, const Follower& follower) const;
+  std::string blame(const wire::Resize& resize, NodeId node);
 
   Office& office_;
   Survey& survey_;

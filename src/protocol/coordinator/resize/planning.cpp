@@ -175,7 +175,7 @@ bool Resizer::is_worth_balancing(const Proposal& proposal) {
   const double gain = 1 - proposal.step_after / proposal.step_before;
   const bool is_noticeable = gain * office_.order().step_s() > 0.02;
   // Whoever granted a node expects to see it used, and costs are only estimates.
-  const bool employs = proposal.resize.to_count() > proposal.resize.from_count() && gain > -0.05;
+  const bool employs = proposal.resize.to_count() > proposal.resize.from_count();
   if (!employs && (gain < 0.05 || (!std::exchange(is_uneven_, false) && !is_noticeable)))
     return false;
   // If the measurements are noise, each round brings the next; so each waits longer than the last.
@@ -192,8 +192,10 @@ void Resizer::begin(Proposal proposal) {
   resize.set_id(record.last_resize());
   resize.set_began_at(office_.context.job_time());
   if (!resize.wave()) resize.mutable_target()->set_number(office_.next_layout_number());
-  if (survey_.censuses() > 0)
+  if (survey_.censuses() > 0) {
     resize.set_step_s(std::max(proposal.step_before, proposal.step_after));
+    resize.set_step_before_s(proposal.step_before);
+  }
 
   auto event = office_.chronicle.event("resize_begin");
   event.set_resize(resize.id());

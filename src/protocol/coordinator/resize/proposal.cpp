@@ -59,7 +59,12 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   if (!owners) return std::nullopt;
   const Seconds before = plan::step_time(problem, problem.owners);
   const Seconds after = plan::step_time(problem, *owners);
-  if (aim == Aim::kWave) return after > 1.05 * before ? problem.owners : *owners;
+  if (aim == Aim::kWave) {
+    if (after <= 1.05 * before) return owners;
+    owners = problem.owners;
+    plan::employ_idle_nodes(problem, *owners);
+    return owners;
+  }
   auto limited = *owners;
   if (!limit_overlap(problem, std::max(before, after), limited)) return owners;
   // A later round of balancing can make the rest of the moves. A drain must make all of its own.

@@ -137,6 +137,7 @@ void Releaser::mark(NodeId node, Seconds deadline) {
   member.set_deadline(deadline);
   expected_at_.reset();
   if (!is_new) return;
+  last_marked_at_ = office_.context.now();
   office_.announce("release_requested", member);
   resizer_.nodes_changed();
 }
@@ -199,6 +200,19 @@ void Releaser::review() {
     remove_member(office_.scribe.edit(), node, wire::Departure::RELEASED);
   }
   if (office_.is_running()) watch_deadline(earliest);
+}
+
+/// No superstep can end during a handover, so it is made while the nodes have work. And demands
+/// come in bursts: a successor that is chosen at once may have to hand over in turn.
+bool Releaser::is_good_time_to_hand_over() const {
+  constexpr Seconds kQuiet = 0.6;
+  constexpr Seconds kHandover = 1.5;
+  const auto& order = office_.order();
+  const Seconds now = office_.context.job_time();
+  if (!office_.context.due(last_marked_at_ + kQuiet)) return false;
+  const bool has_tiles = takes_part(office_.draft().layout(), office_.context.self());
+  const Seconds into_step = now - order.cursor().issued_at();
+  return !has_tiles || into_step < std::max({0.25, order.step_s() / 4, order.step_s() - kHandover});
 }
 
 bool Releaser::has_no_tiles(NodeId node) const {

@@ -27,6 +27,9 @@ class Releaser {
 
   void review();
 
+  /// For a coordinator that is leaving.
+  bool is_good_time_to_hand_over() const;
+
  private:
   wire::Receipt choose(const wire::Request::Release& release) const;
   void grant(wire::Receipt receipt, Seconds deadline);
@@ -45,6 +48,7 @@ class Releaser {
   Resizer& resizer_;
   Saver& saver_;
   Checkpointer& checkpointer_;
+  Seconds last_marked_at_ = -kNever;
   std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
 };
 

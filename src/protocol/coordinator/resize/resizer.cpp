@@ -124,22 +124,56 @@ void Resizer::find_flaw() {
     if (!flaw_ && needs_pace && resize.step_s() == 0 && survey_.censuses() > 0) {
       flaw_ = "it was planned before any superstep had been timed";
     }
-    if (!flaw_) flaw_ = laggards_.review(resize);
+    // There is no time left for another plan.
+    if (!flaw_ && !is_last_chance(resize, stall_at_switch(resize).value_or(-kNever)))
+      flaw_ = laggards_.review(resize);
     if (flaw_) return;
   }
 }
 
+/// Zero if all its nodes are ready, and nothing if it must not be committed at any price.
+std::optional<Seconds> Resizer::stall_at_switch(const wire::Resize& resize) const {
+  Seconds stall = 0;
+  for (const NodeId node : resize.nodes()) {
+    const auto& seeding = office_.report_of(node).seeding();
+    // A node that wakes from a pause repeats what it said before, until it has caught up on news.
+    const bool is_informed = seeding.as_of() > office_.order().cursor().issued_at() - 1;
+    if (seeding.resize() != resize.id() || !is_informed || !office_.has_just_reported(node) ||
+        (resize.wave() && laggards_.is_on_trial(node))) {
+      return std::nullopt;
+    }
+    if (!seeding.ready() && (!seeding.seeded() || !seeding.checked())) return std::nullopt;
+    const Seconds slowness = resize.wave() ? 0 : laggards_.slowness(resize, node);
+    stall = std::max(stall, slowness + (seeding.ready() ? 0 : std::max(seeding.behind_s(), 0.1)));
+  }
+  return stall;
+}
+
+/// A leaver that misses its deadline is killed with its tiles, which is worse than any stall. There
+/// must be time left to end this superstep, to replay what was missed, and to begin the next.
+bool Resizer::is_last_chance(const wire::Resize& resize, Seconds stall) const {
+  constexpr Seconds kMargin = 2;
+  const auto& order = office_.order();
+  const Seconds step_s = std::max(order.step_s(), order.pace_s());
+  return !resize.wave() && order.release_by() > 0 &&
+         office_.context.job_time() + 2 * step_s + stall + kMargin > order.release_by();
+}
+
+void Resizer::warn_of_stall(const wire::Resize& resize, Seconds stall) {
+  auto event = office_.chronicle.event("warning");
+  event.set_layout(resize.target().number());
+  event.set_why(fmt::format(
+      "a deadline cannot be met gently, so the next superstep may stall for {:.1f} s", stall));
+  office_.scribe.announce(std::move(event));
+}
+
 void Resizer::commit_if_ready() {
+  if (prepared_) return commit_prepared_wave();
   if (office_.context.settings().move_by() == wire::MOVE_BY_HANDOVER) return cut_slice();
   for (const auto& resize : office_.context.record().resizes()) {
-    const bool is_ready = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
-      const auto& seeding = office_.report_of(node).seeding();
-      // A node that wakes from a pause repeats what it said before, until it has caught up on news.
-      const bool is_informed = seeding.as_of() > office_.order().cursor().issued_at() - 1;
-      return seeding.resize() == resize.id() && seeding.ready() && is_informed &&
-             office_.has_just_reported(node) && !laggards_.is_on_trial(node);
-    });
-    if (!is_ready) continue;
+    const auto stall = stall_at_switch(resize);
+    if (!stall || (*stall > 0 && !is_last_chance(resize, *stall))) continue;
+    if (*stall > 0) warn_of_stall(resize, *stall);
     if (!resize.wave()) return commit(resize.id(), resize.target());
     busy_ = true;
     const auto work = [situation = survey_.situation(), resize] {
@@ -147,13 +181,23 @@ void Resizer::commit_if_ready() {
     };
     tasks_.run(Pool::kPlan, "plan", {}, work, [this, resize, made_for = premise()](auto layout) {
       busy_ = false;
-      const auto available = [this](NodeId node) { return is_available(node); };
-      if (made_for != premise() || !std::ranges::all_of(resize.nodes(), available)) return;
-      layout.value.value().set_number(office_.next_layout_number());
-      commit(resize.id(), std::move(*layout.value));
+      prepared_ = {resize, made_for, std::move(layout.value.value())};
+      office_.needs_review = true;
     });
     return;
   }
+}
+
+/// In a review, so that it is written at once. A node that was lost between its commit and the
+/// write would cost a rollback.
+void Resizer::commit_prepared_wave() {
+  auto [resize, made_for, layout] = *std::exchange(prepared_, std::nullopt);
+  const auto available = [this](NodeId node) {
+    return is_available(node) && office_.has_just_reported(node);
+  };
+  if (made_for != premise() || !std::ranges::all_of(resize.nodes(), available)) return;
+  layout.set_number(office_.next_layout_number());
+  commit(resize.id(), std::move(layout));
 }
 
 void Resizer::commit(std::uint64_t id, wire::Layout layout) {

@@ -51,6 +51,13 @@ class Resizer {
     bool operator==(const Standing&) const = default;
   };
 
+  /// A wave that is ready, with the layout that it makes.
+  struct Prepared {
+    wire::Resize resize;
+    Premise made_for;
+    wire::Layout layout;
+  };
+
   Premise premise() const;
   Standing standing() const {
     return {premise(), office_.order().cursor().layout(), survey_.censuses()};
@@ -60,7 +67,11 @@ class Resizer {
   void set_pace();
   bool abort_on_mismatch();
   void find_flaw();
+  std::optional<Seconds> stall_at_switch(const wire::Resize& resize) const;
+  bool is_last_chance(const wire::Resize& resize, Seconds stall) const;
+  void warn_of_stall(const wire::Resize& resize, Seconds stall);
   void commit_if_ready();
+  void commit_prepared_wave();
   void commit(std::uint64_t id, wire::Layout layout);
   void cut_slice();
   void commit_slice(wire::Layout layout);
@@ -83,6 +94,7 @@ class Resizer {
   Brake brake_{office_};
   Tasks tasks_;
   bool busy_ = false;  ///< The planner is.
+  std::optional<Prepared> prepared_;
   bool waits_for_boundary_ = false;
   std::optional<std::string> flaw_;  ///< Why the resizes under way must be replaced.
   Seconds first_change_ = kNever;

@@ -97,7 +97,20 @@ void Feeds::open(TileId tile, Move& move, const wire::Pull& pull, Step step) {
   move.feed = {pull.transfer(), step, {pull.supplied_from().begin(), pull.supplied_from().end()}};
   const auto& cursor = context_.order().cursor();
   if (cursor.step() >= step) *outbox_.inputs_for(move.to).add_cursors() = cursor;
+  tell_costs(move.to);
   for (const auto& face : inbox_.peek_from(tile, step)) forward(face);
+}
+
+/// The future owner needs them to judge its own speed, and the tiles that it has yet to time.
+void Feeds::tell_costs(NodeId to) {
+  for (auto& [tile, move] : moves_) {
+    const Replica* replica = move.to == to && !move.is_cost_told ? replicas_.find(tile) : nullptr;
+    if (replica == nullptr || replica->samples == 0) continue;
+    move.is_cost_told = true;
+    auto& cost = *outbox_.inputs_for(to).add_costs();
+    cost.set_tile(tile);
+    cost.set_seconds(static_cast<float>(replica->cost));
+  }
 }
 
 void Feeds::close(Move& move, bool tell) {
@@ -151,12 +164,14 @@ void Feeds::limit_logs() {
   }
 }
 
-void Feeds::forward_hash(TileId tile, Step step, std::uint64_t hash) {
+void Feeds::forward_hash(TileId tile, Step step, const Computed& computed) {
   if (!is_fed(tile)) return;
+  if (!moves_.at(tile).is_cost_told) tell_costs(moves_.at(tile).to);
   auto& listed = *outbox_.inputs_for(moves_.at(tile).to).add_hashes();
   listed.set_tile(tile);
   listed.set_step(step);
-  listed.set_hash(hash);
+  listed.set_hash(computed.hash);
+  listed.set_took_s(static_cast<float>(computed.took));
 }
 
 void Feeds::receive(NodeId from, const wire::Following& following) {

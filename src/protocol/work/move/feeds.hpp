@@ -25,7 +25,7 @@ class Feeds : public Supply {
 
   void forward(const grid::Face& face);
   void forward(const wire::Cursor& cursor);
-  void forward_hash(TileId tile, Step step, std::uint64_t hash);
+  void forward_hash(TileId tile, Step step, const Computed& computed);
   void receive(NodeId from, const wire::Following& following);
   void advance();
 
@@ -50,11 +50,13 @@ class Feeds : public Supply {
   struct Move {
     NodeId to = 0;
     std::optional<Feed> feed;
+    bool is_cost_told = false;
     Step switched_at = kNoStep;
     Step taken_at = kNoStep;  ///< The new owner has the tile at this step, and its faces.
   };
 
   void open(TileId tile, Move& move, const wire::Pull& pull, Step step);
+  void tell_costs(NodeId to);
   void close(Move& move, bool tell);
   void send_if_needed(NodeId to, const Feed& feed, Logged& logged);
   void limit_logs();

@@ -1,53 +1,90 @@
 // The part of Shadows that decides whether this node could take over at the next boundary.
 
 #include <algorithm>
+#include <set>
 
-#include "protocol/work/move/load.hpp"
 #include "protocol/work/move/shadows.hpp"
+#include "protocol/work/tiles/agenda.hpp"
+#include "protocol/work/tiles/load.hpp"
 
 namespace bellows::protocol {
 
-Seconds Shadows::full_step() const {
-  Load both(context_.config().info.threads());
-  Load after = both;
-  Seconds cheapest = kNever;  // A guess that was too high would stall the job.
-  auto unmeasured = shadows_.size();
+/// How long its shadows take this node, over how long they take their owners. Zero if not known.
+double Shadows::slowdown() const {
+  Seconds here = 0;
+  Seconds there = 0;
+  for (const auto& [tile, shadow] : shadows_) {
+    const Replica* replica = replicas_.find(tile);
+    Seconds cost = replica != nullptr && replica->samples > 0 ? replica->cost : shadow.cost_here;
+    if (cost == 0 && replica != nullptr && replica->is_running()) {
+      const Seconds so_far = context_.now() - replica->running_since;
+      if (so_far > shadow.owners_cost + Agenda::kShort) cost = so_far;
+    }
+    if (cost == 0 || shadow.owners_cost == 0) continue;
+    here += cost;
+    there += shadow.owners_cost;
+  }
+  return there > 0 ? here / there : 0;
+}
+
+Shadows::StepTimes Shadows::step_times(Guess guess) const {
+  Seconds cheapest = kNever;
+  replicas_.for_each([&](const Replica& replica) {
+    if (replica.samples > 0) cheapest = std::min(cheapest, replica.cost);
+  });
+  const double measured = slowdown();
+  const double scale = measured > 0 ? std::min(measured, 1.0) : 0.5;
+  const auto cost_of = [&](const Shadow& shadow) {
+    if (shadow.cost_here > 0) return shadow.cost_here;
+    if (guess == Guess::kAsOnOwner) return shadow.owners_cost;
+    if (cheapest == kNever) return 0.0;
+    return std::min(cheapest, scale * shadow.owners_cost);
+  };
   const auto& record = context_.record();
   const auto& target = record.resizes().empty() || record.resizes(0).wave()
                            ? record.layout()
                            : record.resizes(0).target();
+  Load both(context_.config().info.threads());
+  Load before = both;
+  Load after = both;
+  const auto count = [&](TileId tile, Seconds cost) {
+    both.add(cost);
+    if (!contains(tile)) before.add(cost);
+    if (contains(tile) || owner_of(target, tile) == context_.self()) after.add(cost);
+  };
   replicas_.for_each([&](const Replica& replica) {
-    if (replica.samples == 0) return;
-    cheapest = std::min(cheapest, replica.cost);
-    both.add(replica.cost);
-    if (owner_of(target, replica.id) == context_.self()) after.add(replica.cost);
-    if (contains(replica.id)) --unmeasured;
+    if (replica.samples > 0 || !contains(replica.id)) return count(replica.id, replica.cost);
+    const Seconds so_far = replica.is_running() ? context_.now() - replica.running_since : 0;
+    count(replica.id, std::max(so_far, cost_of(shadows_.at(replica.id))));
   });
-  if (cheapest != kNever) {
-    both.add(cheapest, unmeasured);
-    after.add(cheapest, unmeasured);
+  for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.stage != Stage::kSeeded) count(tile, cost_of(shadow));
   }
-  // What this node is giving away is no excuse for a stall, whatever the plan took it to cost.
-  constexpr Seconds kMostOverlap = 0.4;
-  return std::min(both.seconds(), std::max(after.seconds(), step_before_) + kMostOverlap);
+  return {both.seconds(), std::max(before.seconds(), after.seconds())};
 }
 
-/// The compute until every replica has done the current superstep. Tiles wait for their neighbours,
-/// so threads that one superstep leaves idle cannot start on the next.
+/// Until every replica has done the current superstep. Each needs its neighbours' faces, so they go
+/// through the supersteps together.
 Seconds Shadows::backlog() const {
-  std::multimap<Step, Seconds> costs;
+  std::set<Step> steps;
   replicas_.for_each([&](const Replica& replica) {
-    if (replica.step <= latest_.step()) costs.emplace(replica.step, replica.cost);
+    if (replica.step > latest_.step()) return;
+    steps.insert({replica.step, replica.step + (replica.is_running() ? 1 : 0)});
   });
-  Load load(context_.config().info.threads());
-  Seconds backlog = 0;
-  for (auto next = costs.begin(); next != costs.end();) {
-    const auto [step, cost] = *next++;
-    load.add(cost);
-    const Step until = next == costs.end() ? latest_.step() + 1 : next->first;
-    if (until > step) backlog += static_cast<double>(until - step) * load.seconds();
+  steps.insert(latest_.step() + 1);
+  Seconds sum = 0;
+  for (auto step = steps.begin(); std::next(step) != steps.end(); ++step) {
+    Load load(context_.config().info.threads());
+    replicas_.for_each([&](const Replica& replica) {
+      if (replica.step == *step && replica.is_running()) {
+        load.add_running(replica.time_left(context_.now()));
+      } else if (replica.step <= *step) {
+        load.add(replica.cost);
+      }
+    });
+    sum += load.seconds() * static_cast<double>(*std::next(step) - *step);
   }
-  return backlog;
+  return sum;
 }
 
 /// How much longer than usual the first superstep after a switch would take.
@@ -58,8 +95,7 @@ Seconds Shadows::expected_stall() const {
       std::max(context_.order().step_s(), holds_barrier_ ? each_step.seconds() : 0);
   const Seconds step_s = std::max(usual, context_.order().pace_s());
   const Seconds elapsed = std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
-  // A kernel that overruns is the first sign that this node has begun to crawl.
-  const Seconds late = std::max(0.0, elapsed + backlog() - step_s) + 10 * replicas_.overrun();
+  const Seconds late = std::max(0.0, elapsed + backlog() - step_s);
   // After a wave, time that the newcomer has to spare makes up for some of it.
   const Seconds spare = step_s - each_step.seconds();
   return purpose_ == wire::GROW && context_.order().pace_s() == 0 ? late - spare : late;
@@ -68,22 +104,6 @@ Seconds Shadows::expected_stall() const {
 Seconds Shadows::tolerance() const {
   const Seconds waited = context_.now() - seeded_since_ - 2 * context_.order().step_s();
   return std::clamp(0.1 + 0.1 * waited, 0.1, 1.0);
-}
-
-Seconds Shadows::time_to_catch_up() const {
-  constexpr Seconds kGentle = 1.1;
-  const Seconds behind = expected_stall();
-  // A leaver that misses its deadline is killed with its tiles, which is worse than any stall.
-  constexpr Seconds kNear = 60;
-  constexpr double kStepsToLeave = 3;
-  const auto& order = context_.order();
-  const Seconds left = order.release_by() - context_.job_time();
-  if (order.release_by() > 0 && left < kNear) {
-    const Seconds needed =
-        behind / std::max(1.0, left / (order.step_s() + kGentle) - kStepsToLeave);
-    if (needed > kGentle) return std::min(needed, kNear / 4);
-  }
-  return std::clamp(behind / 5, tolerance(), kGentle);
 }
 
 void Shadows::report() {
@@ -103,37 +123,37 @@ void Shadows::report() {
     const auto* replica = replicas_.find(tile);
     seeded = seeded && replica != nullptr;
     checked = checked && shadow.checked;
+    load.add(replica != nullptr && replica->samples > 0 ? replica->cost : shadow.cost_here);
     if (replica == nullptr) continue;
     seeding.set_bytes_done(seeding.bytes_done() + context_.engine().packed_bytes(tile));
-    load.add(replica->cost);
   }
+  // A kernel that overruns is the first sign that this node has begun to crawl.
+  checked = checked && !replicas_.is_overrunning();
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
-  // With a leaver's time nearly up, any stall is better than waiting.
-  const Seconds release_by = context_.order().release_by();
-  const bool is_last_chance = release_by > 0 && purpose_ == wire::RECLAIM &&
-                              context_.job_time() > release_by - 20 && expected_stall() < 10;
   const bool job_waits = context_.settings().move_by() == wire::MOVE_BY_STOPPING;
   seeding.set_seeded(seeded);
   seeding.set_as_of(latest_.issued_at());
   seeding.set_bytes_per_s(bytes_per_s_);
-  seeding.set_ready(
-      seeded && mismatch_.empty() &&
-      (job_waits || (checked && (is_last_chance || expected_stall() <= tolerance()))));
+  seeding.set_ready(seeded && mismatch_.empty() &&
+                    (job_waits || (checked && expected_stall() <= tolerance())));
+  if (seeding.ready()) last_ready_in_ = latest_.step();
+  seeding.set_checked(checked);
   seeding.set_load_s(load.seconds());
-  if (!seeding.ready()) {
-    seeding.set_full_load_s(full_step());
-    seeding.set_behind_s(expected_stall());
-    seeding.set_catch_up_s(time_to_catch_up());
-  }
 
   // Mere progress is worth only a report or two a second.
   const auto& sent = context_.report().seeding();
   const bool matters = sent.resize() != resize_ || sent.seeded() != seeded ||
-                       sent.ready() != seeding.ready() || sent.mismatch() != mismatch_ ||
-                       sent.committed() != seeding.committed() ||
+                       sent.ready() != seeding.ready() || sent.checked() != checked ||
+                       sent.mismatch() != mismatch_ || sent.committed() != seeding.committed() ||
                        (seeding.ready() && seeding.as_of() > sent.as_of() + 0.5);
   if (!matters && context_.now() < next_progress_) return;
   next_progress_ = context_.now() + 0.5;
+  seeding.set_full_load_s(step_times().with_shadows);
+  seeding.set_slowdown(slowdown());
+  if (!seeding.ready()) {
+    seeding.set_behind_s(expected_stall());
+    seeding.set_catch_up_s(time_to_catch_up());
+  }
   *context_.edit_report().mutable_seeding() = seeding;
 }
 

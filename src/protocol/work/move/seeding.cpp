@@ -74,7 +74,6 @@ void Shadows::update_plan() {
     if (found == sources.end() || found->second != shadow.source) unwanted.insert(tile);
   }
   drop(unwanted);
-  if (shadows_.empty() || step_before_ == 0) step_before_ = context_.order().step_s();
   if (unwanted.contains(mismatched_tile_)) mismatch_.clear();
   std::erase_if(sources, [&](const auto& entry) { return contains(entry.first); });
   // A tile that is still here from an earlier layout has to be let go first.
@@ -119,6 +118,29 @@ void Shadows::drop(const std::set<TileId>& tiles) {
   }
 }
 
+/// What is known of each shadow still holds, but for its state.
+void Shadows::seed_again(const std::map<TileId, NodeId>& sources) {
+  std::set<TileId> tiles;
+  std::map<TileId, Shadow> before;
+  for (const auto& [tile, source] : sources) {
+    tiles.insert(tile);
+    auto& shadow = before[tile] = shadows_.at(tile);
+    const auto* replica = replicas_.find(tile);
+    if (replica != nullptr && replica->samples > 0) shadow.cost_here = replica->cost;
+  }
+  drop(tiles);
+  add(sources);
+  for (const auto& [tile, was] : before) {
+    auto& shadow = shadows_.at(tile);
+    shadow.switched_at = was.switched_at;
+    shadow.renewals = was.renewals + 1;
+    shadow.owners_cost = was.owners_cost;
+    shadow.cost_here = was.cost_here;
+    shadow.checked = was.checked;
+  }
+  changed_ = true;
+}
+
 /// Tells the shadows beside `supplier` from which step it gives them their faces.
 void Shadows::set_supplied(TileId supplier, Step from) {
   const auto& engine = context_.engine();
@@ -145,6 +167,7 @@ void Shadows::pull(TileId tile) {
     shadow.stage = Stage::kPulling;
     shadow.transfer = pull.transfer();
     shadow.pulled_at = latest_.step();
+    shadow.pulled_since = context_.now();
     pull.mutable_supplied_from()->Assign(shadow.supplied_from.begin(), shadow.supplied_from.end());
   };
   errand.deliver = [this, tile](Cargo cargo, auto done) {
@@ -164,7 +187,10 @@ void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
     if (!contains(tile) || shadows_.at(tile).transfer != transfer) return;
     if (!result.value) return diverged(tile, result.error);
     auto& shadow = shadows_.at(tile);
-    const auto& replica = replicas_.add(tile, result.value->first);
+    const auto& replica = shadow.cost_here > 0
+                              ? replicas_.add(tile, result.value->first, shadow.cost_here, 1)
+                              : replicas_.add(tile, result.value->first, shadow.owners_cost);
+    shadow.crossing_s = context_.now() - shadow.pulled_since;
     shadow.stage = Stage::kSeeded;
     shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(replica.step));
     set_supplied(tile, replica.step);

@@ -25,8 +25,11 @@ void Shadows::new_cursor(const wire::Cursor& cursor) {
 void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
   for (const auto& hash : inputs.hashes()) {
     if (!contains(hash.tile())) continue;
-    shadows_.at(hash.tile()).hashes[hash.step()].owners = hash.hash();
+    shadows_.at(hash.tile()).hashes[hash.step()].owners = {hash.hash(), hash.took_s()};
     compare(hash.tile(), hash.step());
+  }
+  for (const auto& cost : inputs.costs()) {
+    if (contains(cost.tile())) shadows_.at(cost.tile()).owners_cost = cost.seconds();
   }
   for (const auto transfer : inputs.dropped()) {
     const auto found = std::ranges::find_if(shadows_, [&](const auto& entry) {
@@ -41,15 +44,12 @@ void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
         (replica->step > switched_at || replicas_.is_computing(tile))) {
       continue;
     }
-    drop({tile});
-    add({{tile, from}});
-    shadows_.at(tile).switched_at = switched_at;
-    changed_ = true;
+    seed_again({{tile, from}});
   }
 }
 
-void Shadows::replayed(const Replica& replica, std::uint64_t hash) {
-  shadows_.at(replica.id).hashes[replica.step].ours = hash;
+void Shadows::replayed(const Replica& replica, const Computed& computed) {
+  shadows_.at(replica.id).hashes[replica.step].ours = {computed.hash, computed.took};
   compare(replica.id, replica.step);
   to_tell_.insert(replica.id);
   changed_ = true;
@@ -61,7 +61,8 @@ void Shadows::compare(TileId tile, Step step) {
   if (!ours || !owners) return;
   shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(step));
   changed_ = true;
-  if (*ours == *owners) {
+  if (ours->hash == owners->hash) {
+    follow_speed(tile, ours->took, owners->took);
     shadow.checked = true;
   } else {
     diverged(tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step));
@@ -80,11 +81,14 @@ void Shadows::advance() {
   forecast_seeds();
   const double rate = resize_ == 0 ? 0 : receiver_.recent_bytes_per_s();
   changed_ = std::exchange(bytes_per_s_, rate) != rate || changed_;
+  if (resize_ != 0 && context_.report().seeding().ready() && replicas_.is_overrunning())
+    changed_ = true;
   take_over();
   tell_owners();
   // A report looks at every replica, and must leave this thread time to carry the seeds.
   const Seconds interval = std::max(0.004, 2e-5 * static_cast<double>(replicas_.size()));
   if (changed_ && context_.due(next_report_)) {
+    renew_seeds();
     changed_ = false;
     next_report_ = context_.now() + interval;
     report();
@@ -143,7 +147,9 @@ Step Shadows::oldest_step() const {
 
 bool Shadows::any_short_of(Step step) const {
   return std::ranges::any_of(shadows_, [&](const auto& entry) {
-    return entry.second.stage == Stage::kSeeded && replicas_.find(entry.first)->step < step;
+    // One that is being seeded again would otherwise be behind again when it came.
+    if (entry.second.stage != Stage::kSeeded) return entry.second.cost_here > 0;
+    return replicas_.find(entry.first)->step < step;
   });
 }
 

@@ -19,6 +19,9 @@ class Shadows {
   /// Told of each new replica, with the faces that it gives to its neighbours.
   using Seeded = std::function<void(const Replica&, const std::vector<grid::Face>&)>;
 
+  /// What to take a shadow to cost until it has been timed here. Too high a guess stalls the job.
+  enum class Guess : std::uint8_t { kLow, kAsOnOwner };
+
   Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Receiver& receiver,
           Seeded seeded);
 
@@ -27,7 +30,7 @@ class Shadows {
 
   void new_cursor(const wire::Cursor& cursor);
   void receive(NodeId from, const wire::Inputs& inputs);
-  void replayed(const Replica& replica, std::uint64_t hash);
+  void replayed(const Replica& replica, const Computed& computed);
   void diverged(TileId tile, const std::string& why);
   void advance();
 
@@ -44,31 +47,48 @@ class Shadows {
   bool any_short_of(Step step) const;
   /// How long a superstep may be held for these shadows: as long as it will take this node once all
   /// are seeded, and some more if they are behind.
-  Seconds longest_step() const { return full_step() + time_to_catch_up(); }
+  Seconds longest_step(Guess guess = Guess::kLow) const;
   /// Whether the superstep under way will wait for these shadows.
   void set_holds_barrier(bool holds) { holds_barrier_ = holds; }
 
  private:
   enum class Stage : std::uint8_t { kWanted, kPulling, kSeeded };
 
+  struct Outcome {
+    std::uint64_t hash = 0;
+    Seconds took = 0;
+  };
   struct Hashes {
-    std::optional<std::uint64_t> ours;
-    std::optional<std::uint64_t> owners;
+    std::optional<Outcome> ours;
+    std::optional<Outcome> owners;
   };
   struct Shadow {
     NodeId source = 0;
     Stage stage = Stage::kWanted;
     std::uint64_t transfer = 0;
     Step pulled_at = 0;  ///< The seed is of this step or a later one.
+    Seconds pulled_since = 0;
+    Seconds crossing_s = 0;  ///< How long its seed took.
+    int renewals = 0;
+    Seconds owners_cost = 0;
+    Seconds cost_here = 0;  ///< Known only if it is being seeded a second time.
     std::vector<Step> supplied_from;
     std::map<Step, Hashes> hashes;
     bool checked = false;
     Step switched_at = kNoStep;
   };
 
+  struct StepTimes {
+    Seconds with_shadows = 0;
+    Seconds undisturbed = 0;  ///< Before the resize or after it, whichever is longer.
+  };
+
   std::map<TileId, NodeId> wanted();
   void add(const std::map<TileId, NodeId>& sources);
   void drop(const std::set<TileId>& tiles);
+  void seed_again(const std::map<TileId, NodeId>& sources);
+  void renew_seeds();
+  void follow_speed(TileId tile, Seconds took, Seconds owner_took);
   void pull(TileId tile);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
   void set_supplied(TileId supplier, Step from);
@@ -78,7 +98,8 @@ class Shadows {
   void take_over();
   void tell_owners();
   void report();
-  Seconds full_step() const;
+  double slowdown() const;
+  StepTimes step_times(Guess guess = Guess::kLow) const;
   Seconds backlog() const;
   Seconds expected_stall() const;
   /// The stall that is worth paying to be done with the resize. It grows as that drags on.
@@ -103,7 +124,7 @@ class Shadows {
   wire::Cursor latest_;
   std::string mismatch_;
   TileId mismatched_tile_ = 0;
-  Seconds step_before_ = 0;  ///< Before there were shadows here to hold it up.
+  Step last_ready_in_ = kNoStep;
   Seconds seeded_since_ = kNever;
   Seconds next_report_ = 0;
   Seconds next_progress_ = 0;

@@ -7,10 +7,11 @@
 
 namespace bellows::protocol {
 
-const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile) {
+const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile, Seconds cost,
+                             std::uint32_t samples) {
   const auto [entry, is_new] = slots_.try_emplace(id);
   BELLOWS_CHECK(is_new);
-  entry->second.replica = {id, tile->step()};
+  entry->second.replica = {id, tile->step(), cost, samples};
   entry->second.tile = std::move(tile);
   reconsider(entry->second);
   return entry->second.replica;
@@ -42,6 +43,12 @@ bool Replicas::is_being_visited(TileId id) const {
 Replicas::Slot* Replicas::slot_of(TileId id, const std::shared_ptr<grid::Tile>& tile) {
   const auto found = slots_.find(id);
   return found != slots_.end() && found->second.tile == tile ? &found->second : nullptr;
+}
+
+void Replicas::restart_cost(TileId id, Seconds cost) {
+  auto& replica = slots_.at(id).replica;
+  replica.cost = cost;
+  replica.samples = 1;
 }
 
 void Replicas::visit(TileId id, Visitor visitor) {
@@ -100,15 +107,17 @@ bool Replicas::has_free_thread() const {
          (running_ < kMaxAhead * threads && running_cost_ < kAhead * static_cast<double>(threads));
 }
 
-Seconds Replicas::overrun() const {
-  return overdue_at_.empty() ? 0 : std::max(0.0, context_.now() - *overdue_at_.begin());
+bool Replicas::is_overrunning() const {
+  return !overdue_at_.empty() && context_.due(*overdue_at_.begin());
 }
 
 void Replicas::advance() {
-  while (!runnable_.empty() && has_free_thread()) {
-    auto& slot = slots_.at(runnable_.begin()->second);
+  for (auto next = runnable_.begin(); next != runnable_.end() && has_free_thread();) {
+    auto& slot = slots_.at((next++)->second);
+    const auto run = rules_.next_run(slot.replica);
+    if (run && !rules_.may_start(slot.replica, *run)) continue;
     runnable_.erase(*std::exchange(slot.place, std::nullopt));
-    if (const auto run = rules_.next_run(slot.replica)) compute(slot, *run);
+    if (run) compute(slot, *run);
   }
 }
 
@@ -117,11 +126,12 @@ void Replicas::compute(Slot& slot, const Run& run) {
   BELLOWS_CHECK(run.cursor->step() == slot.replica.step);
   BELLOWS_CHECK(inbox_.is_complete(id, slot.replica.step));
   const Seconds expected = slot.replica.samples > 0 ? slot.replica.cost : 1;
+  slot.replica.running_since = context_.now();
   slot.lent = true;
   ++running_;
   running_cost_ += expected;
-  const auto due =
-      overdue_at_.insert(slot.replica.samples > 0 ? context_.now() + 3 * expected + 0.2 : kNever);
+  const auto due = overdue_at_.insert(
+      slot.replica.samples > 0 ? context_.now() + 1.5 * expected + 0.45 : kNever);
 
   auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step)]() mutable {
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
@@ -140,6 +150,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     replica.samples = std::min(replica.samples + 1, kAveragedSteps);
     replica.cost += (result.took - replica.cost) / replica.samples;
     ++replica.step;
+    replica.running_since = kNever;
     BELLOWS_CHECK(replica.step == tile->step());
     result.value->took = result.took;
     rules_.computed(replica, std::move(*result.value));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <list>
 #include <map>
@@ -18,8 +19,12 @@ namespace bellows::protocol {
 struct Replica {
   TileId id = 0;
   Step step = 0;
-  Seconds cost = 0;  ///< Of a superstep on one thread, averaged over the recent ones.
-  std::uint32_t samples = 0;
+  Seconds cost = 0;           ///< Of a superstep on one thread, averaged over the recent ones.
+  std::uint32_t samples = 0;  ///< With none, `cost` is a guess.
+  Seconds running_since = kNever;
+
+  bool is_running() const { return running_since != kNever; }
+  Seconds time_left(Seconds now) const { return std::max(0.0, running_since + cost - now); }
 };
 
 /// A superstep that a replica may run now.
@@ -46,6 +51,8 @@ class Replicas {
     virtual ~Rules() = default;
     /// Faces apart, whether and how the replica may compute.
     virtual std::optional<Run> next_run(const Replica& replica) const = 0;
+    /// Whether it should take a free thread now. If not, it is asked again at every advance().
+    virtual bool may_start(const Replica& replica, const Run& run) = 0;
     virtual void computed(const Replica& replica, Computed computed) = 0;
     virtual void threw(TileId tile, const Run& run, const std::string& error) = 0;
   };
@@ -62,7 +69,8 @@ class Replicas {
   Replicas(Context& context, Inbox& inbox, Rules& rules)
       : context_(context), inbox_(inbox), rules_(rules), tasks_(context.world()) {}
 
-  const Replica& add(TileId id, std::shared_ptr<grid::Tile> tile);
+  const Replica& add(TileId id, std::shared_ptr<grid::Tile> tile, Seconds cost = 0,
+                     std::uint32_t samples = 0);
   void remove(TileId id);
   const Replica* find(TileId id) const;
   bool is_computing(TileId id) const;
@@ -74,6 +82,9 @@ class Replicas {
     for (const auto& [id, slot] : slots_) each(slot.replica);
   }
 
+  /// Forgets how long its earlier supersteps took.
+  void restart_cost(TileId id, Seconds cost);
+
   /// Visits go ahead of the tile's next superstep.
   void visit(TileId id, Visitor visitor);
 
@@ -82,8 +93,8 @@ class Replicas {
   void reconsider_all();
 
   void advance();
-  /// By how much the longest-running kernel has exceeded all that its tile's past would explain.
-  Seconds overrun() const;
+  /// Whether a kernel has run for longer than its tile's past would explain.
+  bool is_overrunning() const;
   bool has_work() const { return running_ > 0 || !runnable_.empty(); }
 
  private:

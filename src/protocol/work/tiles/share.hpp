@@ -17,7 +17,6 @@ class Share {
   void begin(Step step, std::size_t tiles) {
     step_ = step;
     tiles_ = tiles_left_ = tiles;
-    began_at_ = context_.now();
     partial_ = {};
     cost_ = 0;
     tally_.reset();
@@ -32,10 +31,8 @@ class Share {
 
   /// All tiles are in, but the node has not said so yet.
   bool can_close() const { return step_ != kNoStep && tiles_left_ == 0 && !tally_; }
+  bool has_all_tiles() const { return tiles_left_ == 0; }
   Step step() const { return step_; }
-  Seconds began_at() const { return began_at_; }
-  Seconds cost() const { return cost_; }  ///< In thread-seconds.
-  Seconds mean_cost() const { return cost_ / static_cast<double>(tiles_); }
 
   void close() {
     auto& tally = tally_.emplace();
@@ -61,7 +58,6 @@ class Share {
   Step step_ = kNoStep;
   std::size_t tiles_ = 0;
   std::size_t tiles_left_ = 0;
-  Seconds began_at_ = 0;
   grid::Partial partial_;
   Seconds cost_ = 0;
   wire::Traffic counted_;

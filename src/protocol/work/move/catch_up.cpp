@@ -1,0 +1,88 @@
+// The part of Shadows that deals with a debt: supersteps that the job has run, and shadows have
+// not.
+
+#include <algorithm>
+#include <ranges>
+
+#include "protocol/work/move/shadows.hpp"
+#include "protocol/work/tiles/agenda.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// What a superstep may be held for a debt: as a rule, and when a deadline needs more. The rest of
+/// the 2 s that are promised is for what the estimates miss.
+constexpr Seconds kGentle = 1.1;
+constexpr Seconds kFirm = 1.3;
+
+}  // namespace
+
+/// What this node is giving away is no excuse for a stall, whatever the plan took it to cost.
+Seconds Shadows::longest_step(Guess guess) const {
+  const auto [with_shadows, undisturbed] = step_times(guess);
+  return std::min(with_shadows + time_to_catch_up(), undisturbed + kFirm);
+}
+
+Seconds Shadows::time_to_catch_up() const {
+  const Seconds debt = expected_stall();
+  const Seconds usual = std::clamp(debt / 5, tolerance(), kGentle);
+  const auto& order = context_.order();
+  if (order.release_by() == 0 || purpose_ != wire::RECLAIM) return usual;
+  constexpr double kStepsToLeave = 3;
+  const Seconds left = order.release_by() - context_.job_time();
+  const double steps =
+      left / (std::max(order.step_s(), step_times().with_shadows) + kFirm) - kStepsToLeave;
+  return std::max(usual, std::min(2 * debt / std::max(steps, 1.0), kFirm));
+}
+
+/// An average would hide a crawl as it begins, and have the job wait for it long after it has
+/// ended. Phases differ in cost, so it takes the owner's time for the same superstep to tell.
+void Shadows::follow_speed(TileId tile, Seconds took, Seconds owner_took) {
+  const Replica* replica = replicas_.find(tile);
+  if (replica == nullptr || owner_took <= 0) return;
+  const double slowdown = took / owner_took;
+  const Seconds implied = slowdown * shadows_.at(tile).owners_cost;
+  const Seconds before = replica->cost;
+  if (implied == 0 || before < Agenda::kShort / 10) return;
+  if (std::min(implied, took) > 1.5 * before) replicas_.restart_cost(tile, std::min(implied, took));
+  if (std::max(implied, took) < 0.85 * before)
+    replicas_.restart_cost(tile, std::max(implied, took));
+  if (1.5 * std::max(implied, took) > before) return;
+  // The others were timed in the same crawl.
+  for (auto& [other, shadow] : shadows_) {
+    if (other == tile || shadow.owners_cost == 0) continue;
+    const Seconds most = slowdown * shadow.owners_cost;
+    shadow.cost_here = std::min(shadow.cost_here, most);
+    replica = replicas_.find(other);
+    if (replica != nullptr && replica->samples > 0 && replica->cost > 1.5 * most)
+      replicas_.restart_cost(other, most);
+  }
+}
+
+/// A node that will be the slowest after the resize has no time of its own to pay a debt in. At a
+/// second in each superstep, one long superstep of debt takes minutes. A fresh seed cancels it.
+void Shadows::renew_seeds() {
+  if (purpose_ != wire::RECLAIM || resize_ == 0 || !mismatch_.empty()) return;
+  // A commit may be on its way, and the first superstep after it would wait for the seed.
+  if (last_ready_in_ != kNoStep && latest_.step() <= last_ready_in_ + 1) return;
+  const auto is_seeded = [](const Shadow& shadow) { return shadow.stage == Stage::kSeeded; };
+  if (!std::ranges::all_of(shadows_ | std::views::values, is_seeded)) return;
+  const Seconds debt = expected_stall();
+  if (debt < 2 * kGentle) return;
+
+  const Seconds step_s = step_times().with_shadows;
+  std::map<TileId, NodeId> renewed;
+  for (const auto& [tile, shadow] : shadows_) {
+    const Replica& replica = *replicas_.find(tile);
+    if (replica.step >= latest_.step() || replica.is_running() || shadow.switched_at != kNoStep)
+      continue;
+    // Otherwise a node that cannot keep up at all would never be done with seeds.
+    constexpr int kMostRenewals = 2;
+    if (shadow.renewals >= kMostRenewals) continue;
+    const auto lag = static_cast<double>(latest_.step() - replica.step);
+    if (2 * shadow.crossing_s < lag * step_s) renewed[tile] = shadow.source;
+  }
+  if (!renewed.empty()) seed_again(renewed);
+}
+
+}  // namespace bellows::protocol
