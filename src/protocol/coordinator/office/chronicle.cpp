@@ -74,9 +74,11 @@ void Chronicle::warn(std::string why) {
 
 void Chronicle::after_writing(bool durably, std::function<void()> callback) {
   wants_sync_ = wants_sync_ || durably;
+  // The disk may have room again since it last refused.
+  if (durably) next_try_ = 0;
   const bool needs_another = durably || !pending_.empty() || !extras_.empty();
   waiters_.push_back({batches_begun_ + (needs_another ? 1 : 0), context_.after(durably ? 30 : 1),
-                      std::move(callback)});
+                      durably ? failures_ + (busy_ ? 2 : 1) : 0, std::move(callback)});
   context_.again();
 }
 
@@ -91,7 +93,8 @@ void Chronicle::advance() {
   while (!waiters_.empty() && !deposed_) {
     const auto& first = waiters_.front();
     if (first.batch > batches_ended_) {
-      if (!failing_ && !context_.due(first.deadline)) break;
+      const bool has_failed = failing_ && failures_ >= first.failures;
+      if (!has_failed && !context_.due(first.deadline)) break;
       in_doubt_ = wants_sync_ = true;
     }
     const auto callback = first.callback;
@@ -184,6 +187,7 @@ void Chronicle::write() {
 void Chronicle::failed(const std::string& error) {
   if (!failing_) warn("cannot write the job's history: " + error);
   failing_ = in_doubt_ = wants_sync_ = true;
+  ++failures_;
   extras_.clear();
   next_try_ = context_.after(1);
 }

@@ -53,6 +53,7 @@ class Chronicle {
   struct Waiter {
     std::uint64_t batch = 0;
     Seconds deadline = 0;
+    std::uint64_t failures = 0;  ///< By that count, the disk has refused what it waits for.
     std::function<void()> callback;
   };
 
@@ -80,6 +81,7 @@ class Chronicle {
   std::deque<Waiter> waiters_;
   std::uint64_t batches_begun_ = 0;
   std::uint64_t batches_ended_ = 0;
+  std::uint64_t failures_ = 0;
   bool wants_sync_ = false;
   bool busy_ = false;
   bool tried_ = false;

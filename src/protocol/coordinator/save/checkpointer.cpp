@@ -86,8 +86,12 @@ void Checkpointer::advance() {
   if (!tally.error().empty()) return fail(tally.error());
   attempt_->publishing = true;
   office_.edit_order().clear_checkpoint();
-  // A job that resumes from it will not emit the output up to its step again.
-  office_.scribe.when_output_is_safe([this] { publish(); });
+  // A job that resumes from it will not emit the output up to its step again. The ledger will not
+  // do for that, as a checkpoint is to outlast it.
+  office_.chronicle.after_writing(true, [this] {
+    if (!office_.chronicle.is_output_at_risk()) return publish();
+    finish({.error = "the program's output up to it cannot be written to the history"});
+  });
 }
 
 void Checkpointer::publish() {
