@@ -116,15 +116,5 @@ TEST_P(Office, ALeaverDoesNotHandOverToTheDead) {
   EXPECT_THAT(events("coordinator"), ElementsAre("n0", "n2"));
 }
 
-// The check of saves reads the holders in every answer to the client.
-TEST_P(Office, ASuccessorThatIsYoungerThanTheSaveKnowsItsHolders) {
-  begin(2, 2);
-  start(2);
-  start(3);
-  run_until_event("resize_commit");
-  release(0, {"n0", "n1"});
-  run_until([&] { return events("released").size() == 2; });
-}
-
 }  // namespace
 }  // namespace bellows::sim

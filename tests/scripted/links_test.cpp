@@ -20,6 +20,7 @@ TEST_P(Links, ResetsCostNeitherANodeNorARollback) {
   start(5);
   for (int reset = 0; reset < 120; ++reset) {
     run_for(0.1);
+    ASSERT_NE(machine(reset % 6).process, nullptr);
     cluster().network().reset_one(node(reset % 6).id());
   }
   run_until([&] { return works(4) && works(5); });

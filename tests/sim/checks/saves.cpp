@@ -46,11 +46,6 @@ class SaveCheck : public Watcher {
   void on_reply(const wire::Request& /*asked*/, const wire::Reply& reply, Seconds) override {
     const wire::JobStatus& status = reply.status();
     if (status.saved_step() != saved_ || !is_save_untouched_ || !damaged_.empty()) return;
-    // The event that says so is on its way through the ledger.
-    const auto is_overdue = [&](const wire::NodeStatus& node) {
-      return node.has_deadline() && node.deadline() <= status.now() + 1;
-    };
-    if (status.exposed() && std::ranges::any_of(status.nodes(), is_overdue)) return;
     for (const auto& holders : status.holders()) {
       if (holders.nodes_size() >= 2) continue;
       return cluster_.fail("saves: a tile of step {} was shown with {} holders", *saved_,
