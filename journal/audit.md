@@ -25,7 +25,8 @@ have failed. It ran seeds 1 to 52,000 and the regression seeds, at `8d29c9c`. At
 | A checkpoint reported during a recovery, or in another era, does not count | none | removed |
 | No bound on stalls for the other `--move-by` designs | none | as strict: they came later, and CI does not select them |
 
-The limits are now in [promises.md](../docs/promises.md). The exemptions that were removed had answered
+The exemptions for evictions and for a retried release have since been [closed](evictions.md), and are gone
+from the checks. What limits remain are in [promises.md](../docs/promises.md). The exemptions that were removed had answered
 rarer failures on other commits, so a longer run may meet those again.
 
 A later check, that `exposed` has a reason, was itself widened to deadlines that are set and fall due while
@@ -38,11 +39,12 @@ fails. It has its 23 GB a node back, and the miss is stated.
 protocol is searched in the same bounds with progress, so nothing is lost.
 
 **The real-process checks** let a recovery show a layout that no event named. The job now logs `restoring`,
-so that exemption is gone. Two others stay as limits: too few holders just after a change of coordinator,
-and a rollback after a working node's silence.
+so that exemption is gone. Two others stayed as limits at the time: too few holders just after a change of
+coordinator, and a rollback after a working node's silence. The first is gone, and the second now needs an outage
+of the ledger too.
 
 **One planted bug was dropped** from `tests/sim/plant_bugs.py`: tile traffic from an earlier era is not fenced
-off. The simulator did not catch it.
+off. The simulator did not catch it. It is [back](simulator.md#planted-bugs).
 
 **Not checked.** Some changes to `tests/faults` were made before its first commit, and only their results
 could be read. One is easier than first meant: `converge` runs on 8 Mbit/s links, not 2.

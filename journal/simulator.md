@@ -86,8 +86,7 @@ These ask for less than they first did:
 | progress | an idle node, unless using it would take a sixth off the superstep |
 | releases | more than 120 s, where three times the wire time of all seeds is more. Tiny tiles have rims several times their size |
 | stalls | any stall while a leaver's deadline is under 60 s away; or after a drain onto a newcomer that has crawled. The baseline puts each node's costliest tile last |
-| evictions | the restart of a newcomer whose connection was reset or cut; anything when most owners are unwell |
-| several | that a wiped or restored ledger forgets a receipt or a member which no survivor knew |
+| several | that a wiped or restored ledger forgets a member which no survivor knew |
 
 [The audit](audit.md) counts how often each is used.
 
@@ -95,16 +94,20 @@ These ask for less than they first did:
 
 | Bug | Seeds that failed | By |
 |---|---|---|
-| early release | 10 of 420 | releases |
-| a save reported with one copy | 10 of 222 | saves |
-| no fencing of a deposed coordinator | 7 of 1,000 | evictions, progress, checkpoints |
-| a halo dropped on its way to a shadow | 14 of 31 | progress, releases |
-| a halo dropped on its way to an owner | 12 of 34 | answer |
-| a superstep applied twice after a resume | 12 of 26 | checkpoints, which sees it before the digest can |
-| a checkpoint published before fsync | 19 of 500 | checkpoints; one of them died instead, and why is not known |
+| early release | 10 of 423 | saves, releases |
+| a save reported with one copy | 10 of 213 | saves |
+| no fencing of a deposed coordinator | 10 of 748 | evictions, checkpoints, progress |
+| no fencing of tile traffic from an earlier era | 7 of 1,000 | answer |
+| what a broken connection lost is not sent again | 10 of 1,000 | progress, evictions |
+| a halo dropped on its way to a shadow | 14 of 26 | progress, releases |
+| a halo dropped on its way to an owner | 13 of 35 | answer |
+| a superstep applied twice after a resume | 14 of 24 | checkpoints, which sees it before the digest can |
+| a checkpoint published before fsync | 10 of 258 | checkpoints |
 
-Dropping the check of a message's era was *not* caught in 500 seeds. A face's content follows from its
-tile, side and step, so one from an earlier era is probably still right.
+Dropping the check of a message's era was at first *not* caught in 500 seeds. A face's content follows from its
+tile, side and step, so with pure kernels one from an earlier era is still right. The fence matters when an era
+was ended because a node computed wrongly. So the simulator now flips a bit in every face that reaches a node
+of a later era, as a sanitizer poisons freed memory.
 
 ## The long run
 
@@ -117,11 +120,8 @@ Each of these runs began at seed 1, and what it found was fixed, in part, before
 | `399e599` | 100,000 | 1,656 | 8 |
 | `c031a58` | 70,000 | 1,160 | 3 |
 
-`tests/sim/unfixed.txt` lists the 6 seeds that still fail: 3 in `evictions`, 2 in `stalls` and 1 in `releases`.
-`ctest` shows them as a disabled test. Those of `stalls`, `releases` and `evictions` have not been traced.
-About eight more of those kinds now pass only because other changes gave them another story, so about one
-seed in 10,000 to 20,000 should be expected to fail. In the last, seed 88676, a slow newcomer is the only
-node left to drain onto, and is planned for three times.
+Six seeds still failed after those runs, and about one in 15,000 overall. The six are in `regressions.txt` now.
+Those on evictions, elections and the ledger led to [a rewrite](evictions.md).
 
 How often each fault met each phase, in those runs together. Several phases can hold at once.
 

@@ -26,5 +26,3 @@ foreach(seed 254 404 441)
   add_test(NAME sim_late_faces_${seed}
            COMMAND bellows-sim --seed ${seed} --weather calm --nodes 9 --late-faces 0.05)
 endforeach()
-add_test(NAME sim_unfixed COMMAND bellows-sim --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/unfixed.txt)
-set_tests_properties(sim_unfixed PROPERTIES DISABLED TRUE)

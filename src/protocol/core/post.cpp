@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 namespace bellows::protocol {
 namespace {
@@ -24,6 +25,15 @@ Post::Line& Post::line_to(const wire::Peer& peer, wire::Lane lane) {
 
 void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   auto& line = line_to(to, lane);
+  if (message.has_order() || message.has_tally()) {
+    for (auto& held : line.kept | std::views::reverse) {
+      if (held.number() <= line.transmitted) break;
+      if (held.kind_case() != message.kind_case()) continue;
+      message.set_number(held.number());
+      held = std::move(message);
+      return;
+    }
+  }
   ++total_sent_;
   message.set_number(++line.sent);
   auto& kept = line.kept.emplace_back(std::move(message));
@@ -37,6 +47,7 @@ void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
 
 void Post::transmit(Line& line, wire::Message& message) {
   message.set_lane(static_cast<std::uint32_t>(line.lane));
+  line.transmitted = std::max(line.transmitted, message.number());
   message.set_is_oldest(&message == &line.kept.front());
   message.set_received(line.received);
   owed_acks_.erase({line.peer.id, line.lane});

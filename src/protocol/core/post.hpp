@@ -21,7 +21,8 @@ class Post {
 
   Post(World& world, Seconds failure_timeout) : world_(world), failure_timeout_(failure_timeout) {}
 
-  /// Arrives once and in order, unless either end leaves the job.
+  /// Arrives once and in order, unless either end leaves the job. But of the orders or tallies that
+  /// are held back only the newest is sent, or they would pile up for as long as the trouble lasts.
   void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
 
   /// Whether it has sent numbered messages, and so counts on the answers.
@@ -51,6 +52,7 @@ class Post {
     wire::Lane lane = wire::Lane::kControl;
     std::uint64_t received = 0;
     std::uint64_t sent = 0;
+    std::uint64_t transmitted = 0;  ///< Later ones have been held back.
     std::deque<wire::Message> kept;
     std::size_t unasked_bytes = 0;  ///< Sent since an ack last came or was asked for.
   };

@@ -155,6 +155,20 @@ TEST(Post, KeepsLittleOfAFlowThatGoesOneWay) {
   EXPECT_LT(pair.a.in_flight[Lane::kBulk].size(), 300);
 }
 
+TEST(Post, HoldsBackOnlyTheNewestOrder) {
+  Pair pair;
+  for (std::uint64_t serial = 1; serial <= 100; ++serial) {
+    wire::Message message;
+    message.mutable_order()->set_serial(serial);
+    pair.a.post.send(pair.b.peer, Lane::kBulk, message);
+    pair.fail(pair.a, Lane::kBulk, Suspicion::UNREACHABLE);
+  }
+  pair.run({Lane::kControl});
+  const auto& resent = pair.a.in_flight[Lane::kBulk];
+  ASSERT_EQ(resent.size(), 2);
+  EXPECT_EQ(resent.back().order().serial(), 100);
+}
+
 TEST(Post, GoesOnWhenEitherEndHasForgottenTheOther) {
   Pair pair;
   wire::Record record;

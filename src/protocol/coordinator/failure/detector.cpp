@@ -90,7 +90,7 @@ bool Detector::may_convict(NodeId node, const Case& open_case) const {
   // One that we still hear is alive, and it is we who are not heard. One that we heard of late may
   // need a timeout even to notice.
   auto& context = office_.context;
-  const Seconds since = std::max({open_case.verdict_at, roll_call_.valid_since(),
+  const Seconds since = std::max({open_case.verdict_at, roll_call_.contested_since(),
                                   contacts_.heard_at(node) + context.failure_timeout()});
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
   return context.now() >= since + timeouts * context.failure_timeout() + 3;
@@ -100,7 +100,7 @@ bool Detector::may_convict(NodeId node, const Case& open_case) const {
 std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds since) const {
   const auto& host = find_member(office_.draft(), node)->info().host();
   std::vector<NodeId> silent;
-  if (host == office_.context.config().info.host()) return silent;
+  if (host == office_.context.config().info.host() || !roll_call_.is_in_touch()) return silent;
   for (const auto& member : office_.draft().members()) {
     const NodeId other = member.info().id();
     if (other == node || member.info().host() != host) continue;

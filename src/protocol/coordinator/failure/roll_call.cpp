@@ -9,6 +9,7 @@ bool RollCall::advance(bool wanted) {
   auto& context = office_.context;
   // Those who have just been put to work have a say, and need time to use it.
   const auto working = std::ranges::count_if(office_.draft().members(), &wire::Member::working);
+  if (working != working_) recounted_at_ = context.now();
   if (working > std::exchange(working_, working) || office_.scribe.is_ledger_away())
     upset_at_ = context.now();
 

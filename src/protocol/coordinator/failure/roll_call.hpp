@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -20,10 +21,13 @@ class RollCall {
   /// For how long after `since` every round has been answered by the larger side.
   Seconds in_touch_for(Seconds since) const;
 
-  /// Before this the coordinator did not run, or the ledger was away, or others had a vote.
-  Seconds valid_since() const;
+  /// Since when a rival has had the ledger, and the same votes to win, while this node ran.
+  Seconds contested_since() const { return std::max(valid_since(), recounted_at_); }
 
  private:
+  /// Before this the coordinator did not run, or the ledger was away, or some had no vote yet.
+  Seconds valid_since() const;
+
   Office& office_;
   Contacts& contacts_;
   std::optional<Sample> sample_;  ///< Of a round that is waiting for answers.
@@ -31,6 +35,7 @@ class RollCall {
   Seconds first_answered_at_ = kNever;  ///< Of an unbroken run of rounds,
   Seconds last_asked_at_ = -kNever;     ///< and the beginning of its last.
   std::ptrdiff_t working_ = 0;
+  Seconds recounted_at_ = -kNever;
   Seconds upset_at_ = -kNever;
 };
 
