@@ -17,9 +17,11 @@ add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage)
 add_test(NAME sim_regressions
          COMMAND bellows-sim --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
 set_tests_properties(sim PROPERTIES TIMEOUT 3600)
-add_test(NAME sim_regressions_newcomers
-         COMMAND bellows-sim --weather newcomers
-                 --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-newcomers.txt)
+foreach(weather newcomers storm)
+  add_test(NAME sim_regressions_${weather}
+           COMMAND bellows-sim --weather ${weather}
+                   --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-${weather}.txt)
+endforeach()
 add_test(NAME sim_followed COMMAND bellows-sim --seeds 1..500 --weather storm --followed)
 # Each of these hangs if a leaver goes before its last faces have arrived.
 foreach(seed 254 404 441)
