@@ -24,7 +24,8 @@ class KeeperPlan {
         unchanged_(owners == problem.owners),
         keepers_(owners.size(), kNobody),
         owners_(problem.nodes.size()),
-        kept_(problem.nodes.size()) {
+        kept_(problem.nodes.size()),
+        wards_(problem.nodes.size()) {
     for (TileId tile = 0; tile < owners.size(); ++tile) {
       bytes_.push_back(std::max<double>(1, problem.bytes[tile]));
       owners_[owners[tile]].open.push_back(tile);
@@ -75,9 +76,17 @@ class KeeperPlan {
   bool uses(NodeIndex owner, NodeIndex keeper) const {
     return std::ranges::count(owners_[owner].keepers, keeper) > 0;
   }
+  /// A host's nodes are lost together, and a keeper for two of them would take over from both.
+  bool mate_uses(NodeIndex owner, NodeIndex keeper) const {
+    return std::ranges::any_of(wards_[keeper], [&](NodeIndex ward) {
+      return ward != owner && problem_.nodes[ward].host == problem_.nodes[owner].host;
+    });
+  }
   void charge(NodeIndex owner, NodeIndex keeper, double bytes) {
     kept_[keeper] += bytes;
-    if (!uses(owner, keeper)) owners_[owner].keepers.push_back(keeper);
+    if (uses(owner, keeper)) return;
+    owners_[owner].keepers.push_back(keeper);
+    wards_[keeper].push_back(owner);
   }
   void keep(NodeIndex owner, TileId tile) {
     keepers_[tile] = problem_.keepers[tile];
@@ -116,7 +125,7 @@ class KeeperPlan {
         // A keeper filled to the brim now would have nothing that even_out could pass on.
         const double room = -excess(keeper) / owner.tile_bytes - owner.piece / 2.0;
         tiles.resize(std::clamp<double>(room, 0, std::min<double>(tiles.size(), owner.piece)));
-        if (tiles.size() * 3 < owner.piece * 2u) continue;
+        if (tiles.size() * 3 < owner.piece * 2u || mate_uses(index, keeper)) continue;
       }
       for (const TileId tile : tiles) keep(index, tile);
     }
@@ -137,6 +146,8 @@ class KeeperPlan {
       if (score >= least || !rules_.allows(owner, keeper)) continue;
       if (uses(owner, keeper)) {
         score = std::max(score, std::min(score + repeat_bytes, -it.tile_bytes));
+      } else if (mate_uses(owner, keeper)) {
+        score = std::max(score, std::min(score + repeat_bytes, -1.5 * it.tile_bytes));
       }
       if (score < least) std::tie(best, least) = std::pair(keeper, score);
     }
@@ -177,7 +188,9 @@ class KeeperPlan {
       for (const NodeIndex keeper : candidates) {
         if (excess(keeper) > limit || excess(keeper) + crowding >= least) continue;
         if (!rules_.allows(share.owner, keeper)) continue;
-        std::tie(best_share, to, least) = std::tuple(index, keeper, excess(keeper) + crowding);
+        const double shared = mate_uses(share.owner, keeper) ? owner.piece * owner.tile_bytes : 0;
+        const double score = excess(keeper) + crowding + shared;
+        if (score < least) std::tie(best_share, to, least) = std::tuple(index, keeper, score);
       }
     }
     if (to == kNobody) return false;
@@ -229,6 +242,7 @@ class KeeperPlan {
   std::vector<double> bytes_;  ///< Of each tile, never zero.
   std::vector<Owner> owners_;
   std::vector<double> kept_;
+  std::vector<std::vector<NodeIndex>> wards_;  ///< The owners for which each node keeps tiles.
   std::vector<double> quotas_;
   std::vector<Share> shares_;
 };

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "plan/geometry.hpp"
 #include "problems.hpp"
 
@@ -49,6 +51,29 @@ TEST(Keepers, AreEvenWithManyNodesOnFewHosts) {
   for (const int hosts : {2, 3, 5}) {
     const Problem problem = placed(30, [&](Node& node, int index) { node.host = index % hosts; });
     EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
+  }
+}
+
+/// The most tiles that one keeper would take over, if `together` consecutive nodes were lost.
+int worst_takeover(const Problem& problem, int together) {
+  std::map<std::pair<NodeIndex, NodeIndex>, int> taken;
+  int worst = 0;
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    worst = std::max(worst, ++taken[{problem.owners[tile] / together, problem.keepers[tile]}]);
+  }
+  return worst;
+}
+
+TEST(Keepers, TakeOverLittleMoreFromAHostThanFromOneNode) {
+  constexpr int kPerHost = 7;
+  std::mt19937 random(1);
+  Problem problem = even_problem(cubes(32, 16, 16), 0);
+  for (int size = 37 * kPerHost; size <= 60 * kPerHost; size += kPerHost) {
+    resize_to(problem, size, random);
+    for (int node = 0; node < size; ++node) problem.nodes[node].host = node / kPerHost;
+    problem = settled(problem);
+    // An even spread of bytes comes first, so the last few tiles may go to a shared keeper.
+    EXPECT_LT(worst_takeover(problem, kPerHost), 2 * worst_takeover(problem, 1)) << size;
   }
 }
 
