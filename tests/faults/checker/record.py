@@ -120,7 +120,8 @@ class Record:
         events = readings[-1]["events"] if readings else [entry["event"] for entry in followed]
         if not self.job.get("clocks_differ"):
             return events
-        seen = {entry["index"]: entry["t"] for entry in followed}
+        # A recorder that is started again sees the old events again. The first sight counts.
+        seen = {entry["index"]: entry["t"] for entry in reversed(followed)}
         return [
             {**event, "t": seen.get(i, self._entries[-1]["t"])} for i, event in enumerate(events)
         ]
