@@ -21,8 +21,8 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     if (!is_current) continue;
     // A drain has no time to wait for the rest of the seeds.
     if (!resize.wave() && slowness(resize, node) > 0) {
-      // If the plan has it even so, there is nobody else, and another plan can wait a little.
-      if (!is_set_aside(node) || !is_on_trial(node)) why = blame(resize, node);
+      // With nobody else to be had, another plan can wait a little.
+      if (!progress.last_resorts.contains(node) || !is_on_trial(node)) why = blame(resize, node);
       continue;
     }
     if (!seeding.seeded()) continue;
@@ -64,8 +64,8 @@ Seconds Laggards::usual_step(const wire::Resize& resize) const {
 /// crawling. In a drain the job goes at its pace only if there is nobody else.
 Seconds Laggards::usual_step(const wire::Resize& resize, NodeId node) const {
   const auto progress = progress_.find(resize.id());
-  const bool is_dispensable =
-      progress != progress_.end() && is_suspect(node) && !is_set_aside(node);
+  const bool is_dispensable = progress != progress_.end() && is_suspect(node) &&
+                              !progress->second.last_resorts.contains(node);
   return std::min(usual_step(resize), is_dispensable ? progress->second.trusted_s : kNever);
 }
 
@@ -77,7 +77,11 @@ bool Laggards::is_suspect(NodeId node) const {
 
 /// What the nodes that are not suspect are seen to need.
 void Laggards::time_the_trusted(const wire::Resize& drain) {
-  auto& progress = progress_[drain.id()];
+  const auto [found, is_new] = progress_.try_emplace(drain.id());
+  auto& progress = found->second;
+  for (const NodeId node : drain.nodes()) {
+    if (is_new && is_set_aside(node)) progress.last_resorts.insert(node);
+  }
   const auto suspect = [this](NodeId node) { return is_suspect(node); };
   progress.are_trusted_timed = true;
   progress.trusted_s = std::ranges::all_of(drain.target().nodes(), suspect)
@@ -104,9 +108,9 @@ Seconds Laggards::slowness(const wire::Resize& resize, NodeId node) const {
 }
 
 Seconds Laggards::pace_for(const wire::Resize& resize) {
-  const auto& followers = progress_[resize.id()].followers;
-  if (resize.step_s() == 0 && !resize.wave()) return 0;
   if (!resize.wave()) time_the_trusted(resize);
+  if (resize.step_s() == 0 && !resize.wave()) return 0;
+  const auto& followers = progress_[resize.id()].followers;
   Seconds pace = 0;
   for (const NodeId node : resize.nodes()) {
     const auto& seeding = office_.report_of(node).seeding();
@@ -123,6 +127,8 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     const Seconds load =
         std::max(seeding.load_s(), std::min(seeding.load_s() + behind, seeding.full_load_s()));
     const Seconds usual = usual_step(resize, node);
+    // It would not catch up anyway.
+    if (is_suspect(node) && seeding.full_load_s() > 1.05 * usual + 0.3) continue;
     const Seconds catch_up = resize.wave() || load > usual + 0.3
                                  ? std::min(seeding.catch_up_s(), 1.0)
                                  : seeding.catch_up_s();

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -29,6 +30,9 @@ class Laggards {
   void set_aside(NodeId node, Seconds first_time);
   bool is_set_aside(NodeId node) const;
 
+  /// A newcomer that is much slower than the owners of its shadows, and so may be crawling.
+  bool is_suspect(NodeId node) const;
+
   /// By how much a newcomer would make supersteps longer than the plan allows; usually zero.
   Seconds slowness(const wire::Resize& resize, NodeId node) const;
 
@@ -47,6 +51,7 @@ class Laggards {
   struct Progress {
     std::map<NodeId, Follower> followers;
     std::optional<Seconds> most_ready_at;
+    std::set<NodeId> last_resorts;  ///< Planned for, though they were set aside.
     Seconds trusted_s = kNever;
     bool are_trusted_timed = false;
   };
@@ -57,7 +62,6 @@ class Laggards {
 
   Seconds usual_step(const wire::Resize& resize) const;
   Seconds usual_step(const wire::Resize& resize, NodeId node) const;
-  bool is_suspect(NodeId node) const;
   void time_the_trusted(const wire::Resize& drain);
   Seconds allowance(const wire::Resize& resize, NodeId node) const;
   bool is_failing(const wire::Resize& resize, NodeId node, const Follower& follower) const;

@@ -40,6 +40,13 @@ bool limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignmen
   return left_out;
 }
 
+/// For when no plan would shorten the superstep.
+plan::Assignment only_employ(const plan::Problem& problem) {
+  auto owners = problem.owners;
+  plan::employ_idle_nodes(problem, owners);
+  return owners;
+}
+
 std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim) {
   auto owners = plan::choose_owners(problem);
   if (!owners && aim == Aim::kDrain) {
@@ -59,16 +66,13 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   if (!owners) return std::nullopt;
   const Seconds before = plan::step_time(problem, problem.owners);
   const Seconds after = plan::step_time(problem, *owners);
-  if (aim == Aim::kWave) {
-    if (after <= 1.05 * before) return owners;
-    owners = problem.owners;
-    plan::employ_idle_nodes(problem, *owners);
-    return owners;
-  }
+  if (aim == Aim::kWave) return after <= 1.05 * before ? *owners : only_employ(problem);
   auto limited = *owners;
-  if (!limit_overlap(problem, std::max(before, after), limited)) return owners;
+  const bool overlaps = limit_overlap(problem, std::max(before, after), limited);
   // A later round of balancing can make the rest of the moves. A drain must make all of its own.
-  if (aim == Aim::kBalance) return limited;
+  if (aim == Aim::kBalance)
+    return plan::step_time(problem, limited) < 0.95 * before ? limited : only_employ(problem);
+  if (!overlaps) return owners;
   auto no_trades = problem;
   forbid_trades(no_trades);
   return plan::choose_owners(no_trades).value_or(*owners);

@@ -154,9 +154,15 @@ std::optional<Seconds> Resizer::stall_at_switch(const wire::Resize& resize) cons
 bool Resizer::is_last_chance(const wire::Resize& resize, Seconds stall) const {
   constexpr Seconds kMargin = 2;
   const auto& order = office_.order();
+  if (resize.wave() || order.release_by() == 0) return false;
+  // A node that crawls may yet recover, and would then be done much sooner.
+  double slowdown = 1;
+  for (const NodeId node : resize.nodes()) {
+    if (laggards_.is_suspect(node))
+      slowdown = std::max(slowdown, office_.report_of(node).seeding().slowdown());
+  }
   const Seconds step_s = std::max(order.step_s(), order.pace_s());
-  return !resize.wave() && order.release_by() > 0 &&
-         office_.context.job_time() + 2 * step_s + stall + kMargin > order.release_by();
+  return office_.context.job_time() + 2 * step_s + stall / slowdown + kMargin > order.release_by();
 }
 
 void Resizer::warn_of_stall(const wire::Resize& resize, Seconds stall) {

@@ -50,12 +50,14 @@ void Shadows::follow_speed(TileId tile, Seconds took, Seconds owner_took) {
   if (1.5 * std::max(implied, took) > before) return;
   // The others were timed in the same crawl.
   for (auto& [other, shadow] : shadows_) {
+    shadow.renewals = 0;
     if (other == tile || shadow.owners_cost == 0) continue;
     const Seconds most = slowdown * shadow.owners_cost;
     shadow.cost_here = std::min(shadow.cost_here, most);
     replica = replicas_.find(other);
-    if (replica != nullptr && replica->samples > 0 && replica->cost > 1.5 * most)
-      replicas_.restart_cost(other, most);
+    if (replica == nullptr || replica->samples == 0 || replica->cost < 1.5 * most) continue;
+    replicas_.restart_cost(other, most);
+    shadow.checked = false;
   }
 }
 
@@ -71,12 +73,15 @@ void Shadows::renew_seeds() {
   if (debt < 2 * kGentle) return;
 
   const Seconds step_s = step_times().with_shadows;
+  // A newcomer that the job does not wait for would only fall behind again.
+  const Seconds given = std::max(context_.order().step_s(), context_.order().pace_s());
+  if (!context_.view().is_working(context_.self()) && step_s > given + kFirm) return;
   std::map<TileId, NodeId> renewed;
   for (const auto& [tile, shadow] : shadows_) {
     const Replica& replica = *replicas_.find(tile);
     if (replica.step >= latest_.step() || replica.is_running() || shadow.switched_at != kNoStep)
       continue;
-    // Otherwise a node that cannot keep up at all would never be done with seeds.
+    // Otherwise a node that cannot keep up might never be done with seeds.
     constexpr int kMostRenewals = 2;
     if (shadow.renewals >= kMostRenewals) continue;
     const auto lag = static_cast<double>(latest_.step() - replica.step);

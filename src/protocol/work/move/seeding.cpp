@@ -118,7 +118,7 @@ void Shadows::drop(const std::set<TileId>& tiles) {
   }
 }
 
-/// What is known of each shadow still holds, but for its state.
+/// Their costs are remembered, so that the job waits for them from the start.
 void Shadows::seed_again(const std::map<TileId, NodeId>& sources) {
   std::set<TileId> tiles;
   std::map<TileId, Shadow> before;
@@ -136,7 +136,6 @@ void Shadows::seed_again(const std::map<TileId, NodeId>& sources) {
     shadow.renewals = was.renewals + 1;
     shadow.owners_cost = was.owners_cost;
     shadow.cost_here = was.cost_here;
-    shadow.checked = was.checked;
   }
   changed_ = true;
 }

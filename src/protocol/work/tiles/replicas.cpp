@@ -20,6 +20,7 @@ const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile, Second
 void Replicas::remove(TileId id) {
   auto removed = slots_.extract(id);
   if (!removed) return;
+  if (removed.mapped().replica.is_running()) ++orphans_;
   if (removed.mapped().place) runnable_.erase(*removed.mapped().place);
   for (const auto& visitor : removed.mapped().visitors) visitor(nullptr);
 }
@@ -108,7 +109,7 @@ bool Replicas::has_free_thread() const {
 }
 
 bool Replicas::is_overrunning() const {
-  return !overdue_at_.empty() && context_.due(*overdue_at_.begin());
+  return orphans_ > 0 || (!overdue_at_.empty() && context_.due(*overdue_at_.begin()));
 }
 
 void Replicas::advance() {
@@ -143,14 +144,14 @@ void Replicas::compute(Slot& slot, const Run& run) {
     --running_;
     running_cost_ -= expected;
     auto* returned = slot_of(id, tile);
-    if (returned == nullptr) return;
+    if (returned == nullptr) return void(--orphans_);
+    returned->replica.running_since = kNever;
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
     constexpr std::uint32_t kAveragedSteps = 16;
     auto& replica = returned->replica;
     replica.samples = std::min(replica.samples + 1, kAveragedSteps);
     replica.cost += (result.took - replica.cost) / replica.samples;
     ++replica.step;
-    replica.running_since = kNever;
     BELLOWS_CHECK(replica.step == tile->step());
     result.value->took = result.took;
     rules_.computed(replica, std::move(*result.value));

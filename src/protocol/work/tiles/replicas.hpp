@@ -93,7 +93,7 @@ class Replicas {
   void reconsider_all();
 
   void advance();
-  /// Whether a kernel has run for longer than its tile's past would explain.
+  /// Whether a kernel has run for longer than its tile's past would explain, or has outlived it.
   bool is_overrunning() const;
   bool has_work() const { return running_ > 0 || !runnable_.empty(); }
 
@@ -122,6 +122,7 @@ class Replicas {
   std::map<TileId, Slot> slots_;
   std::set<Place> runnable_;
   std::size_t running_ = 0;
+  std::size_t orphans_ = 0;  ///< Those of them whose replica has been removed.
   Seconds running_cost_ = 0;
   std::multiset<Seconds> overdue_at_;  ///< For each kernel that is running.
 };
