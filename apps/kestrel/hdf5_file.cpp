@@ -37,7 +37,9 @@ bool Hdf5File::recognises(const std::string& path) {
 
 Hdf5File::Hdf5File(std::string path) : path_(std::move(path)) {
   const auto lock = enter_library();
-  file_ = H5Fopen(path_.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  H5Pset_file_locking(access.id, false, true);  // Parallel file systems often refuse locks.
+  file_ = H5Fopen(path_.c_str(), H5F_ACC_RDONLY, access.id);
   if (file_ < 0) throw std::runtime_error(path_ + " is truncated, damaged or open for writing");
 }
 
