@@ -148,6 +148,7 @@ def test_extras_do_not_outlive_a_core_that_is_killed(job, slurm):
 
 def test_a_job_that_only_waits_can_be_withdrawn(job, slurm):
     submit(job, "--core-with=--hold")
+    assert "waits in Slurm's queue" in job.status()["note"]
     job.command("cancel")
     assert job.status()["state"] == "failed" and not slurm.queue()
 

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
+#include "cli/local/nodes.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/batch.hpp"
@@ -96,7 +97,7 @@ void add_submit_command(CLI::App& app, Arguments& args) {
     slurm::Submission submission = wishes->submission;
     submission.core_options = followed_by(command.remaining(), wishes->core_with);
     submission.extra_options = followed_by(command.remaining(), wishes->extras_with);
-    submission.node = args.node;
+    submission.node = with_absolute_paths(args.node);
     submit(args, submission);
   });
 }

@@ -83,13 +83,17 @@ void check_program_is_unchanged(const Job& job) {
   }
 }
 
-Launch node_launch(const Job& job, node::Options node) {
-  node.job = job.path;
+node::Options with_absolute_paths(node::Options node) {
   make_absolute(node.scratch);
   make_absolute(node.trace);
   if (!node::is_address(node.metrics)) make_absolute(node.metrics);
+  return node;
+}
+
+Launch node_launch(const Job& job, node::Options node) {
+  node.job = job.path;
   return {{job.settings.command().begin(), job.settings.command().end()},
-          environment_with(node::kNodeVariable, node::encode_options(node)),
+          environment_with(node::kNodeVariable, node::encode_options(with_absolute_paths(node))),
           job.settings.directory(),
           {SIGTERM, SIGINT}};
 }

@@ -31,6 +31,9 @@ void check_node_options(const node::Options& node);
 /// The same for a program that has been rebuilt since the job was created.
 void check_program_is_unchanged(const Job& job);
 
+/// For nodes that start in another folder than this command.
+node::Options with_absolute_paths(node::Options node);
+
 Launch node_launch(const Job& job, node::Options node);
 
 /// A line for the user, if so many nodes are more than the job has tiles.

@@ -46,7 +46,9 @@ std::string summary_lines(const wire::JobStatus& status) {
   row("checkpoint", fmt::format("step {}", status.checkpoint_step()));
   row("layout", std::to_string(status.layout()));
   if (!status.coordinator().empty()) row("coordinator", status.coordinator());
-  if (status.ledger_away()) row("ledger", "away: resizes and recoveries wait for it");
+  if (status.ledger_away() && status.state() != wire::STARTING) {
+    row("ledger", "away: resizes and recoveries wait for it");
+  }
   for (const wire::ResizeStatus& resize : status.resizes()) {
     row(fmt::format("resize {}", resize.id()), resize_text(resize));
   }

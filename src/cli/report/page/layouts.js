@@ -76,7 +76,7 @@ class Layouts {
     const tiles = new Map();
     for (const owner of this.owners) tiles.set(owner, (tiles.get(owner) ?? 0) + 1);
     const start = marks.findLast((mark) => mark.layout === number);
-    const parts = [`Layout ${number}: ${count(this.owners.length)} tiles on ${count(tiles.size)} nodes`];
+    const parts = [`Layout ${number}: ${counted(this.owners.length, "tile")} on ${counted(tiles.size, "node")}`];
     if (start) parts.push(`from step ${count(start.step)}, at ${clockText(start.t)}`);
     if (index > 0) parts.push(`${count(moved)} moved since layout ${this.shown[index - 1].number}`);
     if (this.shown.length < data.layouts.kept) {

@@ -3,6 +3,7 @@
 
 const byId = (id) => document.getElementById(id);
 const count = (number) => Math.round(number).toLocaleString("en-US");
+const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 const brief = (number) => (number >= 1000 ? count(number) : String(+number.toPrecision(3)));
 
 function durationText(seconds) {
