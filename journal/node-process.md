@@ -11,6 +11,16 @@ With a stand-in for the protocol that only wrote to the ledger and pinged a peer
 In a real job of 16 nodes whose kernels slept through 4 s supersteps, each node had 3.2 to 4.3 MiB of
 private memory and used 0.10 to 0.45% of a core.
 
+## A lost wake-up
+
+The report of the tutorial's job showed one superstep of 1.001 s among 20,000 of a few milliseconds, at a save.
+We guessed at a lost packet, but there were no TCP timeouts, and with one thread it never happened in 5,000 saves.
+
+A short kernel does not wake the protocol's thread while others are queued behind it. The thread asked about the
+queue first, and added its result second. If it lost the processor in between, the last kernel could come and go,
+and the result lay there until the next heartbeat. It now asks under the same lock. With `heat 1024` on two nodes
+of three threads, on a busy machine, 32 supersteps in 100 s took a second before, and none after.
+
 ## Leaving
 
 A kernel cannot be interrupted, and may refer to things on `main`'s stack. So a node that is released

@@ -70,11 +70,12 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
   node.link_failed(failure.node, failure.lane, failure.sign);
 }
 
-void ProcessWorld::complete(std::function<void()> completion, Seconds wake_by) {
+void ProcessWorld::complete(std::function<void()> completion, Seconds wake_by, ThreadPool& pool) {
   std::unique_lock lock(mutex_);
   wake_by_ = completions_.empty() ? wake_by : std::min(wake_by_, wake_by);
   completions_.push_back(std::move(completion));
-  if (has_rung_ || now() < wake_by_) return;
+  // With a backlog, another task is sure to end. Asked before the lock, it may have ended already.
+  if (has_rung_ || (now() < wake_by_ && pool.has_backlog())) return;
   has_rung_ = true;
   lock.unlock();
   process_.doorbell.ring();
@@ -131,9 +132,8 @@ void ProcessWorld::run(protocol::Task task) {
     auto completion = [done = std::move(task.done), took = end - start] {
       if (done) done(took);
     };
-    // With a backlog, another task is sure to end, and the last of them wakes the thread at once.
-    const bool can_wait = task.pool == protocol::Pool::kCompute && pool.has_backlog();
-    complete(std::move(completion), can_wait ? start + kGathering : end);
+    const bool can_wait = task.pool == protocol::Pool::kCompute;
+    complete(std::move(completion), can_wait ? start + kGathering : end, pool);
   });
 }
 
@@ -162,7 +162,7 @@ void ProcessWorld::call_ledger(std::function<std::optional<ledger::Entry>()> cal
     auto completion = [callback = std::move(callback), entry = std::move(entry)]() mutable {
       callback(std::move(entry));
     };
-    complete(std::move(completion), now());
+    complete(std::move(completion), now(), pools_.back());
   });
 }
 

@@ -63,9 +63,9 @@ class ProcessWorld final : public protocol::World {
   void call_ledger(std::function<std::optional<ledger::Entry>()> call,
                    protocol::LedgerCallback callback);
 
-  /// From any thread: has the protocol's thread call `completion`. That thread is woken by the
-  /// first call of this function from `wake_by` on.
-  void complete(std::function<void()> completion, Seconds wake_by);
+  /// From a thread of `pool`: has the protocol's thread call `completion`. That thread is woken by
+  /// the first call of this function from `wake_by` on, or whose pool has no backlog.
+  void complete(std::function<void()> completion, Seconds wake_by, ThreadPool& pool);
 
   const Process process_;
   std::unique_ptr<net::Transport> transport_;
