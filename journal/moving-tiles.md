@@ -68,9 +68,25 @@ superstep sooner. Shadows are shipped for the first table, not the second. In th
 (`bellows-story`), with 53 nodes arriving at 64 over 90 s, the stall was 0.17 s with shadows, 1.8 s with
 handover, and 8.9 s with stopping.
 
-The storm needs a shared queue. In a doubling on a flat network each newcomer pulls from about one
-node, and little happens. With CUBIC behind 4:1 uplinks the same grow stalled 3.6 s, against 0.06 s with
-pacing. The simulator gives 12 s for 50 back from 64. No run stretched a superstep tenfold.
+## Where the storm blows
+
+The fear is that an unpaced transfer stretches a 4 s superstep to 40. At half size, on a quiet VM with 8 cores, and
+one run for each figure:
+
+| Resize | Network | Longest superstep with BBR, s | With CUBIC, s |
+|---|---|---|---|
+| 32 to 64 | flat | 5.0 | not run |
+| 32 to 64 | 2:1 uplinks | 4.4 | 4.4 |
+| 32 to 64 | 4:1 uplinks | 11.7 | 4.8 |
+| 32 to 64 | 8:1 uplinks, beside another job | **38.7, 14.4, 42.2**; on earlier code 18.8 and 149 | 5.4 |
+| 32 to 7, where 18.4 s is the new normal | flat | 22.7 | 31.3 |
+
+So it blows behind thin uplinks, with BBR. In a doubling on a flat network each newcomer pulls from about one node,
+and no queue is shared. Behind 8:1 uplinks hundreds of flows share one, and the switches drop 200,000 packets. We
+think that CUBIC spares the halos because it slows down at each loss, and BBR does not. Its seeds starve instead:
+107 s after the grant, when the job ended, the shadows were still not ready. Two of the BBR runs, which we had cut
+to 16 and 36 supersteps, also ended before the commit. The 149 s is unexplained: the seeds had crossed after 50.
+With pacing, the run at 4:1 stalled 0.07 s.
 
 ## At full size
 
@@ -97,8 +113,10 @@ for shadows in the deep shrink, and otherwise one run. The lines are in `bench/r
   wait until 14 links have taken in two copies, which needs 56 s.
 - Behind 8:1 uplinks stopping stalls 46 s, but loses 6,354 node-seconds. Shadows, at `9f96e3d`, stall 0.32 s
   and lose 9,209, because the newcomers wait 144 s.
-- The storm has no figures. Its grow had not ended after 150 s, where shadows take about 90, and its deep
-  shrink was not met in 330 s. Stopping in dribs had not ended after 220 s. The logs were not kept.
+- The storm's two runs, and stopping in dribs, were given up after 150, 330 and 220 s, and their logs were not kept.
+  None hangs at half size, or in the simulator at full size; nor does the storm's grow on 128 nodes of 16 MiB. Stopping
+  in dribs took over 200 s even at half size. The storm's deep shrink starved a connection for the failure timeout,
+  and the job went back to a save and began again. Why the storm's grow was slow is not known.
 - Between `eb60d3c` and `9f96e3d`, a newcomer in dribs went from 16.7 s to 24 s before it is in use. The
   change that did it has not been found.
 
@@ -111,3 +129,13 @@ for shadows in the deep shrink, and otherwise one run. The lines are in `bench/r
 - Handover let a save begin between two slices. Its traffic delayed tiles that the superstep was waiting
   for: a stall of 3.3 s in the simulator, and 219 node-seconds lost on the testbed. A save now waits, for
   up to 8 supersteps. One that is already under way still competes.
+- An unpaced transfer could starve a connection for 10 s, which counts as a failure. The benchmark now gives the storm
+  and stopping a timeout of 120 s. The storm's release of 25 from 32 went from 119 s to 98 s.
+- Stopping still stopped eight times for a grant in dribs, where MPI is relaunched once. The benchmark now holds its
+  newcomers until the last has come. From 32 to 58 it lost 3,042 node-seconds before, and 1,305 after.
+
+## The rivals in the simulator
+
+`bellows-sim --move-by WAY` holds them to every check but the 2 s. None has hung or given a wrong answer. Handover
+failed 14 seeds in 10,000. In 11, a new coordinator said again that the job was exposed, which any design could
+do, and which is mended. In the other three a faulty newcomer cost a rollback, which is handover's nature.
