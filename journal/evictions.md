@@ -76,6 +76,17 @@ layout. It now waits for the stock, then lists the copies that were found, and a
 The simulator checks the holders in every answer. That check failed about one seed in 2,000 at first, and
 showed too that a handover could lose an `exposed` event.
 
+## Found on the way
+
+These are rarer than one seed in 100,000. The last two are held only by their seeds; a script for one failed to reach it.
+
+- A coordinator that could not open its segment read the history as a follower does, without the last batch, and so
+  left a resize open. It now reads all that it is going to seal.
+- A deposed coordinator evicted its successor through a ledger that had just been restored. The roll call now also
+  looks for a successor in the history.
+- An old owner heard of a later commit before it heard of its own switch. It took the move for aborted, kept the tile,
+  and was never released (255524). A move that was once committed now stands.
+
 ## Scripts
 
 A seed tells another story after every change, so these cases are also scripts in `tests/scripted`. Of its first

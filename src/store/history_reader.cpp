@@ -18,14 +18,16 @@ struct Tip {
   Summary summary;
 };
 
-/// How far the history goes, as far as no seal can shorten it.
-std::optional<Tip> find_tip(Disk& job, const std::vector<Segment>& segments) {
+/// How far the history goes.
+std::optional<Tip> find_tip(Disk& job, const std::vector<Segment>& segments, Extent extent) {
   for (const Segment& segment : segments | std::views::reverse) {
     Span span = whole(job, segment.path());
     if (span.length == 0) continue;
     // A successor that is not there after we took the length will see at least as much. One that is
     // there may have missed the very last batch, but none that has a byte after it.
-    if (segment != segments.back() || list_segments(job) != segments) --span.length;
+    if (extent == Extent::kSettled &&
+        (segment != segments.back() || list_segments(job) != segments))
+      --span.length;
     if (const auto last = last_batch(job, span)) return Tip{{span.path, last->end}, last->summary};
   }
   return std::nullopt;
@@ -66,7 +68,7 @@ void give_events(std::string_view lines, const HistoryReader::LineHandler& handl
 }  // namespace
 
 void HistoryReader::read_new(const LineHandler& handle) {
-  const auto tip = find_tip(*job_, list_segments(*job_));
+  const auto tip = find_tip(*job_, list_segments(*job_), extent_);
   if (!tip || (tip->span.path == segment_ && tip->span.length <= offset_)) return;
   make_durable(*job_, tip->span);
   std::vector<Span> chain{tip->span};
@@ -90,20 +92,20 @@ void HistoryReader::read_new(const LineHandler& handle) {
 }
 
 void HistoryReader::skip_to_end() {
-  const auto tip = find_tip(*job_, list_segments(*job_));
+  const auto tip = find_tip(*job_, list_segments(*job_), extent_);
   if (!tip) return;
   segment_ = tip->span.path;
   offset_ = tip->span.length;
 }
 
-Summary summarise(Disk& job) {
-  const auto tip = find_tip(job, list_segments(job));
+Summary summarise(Disk& job, Extent extent) {
+  const auto tip = find_tip(job, list_segments(job), extent);
   return tip ? tip->summary : Summary{};
 }
 
 LooseEnds loose_ends(Disk& job) {
   LooseEnds ends;
-  HistoryReader(job).read_new([&](std::string_view line) {
+  HistoryReader(job, Extent::kWritten).read_new([&](std::string_view line) {
     const auto event = line.find("\"version\"") == line.npos ? std::nullopt : parse_event(line);
     if (!event) return;
     const auto& name = event->event();

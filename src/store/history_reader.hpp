@@ -17,6 +17,10 @@
 // the disk fails.
 namespace bellows::store {
 
+/// A coordinator that has begun a segment, and not yet sealed the one before, may cut off that
+/// one's last batch. Only who is about to seal it may count on that batch.
+enum class Extent : std::uint8_t { kSettled, kWritten };
+
 /// Streams events, oldest first, holding one batch in memory at a time. It never gives an event
 /// that a later coordinator's seal cuts off, and it syncs what it gives, so that no power cut does.
 class HistoryReader {
@@ -25,7 +29,8 @@ class HistoryReader {
   using LineHandler = std::function<void(std::string_view)>;
 
   /// `job` must outlive the reader.
-  explicit HistoryReader(Disk& job) : job_(&job) {}
+  explicit HistoryReader(Disk& job, Extent extent = Extent::kSettled)
+      : job_(&job), extent_(extent) {}
 
   /// Gives the events that no earlier call gave. Call it again and again to follow a job.
   void read_new(const LineHandler& handle);
@@ -35,14 +40,15 @@ class HistoryReader {
 
  private:
   Disk* job_;
+  Extent extent_;
   std::string segment_;  ///< Everything before `offset_` in this segment has been given.
   std::uint64_t offset_ = 0;
 };
 
 /// Of all that a reader would give now. It reads only the history's end.
-Summary summarise(Disk& job);
+Summary summarise(Disk& job, Extent extent = Extent::kSettled);
 
-/// What has begun and not ended, by the history's account.
+/// What has begun and not ended, by all that the history has written.
 struct LooseEnds {
   std::set<std::uint64_t> resizes;
   std::set<std::string> nodes;

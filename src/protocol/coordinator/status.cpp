@@ -68,10 +68,7 @@ std::set<NodeId> holders_of(const Office& office, const View& view, TileId tile)
     nodes.insert(office.recovered_copies[tile].begin(), office.recovered_copies[tile].end());
   if (!target) return nodes;
   nodes.insert(owner_of(*target, tile));
-  // A save counts as exposed once a leaver is to go, but has its copy there until it has gone.
-  const bool is_still_safe = !kept.repair() && kept.step() == office.order().saved_step() &&
-                             source && view.member(owner_of(*source, tile)) != nullptr;
-  if (kept.level() >= wire::SAVE_SAFE || is_still_safe) {
+  if (kept.level() >= wire::SAVE_SAFE || office.still_safe == kept.id()) {
     const bool stands_in = kept.level() < wire::SAVE_WHOLE && source;
     const NodeId interim = stands_in ? interim_holder(view, *source, *target, tile) : 0;
     nodes.insert(interim != 0 ? interim : keeper_of(*target, tile));

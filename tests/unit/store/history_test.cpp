@@ -165,6 +165,15 @@ TEST(History, ReadersHoldBackABatchThatASuccessorMayHaveMissed) {
   });
 }
 
+TEST(History, ASuccessorCountsOnTheBatchThatReadersHoldBack) {
+  const auto disk = std::make_shared<FakeDisk>();
+  open(disk, 1)->append(supersteps({1}), true);
+  disk->create(Segment{.term = 2, .coordinator = 8}.path());  // The disk took no header.
+  EXPECT_EQ(summarise(*disk).last_step, std::nullopt);
+  EXPECT_EQ(summarise(*disk, Extent::kWritten).last_step, 1);
+  EXPECT_EQ(open(disk, 3)->inherited().last_step, 1);
+}
+
 TEST(History, ALateBatchMayLandAtAnyPointOfARead) {
   EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
     const auto deposed = disk->create(Segment{1, 0, 7}.path());

@@ -23,6 +23,8 @@ bool RollCall::advance(bool wanted) {
     sample_.reset();
   }
   if (!wanted || sample_ || !context.due(asked_at_ + kAccusationInterval)) return false;
+  // A rival may have won already, and a ledger that went back would not say so.
+  office_.chronicle.look_for_successor();
   asked_at_ = context.now();
   sample_ = contacts_.ping_sample(office_.draft(), 0);
   return true;

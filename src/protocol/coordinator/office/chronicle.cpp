@@ -110,9 +110,15 @@ void Chronicle::open() {
   // A full disk can still be read.
   const auto past = std::make_shared<std::pair<store::Summary, store::LooseEnds>>();
   const auto work = [head, past, version = first_version_, disk = context_.config().job_disk] {
-    past->first = store::summarise(*disk);
-    if (past->first.version >= version) past->second = store::loose_ends(*disk);
-    return std::shared_ptr(store::open_history(disk, head));
+    const auto read = [&] {
+      past->first = store::summarise(*disk, store::Extent::kWritten);
+      if (past->first.version >= version) past->second = store::loose_ends(*disk);
+    };
+    read();
+    const std::shared_ptr writer = store::open_history(disk, head);
+    if (writer && writer->inherited().version != past->first.version)
+      read();  // It was still writing.
+    return writer;
   };
   tasks_.run(Pool::kHistory, "open history", {}, work, [this, past](auto writer) {
     busy_ = false;

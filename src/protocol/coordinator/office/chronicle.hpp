@@ -34,6 +34,9 @@ class Chronicle {
   /// has failed, or kept us waiting too long.
   void after_writing(bool durably, std::function<void()> callback);
 
+  /// Has is_deposed() brought up to date soon.
+  void look_for_successor() { wants_sync_ = true; }
+
   void advance();
 
   /// Puts into the record what must never be lost and may not be on disk: the decisions, and if

@@ -55,6 +55,8 @@ class Office {
   Step saved_step = 0;
   /// For each tile, who had a copy of the save that this era began from. Empty if none was used.
   std::vector<std::vector<NodeId>> recovered_copies;
+  /// A save that is marked exposed, but whose second copies go only once a release is published.
+  std::uint64_t still_safe = 0;
   /// Newcomers with a link that fails. They stay, but are given no tiles until it works.
   std::set<NodeId> cut_off;
   /// Something has happened that the parts which look at every member should see.

@@ -126,6 +126,9 @@ void Saver::accept_one_copy() {
 
 void Saver::mark_exposed() {
   office_.edit_order().mutable_kept()->set_level(wire::SAVE_PINNED);
+  office_.still_safe = office_.order().kept().id();
+  office_.scribe.edit();  // The release follows.
+  office_.scribe.when_published([this] { office_.still_safe = 0; });
 }
 
 bool Saver::report_if_exposed(const wire::SaveOrder& save) {

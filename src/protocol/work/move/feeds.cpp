@@ -44,7 +44,8 @@ void Feeds::update_plan() {
   for (auto next = moves_.begin(); next != moves_.end();) {
     auto& [tile, move] = *next;
     const auto still = planned.find(tile);
-    if (move.switched_at != kNoStep || (still != planned.end() && still->second == move.to)) {
+    if (move.switched_at != kNoStep || (still != planned.end() && still->second == move.to) ||
+        was_committed(tile, move.to)) {
       ++next;
     } else {
       close(move, true);
@@ -52,6 +53,16 @@ void Feeds::update_plan() {
     }
   }
   for (const auto& [tile, to] : planned) moves_.try_emplace(tile, Move{to});
+}
+
+/// The record that moves the tile on again may overtake the order that switches it.
+bool Feeds::was_committed(TileId tile, NodeId to) const {
+  const auto newest = context_.record().layout().number();
+  for (auto number = context_.order().cursor().layout() + 1; number < newest; ++number) {
+    const auto layout = context_.layout(number);
+    if (layout && owner_of(*layout, tile) == to) return true;
+  }
+  return false;
 }
 
 bool Feeds::is_fed(TileId tile) const {

@@ -55,6 +55,7 @@ class Feeds : public Supply {
     Step taken_at = kNoStep;  ///< The new owner has the tile at this step, and its faces.
   };
 
+  bool was_committed(TileId tile, NodeId to) const;
   void open(TileId tile, Move& move, const wire::Pull& pull, Step step);
   void tell_costs(NodeId to);
   void close(Move& move, bool tell);
