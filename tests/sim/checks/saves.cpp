@@ -57,6 +57,10 @@ class SaveCheck : public Watcher {
     const std::string& kind = event.event();
     if (event.has_layout()) layouts_since_save_.insert(event.layout());
     if (kind == "step") layout_of_step_[event.step()] = event.layout();
+    for (const Process* process : damaged_) {
+      if ((kind == "lost" || kind == "released") && event.node() == process->machine().name)
+        departed_.insert(process);
+    }
     if (kind == "saved") on_saved(event.step());
     if (kind == "lost" && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
     if (kind == "exposed") saved_.reset();
@@ -71,7 +75,10 @@ class SaveCheck : public Watcher {
     losses_.clear();
     layouts_since_save_.erase(layouts_since_save_.begin(),
                               layouts_since_save_.lower_bound(layout_of_step_[step]));
-    std::erase_if(damaged_, [](const Process* process) { return !process->alive(); });
+    // A full disk delays the history, so one that is dead by now may still have held this save.
+    std::erase_if(damaged_, [&](const Process* process) {
+      return !process->alive() && departed_.contains(process);
+    });
   }
 
   void on_lost(const wire::Event& event) {
@@ -103,6 +110,7 @@ class SaveCheck : public Watcher {
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.
   std::set<const Process*> damaged_;                          ///< Whose spilled copies may be bad.
   std::set<std::pair<std::string, std::uint64_t>> harmless_;  ///< Newcomers, by when they went.
+  std::set<const Process*> departed_;  ///< Of those, as far as the history has come.
   std::set<std::uint64_t> on_one_host_;
   std::set<std::uint64_t> layouts_since_save_;
   std::map<Step, std::uint64_t> layout_of_step_;
