@@ -10,7 +10,7 @@ namespace {
 /// Each node has the same share, whatever their number. Saves come as often too: they delay a
 /// barrier, so its median depends on how many supersteps have one.
 nlohmann::json play_on(int nodes, std::vector<Act> acts) {
-  constexpr int kTilesPerNode = 8;
+  constexpr int kTilesPerNode = 27;
   auto figures = play({.nodes = nodes,
                        .tiles = static_cast<TileId>(nodes * kTilesPerNode),
                        .state_bytes = nodes * 6e12 / 256,

@@ -3,9 +3,20 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace bellows::protocol {
+namespace {
+
+/// Each level may meet two full queues on the way up and two on the way down, which costs far more
+/// than another child does. Growing with the logarithm keeps up to 6,000 nodes within three levels.
+std::size_t fan_out_for(std::size_t working) {
+  constexpr std::size_t kLeast = 8;
+  return std::max<std::size_t>(kLeast, std::bit_width(working) * 7 / 5);
+}
+
+}  // namespace
 
 View::View(wire::Record record)
     : record_(std::move(record)), serialized_(record_.SerializeAsString()) {
@@ -22,6 +33,8 @@ void View::index() {
   for (const auto& member : record_.members()) {
     positions_.emplace(member.info().id(), positions_.size());
   }
+  // Newcomers do not count, so the working members' tree changes only with the record's shape.
+  fan_out_ = fan_out_for(std::ranges::count_if(record_.members(), &wire::Member::working));
 }
 
 std::optional<std::size_t> View::position(NodeId node) const {
@@ -42,15 +55,15 @@ bool View::is_working(NodeId node) const {
 
 NodeId View::parent(NodeId node) const {
   const auto at = position(node).value_or(0);
-  return at == 0 ? 0 : record_.members(static_cast<int>((at - 1) / kFanOut)).info().id();
+  return at == 0 ? 0 : record_.members(static_cast<int>((at - 1) / fan_out_)).info().id();
 }
 
 std::vector<NodeId> View::children(NodeId node) const {
   std::vector<NodeId> children;
   const auto at = position(node);
   if (!at) return children;
-  const auto end = std::min(positions_.size(), (*at + 1) * kFanOut + 1);
-  for (auto child = *at * kFanOut + 1; child < end; ++child) {
+  const auto end = std::min(positions_.size(), (*at + 1) * fan_out_ + 1);
+  for (auto child = *at * fan_out_ + 1; child < end; ++child) {
     children.push_back(record_.members(static_cast<int>(child)).info().id());
   }
   return children;

@@ -15,8 +15,6 @@ namespace bellows::protocol {
 /// One version of the record, indexed. The member list, read as a heap, is the tree.
 class View {
  public:
-  static constexpr std::size_t kFanOut = 8;
-
   explicit View(wire::Record record);
   View(wire::Record record, Bytes serialized);
 
@@ -37,9 +35,15 @@ class View {
   wire::Record record_;
   Bytes serialized_;
   std::unordered_map<NodeId, std::size_t> positions_;
+  std::size_t fan_out_ = 0;
 };
 
 bool is_newer(const wire::Record& a, const wire::Record& b);
+/// A leaver whose turn has come.
+inline bool is_draining(const wire::Member& member) {
+  return member.has_deadline() && !member.queued();
+}
+
 bool has_ended(const wire::Record& record);
 const wire::Member* find_member(const wire::Record& record, NodeId node);
 std::optional<wire::Departure::Why> why_departed(const wire::Record& record, NodeId node);

@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include <cmath>
+
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/core/view.hpp"
 
@@ -33,14 +35,22 @@ std::vector<NodeId> ids_of(const wire::Record& record) {
 
 RC_GTEST_PROP(View, ReachesEveryMemberOnceFromTheRoot, ()) {
   const View view(record_of(*rc::gen::inRange<NodeId>(1, 700)));
+  const auto most_children = std::max(8.0, 1.4 * (std::log2(view.record().members_size()) + 1));
   std::vector<NodeId> reached{1};
   for (std::size_t i = 0; i < reached.size(); ++i) {
     const auto children = view.children(reached[i]);
-    RC_ASSERT(children.size() <= View::kFanOut);
+    RC_ASSERT(static_cast<double>(children.size()) <= most_children);
     for (const NodeId child : children) RC_ASSERT(view.parent(child) == reached[i]);
     reached.insert(reached.end(), children.begin(), children.end());
   }
   RC_ASSERT(reached == ids_of(view.record()));
+}
+
+TEST(View, IsAtMostThreeLevelsDeepOnAWholeCluster) {
+  for (const NodeId count : {256, 586, 1000, 2400}) {
+    const View view(record_of(count));
+    EXPECT_EQ(view.parent(view.parent(view.parent(view.parent(count)))), 0) << count;
+  }
 }
 
 TEST(View, HasNoPlaceForAStranger) {
