@@ -34,7 +34,7 @@ void set_option(int socket, int level, int name, int value) {
 
 void tune_dialled(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // With a real timeout here, Linux 6.18 ends healthy connections whose local queue overflows.
+  // With a real timeout here, Linux 6.18 ends healthy connections on a congested link.
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, std::numeric_limits<int>::max());
   set_option(socket, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds);
   set_option(socket, IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMilliseconds);

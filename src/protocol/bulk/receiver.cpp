@@ -19,6 +19,7 @@ constexpr std::size_t kMaxFreeing = 3 * kMaxFromOneSource;
 
 /// Well under the 20 ms or so that a switch with short queues holds.
 constexpr Seconds kTargetDelay = 0.005;
+constexpr Seconds kSlowLinkDelay = 0.03;
 constexpr Seconds kHurriedDelay = 0.05;
 
 constexpr std::uint64_t kChunkWithoutWindow = 1 << 20;
@@ -143,11 +144,19 @@ void Receiver::start_pulls() {
   }
 }
 
+/// On a slow link a few small chunks are a longer queue than the target, and to stay below that it
+/// would have to stand idle. A slow flow over an uplink says nothing of how fast its queue moves.
+Seconds Receiver::usual_delay(NodeId source) const {
+  if (best_rate_ == 0 || is_in_other_rack(source)) return kTargetDelay;
+  return std::clamp(4 * Window::kMinChunk / best_rate_, kTargetDelay, kSlowLinkDelay);
+}
+
 /// Of the flows that share a queue, those that tolerate the least delay give way. That is how a
 /// save yields to a resize on a rack's uplink, where neither end knows of the other.
 Seconds Receiver::target_delay(const Transfer& transfer) const {
+  const Seconds usual = usual_delay(transfer.queued.source());
   if (transfer.queued.errand.pull.purpose() == wire::SAVE && !context_.record().resizes().empty()) {
-    return kTargetDelay / 4;
+    return usual / 4;
   }
   if (context_.order().hurry()) return kHurriedDelay;
   // A flow that began behind a queue takes that for the empty path, and would starve older ones.
@@ -155,7 +164,7 @@ Seconds Receiver::target_delay(const Transfer& transfer) const {
   const bool is_oldest = &transfer == &transfers_.begin()->second;
   const bool is_on_uplink = transfer.queued.errand.pull.purpose() != wire::SAVE &&
                             is_in_other_rack(transfer.queued.source());
-  return is_oldest || is_on_uplink ? 1.5 * kTargetDelay : kTargetDelay;
+  return is_oldest || is_on_uplink ? 1.5 * usual : usual;
 }
 
 /// The delay that all running flows see, and so is most likely on this node's own link. If it is

@@ -73,6 +73,7 @@ class Receiver {
   bool is_in_other_rack(NodeId node) const;
   Window& window_of(const Transfer& transfer);
   void start_pulls();
+  Seconds usual_delay(NodeId source) const;
   Seconds target_delay(const Transfer& transfer) const;
   Seconds common_queue() const;
   bool is_uplink_taken(const Queued& queued) const;

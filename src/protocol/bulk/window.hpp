@@ -12,6 +12,8 @@ namespace bellows::protocol {
 /// Delay counts wherever it arises: at either end, on a rack's uplink, or behind another job.
 class Window {
  public:
+  static constexpr double kMinChunk = 4 << 10;
+
   struct Arrival {
     std::uint64_t bytes = 0;
     Seconds granted_at = 0;
@@ -46,7 +48,6 @@ class Window {
   void cancelled(std::uint64_t bytes) { in_flight_ -= bytes; }
 
  private:
-  static constexpr double kMinChunk = 4 << 10;
   static constexpr double kMaxChunk = 512 << 10;
   static constexpr double kInitial = kMinChunk;
   static constexpr double kMin = kMinChunk / 64;
