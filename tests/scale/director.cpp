@@ -61,8 +61,10 @@ void Director::signal(const Act& act) {
   cluster_.random().shuffle(victims);
   victims.resize(act.sigterm);
   for (Process* victim : victims) {
-    cluster_.timeline().after(cluster_.random().uniform(0, act.over_s),
-                              [victim] { victim->demand_release(kWithin); });
+    cluster_.timeline().after(cluster_.random().uniform(0, act.over_s), [this, victim] {
+      scene_->signalled_at[victim] = cluster_.now();
+      victim->demand_release(kWithin);
+    });
   }
 }
 
@@ -88,6 +90,9 @@ void Director::on_event(const wire::Event& event) {
   const auto count = [&](const char* name) { figures[name] = figures[name].get<int>() + 1; };
   if (kind == "resize_begin") count("resizes");
   if (kind == "resize_abort") count("aborts");
+  if (kind == "resize_begin" && !figures.contains("first_begun_s")) {
+    figures["first_begun_s"] = cluster_.now() - scene_->began_at;
+  }
   if (kind == "switch") note_newcomers_in_use(event.layout());
   if (kind != "rollback") return;
   count("rollbacks");
@@ -119,7 +124,11 @@ void Director::on_exit(const Process& process, const protocol::Outcome& outcome)
   if (outcome.kind != protocol::Outcome::Kind::kDone) {
     cluster_.fail("story: {} stopped, as {}", process.machine().name, outcome.why);
   }
-  if (!resting_) scene_->releases.push_back(cluster_.now() - scene_->began_at);
+  if (resting_) return;
+  const auto signalled = scene_->signalled_at.find(&process);
+  const bool was_signalled = signalled != scene_->signalled_at.end();
+  scene_->releases.push_back(cluster_.now() -
+                             (was_signalled ? signalled->second : scene_->began_at));
 }
 
 void Director::step_ended(const wire::Event& event) {
@@ -157,7 +166,7 @@ void Director::end_scene() {
   figures["took_s"] = cluster_.now() - scene_->began_at;
   const auto& releases = scene_->releases;
   if (releases.empty()) return;
-  figures["release_s"] = releases.back();
+  figures["release_s"] = std::ranges::max(releases);
   figures["release_mean_s"] =
       std::reduce(releases.begin(), releases.end()) / static_cast<double>(releases.size());
 }

@@ -35,7 +35,8 @@ class Director : public Watcher {
     Seconds crashed_at = 0;
     Superstep before;  ///< The median at rest.
     std::vector<Superstep> steps;
-    std::vector<Seconds> releases;
+    std::map<const Process*, Seconds> signalled_at;
+    std::vector<Seconds> releases;    ///< Each from when that node was asked for.
     std::vector<Process*> newcomers;  ///< Those that own nothing yet.
     nlohmann::json figures = {{"resizes", 0}, {"aborts", 0}, {"rollbacks", 0}};
   };

@@ -50,6 +50,31 @@ TEST(Scale, HundredsOfNodesInOneSecondMakeFewResizesAndNoStall) {
   EXPECT_LT(figures["acts"][1]["release_s"], 120);
 }
 
+TEST(Scale, AStreamOfArrivalsDoesNotHoldUpPlanning) {
+  const auto figures = play({.nodes = 100,
+                             .tiles = 2000,
+                             .state_bytes = 100 * 6e12 / 256,
+                             .plan_s = 0.1,
+                             .rest_steps = 2,
+                             .acts = {{.grant = 800, .over_s = 4}}});
+  ASSERT_EQ(figures["failure"], "");
+  // Arrivals are gathered for 1.5 s at most.
+  EXPECT_LT(figures["acts"][0]["first_begun_s"], 2);
+  EXPECT_LT(figures["acts"][0]["stall_s"], 0.5);
+}
+
+TEST(Scale, InATrickleOfSignalsEachNodeGoesInTime) {
+  const auto figures = play({.nodes = 100,
+                             .tiles = 1600,
+                             .state_bytes = 100 * 6e12 / 256,
+                             .plan_s = 0.1,
+                             .rest_steps = 2,
+                             .acts = {{.sigterm = 50, .over_s = 150}}});
+  ASSERT_EQ(figures["failure"], "");
+  EXPECT_LT(figures["acts"][0]["release_s"], 120);
+  EXPECT_LT(figures["acts"][0]["stall_s"], 1);
+}
+
 TEST(Scale, NewcomersWithNoTimeToSpareAreInUseSoonAfterTheirSeeds) {
   const auto figures = play({.nodes = 32,
                              .tiles = 2048,

@@ -292,7 +292,7 @@ bool Coordinator::has_business() const {
 void Coordinator::hand_over_if_leaving() {
   const auto& record = office_.draft();
   const auto& self = record.members(0);
-  if (!office_.scribe.is_settled() || !self.has_deadline() || !detector_.is_idle()) return;
+  if (!office_.scribe.has_published_all() || !self.has_deadline() || !detector_.is_idle()) return;
   const bool is_steady = office_.is_running() && !office_.order().cursor().finished() &&
                          !record.suspending() && !office_.next_cursor && office_.has_switched();
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.

@@ -38,7 +38,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
                   "this node's program is not the binary that the job runs; use the same file");
   }
   if (!is_name_free(from, join.info().name())) return;
-  auto& member = add_member(office_.scribe.edit(), join.info());
+  auto& member = add_member(office_.scribe.edit_aside(), join.info());
   member.set_joined_at(office_.context.job_time());
   office_.announce("joined", member);
   // It was given back before it heard of its admission, and the ledger has gone back since.

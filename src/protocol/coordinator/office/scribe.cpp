@@ -31,6 +31,11 @@ Scribe::Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hook
 }
 
 wire::Record& Scribe::edit() {
+  settles_at_ = draft_.version() + 1;
+  return edit_aside();
+}
+
+wire::Record& Scribe::edit_aside() {
   dirty_ = true;
   context_.again();
   return draft_;
@@ -54,7 +59,7 @@ bool Scribe::retract(const std::function<bool(const wire::Event&)>& is_it) {
 }
 
 void Scribe::when_published(std::function<void()> callback) {
-  if (is_settled()) return callback();
+  if (has_published_all()) return callback();
   waiters_.emplace_back(draft_.version() + (dirty_ ? 1 : 0), std::move(callback));
 }
 

@@ -27,9 +27,12 @@ class Scribe {
   /// The record as it will be.
   const wire::Record& draft() const { return draft_; }
   wire::Record& edit();
+  /// For a change that nothing has to wait for, such as an arrival. A stream of those could
+  /// otherwise keep the record from ever being settled.
+  wire::Record& edit_aside();
 
   /// An event that is logged if and when the draft commits.
-  void announce(wire::Event event) { *edit().add_events() = std::move(event); }
+  void announce(wire::Event event) { *edit_aside().add_events() = std::move(event); }
 
   /// Takes back an announcement, and with it the write that carries it, if the ledger has not
   /// confirmed that. Not while a call is under way. Returns whether it did.
@@ -46,9 +49,10 @@ class Scribe {
 
   void advance();
 
-  /// The draft is what the nodes have been told.
   bool is_writing() const { return writing_; }
-  bool is_settled() const { return !dirty_ && published_ == draft_.version(); }
+  /// The draft is what the nodes have been told, but for edits made aside.
+  bool is_settled() const { return published_ >= settles_at_; }
+  bool has_published_all() const { return !dirty_ && published_ == draft_.version(); }
   bool is_deposed() const { return deposed_; }
   bool is_ledger_away() const { return away_; }
 
@@ -74,6 +78,7 @@ class Scribe {
   std::string ledger_stamp_;
   std::uint64_t confirmed_;  ///< The last version that the ledger is known to have taken.
   std::uint64_t published_;
+  std::uint64_t settles_at_ = 0;
   std::uint64_t kept_layout_;
   std::deque<std::pair<std::uint64_t, std::function<void()>>> waiters_;
   bool dirty_ = false;

@@ -16,7 +16,7 @@ bool Resizer::are_leavers_left_with_tiles() const {
   const auto& layout = has_target ? record.resizes(0).target() : record.layout();
   return std::ranges::any_of(layout.nodes(), [&](NodeId node) {
     const auto* member = office_.context.view().member(node);
-    return member != nullptr && member->has_deadline();
+    return member != nullptr && is_draining(*member);
   });
 }
 
@@ -59,13 +59,14 @@ std::optional<Aim> Resizer::choose_aim() {
   const auto& record = office_.draft();
   const auto& resizes = record.resizes();
   const bool has_leavers = std::ranges::any_of(record.layout().nodes(), [&](NodeId node) {
-    return office_.context.view().member(node)->has_deadline();
+    return is_draining(*office_.context.view().member(node));
   });
   if (has_leavers) {
     if (!flaw_ && !are_leavers_left_with_tiles()) return {};
     return office_.has_switched() ? std::optional(Aim::kDrain) : std::nullopt;
   }
   if (flaw_) return Aim::kWave;
+  if (std::ranges::any_of(record.members(), &wire::Member::queued)) return {};
 
   if (has_room_for_wave() && !waiting_newcomers().empty()) {
     return uplinks_.may_have_room() ? std::optional(Aim::kWave) : std::nullopt;
@@ -96,6 +97,9 @@ Situation Resizer::situation_for(Aim aim) const {
         [&](const wire::Member& member) { return !office_.cut_off.contains(member.info().id()); });
   }
   auto& problem = situation.problem;
+  for (const auto& member : office_.draft().members()) {
+    if (member.queued()) problem.nodes[situation.index_of(member.info().id())].leaving = false;
+  }
   if (aim == Aim::kDrain || flaw_) {
     replace_resizes(situation, office_.draft().resizes());
   } else {

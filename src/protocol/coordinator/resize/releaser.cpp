@@ -15,6 +15,9 @@ namespace {
 /// For the ledger, the tree and the process to do their parts before the deadline.
 constexpr Seconds kExitMargin = 1;
 
+/// However little a leaver holds, it is not queued with less than this left: a fault may yet come.
+constexpr Seconds kLeastTimeToDrain = 70;
+
 constexpr int kMaxReceipts = 16;
 
 }  // namespace
@@ -132,13 +135,47 @@ wire::Receipt Releaser::choose(const wire::Request::Release& release) const {
 void Releaser::mark(NodeId node, Seconds deadline) {
   const auto* known = find_member(office_.draft(), node);
   if (known == nullptr || (known->has_deadline() && known->deadline() <= deadline)) return;
-  auto& member = *find_member(office_.scribe.edit(), node);
-  const bool is_new = !member.has_deadline();
+  const bool is_new = !known->has_deadline();
+  const bool was_draining = is_draining(*known);
+  const bool queues = is_new && known->working() && can_queue(deadline);
+  auto& member = *find_member(queues ? office_.scribe.edit_aside() : office_.scribe.edit(), node);
   member.set_deadline(deadline);
+  member.set_queued(queues);
+  if (is_new) office_.announce("release_requested", member);
+  if (queues) return;
   expected_at_.reset();
-  if (!is_new) return;
+  if (was_draining) return;
   last_marked_at_ = office_.context.now();
-  office_.announce("release_requested", member);
+  resizer_.nodes_changed();
+}
+
+/// Each new leaver replaces the drain under way, so in a trickle of them none would ever end.
+bool Releaser::can_queue(Seconds deadline) const {
+  constexpr Seconds kGathering = 10;
+  const auto is_well_ahead = [&](const wire::Member& member) {
+    return member.working() && is_draining(member) && member.deadline() < deadline - kGathering;
+  };
+  return deadline > office_.context.job_time() + kLeastTimeToDrain &&
+         std::ranges::any_of(office_.draft().members(), is_well_ahead);
+}
+
+/// The whole queue is called up when those before it have gone, or when it can wait no longer.
+void Releaser::review_queue() {
+  Seconds earliest = kNever;
+  bool is_anyone_ahead = false;
+  for (const auto& member : office_.draft().members()) {
+    if (member.queued()) earliest = std::min(earliest, member.deadline());
+    is_anyone_ahead = is_anyone_ahead || (member.working() && is_draining(member));
+  }
+  if (earliest == kNever) return;
+  if (is_anyone_ahead && office_.is_running()) {
+    if (!office_.context.due(next_queue_estimate_)) return;
+    next_queue_estimate_ = office_.context.after(1);
+    const Seconds needed = std::max(kLeastTimeToDrain, 2 * time_to_drain().value_or(kNever));
+    if (office_.context.job_time() + needed < earliest) return;
+  }
+  for (auto& member : *office_.scribe.edit().mutable_members()) member.clear_queued();
+  expected_at_.reset();
   resizer_.nodes_changed();
 }
 
@@ -199,6 +236,7 @@ void Releaser::review() {
     office_.announce("released", member);
     remove_member(office_.scribe.edit(), node, wire::Departure::RELEASED);
   }
+  review_queue();
   if (office_.is_running()) watch_deadline(earliest);
 }
 

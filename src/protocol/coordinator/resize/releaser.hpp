@@ -35,6 +35,8 @@ class Releaser {
   void grant(wire::Receipt receipt, Seconds deadline);
   void keep(wire::Receipt receipt);
   void mark(NodeId node, Seconds deadline);
+  bool can_queue(Seconds deadline) const;
+  void review_queue();
   void estimate(wire::Reply& reply, Seconds within) const;
   std::optional<Seconds> time_to_drain() const;
 
@@ -50,6 +52,7 @@ class Releaser {
   Checkpointer& checkpointer_;
   Seconds last_marked_at_ = -kNever;
   std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
+  Seconds next_queue_estimate_ = 0;
 };
 
 }  // namespace bellows::protocol

@@ -33,7 +33,7 @@ Resizer::Premise Resizer::premise() const {
 
 bool Resizer::is_available(NodeId node) const {
   const auto* member = find_member(office_.draft(), node);
-  return member != nullptr && !member->has_deadline();
+  return member != nullptr && !is_draining(*member);
 }
 
 void Resizer::review() {
@@ -111,7 +111,7 @@ void Resizer::find_flaw() {
     for (const NodeId node : resize.nodes()) {
       const auto* member = view.member(node);
       if (member == nullptr) flaw_ = "a node that was to receive tiles has gone";
-      if (member != nullptr && member->has_deadline()) {
+      if (member != nullptr && is_draining(*member)) {
         flaw_ = fmt::format("node {} was reclaimed", member->info().name());
       }
       if (member != nullptr && office_.cut_off.contains(node)) {

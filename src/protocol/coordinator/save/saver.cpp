@@ -154,7 +154,7 @@ bool Saver::has_leavers(std::uint64_t number) const {
   const auto layout = office_.context.layout(number);
   return !layout || std::ranges::any_of(layout->nodes(), [&](NodeId node) {
     const auto* member = office_.context.view().member(node);
-    return member == nullptr || member->has_deadline();
+    return member == nullptr || is_draining(*member);
   });
 }
 
@@ -189,8 +189,10 @@ bool Saver::is_due() const {
                           (!office_.has_switched() || office_.layout_handing_over != 0);
   if (hands_over && since < kLongestWait) return false;
   if (settings.has_save_every()) return since >= settings.save_every();
-  // It would only wait behind the seeds, and grow stale.
-  if (!office_.context.record().resizes().empty() && since < kLongestWait) return false;
+  // It would only wait behind the seeds, and grow stale. And a loss goes back to the save's layout,
+  // so one made just before a switch would undo the whole resize.
+  const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
+  if (is_moving && since < kLongestWait) return false;
   return since >= usual_interval() && office_.context.now() >= ordered_at_ + 0.5;
 }
 
