@@ -8,7 +8,6 @@
 
 #include "base/check.hpp"
 #include "grid/program.hpp"
-#include "node/describe.hpp"
 #include "node/machine.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
@@ -26,7 +25,7 @@ std::optional<std::string> take_variable(const char* name) {
   return taken;
 }
 
-// A complaint goes out bare, because describe_program() passes it on as its own.
+// A complaint goes out bare, because `bellows` passes it on as its own.
 int describe_self(const grid::Definition& definition, const std::string& tile) try {
   wire::Settings answer;
   *answer.mutable_schema() = grid::describe(

@@ -8,9 +8,14 @@ struct Definition;
 
 namespace bellows::node {
 
-/// What a program's main ends in. As the environment says, it describes the program
-/// (describe.hpp), runs as one node of a job (options.hpp), or else runs the whole program in this
-/// process. Returns the exit code, having printed one line if that is not zero.
+/// How `bellows` asks a program to describe itself. The variable holds the tile's extent as
+/// "X,Y,Z", or nothing. The answer is a wire::Settings with only a schema and a binary hash.
+inline constexpr const char* kDescribeVariable = "BELLOWS_DESCRIBE";
+inline constexpr int kDescriptionDescriptor = 3;
+
+/// What a program's main ends in. As the environment says, it describes the program, runs as one
+/// node of a job (options.hpp), or else runs the whole program in this process. Returns the exit
+/// code, having printed one line if that is not zero.
 int run_program(std::shared_ptr<const grid::Definition> definition);
 
 }  // namespace bellows::node

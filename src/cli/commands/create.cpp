@@ -6,12 +6,12 @@
 
 #include "base/check.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/describe.hpp"
 #include "cli/local/nodes.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 #include "ledger/etcd.hpp"
 #include "net/credentials.hpp"
-#include "node/describe.hpp"
 #include "store/posix_disk.hpp"
 #include "store/settings.hpp"
 
@@ -83,11 +83,11 @@ std::string new_job_id() {
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", source(), source(), source(), source());
 }
 
-void describe_program(wire::Settings& settings, const std::vector<std::int64_t>& tile) {
+void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile) {
   if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
   settings.set_command(0, find_program(settings.command(0)));
   settings.set_directory(fs::current_path());
-  const node::Description program = node::describe_program(
+  const Description program = describe_program(
       {settings.command().begin(), settings.command().end()}, settings.directory(), tile);
   *settings.mutable_schema() = program.schema;
   settings.set_binary_hash(program.binary_hash);
@@ -98,7 +98,7 @@ void describe_program(wire::Settings& settings, const std::vector<std::int64_t>&
 Job create_job(const std::string& folder, JobOptions options) {
   wire::Settings& settings = options.settings;
   check_folder_is_free(folder);
-  describe_program(settings, options.tile);
+  adopt_program(settings, options.tile);
   settings.set_job_id(new_job_id());
 
   catch_stop_signals();  // So that no half-made folder is left.

@@ -6,9 +6,9 @@
 #include <csignal>
 
 #include "base/check.hpp"
+#include "cli/local/describe.hpp"
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
-#include "node/describe.hpp"
 #include "node/machine.hpp"
 
 namespace bellows::cli {
@@ -75,7 +75,7 @@ void check_node_options(const node::Options& node) {
 
 void check_program_is_unchanged(const Job& job) {
   const wire::Settings& settings = job.settings;
-  const node::Description program = node::describe_program(
+  const Description program = describe_program(
       {settings.command().begin(), settings.command().end()}, settings.directory(), {});
   if (program.binary_hash != settings.binary_hash()) {
     throw Error("{} is no longer the binary that the job was created with; put that one back",

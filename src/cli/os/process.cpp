@@ -21,13 +21,6 @@ namespace fs = std::filesystem;
 
 volatile std::sig_atomic_t caught_signal = 0;
 
-std::vector<char*> as_argv(const std::vector<std::string>& words) {
-  std::vector<char*> argv;
-  for (const std::string& word : words) argv.push_back(const_cast<char*>(word.c_str()));
-  argv.push_back(nullptr);
-  return argv;
-}
-
 // A caller that reads our output through a pipe would otherwise wait for the new process to end.
 void redirect_descriptors(int log) {
   dup2(log, STDOUT_FILENO);
@@ -45,6 +38,13 @@ std::function<void()> die_with(pid_t parent) {
 }
 
 }  // namespace
+
+std::vector<char*> as_argv(const std::vector<std::string>& words) {
+  std::vector<char*> argv;
+  for (const std::string& word : words) argv.push_back(const_cast<char*>(word.c_str()));
+  argv.push_back(nullptr);
+  return argv;
+}
 
 std::vector<std::string> environment_with(const std::string& name, const std::string& value) {
   std::vector<std::string> environment{name + "=" + value};

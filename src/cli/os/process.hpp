@@ -20,6 +20,9 @@ struct Launch {
   std::vector<int> blocked_signals;      ///< They wait until the program is ready for them.
 };
 
+/// For exec. It points into `words`.
+std::vector<char*> as_argv(const std::vector<std::string>& words);
+
 /// This process's environment, with one variable set.
 std::vector<std::string> environment_with(const std::string& name, const std::string& value);
 

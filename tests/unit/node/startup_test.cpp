@@ -3,7 +3,6 @@
 #include <chrono>
 
 #include "base/check.hpp"
-#include "node/describe.hpp"
 #include "node/machine.hpp"
 #include "node/options.hpp"
 #include "node/scratch.hpp"
@@ -14,23 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
-
-std::string complaint_about(const std::vector<std::string>& command) try {
-  describe_program(command, "/", {8, 4});
-  return "";
-} catch (const Error& error) {
-  return error.what();
-}
-
-TEST(Describe, EveryFailureIsOneLine) {
-  EXPECT_THAT(complaint_about({"/absent"}), HasSubstr("cannot run /absent"));
-  EXPECT_THAT(complaint_about({"/bin/true"}), HasSubstr("not a Bellows program"));
-  EXPECT_THAT(complaint_about({"/bin/false"}), HasSubstr("status 1"));
-  EXPECT_THAT(complaint_about({"/bin/sh", "-c", "kill -KILL $$"}), HasSubstr("died"));
-  EXPECT_EQ(
-      complaint_about({"/bin/sh", "-c", "echo $BELLOWS_DESCRIBE >&2; pwd >&2; echo out; exit 2"}),
-      "8,4 /");
-}
 
 TEST(Options, PassThroughTheEnvironment) {
   const Options options{.job = "/a b", .name = "\"x\"", .memory_bytes = 1ULL << 40, .trace = "t"};

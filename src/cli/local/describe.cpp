@@ -1,4 +1,4 @@
-#include "node/describe.hpp"
+#include "cli/local/describe.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -9,20 +9,21 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <chrono>
 #include <csignal>
 #include <cstring>
 #include <optional>
-#include <thread>
 
 #include "base/check.hpp"
 #include "base/types.hpp"
+#include "cli/os/process.hpp"
+#include "node/entry.hpp"
 
-namespace bellows::node {
+namespace bellows::cli {
 namespace {
 
 // Long enough for a program to check its input files on a busy shared disk.
-constexpr std::chrono::seconds kTimeout{300};
+constexpr Seconds kTimeout = 300;
+constexpr Seconds kPollGap = 0.002;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxComplaintBytes = 500;
 
@@ -48,28 +49,19 @@ class Capture {
   int file_;
 };
 
-std::vector<char*> c_strings(std::vector<std::string>& words) {
-  std::vector<char*> pointers;
-  for (std::string& word : words) pointers.push_back(word.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-pid_t spawn(std::vector<std::string> command, const std::string& directory, const std::string& tile,
-            const Capture& complaints, const Capture& answer) {
-  std::vector<std::string> environment = {fmt::format("{}={}", kDescribeVariable, tile)};
-  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
-
+pid_t start(const std::vector<std::string>& command, const std::string& directory,
+            const std::string& tile, const Capture& complaints, const Capture& answer) {
+  const std::vector<std::string> environment = environment_with(node::kDescribeVariable, tile);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, complaints.descriptor(), STDERR_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, answer.descriptor(), kDescriptionDescriptor);
+  posix_spawn_file_actions_adddup2(&actions, answer.descriptor(), node::kDescriptionDescriptor);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   if (!directory.empty()) posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
   pid_t child = 0;
   const int error = posix_spawn(&child, command.front().c_str(), &actions, nullptr,
-                                c_strings(command).data(), c_strings(environment).data());
+                                as_argv(command).data(), as_argv(environment).data());
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw Error("cannot run {}: {}", command.front(), std::strerror(error));
   return child;
@@ -77,15 +69,15 @@ pid_t spawn(std::vector<std::string> command, const std::string& directory, cons
 
 // Gives the wait status, or nothing if the child had to be killed.
 std::optional<int> wait_for(pid_t child) {
-  const auto give_up = std::chrono::steady_clock::now() + kTimeout;
+  const Seconds give_up = steady_seconds() + kTimeout;
   int status = 0;
   while (waitpid(child, &status, WNOHANG) == 0) {
-    if (std::chrono::steady_clock::now() > give_up) {
+    if (steady_seconds() > give_up) {
       kill(child, SIGKILL);
       waitpid(child, &status, 0);
       return std::nullopt;
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    sleep_for(kPollGap);
   }
   return status;
 }
@@ -105,8 +97,8 @@ Description describe_program(const std::vector<std::string>& command, const std:
   const Capture complaints;
   const Capture answer;
   const std::optional<int> status = wait_for(
-      spawn(command, directory, fmt::format("{}", fmt::join(tile, ",")), complaints, answer));
-  if (!status) throw Error("{} did not reach program.run() in {} s", program, kTimeout.count());
+      start(command, directory, fmt::format("{}", fmt::join(tile, ",")), complaints, answer));
+  if (!status) throw Error("{} did not reach program.run() in {} s", program, kTimeout);
 
   if (*status != 0) {
     const std::string complaint = as_one_line(complaints.read(kMaxComplaintBytes));
@@ -121,4 +113,4 @@ Description describe_program(const std::vector<std::string>& command, const std:
   return {settings.schema(), settings.binary_hash()};
 }
 
-}  // namespace bellows::node
+}  // namespace bellows::cli

@@ -6,7 +6,7 @@
 
 #include "wire/job.pb.h"
 
-namespace bellows::node {
+namespace bellows::cli {
 
 /// What the settings of a job record about its program.
 struct Description {
@@ -20,9 +20,4 @@ struct Description {
 Description describe_program(const std::vector<std::string>& command, const std::string& directory,
                              const std::vector<std::int64_t>& tile);
 
-/// How describe_program() and the program talk. The variable holds the tile's extent as "X,Y,Z", or
-/// nothing. The answer is a wire::Settings with only a schema and a binary hash.
-inline constexpr const char* kDescribeVariable = "BELLOWS_DESCRIBE";
-inline constexpr int kDescriptionDescriptor = 3;
-
-}  // namespace bellows::node
+}  // namespace bellows::cli
