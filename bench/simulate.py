@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import math
 import os
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from harness import growth, scenario
 
 ROOT = Path(__file__).resolve().parent.parent
 TESTBED = ["grow", "dribs", "shrink", "deep", "story", "story-deep", "thousand"]
+CELL_BYTES = 20
 LARGEST = {"tiles": 250_000, "rest_steps": 2}
 
 # On the assumed hardware, with 6 TB: the defaults of tests/scale/story.hpp.
@@ -24,6 +26,8 @@ TARGET = {
 FULL = {
     "2400-grow": LARGEST | {"nodes": 1200, "acts": [{"grant": 1200, "over_s": 1}]},
     "2400-reclaim": LARGEST | {"nodes": 2400, "acts": [{"release": 1000}]},
+    "2400-ragged": LARGEST
+    | {"nodes": 1800, "acts": [{"grant": 600, "over_s": 20}, {"sigterm": 400, "over_s": 1}]},
     "2400-crash": LARGEST | {"nodes": 2400, "acts": [{"crash_after_s": 0}]},
 }
 COLUMNS = {
@@ -36,8 +40,16 @@ COLUMNS = {
 }
 
 
+def tiles_in(real):
+    """Left to itself, the runtime cuts the benchmark's cube into tiles of about 1 MiB."""
+    if not real.tile:
+        return real.state_mib()
+    side = (real.state_mib() * scenario.MIB / CELL_BYTES) ** (1 / 3)
+    return math.prod(math.ceil(side / int(extent)) for extent in real.tile.split(","))
+
+
 def story_of(real):
-    """A testbed scenario, as the simulator's. The runtime cuts its state into tiles of 1 MiB."""
+    """A testbed scenario, as the simulator's."""
     acts = [
         {
             "grant": resize.grant,
@@ -49,7 +61,7 @@ def story_of(real):
     ]
     return {
         "nodes": real.nodes,
-        "tiles": real.state_mib(),
+        "tiles": tiles_in(real),
         "state_bytes": real.state_mib() * scenario.MIB,
         "superstep_s": real.superstep_s,
         "link_mbit": real.link_mbit,

@@ -1,24 +1,38 @@
 #include "ledger/etcd.hpp"
 
+#include <fmt/core.h>
+
+#include <map>
+
+#include "base/hash.hpp"
 #include "ledger/gateway.hpp"
 
+// A job has the keys `stamp` and `value`. What of a value is too long for one request is put first,
+// in pieces under `tail/HASH/`, where it means nothing until the swap writes that folder's name
+// into `tail`. All these sort from `stamp` to `value`, so one range gives them at one revision.
 namespace bellows::ledger {
 namespace {
 
 using nlohmann::json;
+
+// etcd refuses a request of more than 1.5 MiB, unless the site has said otherwise.
+constexpr std::size_t kPieceBytes = 1 << 20;
 
 Access access_for(const std::filesystem::path& job, const wire::Settings& settings) {
   if (settings.etcd().empty()) return private_access(job);
   return site_access({settings.etcd().begin(), settings.etcd().end()});
 }
 
-// Both keys in one range, so that they are of one revision.
-json range_request(const std::string& stamp_key, const std::string& value_key) {
-  return {{"key", to_base64(stamp_key)}, {"range_end", to_base64(value_key + '\0')}};
+json range(const std::string& from, const std::string& to) {
+  return {{"key", to_base64(from)}, {"range_end", to_base64(to)}};
 }
 
-json put_request(const std::string& key, const std::string& value) {
-  return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
+json all_keys(const std::string& prefix) {
+  return range(prefix + "stamp", prefix + "value" + '\0');
+}
+
+json pair(const std::string& key, std::string_view value) {
+  return {{"key", to_base64(key)}, {"value", to_base64(value)}};
 }
 
 json stamp_is(const std::string& key, const std::string& stamp) {
@@ -26,16 +40,33 @@ json stamp_is(const std::string& key, const std::string& stamp) {
   return {{"key", to_base64(key)}, {"target", "VALUE"}, {"value", to_base64(stamp)}};
 }
 
+json exists(const std::string& key) {
+  return {{"key", to_base64(key)}, {"target", "VERSION"}, {"result", "GREATER"}, {"version", 0}};
+}
+
+/// Also deletes every other tail: the last value's, and any that a failed swap left behind.
+json replace_entry(const std::string& prefix, const Entry& next, const std::string& tail) {
+  const auto head = std::string_view(next.value).substr(0, kPieceBytes);
+  return json::array({{{"request_put", pair(prefix + "stamp", next.stamp)}},
+                      {{"request_put", pair(prefix + "tail", tail)}},
+                      {{"request_put", pair(prefix + "value", head)}},
+                      {{"request_delete_range", range(prefix + "tail/", tail)}},
+                      {{"request_delete_range", range(tail + '~', prefix + "tail/~")}}});
+}
+
 // The gateway leaves out whatever is empty, zero or false.
-std::optional<Entry> entry_in(const json& range, const std::string& stamp_key,
-                              const std::string& value_key) {
-  Entry entry;
+std::optional<Entry> entry_in(const json& range, const std::string& prefix) {
+  std::map<std::string, Bytes> values;
   for (const json& pair : range.value("kvs", json::array())) {
     const std::optional<Bytes> key = from_base64(pair.value("key", ""));
-    const std::optional<Bytes> value = from_base64(pair.value("value", ""));
+    std::optional<Bytes> value = from_base64(pair.value("value", ""));
     if (!key || !value) return std::nullopt;
-    if (key == stamp_key) entry.stamp = *value;
-    if (key == value_key) entry.value = *value;
+    values[*key] = std::move(*value);
+  }
+  Entry entry{values[prefix + "stamp"], std::move(values[prefix + "value"])};
+  const std::string tail = values[prefix + "tail"];
+  for (const auto& [key, piece] : values) {
+    if (!tail.empty() && key.starts_with(tail)) entry.value += piece;
   }
   return entry;
 }
@@ -58,27 +89,35 @@ std::optional<Entry> ask(Gateway& gateway, const std::string& path, const json& 
 
 Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
     : gateway_(std::make_unique<Gateway>(access_for(job, settings))),
-      stamp_key_("/bellows/" + settings.job_id() + "/stamp"),
-      value_key_("/bellows/" + settings.job_id() + "/value") {}
+      prefix_("/bellows/" + settings.job_id() + "/") {}
 
 Etcd::~Etcd() = default;
 
 std::optional<Entry> Etcd::read() {
-  return ask(*gateway_, "/v3/kv/range", range_request(stamp_key_, value_key_), error_,
-             [&](const json& answer) { return entry_in(answer, stamp_key_, value_key_); });
+  return ask(*gateway_, "/v3/kv/range", all_keys(prefix_), error_,
+             [&](const json& answer) { return entry_in(answer, prefix_); });
 }
 
 // If the gateway repeats a swap that did take effect, the comparison fails and the range shows our
 // own stamp, which is the right answer.
 std::optional<Entry> Etcd::swap(const std::string& expected_stamp, const Entry& next) {
-  const json request = {
-      {"compare", json::array({stamp_is(stamp_key_, expected_stamp)})},
-      {"success",
-       json::array({put_request(stamp_key_, next.stamp), put_request(value_key_, next.value)})},
-      {"failure", json::array({{{"request_range", range_request(stamp_key_, value_key_)}}})}};
+  json conditions = json::array({stamp_is(prefix_ + "stamp", expected_stamp)});
+  const std::string_view value = next.value;
+  const std::string tail = fmt::format("{}tail/{:016x}/", prefix_, hash_bytes(value));
+  for (std::size_t at = kPieceBytes; at < value.size(); at += kPieceBytes) {
+    const std::string key = fmt::format("{}{:04}", tail, at / kPieceBytes);
+    if (!gateway_->call("/v3/kv/put", pair(key, value.substr(at, kPieceBytes)))) {
+      error_ = gateway_->error();
+      return std::nullopt;
+    }
+    conditions.push_back(exists(key));
+  }
+  const json request = {{"compare", conditions},
+                        {"success", replace_entry(prefix_, next, tail)},
+                        {"failure", json::array({{{"request_range", all_keys(prefix_)}}})}};
   return ask(*gateway_, "/v3/kv/txn", request, error_, [&](const json& answer) {
     if (answer.value("succeeded", false)) return std::optional(next);
-    return entry_in(answer.at("responses").at(0).at("response_range"), stamp_key_, value_key_);
+    return entry_in(answer.at("responses").at(0).at("response_range"), prefix_);
   });
 }
 

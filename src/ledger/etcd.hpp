@@ -37,8 +37,7 @@ class Etcd {
 
  private:
   std::unique_ptr<Gateway> gateway_;
-  std::string stamp_key_;
-  std::string value_key_;
+  std::string prefix_;  ///< Of all the job's keys.
   std::string error_;
 };
 

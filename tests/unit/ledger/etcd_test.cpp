@@ -87,6 +87,28 @@ TEST_F(EtcdTest, SwapsOnlyFromTheExpectedStamp) {
   EXPECT_THROW(prepare_member({job_.path(), "a"}), Error);
 }
 
+TEST_F(EtcdTest, AValueTooLongForOneRequestIsSwappedWholeAndLeavesNothingBehind) {
+  const auto member = start("a");
+  const auto counting = [](int from, std::size_t size) {
+    Bytes bytes;
+    while (bytes.size() < size) bytes += std::to_string(from++);
+    return bytes;
+  };
+  const Bytes first = counting(1, 3'500'000);
+  const Bytes second = counting(2, 1'700'000);
+  EXPECT_EQ(swap(etcd_, "", {"1", first}).stamp, "1");
+  EXPECT_TRUE(swap(etcd_, "", {"2", second}).value == first);
+  EXPECT_TRUE(read(etcd_).value == first);
+  EXPECT_EQ(swap(etcd_, "1", {"3", second}).stamp, "3");
+  EXPECT_TRUE(read(etcd_).value == second);
+  EXPECT_EQ(swap(etcd_, "3", {"4", "short"}).stamp, "4");
+  EXPECT_EQ(read(etcd_).value, "short");
+
+  Gateway gateway(private_access(job_.path()));
+  const json all = {{"key", to_base64("/")}, {"range_end", to_base64("0")}};
+  EXPECT_EQ(insist([&] { return gateway.call("/v3/kv/range", all); })["kvs"].size(), 3);
+}
+
 TEST_F(EtcdTest, OneOfManyRivalsWins) {
   const auto member = start("a");
   std::vector<std::future<Entry>> rivals;
