@@ -92,8 +92,13 @@ Assignment next_wave(const Problem& problem, const Assignment& target, Ration ra
     const double left = mean_over(it.seeds.out, all.out) + mean_over(it.seeds.in, all.in);
     return it.rack_surface - kFacesForAShare * left / share;
   });
+  double mean_left = 0;
+  for (const auto& [rack, bytes] : all.in) mean_left += bytes / static_cast<double>(all.in.size());
   for (const auto& newcomer : newcomers) {
-    if (bytes_ahead(newcomer.seeds, ration.waiting) > room - share / 4) continue;
+    // A rack that has fallen behind would end alone, on an uplink that its halos fill by then.
+    const double lag = std::max(0.0, mean_over(newcomer.seeds.in, all.in) - mean_left);
+    const double limit = room - share / 4 + std::min(lag / 2, room);
+    if (bytes_ahead(newcomer.seeds, ration.waiting) > limit) continue;
     ration.waiting.add(newcomer.seeds);
     ration.seeding.insert(newcomer.node);
   }
