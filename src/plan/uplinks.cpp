@@ -1,6 +1,7 @@
 #include "plan/uplinks.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "plan/geometry.hpp"
@@ -12,12 +13,27 @@ struct Newcomer {
   NodeIndex node = 0;
   Crossing seeds;
   double rack_surface = 0;  ///< What it would add to the surface between racks, once at work.
+  double urgency = 0;       ///< How near its old owners are to being the slowest, from 0 to 1.
 };
+
+/// 1 for the slowest node, and much less for one that is a little quicker.
+std::vector<double> urgencies_in(const Problem& problem) {
+  std::vector<double> times(problem.nodes.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    times[problem.owners[tile]] += problem.work[tile] / problem.nodes[problem.owners[tile]].speed;
+  }
+  const double slowest = std::ranges::max(times);
+  for (double& time : times) time = slowest > 0 ? std::pow(time / slowest, 8) : 0;
+  return times;
+}
 
 std::vector<Newcomer> newcomers_in(const Problem& problem, const Assignment& target) {
   const Geometry geometry(problem.tiling);
   const auto rack = [&](NodeIndex node) { return problem.nodes[node].rack; };
+  const auto urgencies = urgencies_in(problem);
   std::map<NodeIndex, Newcomer> by_node;
+  std::vector<double> work(problem.nodes.size());
+  for (TileId tile = 0; tile < target.size(); ++tile) work[target[tile]] += problem.work[tile];
   for (TileId tile = 0; tile < target.size(); ++tile) {
     const NodeIndex from = problem.owners[tile];
     const NodeIndex to = target[tile];
@@ -25,6 +41,7 @@ std::vector<Newcomer> newcomers_in(const Problem& problem, const Assignment& tar
     auto& newcomer = by_node.try_emplace(to, Newcomer{to}).first->second;
     newcomer.seeds.add(problem.nodes[from], problem.nodes[to],
                        static_cast<double>(problem.bytes[tile]));
+    if (work[to] > 0) newcomer.urgency += urgencies[from] * problem.work[tile] / work[to];
     for (const auto& face : geometry.faces(tile)) {
       if (target[face.other] == to) continue;
       const auto beside = rack(problem.owners[face.other]);
@@ -51,6 +68,18 @@ double mean_over(const Crossing::ByRack& own, const Crossing::ByRack& others) {
 /// as it has fewer halos to carry.
 double bytes_ahead(const Crossing& seeds, const Crossing& waiting) {
   return std::max(mean_over(seeds.out, waiting.out), mean_over(seeds.in, waiting.in) / 1.5);
+}
+
+/// In tile faces; the least goes first. Relieving the slowest nodes shortens the superstep while
+/// the rest still wait. Uplinks that have most `left` to carry should not be the last to finish.
+/// And halos between racks take room from the seeds of all who follow.
+double rank(const Newcomer& newcomer, const Crossing& left, double share) {
+  constexpr double kForUrgency = 400;
+  constexpr double kForAShareLeft = 20;
+  const double bytes_left =
+      mean_over(newcomer.seeds.out, left.out) + mean_over(newcomer.seeds.in, left.in);
+  return newcomer.rack_surface - kForUrgency * newcomer.urgency -
+         kForAShareLeft * bytes_left / share;
 }
 
 }  // namespace
@@ -85,13 +114,7 @@ Assignment next_wave(const Problem& problem, const Assignment& target, Ration ra
   // The last few would gain nothing by waiting.
   if (all.busiest() <= 2 * room + share / 4) return target;
 
-  // First those whose uplinks have most left to carry, so that all finish together, and those who
-  // add least to the halos between racks, which take room from the seeds of all who follow.
-  std::ranges::stable_sort(newcomers, {}, [&](const Newcomer& it) {
-    constexpr double kFacesForAShare = 20;
-    const double left = mean_over(it.seeds.out, all.out) + mean_over(it.seeds.in, all.in);
-    return it.rack_surface - kFacesForAShare * left / share;
-  });
+  std::ranges::stable_sort(newcomers, {}, [&](const Newcomer& it) { return rank(it, all, share); });
   double mean_left = 0;
   for (const auto& [rack, bytes] : all.in) mean_left += bytes / static_cast<double>(all.in.size());
   for (const auto& newcomer : newcomers) {

@@ -62,6 +62,16 @@ TEST(Uplinks, WavesOfWholeNewcomersKeepToTheirRationAndEndOnTheTarget) {
   EXPECT_GE(waves, 4);
 }
 
+TEST(Uplinks, TheSuperstepShortensBeforeAllHaveJoined) {
+  Problem problem = doubling();
+  const Assignment target = choose_owners(problem).value();
+  const Seconds before = step_time(problem, problem.owners);
+  while (std::set(problem.owners.begin(), problem.owners.end()).size() < 104) {
+    problem.owners = next_wave(problem, target, {.shares = 1});
+  }
+  EXPECT_LT(step_time(problem, problem.owners), 0.9 * before);
+}
+
 TEST(Uplinks, FullUplinksPutOffAllButThoseWhoHaveBegun) {
   const Problem problem = doubling();
   const Assignment target = choose_owners(problem).value();
