@@ -26,6 +26,21 @@ Forwarded faces were 46 MiB a survivor. Most were for a neighbour that was seede
 them back until the next cursor cut that to 33 MiB. The same trick made dribs worse (in use after 28 s, not
 13 s), since those newcomers have no spare time to catch up in. It is used only where they have.
 
+## Why half the leavers still went together
+
+Each could have gone at any time from 46 s on, yet thirteen of 25 went at 67 s. The nodes' traces showed two causes.
+
+**One keeper made the save safe 20 s after the others.** It had 195 of the survivors' own tiles to fetch, and one
+transfer from a leaver ran beside them "to fill gaps". That one took half the link, since a leaver's link is idle and
+a survivor's is not. It now starts only when the link is less than 85% full. The save was then safe at 46 s, and
+nothing was gained: 1,429, 1,439 and 1,334 node-seconds, against 1,457.
+
+**The commit missed a boundary, and the next was 18 s away.** A leaver is done with a superstep in 4 s. A seed taken
+after that cannot be checked until the next one. Committing without those checks would be safe, since such a shadow
+has replayed nothing, but then not every tile would have been tried on its new node. Instead a survivor says how long
+it will hold the superstep anyway, and leavers put off their last tiles until they are seeded. In one run of each, side
+by side, the first leaver went at 51 s instead of 67, and 1,318 node-seconds were lost instead of 1,454.
+
 ## After a crash in mid-move
 
 The recovery first moved every second copy off the leavers. That sent 2 GiB over the very links that the

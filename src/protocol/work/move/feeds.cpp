@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/work/move/seed.hpp"
+#include "protocol/work/tiles/load.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -70,11 +71,36 @@ bool Feeds::is_fed(TileId tile) const {
   return found != moves_.end() && found->second.feed;
 }
 
+const Feeds::Wish* Feeds::wish_for(TileId tile) const {
+  const auto move = moves_.find(tile);
+  if (move == moves_.end() || move->second.feed) return nullptr;
+  const auto wish = wishes_.find(move->second.to);
+  return wish == wishes_.end() ? nullptr : &wish->second;
+}
+
 bool Feeds::is_wanted_later(const Replica& replica) const {
-  const auto move = moves_.find(replica.id);
-  if (move == moves_.end() || move->second.feed) return false;
-  const auto wanted = seeds_at_.find(move->second.to);
-  return wanted != seeds_at_.end() && wanted->second > replica.step;
+  const Wish* wish = wish_for(replica.id);
+  return wish != nullptr && wish->seeds_at > replica.step;
+}
+
+bool Feeds::is_held_back(const Replica& replica) const {
+  const Wish* wish = wish_for(replica.id);
+  return wish != nullptr && wish->seeds_at == replica.step && wish->held_until;
+}
+
+/// Tiles are held back only while all that this node has left to do would still be done in time.
+void Feeds::note_wish(NodeId from, const wire::Following& following) {
+  constexpr Seconds kForFaces = 1;
+  Load left(context_.config().info.threads());
+  replicas_.for_each([&](const Replica& replica) {
+    if (replica.step <= following.seeds_at()) left.add(replica.cost);
+  });
+  const Seconds slack = following.busy_until() - context_.job_time() - left.seconds() - kForFaces;
+  auto& wish = wishes_[from] = {following.seeds_at()};
+  if (slack > 0) wish.held_until = context_.now() + slack;
+  for (const auto& [tile, move] : moves_) {
+    if (move.to == from) replicas_.reconsider(tile);
+  }
 }
 
 Supply::Stock Feeds::stock(NodeId receiver, const wire::Pull& pull) const {
@@ -153,7 +179,7 @@ void Feeds::send_if_needed(NodeId to, const Feed& feed, Logged& logged) {
 
 void Feeds::forward(const wire::Cursor& cursor) {
   limit_logs();
-  std::erase_if(seeds_at_, [&](const auto& entry) { return entry.second <= cursor.step(); });
+  std::erase_if(wishes_, [&](const auto& entry) { return entry.second.seeds_at < cursor.step(); });
   std::set<NodeId> followers;
   for (const auto& [tile, move] : moves_) {
     if (move.feed) followers.insert(move.to);
@@ -186,12 +212,7 @@ void Feeds::forward_hash(TileId tile, Step step, const Computed& computed) {
 }
 
 void Feeds::receive(NodeId from, const wire::Following& following) {
-  if (following.seeds_at() > 0) {
-    seeds_at_[from] = following.seeds_at();
-    for (const auto& [tile, move] : moves_) {
-      if (move.to == from) replicas_.reconsider(tile);
-    }
-  }
+  if (following.seeds_at() > 0) note_wish(from, following);
   for (const auto& shadow : following.shadows()) {
     const auto found = moves_.find(shadow.tile());
     if (found == moves_.end() || found->second.to != from) continue;
@@ -209,6 +230,11 @@ void Feeds::receive(NodeId from, const wire::Following& following) {
 }
 
 void Feeds::advance() {
+  for (auto& [node, wish] : wishes_) {
+    if (!wish.held_until || !context_.due(*wish.held_until)) continue;
+    wish.held_until.reset();
+    replicas_.reconsider_all();
+  }
   std::erase_if(switched_, [&](TileId tile) {
     auto& move = moves_.at(tile);
     const bool is_taken = (move.taken_at != kNoStep && move.taken_at >= move.switched_at) ||

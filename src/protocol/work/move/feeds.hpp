@@ -33,6 +33,8 @@ class Feeds : public Supply {
   bool is_fed(TileId tile) const;
   /// Whether its future owner would rather have the seed of a later step than this replica's.
   bool is_wanted_later(const Replica& replica) const;
+  /// Whether it should wait for its seed to be taken, as the superstep will be long in any case.
+  bool is_held_back(const Replica& replica) const;
   bool empty() const { return moves_.empty(); }
 
  private:
@@ -55,7 +57,15 @@ class Feeds : public Supply {
     Step taken_at = kNoStep;  ///< The new owner has the tile at this step, and its faces.
   };
 
+  /// What a future owner has said of the seeds that are still to come.
+  struct Wish {
+    Step seeds_at = 0;
+    std::optional<Seconds> held_until;
+  };
+
   bool was_committed(TileId tile, NodeId to) const;
+  const Wish* wish_for(TileId tile) const;
+  void note_wish(NodeId from, const wire::Following& following);
   void open(TileId tile, Move& move, const wire::Pull& pull, Step step);
   void tell_costs(NodeId to);
   void close(Move& move, bool tell);
@@ -67,7 +77,7 @@ class Feeds : public Supply {
   const Inbox& inbox_;
   Outbox& outbox_;
   std::map<TileId, Move> moves_;
-  std::map<NodeId, Step> seeds_at_;
+  std::map<NodeId, Wish> wishes_;
   std::vector<TileId> switched_;
   std::uint64_t logged_bytes_ = 0;
   std::uint64_t max_logged_bytes_ = 0;

@@ -1,6 +1,7 @@
 // The part of Shadows that decides which shadows there should be, and pulls their seeds.
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/work/move/seed.hpp"
@@ -236,14 +237,25 @@ void Shadows::forecast_seeds() {
   forecast_.observe(context_.now(), receiver_.bytes_received());
   // With time to spare a debt is soon paid, so it is better to hope for the earlier boundary.
   const auto time_left = forecast_.time_left((has_time_to_spare_ ? 0.6 : 1) * bytes_left);
-  if (!time_left) return;
+  if (time_left) tell_forecast(sources, context_.job_time() + *time_left, step_s);
+}
+
+void Shadows::tell_forecast(const std::set<NodeId>& sources, Seconds seeded_at, Seconds step_s) {
+  Seconds busy_until = 0;
+  if (holds_barrier_) {
+    busy_until = std::min(context_.job_time() + backlog(), latest_.issued_at() + longest_step());
+  }
   // One boundary ahead is enough for the owners to hear of it before they start.
-  const double boundaries = (context_.job_time() + *time_left - latest_.issued_at()) / step_s;
-  const Step seeds_at = latest_.step() + static_cast<Step>(std::clamp(boundaries, 0.0, 2.0));
-  if (std::exchange(seeds_at_, seeds_at) == seeds_at) return;
+  const Seconds boundary = std::max(latest_.issued_at() + step_s, busy_until);
+  const Step ahead = seeded_at < boundary ? 0 : seeded_at < boundary + step_s ? 1 : 2;
+  const Step seeds_at = latest_.step() + ahead;
+  if (ahead > 0) busy_until = 0;
+  if (seeds_at == told_.seeds_at() && std::abs(busy_until - told_.busy_until()) < 0.5) return;
+  told_.set_seeds_at(seeds_at);
+  told_.set_busy_until(busy_until);
   for (const NodeId source : sources) {
     wire::Message message;
-    message.mutable_following()->set_seeds_at(seeds_at);
+    *message.mutable_following() = told_;
     context_.send(source, wire::Lane::kHalo, std::move(message));
   }
 }

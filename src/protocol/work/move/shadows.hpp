@@ -94,6 +94,7 @@ class Shadows {
   void set_supplied(TileId supplier, Step from);
   void expect_seeds();
   void forecast_seeds();
+  void tell_forecast(const std::set<NodeId>& sources, Seconds seeded_at, Seconds step_s);
   void compare(TileId tile, Step step);
   void take_over();
   void tell_owners();
@@ -120,7 +121,7 @@ class Shadows {
   double bytes_per_s_ = 0;
   Forecast forecast_;
   Seconds next_forecast_ = kNever;
-  Step seeds_at_ = 0;
+  wire::Following told_;  ///< The last forecast.
   wire::Cursor latest_;
   std::string mismatch_;
   TileId mismatched_tile_ = 0;
