@@ -78,12 +78,17 @@ showed too that a handover could lose an `exposed` event.
 
 ## Found on the way
 
-These are rarer than one seed in 100,000. The last two are held only by their seeds; a script for one failed to reach it.
+These are rarer than one seed in 100,000. The first two have tests of their own. The rest are held only by their
+seeds; a script for the last failed to reach it.
 
+- Each election raises the record's version, so two in a row could hide that the ledger was older than the history.
+  The record now counts them.
 - A coordinator that could not open its segment read the history as a follower does, without the last batch, and so
   left a resize open. It now reads all that it is going to seal.
-- A deposed coordinator evicted its successor through a ledger that had just been restored. The roll call now also
-  looks for a successor in the history.
+- A deposed coordinator evicted its successor through a ledger that had just been restored. The roll call, and a write that
+  gets no answer, now also look for a successor in the history.
+- A save that was first kept with one copy, and made whole later, was reported without a sync. A power cut at that
+  moment took the event back, and the successor went to a checkpoint (6146253 in a storm).
 - An old owner heard of a later commit before it heard of its own switch. It took the move for aborted, kept the tile,
   and was never released (255524). A move that was once committed now stands.
 

@@ -108,6 +108,26 @@ TEST_P(Office, OneThatWasLostAndTakesOverThroughAWipedLedgerIsFollowed) {
   EXPECT_THAT(events("lost"), Each(AnyOf("n0", "n1")));
 }
 
+TEST_P(Office, ElectionsDoNotHideThatTheLedgerWentBack) {
+  begin(3, 1);
+  std::optional<protocol::LedgerEntry> old;
+  cluster().ledger().read(true, [&](auto entry) { old = entry; });
+  run_for(1);
+  start(3);
+  run_until_event("joined");
+  kill_all();
+  run_for(0.5);
+  cluster().ledger().wipe();
+  cluster().ledger().swap(true, "", *old, [](auto) {});
+  run_for(0.5);
+  start(0);
+  run_until([&] { return cluster().record().term() == 2; });
+  kill_all();
+  for (int number = 0; number < 3; ++number) start(number);
+  run_until_event("rollback");
+  EXPECT_THAT(events("lost"), ::testing::Contains("n3"));
+}
+
 TEST_P(Office, ALeaverDoesNotHandOverToTheDead) {
   begin(3);
   node(1).cut_power();

@@ -252,6 +252,7 @@ void Election::claim() {
   }
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);
+  record.set_claims(record.claims() + 1);
   record.set_coordinator(context_.self());
   if (may_have_forgotten()) {
     constexpr std::uint64_t kLeap = 1000;

@@ -20,7 +20,7 @@ constexpr std::size_t kMaxEntrustedOutputBytes = 256 << 10;
 Chronicle::Chronicle(Context& context, const wire::Record& record)
     : context_(context),
       term_(record.term()),
-      first_version_(record.version()),
+      last_decided_(record.version() - record.claims()),
       tasks_(context.world()),
       bequeathed_(record.events().begin(), record.events().end()),
       unsynced_(bequeathed_),
@@ -45,7 +45,9 @@ void Chronicle::remember(const wire::Event& event) {
   const bool is_output = event.event() == "output";
   if (is_output && silent_step_) unsynced_.push_back(*std::exchange(silent_step_, std::nullopt));
   if (is_output || event.has_version()) unsynced_.push_back(event);
-  wants_sync_ = wants_sync_ || event.has_version() || unsynced_.size() >= kSyncEvery;
+  // A successor must not go back behind a save that a client has heard of.
+  const bool is_promise = event.has_version() || event.event() == "saved";
+  wants_sync_ = wants_sync_ || is_promise || unsynced_.size() >= kSyncEvery;
 }
 
 void Chronicle::entrust(wire::Record& record, bool with_output) const {
@@ -109,10 +111,10 @@ void Chronicle::open() {
   const store::Head head{term_, {context_.self(), context_.config().info.address()}};
   // A full disk can still be read.
   const auto past = std::make_shared<std::pair<store::Summary, store::LooseEnds>>();
-  const auto work = [head, past, version = first_version_, disk = context_.config().job_disk] {
+  const auto work = [head, past, version = last_decided_, disk = context_.config().job_disk] {
     const auto read = [&] {
       past->first = store::summarise(*disk, store::Extent::kWritten);
-      if (past->first.version >= version) past->second = store::loose_ends(*disk);
+      if (past->first.version > version) past->second = store::loose_ends(*disk);
     };
     read();
     const std::shared_ptr writer = store::open_history(disk, head);

@@ -49,6 +49,7 @@ class Chronicle {
   bool is_deposed() const { return deposed_; }
   /// What earlier coordinators logged; nothing if their files could not be read.
   const store::Summary& inherited() const { return inherited_; }
+  bool is_ahead_of_ledger() const { return inherited_.version > last_decided_; }
   /// If the history has gone further than the record, what it leaves open.
   const store::LooseEnds& loose_ends() const { return loose_ends_; }
 
@@ -69,7 +70,7 @@ class Chronicle {
 
   Context& context_;
   const std::uint64_t term_;
-  const std::uint64_t first_version_;
+  const std::uint64_t last_decided_;  ///< The version of the record, before any elections.
   Tasks tasks_;
   std::shared_ptr<store::HistoryWriter> writer_;
   store::Summary inherited_;

@@ -28,6 +28,7 @@ Scribe::Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hook
       kept_layout_(written_.layout().number()),
       next_audit_(context.now() + kAuditInterval) {
   draft_.clear_events();
+  draft_.clear_claims();
 }
 
 wire::Record& Scribe::edit() {
@@ -72,7 +73,7 @@ void Scribe::when_output_is_safe(std::function<void()> callback) {
 }
 
 void Scribe::reconcile(const store::Summary& history) {
-  if (history.version < draft_.version()) return;
+  if (!chronicle_.is_ahead_of_ledger()) return;
   chronicle_.warn("the ledger is older than the job's history; it must have been restored");
   constexpr std::uint64_t kLeap = 1000;
   auto& record = edit();
@@ -164,7 +165,12 @@ void Scribe::audit() {
 void Scribe::answered(std::optional<LedgerEntry> entry) {
   busy_ = false;
   away_ = !entry;
-  if (!entry) return void(next_try_ = context_.after(0.2));
+  if (!entry) {
+    // A rival may be elected meanwhile, and a ledger that then went back would take this write.
+    chronicle_.look_for_successor();
+    next_try_ = context_.after(0.2);
+    return;
+  }
   ledger_stamp_ = entry->stamp;
   if (entry->stamp == stamp_of(written_)) return committed();
   const auto found = wire::unpack_record(entry->value);
