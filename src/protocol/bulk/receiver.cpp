@@ -247,6 +247,28 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
   if (transfer.ungranted == 0) verify(found);
 }
 
+/// A window never goes below one chunk, and on a thin link a dozen of those overflow the queue. So
+/// all flows together are held to what the link carries in a moment. A grant that is long overdue
+/// is held up elsewhere.
+bool Receiver::is_link_full() {
+  constexpr Seconds kMoment = 0.04;
+  constexpr Seconds kOverdue = 0.3;
+  constexpr double kLeast = 6 << 10;
+  const double rate = std::max(bytes_per_s(), context_.config().info.link_bytes_per_s());
+  if (rate == 0) return false;
+  double coming = 0;
+  Seconds oldest = kNever;
+  for (const auto& [id, transfer] : transfers_) {
+    for (const auto& [bytes, at] : transfer.granted) {
+      if (context_.now() >= at + kOverdue) continue;
+      coming += static_cast<double>(bytes);
+      oldest = std::min(oldest, at);
+    }
+  }
+  const double limit = std::max(kLeast, rate * (kMoment + 2 * shortest_round_trip_));
+  return coming > limit && !context_.due(oldest + kOverdue);
+}
+
 void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   if (transfer.ungranted == 0) return;
   const bool windowed = is_windowed(context_.settings(), transfer.queued.errand.pull);
@@ -254,6 +276,7 @@ void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   if (windowed && !context_.due(window.resting_until())) return;
   while (const auto bytes = std::min(
              transfer.ungranted, windowed ? window.room(window_bytes()) : kChunkWithoutWindow)) {
+    if (windowed && is_link_full()) return;
     window.granted(bytes, context_.now());
     transfer.ungranted -= bytes;
     transfer.granted.push_back({bytes, context_.now()});
@@ -329,6 +352,8 @@ void Receiver::measure(std::uint64_t bytes, Seconds granted_at) {
   constexpr double kForgetting = 0.995;
   const Seconds now = context_.now();
   measured_time_ += now - std::max(granted_at, std::exchange(last_arrival_, now));
+  if (bytes_received_ == 0 || now - granted_at < shortest_round_trip_)
+    shortest_round_trip_ = now - granted_at;
   bytes_received_ += bytes;
   measured_bytes_ += static_cast<double>(bytes);
   if (!mark_) mark_ = {now, bytes_received_};

@@ -80,6 +80,7 @@ class Receiver {
   bool has_enough_seeds_coming() const;
   bool has_room_to_free_sources() const;
   bool has_room_at(NodeId source, wire::Purpose purpose) const;
+  bool is_link_full();
   void grant(std::uint64_t id, Transfer& transfer);
   void measure(std::uint64_t bytes, Seconds granted_at);
   void verify(Transfers::iterator transfer);
@@ -99,6 +100,7 @@ class Receiver {
   std::optional<std::pair<Seconds, std::uint64_t>> mark_;  ///< A time, and the bytes by then.
   double recent_rate_ = 0;
   double last_rate_ = 0;
+  Seconds shortest_round_trip_ = 0;
   double best_rate_ = 0;
   double measured_bytes_ = 0;
   Seconds measured_time_ = 0;

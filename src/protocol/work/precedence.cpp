@@ -63,7 +63,6 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
 }
 
 bool Work::may_start(const Replica& replica, const Run& run) {
-  if (context_.config().info.threads() == 1) return true;
   const auto is_due = [&](const Replica& other) {
     return other.step == cursor_step_ && (is_owned(other.id) || shadows_.contains(other.id));
   };
@@ -71,7 +70,8 @@ bool Work::may_start(const Replica& replica, const Run& run) {
   if (run.as_owner || owned_.empty() || is_owned(replica.id)) return true;
   if (replica.cost < Agenda::kShort) {
     // Each goes ahead of this node's own tiles only once.
-    return replica.step + 1 >= cursor_step_ || share_.has_all_tiles();
+    return context_.config().info.threads() == 1 || replica.step + 1 >= cursor_step_ ||
+           share_.has_all_tiles();
   }
   const auto guess = replica.samples > 0 ? Shadows::Guess::kLow : Shadows::Guess::kAsOnOwner;
   return agenda_.has_room_for(replica, owned_, cursor_step_, shadows_.longest_step(guess));

@@ -22,7 +22,9 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     // A drain has no time to wait for the rest of the seeds.
     if (!resize.wave() && slowness(resize, node) > 0) {
       // With nobody else to be had, another plan can wait a little.
-      if (!progress.last_resorts.contains(node) || !is_on_trial(node)) why = blame(resize, node);
+      constexpr Seconds kPatience = 8;
+      if (!progress.last_resorts.contains(node) || now > resize.began_at() + kPatience)
+        why = blame(resize, node);
       continue;
     }
     if (!seeding.seeded()) continue;
@@ -145,6 +147,16 @@ bool Laggards::is_failing(const wire::Resize& resize, NodeId node, const Followe
   return can_tell && office_.context.job_time() >= due;
 }
 
+/// A drain's only receiver is given time to recover. After that the job goes at its speed, if that
+/// can still meet the deadline.
+bool Laggards::must_make_do_with(const wire::Resize& resize, NodeId node) const {
+  constexpr Seconds kForSeeds = 45;
+  const Seconds left = office_.order().release_by() - office_.context.job_time();
+  const Seconds step_s = office_.report_of(node).seeding().full_load_s();
+  return progress_.at(resize.id()).last_resorts.contains(node) && left < 4 * step_s + kForSeeds &&
+         left > 3 * step_s;
+}
+
 /// Sees that the next plan gives the node less, or nothing.
 std::string Laggards::blame(const wire::Resize& resize, NodeId node) {
   const auto& member = *office_.context.view().member(node);
@@ -160,7 +172,7 @@ std::string Laggards::blame(const wire::Resize& resize, NodeId node) {
   if (explains_it) factor = seeding.slowdown() * speed;
   constexpr double kUseless = 0.3;
   if (survey_.handicap(node, factor) < kUseless) {
-    try_again_later(node);
+    if (!must_make_do_with(resize, node)) try_again_later(node);
   } else if (!resize.wave() && speed < 1 && is_suspect(node)) {
     set_aside(node, 30);
   }

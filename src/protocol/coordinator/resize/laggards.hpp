@@ -65,6 +65,7 @@ class Laggards {
   void time_the_trusted(const wire::Resize& drain);
   Seconds allowance(const wire::Resize& resize, NodeId node) const;
   bool is_failing(const wire::Resize& resize, NodeId node, const Follower& follower) const;
+  bool must_make_do_with(const wire::Resize& resize, NodeId node) const;
   std::string blame(const wire::Resize& resize, NodeId node);
 
   Office& office_;

@@ -156,13 +156,11 @@ bool Resizer::is_last_chance(const wire::Resize& resize, Seconds stall) const {
   const auto& order = office_.order();
   if (resize.wave() || order.release_by() == 0) return false;
   // A node that crawls may yet recover, and would then be done much sooner.
-  double slowdown = 1;
-  for (const NodeId node : resize.nodes()) {
-    if (laggards_.is_suspect(node))
-      slowdown = std::max(slowdown, office_.report_of(node).seeding().slowdown());
-  }
+  constexpr Seconds kMostForSuspect = 10;
+  const auto is_suspect = [this](NodeId node) { return laggards_.is_suspect(node); };
+  if (std::ranges::any_of(resize.nodes(), is_suspect)) stall = std::min(stall, kMostForSuspect);
   const Seconds step_s = std::max(order.step_s(), order.pace_s());
-  return office_.context.job_time() + 2 * step_s + stall / slowdown + kMargin > order.release_by();
+  return office_.context.job_time() + 2 * step_s + stall + kMargin > order.release_by();
 }
 
 void Resizer::warn_of_stall(const wire::Resize& resize, Seconds stall) {
@@ -199,7 +197,10 @@ void Resizer::commit_if_ready() {
 void Resizer::commit_prepared_wave() {
   auto [resize, made_for, layout] = *std::exchange(prepared_, std::nullopt);
   const auto available = [this](NodeId node) {
-    return is_available(node) && office_.has_just_reported(node);
+    // Its readiness may flicker, but not by this much.
+    constexpr Seconds kFarBehind = 1.2;
+    return is_available(node) && office_.has_just_reported(node) &&
+           office_.report_of(node).seeding().behind_s() < kFarBehind;
   };
   if (made_for != premise() || !std::ranges::all_of(resize.nodes(), available)) return;
   layout.set_number(office_.next_layout_number());

@@ -2,6 +2,7 @@
 // not.
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "protocol/work/move/shadows.hpp"
@@ -40,24 +41,27 @@ Seconds Shadows::time_to_catch_up() const {
 void Shadows::follow_speed(TileId tile, Seconds took, Seconds owner_took) {
   const Replica* replica = replicas_.find(tile);
   if (replica == nullptr || owner_took <= 0) return;
-  const double slowdown = took / owner_took;
-  const Seconds implied = slowdown * shadows_.at(tile).owners_cost;
-  const Seconds before = replica->cost;
-  if (implied == 0 || before < Agenda::kShort / 10) return;
-  if (std::min(implied, took) > 1.5 * before) replicas_.restart_cost(tile, std::min(implied, took));
-  if (std::max(implied, took) < 0.85 * before)
-    replicas_.restart_cost(tile, std::max(implied, took));
-  if (1.5 * std::max(implied, took) > before) return;
-  // The others were timed in the same crawl.
-  for (auto& [other, shadow] : shadows_) {
-    shadow.renewals = 0;
-    if (other == tile || shadow.owners_cost == 0) continue;
-    const Seconds most = slowdown * shadow.owners_cost;
-    shadow.cost_here = std::min(shadow.cost_here, most);
-    replica = replicas_.find(other);
-    if (replica == nullptr || replica->samples == 0 || replica->cost < 1.5 * most) continue;
-    replicas_.restart_cost(other, most);
+  const Seconds owners_cost = shadows_.at(tile).owners_cost;
+  if (owners_cost < Agenda::kShort / 10) return;
+  const Seconds implied = owners_cost * took / owner_took;
+  const auto [least, most] = std::minmax(implied, took);
+  if (least > 1.5 * replica->cost) replicas_.restart_cost(tile, least);
+  if (most < 0.85 * replica->cost) replicas_.restart_cost(tile, most);
+  forget_crawl(most / owners_cost);
+}
+
+/// This node has just been seen to have this `slowdown`, so whatever was far slower was in a crawl.
+void Shadows::forget_crawl(double slowdown) {
+  for (auto& [tile, shadow] : shadows_) {
+    const Replica* replica = replicas_.find(tile);
+    const bool is_timed = replica != nullptr && replica->samples > 0;
+    const Seconds cost = is_timed ? replica->cost : shadow.cost_here;
+    if (shadow.owners_cost == 0 || cost < 1.45 * std::max(slowdown, 1.0) * shadow.owners_cost)
+      continue;
+    shadow.cost_here = slowdown * shadow.owners_cost;
+    if (is_timed) replicas_.restart_cost(tile, shadow.cost_here);
     shadow.checked = false;
+    shadow.renewals = 0;
   }
 }
 
@@ -76,18 +80,35 @@ void Shadows::renew_seeds() {
   // A newcomer that the job does not wait for would only fall behind again.
   const Seconds given = std::max(context_.order().step_s(), context_.order().pace_s());
   if (!context_.view().is_working(context_.self()) && step_s > given + kFirm) return;
-  std::map<TileId, NodeId> renewed;
+  if (const auto renewed = worth_renewing(step_s); !renewed.empty()) seed_again(renewed);
+}
+
+/// Those that owe the most for their time on the wire, and no more than can cross before they would
+/// owe half as much again.
+std::map<TileId, NodeId> Shadows::worth_renewing(Seconds step_s) const {
+  // Otherwise a node that cannot keep up might never be done with seeds.
+  constexpr int kMostRenewals = 2;
+  const auto behind_s = [&](const Replica& replica) {
+    return step_s * static_cast<double>(latest_.step() - replica.step);
+  };
+  std::multimap<double, TileId, std::greater<>> by_gain;
   for (const auto& [tile, shadow] : shadows_) {
     const Replica& replica = *replicas_.find(tile);
-    if (replica.step >= latest_.step() || replica.is_running() || shadow.switched_at != kNoStep)
+    if (replica.step >= latest_.step() || replica.is_running() || shadow.switched_at != kNoStep ||
+        shadow.renewals >= kMostRenewals || 2 * shadow.crossing_s > behind_s(replica)) {
       continue;
-    // Otherwise a node that cannot keep up might never be done with seeds.
-    constexpr int kMostRenewals = 2;
-    if (shadow.renewals >= kMostRenewals) continue;
-    const auto lag = static_cast<double>(latest_.step() - replica.step);
-    if (2 * shadow.crossing_s < lag * step_s) renewed[tile] = shadow.source;
+    }
+    by_gain.emplace(behind_s(replica) * replica.cost / std::max(shadow.wire_s, 1e-6), tile);
   }
-  if (!renewed.empty()) seed_again(renewed);
+  std::map<TileId, NodeId> chosen;
+  Seconds wire_s = 0;
+  for (const auto& [gain, tile] : by_gain) {
+    const auto& shadow = shadows_.at(tile);
+    if (2 * (wire_s + shadow.wire_s) > behind_s(*replicas_.find(tile))) continue;
+    wire_s += shadow.wire_s;
+    chosen[tile] = shadow.source;
+  }
+  return chosen;
 }
 
 }  // namespace bellows::protocol

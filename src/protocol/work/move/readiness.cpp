@@ -9,17 +9,21 @@
 
 namespace bellows::protocol {
 
+/// Zero until the shadow has been timed here, or has run for suspiciously long.
+Seconds Shadows::timed_cost(TileId tile, const Shadow& shadow) const {
+  const Replica* replica = replicas_.find(tile);
+  if (replica == nullptr) return shadow.cost_here;
+  const Seconds so_far = replica->is_running() ? context_.now() - replica->running_since : 0;
+  if (so_far > 1.5 * replica->cost + 3 * Agenda::kShort) return so_far;
+  return replica->samples > 0 ? replica->cost : 0;
+}
+
 /// How long its shadows take this node, over how long they take their owners. Zero if not known.
 double Shadows::slowdown() const {
   Seconds here = 0;
   Seconds there = 0;
   for (const auto& [tile, shadow] : shadows_) {
-    const Replica* replica = replicas_.find(tile);
-    Seconds cost = replica != nullptr && replica->samples > 0 ? replica->cost : shadow.cost_here;
-    if (cost == 0 && replica != nullptr && replica->is_running()) {
-      const Seconds so_far = context_.now() - replica->running_since;
-      if (so_far > shadow.owners_cost + Agenda::kShort) cost = so_far;
-    }
+    const Seconds cost = timed_cost(tile, shadow);
     if (cost == 0 || shadow.owners_cost == 0) continue;
     here += cost;
     there += shadow.owners_cost;
@@ -87,6 +91,18 @@ Seconds Shadows::backlog() const {
   return sum;
 }
 
+/// How far the inputs that owners forward are behind the job, beyond the superstep that is usual. A
+/// switch would have to wait for them to cross.
+Seconds Shadows::feed_lag() const {
+  Seconds oldest = latest_.issued_at();
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto fed = fed_until_.find(shadow.source);
+    if (shadow.stage == Stage::kSeeded && fed != fed_until_.end())
+      oldest = std::min(oldest, fed->second);
+  }
+  return oldest < previous_issued_at_ ? previous_issued_at_ - oldest : 0;
+}
+
 /// How much longer than usual the first superstep after a switch would take.
 Seconds Shadows::expected_stall() const {
   Load each_step(context_.config().info.threads());
@@ -98,7 +114,9 @@ Seconds Shadows::expected_stall() const {
   const Seconds late = std::max(0.0, elapsed + backlog() - step_s);
   // After a wave, time that the newcomer has to spare makes up for some of it.
   const Seconds spare = step_s - each_step.seconds();
-  return purpose_ == wire::GROW && context_.order().pace_s() == 0 ? late - spare : late;
+  const bool can_use_spare = purpose_ == wire::GROW && context_.order().pace_s() == 0;
+  const Seconds lag = feed_lag();
+  return lag > 0 ? std::max(lag, late) : can_use_spare ? late - spare : late;
 }
 
 Seconds Shadows::tolerance() const {
@@ -123,7 +141,7 @@ void Shadows::report() {
     const auto* replica = replicas_.find(tile);
     seeded = seeded && replica != nullptr;
     checked = checked && shadow.checked;
-    load.add(replica != nullptr && replica->samples > 0 ? replica->cost : shadow.cost_here);
+    load.add(timed_cost(tile, shadow));
     if (replica == nullptr) continue;
     seeding.set_bytes_done(seeding.bytes_done() + context_.engine().packed_bytes(tile));
   }

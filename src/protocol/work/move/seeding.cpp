@@ -53,7 +53,8 @@ std::map<TileId, NodeId> Shadows::wanted() {
       if (to == self) sources.try_emplace(tile, owner_of(record.layout(), tile));
     });
   }
-  if (resize_ != resize_before) seeded_since_ = kNever;
+  // After the commit the job must still wait as long as it did when this node said it was ready.
+  if (resize_ != resize_before && resize_ != 0) seeded_since_ = kNever;
   return sources;
 }
 
@@ -191,6 +192,8 @@ void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
                               ? replicas_.add(tile, result.value->first, shadow.cost_here, 1)
                               : replicas_.add(tile, result.value->first, shadow.owners_cost);
     shadow.crossing_s = context_.now() - shadow.pulled_since;
+    shadow.wire_s = std::min(shadow.crossing_s, context_.now() - last_seed_at_);
+    last_seed_at_ = context_.now();
     shadow.stage = Stage::kSeeded;
     shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(replica.step));
     set_supplied(tile, replica.step);

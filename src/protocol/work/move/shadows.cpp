@@ -17,12 +17,18 @@ Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Recei
       tasks_(context.world()) {}
 
 void Shadows::new_cursor(const wire::Cursor& cursor) {
+  if (cursor.step() > latest_.step()) previous_issued_at_ = latest_.issued_at();
+  if (shadows_.empty()) fed_until_.clear();
   if (cursor.step() >= latest_.step()) latest_ = cursor;
   changed_ = true;
   expect_seeds();
 }
 
 void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
+  for (const auto& cursor : inputs.cursors()) {
+    fed_until_[from] = cursor.issued_at();
+    changed_ = true;
+  }
   for (const auto& hash : inputs.hashes()) {
     if (!contains(hash.tile())) continue;
     shadows_.at(hash.tile()).hashes[hash.step()].owners = {hash.hash(), hash.took_s()};

@@ -69,6 +69,7 @@ class Shadows {
     Step pulled_at = 0;  ///< The seed is of this step or a later one.
     Seconds pulled_since = 0;
     Seconds crossing_s = 0;  ///< How long its seed took.
+    Seconds wire_s = 0;      ///< The same, less the time until the seed before it came.
     int renewals = 0;
     Seconds owners_cost = 0;
     Seconds cost_here = 0;  ///< Known only if it is being seeded a second time.
@@ -88,6 +89,8 @@ class Shadows {
   void drop(const std::set<TileId>& tiles);
   void seed_again(const std::map<TileId, NodeId>& sources);
   void renew_seeds();
+  std::map<TileId, NodeId> worth_renewing(Seconds step_s) const;
+  void forget_crawl(double slowdown);
   void follow_speed(TileId tile, Seconds took, Seconds owner_took);
   void pull(TileId tile);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
@@ -99,7 +102,9 @@ class Shadows {
   void take_over();
   void tell_owners();
   void report();
+  Seconds timed_cost(TileId tile, const Shadow& shadow) const;
   double slowdown() const;
+  Seconds feed_lag() const;
   StepTimes step_times(Guess guess = Guess::kLow) const;
   Seconds backlog() const;
   Seconds expected_stall() const;
@@ -123,9 +128,12 @@ class Shadows {
   Seconds next_forecast_ = kNever;
   wire::Following told_;  ///< The last forecast.
   wire::Cursor latest_;
+  Seconds previous_issued_at_ = 0;
+  std::map<NodeId, Seconds> fed_until_;  ///< When the last cursor that each forwarded was issued.
   std::string mismatch_;
   TileId mismatched_tile_ = 0;
   Step last_ready_in_ = kNoStep;
+  Seconds last_seed_at_ = -kNever;
   Seconds seeded_since_ = kNever;
   Seconds next_report_ = 0;
   Seconds next_progress_ = 0;
