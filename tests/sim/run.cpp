@@ -14,10 +14,13 @@ Verdict run_seed(std::uint64_t seed, const Overrides& overrides, Verbosity verbo
   const Scheduler scheduler(cluster, client);
   Nemesis nemesis(cluster);
   const auto quiet = [&] { return cluster.now() > nemesis.quiet_from() && !client.waiting(); };
-  const std::array checks{
-      check_answer(cluster),    check_saves(cluster),           check_checkpoints(cluster),
-      check_layouts(cluster),   check_releases(cluster),        check_stalls(cluster),
-      check_evictions(cluster), check_progress(cluster, quiet), check_history(cluster)};
+  DrainClock drains(cluster);
+  cluster.add(drains);
+  const std::array checks{check_answer(cluster),           check_saves(cluster),
+                          check_checkpoints(cluster),      check_layouts(cluster),
+                          check_releases(cluster, drains), check_stalls(cluster, drains),
+                          check_evictions(cluster),        check_progress(cluster, quiet),
+                          check_history(cluster)};
   for (const auto& check : checks) cluster.add(*check);
 
   Timeline& timeline = cluster.timeline();

@@ -116,18 +116,6 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   return scenario;
 }
 
-Seconds time_to_seed_all(const Scenario& scenario) {
-  const grid::Engine& engine = scenario.workload.engine();
-  double bytes = 0;
-  for (TileId tile = 0; tile < engine.tiling().tile_count(); ++tile) {
-    bytes += static_cast<double>(engine.packed_bytes(tile));
-    // A new tile's faces hold both fields, and a rim usually one.
-    for (const auto& face : engine.start(tile)->faces())
-      bytes += static_cast<double>(face.cells->size()) / 2;
-  }
-  return bytes * scenario.fabric.chunk_scale / scenario.fabric.link_bytes_per_s;
-}
-
 std::string describe(const Scenario& scenario) {
   constexpr std::array kWeathers{"calm", "faulty newcomers", "rough", "storm"};
   return fmt::format(

@@ -69,10 +69,6 @@ struct Scenario {
   Seconds slowest_step_s = 0;     ///< With everything on the weakest machine.
 };
 
-/// How long one link would take over a seed of every tile. With tiles this small, a seed's rim can
-/// be several times its cells.
-Seconds time_to_seed_all(const Scenario& scenario);
-
 Scenario draw_scenario(Random& random, const Overrides& overrides);
 std::string describe(const Scenario& scenario);
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "sim/checks/drain_clock.hpp"
 #include "sim/world/cluster.hpp"
 
 // One checker for each promise. Each calls Cluster::fail() with a line that starts with its name.
@@ -24,10 +25,10 @@ std::unique_ptr<Watcher> check_history(Cluster& cluster);
 std::unique_ptr<Watcher> check_layouts(Cluster& cluster);
 
 /// A node leaves only when asked and when it owns nothing, and in calm weather by its deadline.
-std::unique_ptr<Watcher> check_releases(Cluster& cluster);
+std::unique_ptr<Watcher> check_releases(Cluster& cluster, const DrainClock& drains);
 
 /// Neither a resize nor a newcomer's failure rolls the job back, or stalls a superstep for 2 s.
-std::unique_ptr<Watcher> check_stalls(Cluster& cluster);
+std::unique_ptr<Watcher> check_stalls(Cluster& cluster, const DrainClock& drains);
 
 /// A node is counted as lost only if something was wrong with it.
 std::unique_ptr<Watcher> check_evictions(Cluster& cluster);

@@ -7,17 +7,13 @@
 namespace bellows::sim {
 namespace {
 
-/// The promise is 120 s where the wire allows it. Seeds, the shadows' replay of what they missed
-/// meanwhile, and second copies each take about as long as the seeds.
-Seconds promised(const Scenario& scenario) {
-  return std::max(120.0, 3 * time_to_seed_all(scenario));
-}
+/// Shorter deadlines may be out of reach of the wire, and in a few scenarios this one is.
+constexpr Seconds kPromised = 120;
 
 /// Whether a released node held a sole copy shows in the check of saves.
 class ReleaseCheck : public Watcher {
  public:
-  explicit ReleaseCheck(Cluster& cluster)
-      : cluster_(cluster), promised_(promised(cluster.scenario())) {}
+  ReleaseCheck(Cluster& cluster, const DrainClock& drains) : cluster_(cluster), drains_(drains) {}
 
   void on_sigterm(const Process& process, Seconds within) override {
     on_demand(process.id(), cluster_.now(), within);
@@ -94,15 +90,20 @@ class ReleaseCheck : public Watcher {
   void on_demand(NodeId id, Seconds asked_at, Seconds within) {
     leavers_.insert(id);
     if (cluster_.scenario().weather != Weather::kCalm) return;
-    cluster_.timeline().at(asked_at + std::max(within, promised_), [this, id] {
+    expect_gone(id, asked_at + std::max(within, kPromised));
+  }
+
+  void expect_gone(NodeId id, Seconds by) {
+    cluster_.timeline().at(by, [this, id] {
       const Process& process = cluster_.process(id);
-      if (process.alive())
-        cluster_.fail("releases: {} missed its deadline", process.machine().name);
+      if (!process.alive()) return;
+      if (drains_.soonest() > cluster_.now()) return expect_gone(id, drains_.soonest());
+      cluster_.fail("releases: {} missed its deadline", process.machine().name);
     });
   }
 
   Cluster& cluster_;
-  Seconds promised_;
+  const DrainClock& drains_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
   std::set<NodeId> leavers_;
   bool may_be_exposed_ = false;
@@ -111,8 +112,8 @@ class ReleaseCheck : public Watcher {
 
 }  // namespace
 
-std::unique_ptr<Watcher> check_releases(Cluster& cluster) {
-  return std::make_unique<ReleaseCheck>(cluster);
+std::unique_ptr<Watcher> check_releases(Cluster& cluster, const DrainClock& drains) {
+  return std::make_unique<ReleaseCheck>(cluster, drains);
 }
 
 }  // namespace bellows::sim

@@ -1,29 +1,27 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
+#include "sim/checks/baseline.hpp"
 #include "sim/checks/checks.hpp"
-#include "sim/checks/step_time.hpp"
 
 namespace bellows::sim {
 namespace {
 
 constexpr Seconds kLongestStall = 2;
-constexpr Seconds kHurryWithin = 60;
 
 /// Applies only while no working node has been struck.
 class StallCheck : public Watcher {
  public:
-  explicit StallCheck(Cluster& cluster)
+  StallCheck(Cluster& cluster, const DrainClock& drains)
       : cluster_(cluster),
+        drains_(drains),
         excused_(cluster.scenario().weather != Weather::kCalm &&
                  cluster.scenario().weather != Weather::kNewcomers) {}
 
   void on_fault(const Fault& fault) override {
     const Machine* machine = fault.machines[0];
-    if (fault.kind == FaultKind::kCrawl) {
-      crawled_until_[machine] = std::max(crawled_until_[machine], cluster_.now() + fault.lasts);
-    }
     Span& span = struck_[machine];
     span = {cluster_.now(), std::max(span.until, cluster_.now() + fault.lasts)};
   }
@@ -31,23 +29,9 @@ class StallCheck : public Watcher {
   void on_record(const wire::Record& before, const wire::Record& written) override {
     if (written.state() != wire::RUNNING) last_end_.reset();
     if (excused_) return;
-    times_[written.layout().number()] = undisturbed(written.layout());
-    for (const wire::Resize& resize : written.resizes()) {
-      if (resize.has_target()) times_[resize.target().number()] = undisturbed(resize.target());
-    }
-    for (const wire::Resize& resize : written.resizes()) {
-      // Leavers' tiles have to go somewhere, and a node that crawls looks like one that is slow.
-      const auto crawls = [&](NodeId node) {
-        const Process& process = cluster_.process(node);
-        const auto crawl = crawled_until_.find(&process.machine());
-        return crawl != crawled_until_.end() && crawl->second > process.started_at();
-      };
-      if (!resize.wave() && std::ranges::any_of(resize.nodes(), crawls)) may_stall_ = true;
-    }
+    baseline_.on_record(written);
+    if (written.layout().number() != before.layout().number()) on_commit(written);
     for (const wire::Member& member : written.members()) {
-      if (member.working() && member.has_deadline()) {
-        deadlines_[member.info().id()] = cluster_.now() + member.deadline() - written.written_at();
-      }
       const auto id = member.info().id();
       const auto was =
           std::ranges::find(before.members(), id, [](auto& m) { return m.info().id(); });
@@ -63,21 +47,27 @@ class StallCheck : public Watcher {
     if (event.event() == "rollback" && !resuming_) {
       cluster_.fail("stalls: a rollback to step {}, though no working node failed", event.step());
     }
+    if (event.event() == "warning" && event.has_layout()) announced_in_ = event.layout();
+    if (event.event() == "switch" && event.layout() == announced_in_)
+      announced_after_ = event.step();
     if (event.event() != "step") return;
     resuming_ = false;
-    times_.erase(times_.begin(), times_.lower_bound(std::exchange(last_layout_, event.layout())));
+    baseline_.forget_layouts_before(std::exchange(last_layout_, event.layout()));
   }
 
   void on_superstep(Step ended) override {
     const auto last_end = std::exchange(last_end_, cluster_.now());
-    if (excused_ || may_stall_ || !last_end) return;
+    if (excused_ || !last_end) return;
     // The other designs exist to show what stalls they cause.
     if (cluster_.scenario().settings.move_by() != wire::MOVE_BY_SHADOWS) return;
-    const Seconds stall = cluster_.now() - *last_end - baseline();
-    if (stall > kLongestStall && !must_hurry())
-      cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
-    std::erase_if(deadlines_,
-                  [&](const auto& entry) { return cluster_.member(entry.first) == nullptr; });
+    const Seconds stall = cluster_.now() - *last_end - baseline_.nominal();
+    if (stall <= kLongestStall) return;
+    const bool is_announced = announced_after_ && ended == *announced_after_ + 1;
+    if (!is_announced) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
+    if (is_announced && !forced_in_.contains(announced_in_)) {
+      cluster_.fail("stalls: step {} stalled for {:.2f} s, for a deadline that did not need it",
+                    ended, stall);
+    }
   }
 
  private:
@@ -91,52 +81,40 @@ class StallCheck : public Watcher {
   void on_put_to_work(const Process& process, bool by_resize) {
     const auto struck = struck_.find(&process.machine());
     if (struck == struck_.end()) return;
-    const bool is_over = process.alive() && struck->second.until < cluster_.now();
-    const bool is_recent = cluster_.now() - struck->second.from < 2 * baseline() + 2;
+    const bool is_over =
+        process.alive() && struck->second.until < cluster_.now();
+    const bool is_recent = cluster_.now() - struck->second.from < 2 * baseline_.nominal() + 2;
     if (!is_over && (is_recent || !by_resize)) excused_ = true;
-    if (is_recent) may_stall_ = true;
   }
 
-  /// The first thing to give when a deadline is near is the pacing.
-  bool must_hurry() const {
-    return std::ranges::any_of(deadlines_, [&](const auto& entry) {
-      return entry.second < cluster_.now() + kHurryWithin;
+  /// A deadline comes before the 2 s, but only if the two cannot both be kept. A job cannot aim
+  /// at the limit itself, as kernels and the network vary.
+  void on_commit(const wire::Record& written) {
+    const Seconds soonest = drains_.soonest_with_stalls_of(kLongestStall / 2);
+    const bool is_forced = std::ranges::any_of(written.members(), [&](const wire::Member& member) {
+      const Seconds due = cluster_.now() + member.deadline() - written.written_at();
+      return member.working() && member.has_deadline() && due < soonest;
     });
-  }
-
-  /// Of the layouts in force and being moved to, whichever is slower.
-  Seconds baseline() const {
-    Seconds slowest = 0;
-    for (const auto& [layout, time] : times_) slowest = std::max(slowest, time);
-    return slowest;
-  }
-
-  Seconds undisturbed(const wire::Layout& layout) {
-    // With several threads the order counts, and the costliest tile may be the last to be ready.
-    Holdings holdings = holdings_of(layout);
-    for (auto& [node, tiles] : holdings) {
-      std::ranges::stable_sort(tiles, {},
-                               [&](TileId tile) { return cluster_.scenario().kernel_s[tile]; });
-    }
-    return step_time(cluster_, holdings);
+    if (is_forced) forced_in_.insert(written.layout().number());
   }
 
   Cluster& cluster_;
+  const DrainClock& drains_;
+  Baseline baseline_{cluster_};
   bool excused_;
-  bool may_stall_ = false;  ///< But it may not roll back.
+  std::uint64_t announced_in_ = 0;  ///< The layout whose first superstep the job said would stall.
+  std::optional<Step> announced_after_;
+  std::set<std::uint64_t> forced_in_;
   bool resuming_ = false;
   std::map<const Machine*, Span> struck_;
-  std::map<const Machine*, Seconds> crawled_until_;
-  std::map<std::uint64_t, Seconds> times_;  ///< By layout.
-  std::map<NodeId, Seconds> deadlines_;
   std::uint64_t last_layout_ = 0;
   std::optional<Seconds> last_end_;
 };
 
 }  // namespace
 
-std::unique_ptr<Watcher> check_stalls(Cluster& cluster) {
-  return std::make_unique<StallCheck>(cluster);
+std::unique_ptr<Watcher> check_stalls(Cluster& cluster, const DrainClock& drains) {
+  return std::make_unique<StallCheck>(cluster, drains);
 }
 
 }  // namespace bellows::sim

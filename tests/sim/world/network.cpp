@@ -94,6 +94,14 @@ std::size_t Network::most_open_connections(NodeId apart_from) const {
   return most;
 }
 
+Seconds Network::busy_until() const {
+  Seconds last = 0;
+  for (const Socket& port : ports_) last = std::max({last, port.out.free_at, port.in.free_at});
+  for (const auto& [rack, uplink] : racks_)
+    last = std::max({last, uplink.out.free_at, uplink.in.free_at});
+  return last;
+}
+
 void Network::mend(Port from, Port to) {
   cuts_.erase(cuts_.find({from, to}));
   for (auto& [key, connection] : connections_) {

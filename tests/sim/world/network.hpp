@@ -60,6 +60,9 @@ class Network {
   /// At the node that has the most, whichever end opened them.
   std::size_t most_open_connections(NodeId apart_from = 0) const;
 
+  /// When all that has been sent will have crossed.
+  Seconds busy_until() const;
+
   /// Cuts nest, and are one-way.
   void cut(Port from, Port to) { cuts_.insert({from, to}); }
   void mend(Port from, Port to);
