@@ -19,9 +19,18 @@ class Baseline {
   /// With every machine in good health.
   Seconds nominal() const;
 
+  /// A newcomer that crawls cannot be told from a slow machine. So one that has crawled `since` may
+  /// set the pace, but only up to what the job would take without it: as it did before a grow, or
+  /// with its tiles on the others in a drain.
+  Seconds with_crawlers(Seconds since) const;
+
  private:
+  Seconds without(const Holdings& holdings, const std::set<NodeId>& crawlers) const;
+
   Cluster& cluster_;
   std::map<std::uint64_t, Holdings> layouts_;
+  std::map<NodeId, Seconds> before_;  ///< The baseline when each was first given tiles.
+  std::set<NodeId> drained_onto_;
 };
 
 }  // namespace bellows::sim

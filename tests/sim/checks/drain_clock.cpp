@@ -128,7 +128,9 @@ double DrainClock::seed_bytes(TileId tile) const {
 }
 
 Seconds DrainClock::soonest() const {
-  return seeded_at_ + kStepsToLeave * (step_s_ + kOverhead);
+  Seconds from = seeded_at_;
+  for (const auto& [tile, to] : moves_) from = std::max(from, cluster_.process(to).crawl().until);
+  return from + kStepsToLeave * (step_s_ + kOverhead);
 }
 
 /// While a seed crosses, the job runs `crossing / step` supersteps that its shadow must replay.

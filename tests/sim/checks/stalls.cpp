@@ -60,7 +60,9 @@ class StallCheck : public Watcher {
     if (excused_ || !last_end) return;
     // The other designs exist to show what stalls they cause.
     if (cluster_.scenario().settings.move_by() != wire::MOVE_BY_SHADOWS) return;
-    const Seconds stall = cluster_.now() - *last_end - baseline_.nominal();
+    // The job learns that a crawl is over from the superstep after it.
+    const Seconds since = std::exchange(last_began_, *last_end);
+    const Seconds stall = cluster_.now() - *last_end - baseline_.with_crawlers(since);
     if (stall <= kLongestStall) return;
     const bool is_announced = announced_after_ && ended == *announced_after_ + 1;
     if (!is_announced) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
@@ -82,7 +84,7 @@ class StallCheck : public Watcher {
     const auto struck = struck_.find(&process.machine());
     if (struck == struck_.end()) return;
     const bool is_over =
-        process.alive() && struck->second.until < cluster_.now();
+        process.alive() && std::max(struck->second.until, process.crawl().until) < cluster_.now();
     const bool is_recent = cluster_.now() - struck->second.from < 2 * baseline_.nominal() + 2;
     if (!is_over && (is_recent || !by_resize)) excused_ = true;
   }
@@ -109,6 +111,7 @@ class StallCheck : public Watcher {
   std::map<const Machine*, Span> struck_;
   std::uint64_t last_layout_ = 0;
   std::optional<Seconds> last_end_;
+  Seconds last_began_ = 0;
 };
 
 }  // namespace

@@ -221,6 +221,10 @@ void Process::start_tasks(Pool& pool) {
     const auto running = pool.running.insert(pool.running.end(), std::move(pool.waiting.front()));
     pool.waiting.pop_front();
     const Seconds took = price(*running);
+    if (machine_.slowdown > 1) {
+      crawl_ = {std::max(crawl_.slowdown, machine_.slowdown),
+                std::max(crawl_.until, cluster_.now() + took)};
+    }
     const auto finish = [this, &pool, running, took] {
       const protocol::Task task = std::move(*running);
       pool.running.erase(running);

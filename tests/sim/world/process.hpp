@@ -42,6 +42,13 @@ class Process : public protocol::World, public Endpoint {
   protocol::NodeGauges gauges() const { return node_->gauges(); }
   Volume& scratch() { return *scratch_; }
 
+  /// A task that began in a crawl is slow to its end, which may be long after the fault's.
+  struct Crawl {
+    double slowdown = 1;
+    Seconds until = -1;
+  };
+  Crawl crawl() const { return crawl_; }
+
   void demand_release(Seconds within);
   void pause(Seconds duration);
   void crash();
@@ -92,6 +99,7 @@ class Process : public protocol::World, public Endpoint {
   Seconds clock_origin_;
   double clock_rate_;
   bool alive_ = true;
+  Crawl crawl_;
   Seconds paused_until_ = 0;
   std::deque<Action> held_;
   Seconds due_;
