@@ -63,28 +63,27 @@ class ProgressCheck : public Watcher {
       if (member->has_deadline() || leavers_.contains(process->id())) return "a release";
       working += process->gauges().tiles > 0 ? 1 : 0;
     }
-    if (working < alive.size() && idle_nodes_would_help()) return "a grow";
+    if (could_an_idle_node_work()) return "a grow";
     const wire::Settings& settings = cluster_.scenario().settings;
     const bool saves = working > 1 && (!settings.has_save_every() || settings.save_every() > 0);
     return saves && !saved_ ? "a save" : "";
   }
 
-  /// With about a tile for each thread, or one that costs more than the rest, another node is of no
-  /// use. It is if it could take a sixth off the superstep by relieving the slowest.
-  bool idle_nodes_would_help() {
-    Holdings holdings = holdings_of(cluster_.record().layout());
-    const Seconds before = step_time(cluster_, holdings);
-    const auto time_of = [&](const auto& entry) {
-      return step_time(cluster_, entry.first, entry.second);
-    };
+  /// A node needs a tile that another can spare. It must not be given one that it would take longer
+  /// over than the superstep now lasts.
+  bool could_an_idle_node_work() {
+    const Holdings holdings = holdings_of(cluster_.record().layout());
+    const Seconds step_s = step_time(cluster_, holdings);
     for (const Process* process : cluster_.alive()) {
-      if (holdings.contains(process->id())) continue;
-      auto& tiles = std::ranges::max_element(holdings, {}, time_of)->second;
-      const auto half = tiles.begin() + (std::ssize(tiles) + 1) / 2;
-      holdings[process->id()].assign(half, tiles.end());
-      tiles.erase(half, tiles.end());
+      if (process->gauges().tiles > 0) continue;
+      for (const auto& [owner, tiles] : holdings) {
+        const auto is_harmless = [&](TileId tile) {
+          return step_time(cluster_, process->id(), {tile}) <= step_s;
+        };
+        if (tiles.size() > 1 && std::ranges::any_of(tiles, is_harmless)) return true;
+      }
     }
-    return step_time(cluster_, holdings) < before * 5 / 6;
+    return false;
   }
 
   Cluster& cluster_;
