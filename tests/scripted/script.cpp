@@ -35,11 +35,22 @@ Scenario make_scenario(int nodes, int machines, int rack_size, Seconds timeout) 
 void Script::begin(int nodes, int spare_machines, int rack_size) {
   cluster_ = std::make_unique<Cluster>(
       GetParam(),
-      [&](Random&) { return make_scenario(nodes, nodes + spare_machines, rack_size, kTimeout); },
+      [&](Random&) {
+        auto scenario = make_scenario(nodes, nodes + spare_machines, rack_size, kTimeout);
+        if (adjust_) adjust_(scenario);
+        return scenario;
+      },
       std::getenv("BELLOWS_TELL_STORY") != nullptr ? Verbosity::kStory : Verbosity::kQuiet);
   client_ = std::make_unique<Client>(*cluster_);
   for (const auto check : {check_answer, check_saves, check_layouts})
     cluster_->add(*checks_.emplace_back(check(*cluster_)));
+  if (is_timed_) {
+    auto drains = std::make_unique<DrainClock>(*cluster_);
+    cluster_->add(*drains);
+    for (const auto check : {check_stalls, check_releases})
+      cluster_->add(*checks_.emplace_back(check(*cluster_, *drains)));
+    checks_.push_back(std::move(drains));
+  }
   cluster_->add(*this);
   start(0);
   run_until_event("joined");

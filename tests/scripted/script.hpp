@@ -46,6 +46,10 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
   /// The `node` of each such event so far.
   Names events(const std::string& kind) const;
 
+  // To be set before begin().
+  std::function<void(Scenario&)> adjust_;
+  bool is_timed_ = false;  ///< Whether stalls and deadlines are judged too.
+
   std::vector<wire::Reply> releases_;
 
  private:

@@ -1,0 +1,155 @@
+// Stalls, deadlines and idle nodes. Besides what each expects, no superstep may stall for 2 s.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::Le;
+using ::testing::SizeIs;
+
+class Stalls : public Script {
+ protected:
+  struct Site {
+    Seconds kernel_s = 0.05;
+    Seconds crossing_s = 0.05;  ///< For the cells of one tile.
+    std::uint32_t threads = 1;
+    std::function<void(Scenario&)> more;
+  };
+
+  void begin_at(const Site& site, int nodes, int spare_machines) {
+    is_timed_ = true;
+    adjust_ = [site](Scenario& scenario) {
+      std::ranges::fill(scenario.kernel_s, site.kernel_s);
+      scenario.fabric.chunk_scale *= site.crossing_s / 0.05;
+      for (MachineSpec& spec : scenario.machines) spec.threads = site.threads;
+      if (site.more) site.more(scenario);
+    };
+    begin(nodes, spare_machines);
+    // So that the seeds meet different moments of a superstep.
+    run_for(0.37 * GetParam());
+  }
+
+  void join(int number) {
+    start(number);
+    run_until_event("joined");
+  }
+
+  /// The machines from `first` up to, but not including, `last`.
+  void reclaim(int first, int last, Seconds within = 120) {
+    for (int number = first; number < last; ++number) node(number).demand_release(within);
+  }
+
+  Seconds time_until_gone(int first, int last) {
+    const Seconds began = cluster().now();
+    for (int number = first; number < last; ++number)
+      run_until([&] { return machine(number).process == nullptr; });
+    return cluster().now() - began;
+  }
+
+  void crawl(int number, double slowdown, Seconds lasts) {
+    machine(number).slowdown = slowdown;
+    cluster().tell(&sim::Watcher::on_fault, Fault{FaultKind::kCrawl, {&machine(number)}, lasts});
+    cluster().timeline().after(lasts, [this, number] { machine(number).slowdown = 1; });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Stalls, ::testing::Range(1, 9));
+
+// The newcomer will have no time to spare, so one superstep of debt would take it minutes to
+// replay.
+TEST_P(Stalls, ADrainOntoOneNewcomerLeavesNoDebt) {
+  begin_at({.kernel_s = 0.28, .crossing_s = 0.003}, 16, 1);
+  reclaim(0, 16);
+  start(16);
+  EXPECT_LT(time_until_gone(0, 16), 90);
+  EXPECT_THAT(events("warning"), IsEmpty());
+}
+
+TEST_P(Stalls, SeedsDoNotGrowOldTogetherOnASlowLink) {
+  begin_at({.kernel_s = 0.1, .crossing_s = 0.15}, 8, 0);
+  reclaim(1, 8);
+  EXPECT_LT(time_until_gone(1, 8), 100);
+  EXPECT_THAT(events("warning"), IsEmpty());
+}
+
+TEST_P(Stalls, ADeadlineThatCannotBeMetCostsAtMostOneStallThatIsAnnounced) {
+  begin_at({.kernel_s = 0.2, .crossing_s = 0.05}, 8, 0);
+  reclaim(1, 8, 5);
+  EXPECT_LT(time_until_gone(1, 8), 60);
+  EXPECT_THAT(events("warning"), SizeIs(Le(1)));
+}
+
+TEST_P(Stalls, ADrainGoesAroundANewcomerThatCrawls) {
+  begin_at({.kernel_s = 0.1}, 4, 1);
+  crawl(4, 20, 100);
+  join(4);
+  reclaim(2, 4);
+  EXPECT_LT(time_until_gone(2, 4), 60);
+  EXPECT_FALSE(works(4));
+  run_until([&] { return works(4); });
+}
+
+TEST_P(Stalls, ADrainWaitsForItsOnlyReceiverToRecover) {
+  begin_at({.kernel_s = 0.05}, 2, 1);
+  crawl(2, 20, 30);
+  join(2);
+  reclaim(0, 2);
+  EXPECT_LT(time_until_gone(0, 2), 90);
+  EXPECT_THAT(events("resize_begin"), SizeIs(Le(12)));
+}
+
+TEST_P(Stalls, AnOnlyReceiverThatStaysSlowIsUsedBeforeTheDeadline) {
+  begin_at({.kernel_s = 0.02, .more = [](Scenario& it) { it.machines[2].speed = 0.2; }}, 2, 1);
+  join(2);
+  reclaim(0, 2);
+  EXPECT_LT(time_until_gone(0, 2), 120);
+}
+
+// It is the last to finish, so it is still being saved when the next superstep begins.
+TEST_P(Stalls, AThreadIsKeptForACostlyTileThatIsBeingSaved) {
+  const auto more = [](Scenario& scenario) {
+    scenario.kernel_s[0] = 6;
+    scenario.copy_s = 0.05;
+    scenario.settings.set_save_every(1);
+    scenario.settings.set_no_balancing(true);
+    scenario.kernel_s[1] = scenario.kernel_s[2] = 2.5;
+  };
+  begin_at({.kernel_s = 0.001, .crossing_s = 0.001, .threads = 2, .more = more}, 2, 0);
+  run_for(60);
+}
+
+TEST_P(Stalls, CostlyShadowsShareTheThreadsWithANodesOwnTiles) {
+  const auto more = [](Scenario& scenario) {
+    for (TileId tile = 5; tile < scenario.kernel_s.size(); tile += 21) scenario.kernel_s[tile] = 7;
+  };
+  begin_at({.kernel_s = 0.1, .crossing_s = 0.01, .threads = 4, .more = more}, 4, 0);
+  reclaim(1, 4);
+  EXPECT_LT(time_until_gone(1, 4), 60);
+  EXPECT_THAT(events("warning"), IsEmpty());
+}
+
+TEST_P(Stalls, ABurstOfDemandsChangesTheCoordinatorOnce) {
+  begin_at({}, 8, 0);
+  for (int number = 0; number < 6; ++number) {
+    reclaim(number, number + 1);
+    run_for(0.06);
+  }
+  time_until_gone(0, 6);
+  EXPECT_THAT(events("coordinator"), SizeIs(2));
+}
+
+TEST_P(Stalls, ASlowNewcomerIsGivenATileThatItCanAfford) {
+  const auto more = [](Scenario& scenario) {
+    for (TileId tile = 0; tile < scenario.kernel_s.size(); tile += 8) scenario.kernel_s[tile] = 4;
+    scenario.machines[2].speed = 0.5;
+  };
+  begin_at({.kernel_s = 0.05, .threads = 8, .more = more}, 2, 1);
+  start(2);
+  const Seconds began = cluster().now();
+  run_until([&] { return works(2); });
+  EXPECT_LT(cluster().now() - began, 60);
+}
+
+}  // namespace
+}  // namespace bellows::sim
