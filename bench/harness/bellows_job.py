@@ -3,6 +3,7 @@
 import json
 import time
 
+from .file_server import FileServer
 from .job import Job
 from .processes import Process, RunFailed, follow_lines, output_of
 
@@ -38,11 +39,15 @@ class BellowsJob(Job):
         self._method = method
         self._processes = {}
         self._killed = set()
+        self._mounting = []
 
     def start(self, slots):
         arguments = create_arguments(self.scenario, self.programs["program"])
         output_of(self._command("create", *CREATE_OPTIONS[self._method], *arguments))
         (self.folder / "scratch").mkdir()
+        if self.scenario.file_server and self.site.runs_nodes_here:
+            checkpoints = self.folder / "job/checkpoints"
+            self._mounting = FileServer(self.site.driver_address, checkpoints).launcher
         Process(
             self._command("ledger", "--listen", self.site.driver_address),
             self.folder / "ledger.log",
@@ -129,7 +134,7 @@ class BellowsJob(Job):
             *(["--scratch", self.folder / "scratch"] if self.site.runs_nodes_here else []),
         )
         self._processes[node.name] = Process(
-            host.launcher + command,
+            host.launcher + self._mounting + command,
             self.folder / f"{node.name}.log",
             {"WAVE_SLOWDOWN": str(scenario.slowdown_of(node.slot))},
         )

@@ -60,6 +60,7 @@ class Scenario:
     slowdown: float = 1  # Of every second node.
     link_mbit: float = 72
     hint: bool = False
+    file_server: bool = False  # Checkpoints cross the nodes' links.
     tcp: str = "bbr"
     oversubscription: float = 0  # Zero: a flat network.
     rack_nodes: int = 16

@@ -137,9 +137,9 @@ std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial)
   return fmt::format("{:012}-{:06}-{:06}", step, term, serial);
 }
 
-void Checkpoints::write_part(const std::string& name, NodeId writer, std::span<const Copy> copies,
-                             const std::function<bool()>& is_wanted) const {
-  write_part_file(*job_, file_of(name, part_name(writer)), copies, is_wanted);
+PartWriter Checkpoints::part_writer(const std::string& name, NodeId writer,
+                                    const std::vector<Copy>& copies) const {
+  return {job_, file_of(name, part_name(writer)), copies};
 }
 
 std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest) const {

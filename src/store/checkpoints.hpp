@@ -1,15 +1,13 @@
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/types.hpp"
 #include "grid/engine.hpp"
 #include "store/disk.hpp"
-#include "store/shelf.hpp"
+#include "store/part.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::store {
@@ -38,9 +36,9 @@ class Checkpoints {
 
   explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
 
-  /// Writes one node's tiles, as write_part_file does.
-  void write_part(const std::string& name, NodeId writer, std::span<const Copy> copies,
-                  const std::function<bool()>& is_wanted = {}) const;
+  /// For one node's tiles. This call alone does not block.
+  PartWriter part_writer(const std::string& name, NodeId writer,
+                         const std::vector<Copy>& copies) const;
 
   /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
   /// deletes all but it and the two newest, and what abandoned attempts before it left behind.

@@ -21,6 +21,8 @@ class Disk {
     virtual ~Writer() = default;
     virtual void append(std::string_view bytes) = 0;
     virtual void sync() = 0;
+    /// Whether the bytes may have to cross this machine's network link.
+    virtual bool is_remote() const { return false; }
   };
 
   virtual ~Disk() = default;

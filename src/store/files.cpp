@@ -38,25 +38,40 @@ std::optional<Bytes> read_file(Disk& disk, const std::string& path) {
   return disk.read(path, 0, *size);
 }
 
+Draft::Draft(Disk& disk, std::string path, std::string_view tag)
+    : disk_(&disk),
+      path_(std::move(path)),
+      draft_(draft_path(path_, tag)),
+      file_(disk.create(draft_)) {
+  if (!file_) {
+    disk.remove(draft_);
+    file_ = disk.create(draft_);
+  }
+  if (!file_) throw Error("cannot write {}: another process is writing it", path_);
+}
+
+void Draft::commit() {
+  file_->sync();
+  file_.reset();
+  disk_->rename(draft_, path_);
+  sync_path(*disk_, path_);
+}
+
+void Draft::discard() {
+  file_.reset();
+  try_remove(*disk_, draft_);
+}
+
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,
                   const std::function<void(Disk::Writer&)>& fill) {
-  const std::string draft = draft_path(path, tag);
+  Draft draft(disk, path, tag);
   try {
-    auto file = disk.create(draft);
-    if (!file) {
-      disk.remove(draft);
-      file = disk.create(draft);
-    }
-    if (!file) throw Error("cannot write {}: another process is writing it", path);
-    fill(*file);
-    file->sync();
-    file.reset();
-    disk.rename(draft, path);
+    fill(draft.file());
+    draft.commit();
   } catch (const Error&) {
-    try_remove(disk, draft);
+    draft.discard();
     throw;
   }
-  sync_path(disk, path);
 }
 
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,14 +23,31 @@ Bytes without_checksum(Bytes bytes, std::string_view path);
 /// Gives nothing if the file is absent.
 std::optional<Bytes> read_file(Disk& disk, const std::string& path);
 
-/// Makes or replaces a file, atomically and durably, with what `fill` appends. Writers that may
-/// work on one path at the same time must give different tags.
+/// A file in the making. It takes the place of `path`, atomically and durably, once committed.
+/// Writers that may work on one path at the same time must give different tags.
+class Draft {
+ public:
+  /// `disk` must outlive it.
+  Draft(Disk& disk, std::string path, std::string_view tag);
+
+  Disk::Writer& file() const { return *file_; }
+  void commit();
+  void discard();
+
+ private:
+  Disk* disk_;
+  std::string path_;
+  std::string draft_;
+  std::unique_ptr<Disk::Writer> file_;
+};
+
+/// The same in one go. It leaves nothing behind if it fails.
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,
                   const std::function<void(Disk::Writer&)>& fill);
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,
                   std::string_view bytes);
 
-/// Where replace_file() keeps a file until it is whole.
+/// Where a draft is kept until it is whole.
 std::string draft_path(std::string_view path, std::string_view tag);
 
 /// Makes the name of a file durable, and those of the folders above it.

@@ -8,35 +8,63 @@ namespace bellows::store {
 namespace {
 
 constexpr std::uint64_t kLengthDigits = 10;
+constexpr std::uint64_t kUnpacedPieceBytes = 16 << 20;
 
 // A damaged length must not make us read a whole part into memory.
 constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{256} << 20;
 
 }  // namespace
 
-void write_part_file(Disk& job, const std::string& path, std::span<const Copy> copies,
-                     const std::function<bool()>& is_wanted) {
-  replace_file(job, path, "new", [&](Disk::Writer& file) {
-    wire::PartIndex index;
-    std::uint64_t offset = 0;
-    for (const Copy& copy : copies) {
-      auto& tile = *index.add_tiles();
-      tile.set_tile(copy.tile);
-      tile.set_step(copy.step);
-      for (const auto& [version, blob] : copy.fields) {
-        if (is_wanted && !is_wanted()) throw Error("{} is no longer wanted", path);
-        auto& field = *tile.add_fields();
-        field.set_version(version);
-        field.set_offset(offset);
-        field.set_size(blob->size());
-        field.set_hash(blob->hash());
-        file.append(*blob->fetch());
-        offset += blob->size();
-      }
+PartWriter::PartWriter(std::shared_ptr<Disk> job, std::string path, const std::vector<Copy>& copies)
+    : job_(std::move(job)), path_(std::move(path)) {
+  for (const Copy& copy : copies) {
+    auto& tile = *index_.add_tiles();
+    tile.set_tile(copy.tile);
+    tile.set_step(copy.step);
+    for (const auto& [version, blob] : copy.fields) {
+      auto& field = *tile.add_fields();
+      field.set_version(version);
+      field.set_offset(size_);
+      field.set_size(blob->size());
+      field.set_hash(blob->hash());
+      size_ += blob->size();
+      unwritten_.push_back(blob);
     }
-    const Bytes tail = with_checksum(index.SerializeAsString(), path);
-    file.append(fmt::format("{}{:0{}}", tail, tail.size(), kLengthDigits));
-  });
+  }
+}
+
+void PartWriter::write(std::optional<std::uint64_t> paced_bytes) {
+  try {
+    if (!draft_) remote_ = draft_.emplace(*job_, path_, "new").file().is_remote();
+    const bool is_paced = remote_ && paced_bytes;
+    write_cells(is_paced ? *paced_bytes : kUnpacedPieceBytes);
+    if (!unwritten_.empty()) {
+      // Left in the cache, the pieces would pile up and then cross the link all at once.
+      if (is_paced) draft_->file().sync();
+      return;
+    }
+    const Bytes tail = with_checksum(index_.SerializeAsString(), path_);
+    draft_->file().append(fmt::format("{}{:0{}}", tail, tail.size(), kLengthDigits));
+    draft_->commit();
+    done_ = true;
+  } catch (const Error&) {
+    if (draft_) draft_->discard();
+    throw;
+  }
+}
+
+void PartWriter::write_cells(std::uint64_t most) {
+  while (most > 0 && !unwritten_.empty()) {
+    if (!field_) field_ = unwritten_.front()->fetch();
+    const auto bytes = std::string_view(*field_).substr(offset_, most);
+    draft_->file().append(bytes);
+    most -= bytes.size();
+    offset_ += bytes.size();
+    if (offset_ < field_->size()) return;
+    unwritten_.pop_front();
+    field_.reset();
+    offset_ = 0;
+  }
 }
 
 PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(path)) {

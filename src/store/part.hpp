@@ -1,13 +1,15 @@
 #pragma once
 
-#include <functional>
-#include <span>
+#include <deque>
+#include <memory>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "grid/engine.hpp"
 #include "store/disk.hpp"
+#include "store/files.hpp"
 #include "store/shelf.hpp"
 #include "wire/part.pb.h"
 
@@ -15,10 +17,35 @@
 // each, the index's own checksum, and its length. That checksum covers the file's path.
 namespace bellows::store {
 
-/// Writes the file atomically and durably, holding one field in memory at a time. Throws Error, and
-/// leaves nothing, as soon as `is_wanted` says no.
-void write_part_file(Disk& job, const std::string& path, std::span<const Copy> copies,
-                     const std::function<bool()>& is_wanted = {});
+/// Writes the file a piece at a time, holding one field in memory. For one thread at a time.
+class PartWriter {
+ public:
+  /// Touches no disk.
+  PartWriter(std::shared_ptr<Disk> job, std::string path, const std::vector<Copy>& copies);
+
+  /// Writes some more, and with the last piece makes the file exist, atomically and durably. To a
+  /// remote disk it writes at most `paced_bytes`, if given, and waits until they have arrived.
+  /// Throws Error, and leaves nothing, if it fails.
+  void write(std::optional<std::uint64_t> paced_bytes = std::nullopt);
+
+  bool is_done() const { return done_; }
+  bool is_remote() const { return remote_; }  ///< Known after the first piece.
+  std::uint64_t size() const { return size_; }
+
+ private:
+  void write_cells(std::uint64_t most);
+
+  std::shared_ptr<Disk> job_;
+  std::string path_;
+  wire::PartIndex index_;
+  std::deque<std::shared_ptr<const Blob>> unwritten_;
+  std::uint64_t size_ = 0;
+  std::optional<Draft> draft_;
+  SharedBytes field_;  ///< Of the first of `unwritten_`, once it is begun.
+  std::uint64_t offset_ = 0;
+  bool remote_ = false;
+  bool done_ = false;
+};
 
 /// Every call throws Error, naming the file, if it is not as it was written. Thread-safe.
 class PartFile {

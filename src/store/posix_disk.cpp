@@ -1,10 +1,13 @@
 #include "store/posix_disk.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <system_error>
 
@@ -47,6 +50,20 @@ class File final : public Disk::Writer {
   // Some network file systems answer EINVAL for a folder, whose changes they never hold back.
   void sync() override {
     if (::fsync(descriptor_) != 0 && errno != EINVAL) fail("sync", path_);
+  }
+
+  bool is_remote() const override {
+    constexpr std::uint32_t kZfs = 0x2fc12fc1;
+    constexpr std::array<std::uint32_t, 7> kLocal{EXT4_SUPER_MAGIC,
+                                                  XFS_SUPER_MAGIC,
+                                                  BTRFS_SUPER_MAGIC,
+                                                  F2FS_SUPER_MAGIC,
+                                                  TMPFS_MAGIC,
+                                                  OVERLAYFS_SUPER_MAGIC,
+                                                  kZfs};
+    struct statfs status{};
+    return ::fstatfs(descriptor_, &status) != 0 ||
+           std::ranges::count(kLocal, static_cast<std::uint32_t>(status.f_type)) == 0;
   }
 
   Bytes read(std::uint64_t offset, std::uint64_t size) const {

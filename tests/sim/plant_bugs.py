@@ -69,7 +69,7 @@ BUGS = {
         ),
         ("grid/live_tile.cpp", "|| fields[field].version > step", ""),
     ],
-    "a checkpoint published before fsync": [("store/files.cpp", "file->sync();", "")],
+    "a checkpoint published before fsync": [("store/files.cpp", "file_->sync();", "")],
 }
 
 

@@ -20,6 +20,7 @@ class FakeDisk final : public store::Disk {
   /// Runs before every call, and in the middle and at the end of every append. It may throw Error,
   /// or use the disk as another node would; it is not run for the calls that it makes itself.
   std::function<void()> on_call;
+  bool remote = false;
 
   /// What might be left after a power cut now. Seed zero loses all that can be lost.
   std::shared_ptr<FakeDisk> after_power_cut(unsigned seed) const {
@@ -124,6 +125,8 @@ class FakeDisk final : public store::Disk {
       disk_->announce();
       file_->synced = file_->bytes.size();
     }
+
+    bool is_remote() const override { return disk_->remote; }
 
    private:
     FakeDisk* disk_;

@@ -39,7 +39,8 @@ wire::Manifest write_parts(const DiskPtr& disk, Step step, int term = 1, int ser
   }
   for (int writer = 0; writer < 2; ++writer) {
     manifest.add_writers(100 + writer);
-    Checkpoints(disk).write_part(manifest.name(), 100 + writer, copies[writer]);
+    auto part = Checkpoints(disk).part_writer(manifest.name(), 100 + writer, copies[writer]);
+    while (!part.is_done()) part.write(7);
   }
   return manifest;
 }
@@ -81,16 +82,25 @@ bool succeeds(const std::function<void()>& action) {
   }
 }
 
-TEST(Checkpoints, APartThatIsNoLongerWantedStopsAndLeavesNothing) {
+TEST(Checkpoints, APartThatIsAbandonedHalfWayLeavesNothing) {
   const auto disk = std::make_shared<FakeDisk>();
+  disk->remote = true;
   Shelf shelf(disk, 1 << 20);
   const Copy copy{0, 3, {{3, shelf.put(share(Bytes("cells")), hash_bytes("cells"))}}};
   const std::string name = checkpoint_name(3, 1, 1);
-  int asked = 0;
-  const auto is_wanted = [&] { return ++asked < 2; };
-  EXPECT_THROW(Checkpoints(disk).write_part(name, 1, std::vector(5, copy), is_wanted), Error);
-  EXPECT_EQ(asked, 2);
-  EXPECT_THAT(disk->list("checkpoints/" + name), ElementsAre());
+  auto part = Checkpoints(disk).part_writer(name, 1, std::vector(5, copy));
+  part.write(7);
+  const std::string folder = "checkpoints/" + name;
+  EXPECT_EQ(disk->contents(folder + '/' + disk->list(folder).at(0)), "cellsce");
+  Checkpoints(disk).abandon(name);
+  EXPECT_THAT(disk->list(folder), ElementsAre());
+}
+
+TEST(Checkpoints, OneWrittenInPiecesToARemoteDiskVerifies) {
+  const auto disk = std::make_shared<FakeDisk>();
+  disk->remote = true;
+  make(disk, 10);
+  EXPECT_THAT(listed(disk->after_power_cut(0)), ElementsAre(10));
 }
 
 TEST(Checkpoints, KeepsTheTwoNewestAndNoLeftovers) {

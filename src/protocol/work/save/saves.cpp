@@ -6,7 +6,6 @@
 
 #include "base/check.hpp"
 #include "protocol/work/save/shelving.hpp"
-#include "store/checkpoints.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -35,7 +34,7 @@ void Saves::order_changed() {
     if (order.has_save()) begin(order.save());
   }
   copies_.keep_only(kept, step_of(order.has_save(), order.save()));
-  if (order.checkpoint() != checkpoint_started_) part_wanted_.reset();
+  if (order.checkpoint() != checkpoint_started_) part_.reset();
   if (order.save().has_cursor()) copies_.set_cursor(order.save().cursor());
   if (order.kept().has_cursor()) copies_.set_cursor(order.kept().cursor());
 }
@@ -214,7 +213,8 @@ void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
   });
 }
 
-void Saves::advance() {
+void Saves::advance(const LinkUse& link) {
+  write_checkpoint(link);
   for (auto& [node, message] : std::exchange(kept_notices_, {})) {
     context_.send(node, wire::Lane::kBulk, std::move(message));
   }
@@ -224,30 +224,26 @@ void Saves::advance() {
     next_review_ = context_.after(kReviewInterval);
     pull_what_cannot_be_pinned();
   }
-  const auto& name = duty_->order.checkpoint();
-  if (!name.empty() && name != checkpoint_started_ && level() >= wire::SAVE_PINNED &&
-      duty_->error.empty()) {
-    write_checkpoint();
-  }
 }
 
-void Saves::write_checkpoint() {
-  const auto name = checkpoint_started_ = duty_->order.checkpoint();
-  std::vector<store::Copy> tiles;
-  for (const TileId tile : duty_->owned) tiles.push_back(*copies_.find(duty_->order.step(), tile));
-  // A part that nobody wants would fill the link and the disk just when a recovery needs them.
-  part_wanted_ = std::make_shared<char>();
-  const auto is_wanted = [wanted = std::weak_ptr(part_wanted_)] { return !wanted.expired(); };
-  const auto work = [name, tiles, is_wanted, self = context_.self(),
-                     disk = context_.config().job_disk] {
-    if (!tiles.empty()) store::Checkpoints(disk).write_part(name, self, tiles, is_wanted);
-  };
-  tasks_.run(Pool::kCheckpoint, "checkpoint", {}, work, [this, name, is_wanted](auto result) {
-    if (!is_wanted()) return;
-    if (!result.value) copies_.distrust();
-    checkpoint_done_.set_name(name);
-    checkpoint_done_.set_error(result.error);
-  });
+void Saves::write_checkpoint(const LinkUse& link) {
+  const bool may_begin = duty_ && !duty_->order.checkpoint().empty() &&
+                         duty_->order.checkpoint() != checkpoint_started_ &&
+                         level() >= wire::SAVE_PINNED && duty_->error.empty();
+  if (may_begin) {
+    checkpoint_started_ = duty_->order.checkpoint();
+    std::vector<store::Copy> tiles;
+    for (const TileId tile : duty_->owned)
+      tiles.push_back(*copies_.find(duty_->order.step(), tile));
+    part_.emplace(context_, checkpoint_started_, tiles);
+  }
+  if (!part_) return;
+  part_->advance(link);
+  if (!part_->outcome()) return;
+  if (!part_->outcome()->empty()) copies_.distrust();
+  checkpoint_done_.set_name(checkpoint_started_);
+  checkpoint_done_.set_error(*part_->outcome());
+  part_.reset();
 }
 
 wire::SaveLevel Saves::level() const {

@@ -10,6 +10,7 @@
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/tasks.hpp"
 #include "protocol/work/save/copies.hpp"
+#include "protocol/work/save/part_writing.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 
 namespace bellows::protocol {
@@ -29,7 +30,7 @@ class Saves : public Supply {
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
 
   void receive(const wire::Kept& kept);
-  void advance();
+  void advance(const LinkUse& link);
 
   void fill(wire::Tally& tally) const;
   bool is_writing_checkpoint() const;
@@ -60,7 +61,7 @@ class Saves : public Supply {
   void hold(std::uint64_t save, Result<store::Copy> copy);
   void count_as_held(const store::Copy& copy);
   wire::SaveLevel level() const;
-  void write_checkpoint();
+  void write_checkpoint(const LinkUse& link);
 
   Context& context_;
   Copies& copies_;
@@ -71,7 +72,7 @@ class Saves : public Supply {
   std::map<NodeId, wire::Message> kept_notices_;
   Seconds next_review_ = 0;
   std::string checkpoint_started_;
-  std::shared_ptr<char> part_wanted_;  ///< The writing of our part stops once this is gone.
+  std::optional<PartWriting> part_;
   wire::CheckpointTally checkpoint_done_;
 };
 

@@ -1,0 +1,45 @@
+#include "protocol/bulk/piece_size.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace bellows::protocol {
+namespace {
+
+/// Half of what a switch with short queues holds.
+constexpr Seconds kTargetDelay = 0.01;
+/// Less than seeds tolerate, so that on a shared uplink it is the checkpoint that gives way.
+constexpr Seconds kYieldingDelay = 0.0025;
+
+/// A busy file server looks like a queue, and saves may never pause. A part must still get done.
+constexpr Seconds kLongestPart = 300;
+constexpr Seconds kSlowestServer = 0.25;
+
+constexpr int kRound = 4;
+constexpr double kLargest = 256 << 20;
+
+}  // namespace
+
+PieceSize::PieceSize(std::uint64_t part_bytes)
+    : least_rate_(std::max(static_cast<double>(part_bytes), kSmallest) / kLongestPart) {}
+
+std::uint64_t PieceSize::next(double link_bytes_per_s) const {
+  const double most = link_bytes_per_s > 0 ? link_bytes_per_s * kTargetDelay : kLargest;
+  return static_cast<std::uint64_t>(std::max(std::min(bytes_, most), kSmallest));
+}
+
+void PieceSize::arrived(std::uint64_t bytes, Seconds took, bool is_resizing) {
+  base_ = std::min(base_, took);
+  // The least of a round is the standing queue. The rest is the disk's noise.
+  least_of_round_ = std::min(least_of_round_, took);
+  if (++pieces_ % kRound != 0) return;
+  const Seconds usual = std::exchange(least_of_round_, kUnknown);
+  const Seconds target = is_resizing ? kYieldingDelay : kTargetDelay;
+  // Going only half way avoids oscillation when others share the queue.
+  const double factor = std::sqrt(target / std::max(usual - base_, 1e-6));
+  bytes_ = std::max(static_cast<double>(bytes) * std::clamp(factor, 0.5, 2.0),
+                    least_rate_ * std::min(usual, kSlowestServer));
+}
+
+}  // namespace bellows::protocol

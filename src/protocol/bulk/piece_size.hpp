@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "base/types.hpp"
+
+namespace bellows::protocol {
+
+/// How much of a checkpoint may be on its way to a file server. One piece is written at a time, and
+/// its delay beyond the least ever seen is the queue that a halo would meet on the same path.
+class PieceSize {
+ public:
+  explicit PieceSize(std::uint64_t part_bytes);
+
+  /// `link_bytes_per_s` is zero if it is not known.
+  std::uint64_t next(double link_bytes_per_s) const;
+  void arrived(std::uint64_t bytes, Seconds took, bool is_resizing);
+
+  /// However much else there is to send, the next piece follows one of this size within this time.
+  Seconds longest_gap(std::uint64_t bytes) const {
+    return static_cast<double>(bytes) / least_rate_;
+  }
+
+ private:
+  static constexpr double kSmallest = 4 << 10;
+  static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
+
+  double least_rate_;
+  double bytes_ = kSmallest;
+  Seconds base_ = kUnknown;
+  Seconds least_of_round_ = kUnknown;
+  int pieces_ = 0;
+};
+
+}  // namespace bellows::protocol
