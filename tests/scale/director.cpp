@@ -29,8 +29,8 @@ Director::Director(Cluster& cluster, const Story& story)
 void Director::begin(const Act& act, const Superstep& before) {
   resting_ = false;
   const Seconds now = cluster_.now();
-  scene_ = Scene{.began_at = now,
-                 .cues_end_at = now + std::max(act.over_s, act.crash_after_s) + 1,
+  scene_ = Scene{.began_at = now + act.wait_s,
+                 .cues_end_at = now + std::max({act.wait_s, act.over_s, act.crash_after_s}) + 1,
                  .before = before};
   grant(act);
   signal(act);
@@ -39,7 +39,7 @@ void Director::begin(const Act& act, const Superstep& before) {
     wire::Request request;
     request.mutable_release()->set_any(act.release);
     request.mutable_release()->set_within_s(kWithin);
-    cluster_.timeline().after(0, [this, request] { client_.ask(request); });
+    cluster_.timeline().after(act.wait_s, [this, request] { client_.ask(request); });
   }
   cluster_.timeline().after(kLongestAct, [this, act = next_act_] {
     if (!resting_ && act == next_act_) cluster_.fail("story: act {} never came to rest", act);

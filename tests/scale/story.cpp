@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #include "scale/director.hpp"
 #include "sim/checks/checks.hpp"
@@ -18,7 +19,9 @@ std::vector<MachineSpec> make_machines(const Story& story) {
   std::vector<MachineSpec> machines;
   for (std::uint32_t index = 0; index < count; ++index) {
     const bool timed = index < 3 || index % kTimedEvery == 0;
-    machines.push_back({.host = index, .news_reader = timed ? nullptr : reader, .timed = timed});
+    const std::uint32_t rack = story.oversubscription > 0 ? index / story.rack_nodes : 0;
+    machines.push_back(
+        {.host = index, .rack = rack, .news_reader = timed ? nullptr : reader, .timed = timed});
   }
   return machines;
 }
@@ -34,10 +37,36 @@ Fabric make_fabric(const Story& story, const grid::Engine& engine) {
   Fabric fabric;
   fabric.latency = story.latency_s;
   fabric.link_bytes_per_s = story.link_mbit * 125'000 * kPayloadShare;
+  if (story.oversubscription > 0) {
+    fabric.uplink_bytes_per_s = fabric.link_bytes_per_s * story.rack_nodes / story.oversubscription;
+  }
   fabric.queue = 0.005;  // What the bulk lane's window aims for.
   fabric.chunk_scale = tile_bytes / static_cast<double>(engine.packed_bytes(0));
   fabric.face_scale = face_bytes / static_cast<double>(engine.start(0)->faces()[0].cells->size());
   return fabric;
+}
+
+/// The regions are the benchmark's: cubes with a fifth of the grid's side.
+double skewed_weight(const std::array<double, 3>& at) {
+  constexpr std::array<std::pair<std::array<double, 3>, double>, 3> kRegions{
+      {{{0.1, 0.15, 0.1}, 10}, {{0.6, 0.3, 0.45}, 20}, {{0.3, 0.7, 0.7}, 40}}};
+  for (const auto& [lower, weight] : kRegions) {
+    const auto is_inside = [&](int d) { return at[d] >= lower[d] && at[d] < lower[d] + 0.2; };
+    if (is_inside(0) && is_inside(1) && is_inside(2)) return weight;
+  }
+  return 1;
+}
+
+std::vector<Seconds> make_kernel_times(const Story& story, const wire::Schema& schema) {
+  std::vector<Seconds> times;
+  const Triple counts{schema.tiles(0), schema.tiles(1), schema.tiles(2)};
+  Box{{0, 0, 0}, counts}.for_each([&](Index i, Index j, Index k) {
+    const auto middle = [&](Index at, int d) { return (at + 0.5) / counts[d]; };
+    times.push_back(story.skew ? skewed_weight({middle(i, 0), middle(j, 1), middle(k, 2)}) : 1);
+  });
+  const double scale = story.superstep_s * story.nodes / std::reduce(times.begin(), times.end());
+  for (Seconds& time : times) time *= scale;
+  return times;
 }
 
 Scenario make_scenario(const Story& story) {
@@ -52,7 +81,7 @@ Scenario make_scenario(const Story& story) {
   if (story.save_every > 0) scenario.settings.set_save_every(story.save_every);
   *scenario.settings.mutable_schema() = scenario.workload.schema();
   scenario.fabric = make_fabric(story, scenario.workload.engine());
-  scenario.kernel_s.assign(tiles, story.superstep_s * story.nodes / tiles);
+  scenario.kernel_s = make_kernel_times(story, scenario.workload.schema());
   scenario.memory_bytes = scenario.shelf_bytes = std::uint64_t{1} << 32;
   scenario.ledger_latency = 0.01;
   scenario.disk_latency = 0.005;

@@ -13,6 +13,7 @@ struct Act {
   int grant = 0;
   int release = 0;             ///< The job chooses which.
   int sigterm = 0;             ///< Drawn at random.
+  Seconds wait_s = 0;          ///< From the end of a superstep to the request for a release.
   Seconds over_s = 0;          ///< Grants and signals are spread over this long.
   Seconds crash_after_s = -1;  ///< A working node is killed, unless this is negative.
 };
@@ -24,6 +25,9 @@ struct Story {
   double state_bytes = 6e12;
   Seconds superstep_s = 4;  ///< On the first nodes.
   double link_mbit = 25'000;
+  double oversubscription = 0;  ///< Of each rack's uplink. Zero: a flat network.
+  int rack_nodes = 16;
+  bool skew = false;  ///< Three regions cost 10, 20 and 40 times as much as the rest.
   Seconds latency_s = 5e-5;
   Seconds plan_s = 0.5;
   int rest_steps = 5;  ///< Before the first act, and after each.
@@ -33,10 +37,12 @@ struct Story {
   bool verbose = false;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, sigterm, over_s, crash_after_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, sigterm, wait_s, over_s,
+                                                crash_after_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
-                                                link_mbit, latency_s, plan_s, rest_steps,
-                                                save_every, move_by, acts, verbose)
+                                                link_mbit, oversubscription, rack_nodes, skew,
+                                                latency_s, plan_s, rest_steps, save_every, move_by,
+                                                acts, verbose)
 
 /// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that
 /// docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was lost.
