@@ -48,9 +48,17 @@ struct ReleaseEstimate {
   Seconds released = 0;  ///< Until the last of them is released.
 };
 
-/// How long draining the leavers will take if each link carries `link_bytes_per_s` of tiles and
-/// supersteps now take `step_s`. Cheap, unlike a plan.
-ReleaseEstimate estimate_release(const Problem& problem, double link_bytes_per_s, Seconds step_s,
-                                 bool with_save);
+/// What a running job knows of its own speed.
+struct Pulse {
+  double link_bytes_per_s = 0;  ///< Of tiles, when nothing else is in the way.
+  Seconds step_s = 0;
+  Seconds step_left_s = 0;
+  bool saves = true;
+  /// How long a save takes to cross, behind the halos and the uplinks. Zero if that is not known.
+  Seconds save_s = 0;
+};
+
+/// How long draining the leavers will take. Cheap, unlike a plan.
+ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse);
 
 }  // namespace bellows::plan

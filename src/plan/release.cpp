@@ -1,6 +1,7 @@
 #include "plan/release.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
 #include <tuple>
@@ -11,6 +12,9 @@ namespace {
 /// For planning, writes to the ledger, and messages up and down the tree.
 constexpr Seconds kAllowance = 0.5;
 
+/// A save that is slower still is held up by uplinks, which most seeds do not cross.
+constexpr double kMostHindrance = 1.6;
+
 std::vector<double> owned_bytes(const Problem& problem) {
   std::vector<double> bytes(problem.nodes.size());
   for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
@@ -19,54 +23,93 @@ std::vector<double> owned_bytes(const Problem& problem) {
   return bytes;
 }
 
+/// The switch comes at the end of the first whole superstep in which the seeding can end.
+/// Supersteps lengthen on the way, as the survivors compute the shadows that they have so far.
+Seconds time_to_switch(const Drain& drain, Seconds seeding_s) {
+  const Seconds seeded = kAllowance + seeding_s;
+  constexpr double kTooManyToCount = 100;
+  if (drain.step_s * kTooManyToCount <= seeded) return seeded + drain.new_step_s;
+  Seconds boundary = drain.step_left_s + (drain.step_left_s < kAllowance ? drain.step_s : 0);
+  while (boundary + drain.new_step_s < seeded + kAllowance) {
+    boundary += std::lerp(drain.step_s, drain.new_step_s, boundary / seeded);
+  }
+  return boundary + drain.new_step_s;
+}
+
+/// What the busiest nodes have to send and receive.
+struct Burden {
+  double total = 0;
+  double drained = 0;
+  double most_sent = 0;
+  double most_received = 0;
+  int owners = 0;
+  int survivors = 0;
+  double slowdown = 1;  ///< Of a superstep.
+};
+
+Burden burden_of(const Problem& problem) {
+  const std::vector<double> owned = owned_bytes(problem);
+  Burden burden{.total = std::accumulate(owned.begin(), owned.end(), 0.0)};
+  double speed_before = 0;
+  double speed_after = 0;
+  for (NodeIndex index = 0; index < owned.size(); ++index) {
+    const Node& node = problem.nodes[index];
+    if (owned[index] > 0) {
+      speed_before += node.speed;
+      ++burden.owners;
+    }
+    if (node.leaving) {
+      burden.most_sent = std::max(burden.most_sent, owned[index]);
+      burden.drained += owned[index];
+    } else {
+      speed_after += node.speed;
+      ++burden.survivors;
+    }
+  }
+  if (burden.survivors == 0) return burden;
+  burden.slowdown = std::max(1.0, speed_before / speed_after);
+
+  double wanted = 0;
+  double most_wanted = 0;
+  for (NodeIndex index = 0; index < owned.size(); ++index) {
+    const Node& node = problem.nodes[index];
+    if (node.leaving) continue;
+    const double lacks = burden.total * node.speed / speed_after - owned[index];
+    wanted += std::max(0.0, lacks);
+    most_wanted = std::max(most_wanted, lacks);
+  }
+  // Under a skewed load, bytes are uneven for good reason: only what the leavers own has to move.
+  if (wanted > 0) burden.most_received = most_wanted * std::min(1.0, burden.drained / wanted);
+  return burden;
+}
+
 }  // namespace
 
 ReleaseEstimate estimate_release(const Drain& drain) {
-  // The last seed lands half way through a superstep, on average. It replays by the end of that
-  // one or the next, and the switch follows at a boundary.
-  const Seconds switched = drain.seeding_s + drain.new_step_s + kAllowance;
-  // The save is of the next superstep to end.
-  const Seconds saved = drain.seeding_s + drain.new_step_s / 2 + drain.saving_s + kAllowance;
+  // Seeding that ends near a boundary may fall on either side of it.
+  const Seconds switched = std::sqrt(time_to_switch(drain, 0.9 * drain.seeding_s) *
+                                     time_to_switch(drain, 1.2 * drain.seeding_s));
+  // The save is ordered when the seeds have crossed, and counts from the switch on.
+  const Seconds saved = kAllowance + drain.seeding_s + drain.saving_s;
   return {switched, std::max(switched, saved) + kAllowance};
 }
 
-ReleaseEstimate estimate_release(const Problem& problem, double link_bytes_per_s, Seconds step_s,
-                                 bool with_save) {
-  const std::vector<double> owned = owned_bytes(problem);
-  double speed_before = 0;
-  double speed_after = 0;
-  double most_sent = 0;
-  int survivors = 0;
-  for (NodeIndex index = 0; index < owned.size(); ++index) {
-    const Node& node = problem.nodes[index];
-    if (owned[index] > 0) speed_before += node.speed;
-    if (node.leaving) {
-      most_sent = std::max(most_sent, owned[index]);
-    } else {
-      speed_after += node.speed;
-      ++survivors;
-    }
-  }
-  const double total = std::accumulate(owned.begin(), owned.end(), 0.0);
-  double wanted = 0;
-  double most_wanted = 0;
-  double drained = 0;
-  for (NodeIndex index = 0; index < owned.size(); ++index) {
-    const Node& node = problem.nodes[index];
-    const double lacks = node.leaving ? 0 : total * node.speed / speed_after - owned[index];
-    wanted += std::max(0.0, lacks);
-    most_wanted = std::max(most_wanted, lacks);
-    if (node.leaving) drained += owned[index];
-  }
-  // Under a skewed load, bytes are uneven for good reason: only what the leavers own has to move.
-  const double most_received = wanted > 0 ? most_wanted * std::min(1.0, drained / wanted) : 0;
+ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
+  const Burden burden = burden_of(problem);
+  const double link = pulse.link_bytes_per_s;
+  // A leaver sends its seeds no faster than it sends a save.
+  const Seconds bare_save_s = burden.total / std::max(burden.owners, 1) / link;
+  const double hindrance = pulse.save_s > bare_save_s ? pulse.save_s / bare_save_s : 1;
+  const double leavers_link = link / std::min(hindrance, kMostHindrance);
 
-  Drain drain;
-  drain.seeding_s = std::max(most_sent, most_received) / link_bytes_per_s;
-  if (with_save && survivors > 1) {
-    drain.saving_s = std::max(most_sent, total / survivors) / link_bytes_per_s;
+  Drain drain{.step_s = pulse.step_s,
+              .new_step_s = pulse.step_s * burden.slowdown,
+              .step_left_s = pulse.step_left_s};
+  drain.seeding_s = std::max(burden.most_sent / leavers_link, burden.most_received / link);
+  if (pulse.saves && burden.survivors > 1) {
+    const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);
+    drain.saving_s = std::max(most_kept / link, pulse.save_s);
   }
-  drain.new_step_s = survivors > 0 ? step_s * std::max(1.0, speed_before / speed_after) : step_s;
   return estimate_release(drain);
 }
 

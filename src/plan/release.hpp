@@ -6,9 +6,11 @@ namespace bellows::plan {
 
 /// The few figures on which the time of a release depends.
 struct Drain {
-  Seconds seeding_s = 0;   ///< For the seeds to cross the busiest link.
-  Seconds saving_s = 0;    ///< The same for the second copies; zero without a save.
-  Seconds new_step_s = 0;  ///< A superstep on the nodes that stay.
+  Seconds seeding_s = 0;  ///< For the seeds to cross the busiest link.
+  Seconds saving_s = 0;   ///< The same for the second copies; zero without a save.
+  Seconds step_s = 0;
+  Seconds new_step_s = 0;   ///< A superstep on the nodes that stay.
+  Seconds step_left_s = 0;  ///< Of the one under way.
 };
 
 ReleaseEstimate estimate_release(const Drain& drain);

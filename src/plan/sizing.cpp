@@ -12,6 +12,9 @@ namespace {
 /// The part of a link that carries tiles. Headers, halos and the pacing's headroom take the rest.
 constexpr double kUsable = 0.85;
 
+/// A node that sends all its state has a few receivers, which are busy with others in turn.
+constexpr double kUneven = 1.25;
+
 // In shares of the state.
 constexpr double kLeastMemory = 2;  ///< Live tiles, with their halos and working copies.
 constexpr double kAmpleMemory = 5;  ///< Also two saves, each with its second copies.
@@ -22,6 +25,10 @@ Seconds crossing_s(const JobShape& job, double bytes, std::uint32_t senders,
   const double links =
       std::min<double>(std::min(senders, receivers), job.nodes / job.oversubscription);
   return bytes / (links * job.link_bytes_per_s * kUsable);
+}
+
+Seconds save_s(const JobShape& job) {
+  return kUneven * crossing_s(job, job.state_bytes, job.nodes, job.nodes);
 }
 
 }  // namespace
@@ -38,16 +45,20 @@ Reclaim size_reclaim(const JobShape& job, std::uint32_t leavers) {
                                          : Fit::kNo;
   if (leavers == 0) return reclaim;
 
-  Drain drain{.new_step_s = reclaim.new_step_s};
+  Drain drain{
+      .step_s = job.step_s, .new_step_s = reclaim.new_step_s, .step_left_s = job.step_s / 2};
   drain.seeding_s = crossing_s(job, job.state_bytes * leavers / job.nodes, leavers, survivors);
-  if (survivors > 1) drain.saving_s = crossing_s(job, job.state_bytes, job.nodes, survivors);
+  drain.seeding_s = std::max(
+      drain.seeding_s, kUneven * job.state_bytes / job.nodes / (job.link_bytes_per_s * kUsable));
+  if (survivors > 1) {
+    drain.saving_s = std::max(crossing_s(job, job.state_bytes, job.nodes, survivors), save_s(job));
+  }
   reclaim.time = estimate_release(drain);
   return reclaim;
 }
 
 Sizing size_job(const JobShape& job, Seconds deadline_s) {
-  Sizing sizing{.save_s = crossing_s(job, job.state_bytes, job.nodes, job.nodes),
-                .deepest = size_reclaim(job, 0)};
+  Sizing sizing{.save_s = save_s(job), .deepest = size_reclaim(job, 0)};
   // A save starts at a boundary, once the one before it is whole.
   sizing.steps_per_save = std::max(1.0, std::ceil(sizing.save_s / job.step_s));
   // Two nodes must stay, or there is nowhere for a second copy.

@@ -64,6 +64,8 @@ wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
     combine(*sum.mutable_checkpoint(), part->checkpoint());
     if (part->flaw().save() > sum.flaw().save()) *sum.mutable_flaw() = part->flaw();
     sum.set_bulk_bytes_per_s(sum.bulk_bytes_per_s() + part->bulk_bytes_per_s());
+    sum.set_best_bulk_bytes_per_s(
+        std::max(sum.best_bulk_bytes_per_s(), part->best_bulk_bytes_per_s()));
     sum.set_bulk_samples(sum.bulk_samples() + part->bulk_samples());
   }
   sum.clear_step();

@@ -54,6 +54,7 @@ std::optional<wire::Tally> Work::tally() {
   if (const double rate = receiver_.bytes_per_s(); rate > 0) {
     tally.set_bulk_bytes_per_s(rate);
     tally.set_bulk_samples(1);
+    tally.set_best_bulk_bytes_per_s(rate);
   }
   return tally;
 }

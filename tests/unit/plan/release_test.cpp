@@ -39,11 +39,11 @@ TEST(Release, TheEstimateCoversTheBusiestLinkOfTheRealPlan) {
     const Seconds saving =
         std::ranges::max(bytes_on(problem, choose_keepers(problem, owners))) / link;
     const Seconds step = 4.0 * 64 / size;
-    const ReleaseEstimate estimate = estimate_release(problem, link, 4, true);
+    const ReleaseEstimate estimate = estimate_release(problem, {link, 4, 2});
     EXPECT_NEAR(estimate.switched, seeding + step, 0.1 * estimate.switched);
     EXPECT_GE(estimate.released, seeding + saving);
     EXPECT_LE(estimate.released, seeding + saving + step);
-    EXPECT_LT(estimate_release(problem, link, 4, false).released, estimate.switched + 1);
+    EXPECT_LT(estimate_release(problem, {link, 4, 2, false}).released, estimate.switched + 1);
   }
 }
 
@@ -51,7 +51,9 @@ TEST(Release, SizingAgreesWithTheEstimateForALiveJob) {
   for (const int size : {60, 32, 14}) {
     const auto [problem, link] = Shrink(size);
     EXPECT_NEAR(size_reclaim(kKestrel, 4 * (64 - size)).time.released,
-                estimate_release(problem, 0.85 * link, 4, true).released, 0.1);
+                estimate_release(problem, {0.85 * link, 4, 2, true, size_job(kKestrel, 120).save_s})
+                    .released,
+                0.1);
   }
 }
 

@@ -12,6 +12,8 @@
 namespace bellows::protocol {
 namespace {
 
+constexpr double kSustained = 0.9;  // Of a receiver's best half second.
+
 std::uint32_t number_of(std::map<std::string, std::uint32_t>& numbers, const std::string& name) {
   return numbers.try_emplace(name, static_cast<std::uint32_t>(numbers.size())).first->second;
 }
@@ -140,9 +142,47 @@ void Survey::advance() {
   const auto* total = office_.total;
   if (total != nullptr && total->bulk_samples() > 0) {
     link_bytes_per_s_ = total->bulk_bytes_per_s() / total->bulk_samples();
+    best_link_bytes_per_s_ = total->best_bulk_bytes_per_s();
   }
+  time_saves();
   const bool has_inherited_job = census_layout_ == 0 && office_.order().step_s() > 0;
   if (has_inherited_job) take_census();
+}
+
+void Survey::time_saves() {
+  const auto& order = office_.order();
+  const auto& record = office_.context.record();
+  const Seconds now = office_.context.now();
+  if (save_began_at_) {
+    const Seconds took = now - *save_began_at_;
+    // Tiles are pinned all through a superstep. That gives a save a slow start, and one that is
+    // hardly longer says nothing of links.
+    const Seconds crossing = took > 1.25 * order.step_s() ? took - order.step_s() / 4 : 0;
+    const Seconds node_s = crossing * record.layout().nodes_size();
+    const bool is_done = order.kept().id() == timed_save_;
+    save_node_s_ = is_done ? node_s : std::max(save_node_s_, node_s);
+    if (is_done) save_began_at_.reset();
+  }
+  if (std::exchange(timed_save_, order.save().id()) != order.save().id()) save_began_at_ = now;
+  const bool is_usual = order.save().replicate() && !order.save().repair() &&
+                        order.save().source_layout() == record.layout().number();
+  if (!is_usual || !record.resizes().empty()) save_began_at_.reset();
+}
+
+plan::Pulse Survey::pulse() const {
+  const auto& order = office_.order();
+  const Seconds into_step = office_.context.job_time() - order.cursor().issued_at();
+  // Behind uplinks most nodes have never had their link to themselves, as a few survivors will.
+  const auto& members = office_.draft().members();
+  const bool has_uplinks = std::ranges::any_of(members, [&](const wire::Member& member) {
+    return member.info().rack() != members[0].info().rack();
+  });
+  const double best = has_uplinks ? kSustained * best_link_bytes_per_s_ : 0;
+  return {.link_bytes_per_s = std::max(link_bytes_per_s(), best),
+          .step_s = order.step_s(),
+          .step_left_s = std::clamp(order.step_s() - into_step, 0.0, order.step_s()),
+          .saves = office_.are_saves_on(),
+          .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size())};
 }
 
 bool Survey::is_informed() const {
@@ -165,7 +205,6 @@ double Survey::handicap(NodeId node, double factor) {
 }
 
 double Survey::link_bytes_per_s() const {
-  constexpr double kSustained = 0.9;
   if (link_bytes_per_s_ > 0) return kSustained * link_bytes_per_s_;
   constexpr double kGoodput = 0.9;
   constexpr double kGigabit = 125e6;

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
-#include "plan/problem.hpp"
+#include "plan/planner.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/prices.hpp"
 
@@ -50,9 +51,11 @@ class Survey {
   bool lift_handicap(NodeId node) { return handicaps_.erase(node) > 0; }
 
   double link_bytes_per_s() const;
+  plan::Pulse pulse() const;
 
  private:
   void take_census();
+  void time_saves();
 
   Office& office_;
   Prices prices_;
@@ -68,6 +71,10 @@ class Survey {
   Seconds busiest_s_ = 0;
   Step census_step_ = 0;
   double link_bytes_per_s_ = 0;
+  double best_link_bytes_per_s_ = 0;
+  std::uint64_t timed_save_ = 0;
+  std::optional<Seconds> save_began_at_;  ///< Unless something has disturbed it.
+  Seconds save_node_s_ = 0;  ///< The last undisturbed one's time, multiplied by its nodes.
 };
 
 }  // namespace bellows::protocol

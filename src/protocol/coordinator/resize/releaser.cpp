@@ -186,9 +186,7 @@ std::optional<Seconds> Releaser::time_to_drain() const {
   if (problem.owners.empty()) return 0;
   // The tiles of lost nodes will be somewhere by then.
   std::ranges::replace(problem.owners, plan::kNobody, 0);
-  return plan::estimate_release(problem, survey_.link_bytes_per_s(), office_.order().step_s(),
-                                office_.are_saves_on())
-      .released;
+  return plan::estimate_release(problem, survey_.pulse()).released;
 }
 
 void Releaser::estimate(wire::Reply& reply, Seconds within) const {

@@ -1,0 +1,81 @@
+#include <gtest/gtest.h>
+
+#include "plan/sizing.hpp"
+#include "scale/story.hpp"
+
+namespace bellows::sim {
+namespace {
+
+constexpr double kTolerance = 0.25;
+
+struct Site {
+  const char* name = "";
+  double node_bytes = 64 << 20;
+  double link_mbit = 72;
+  double oversubscription = 0;
+  bool skew = false;
+};
+
+Story story_at(const Site& site, int nodes, std::vector<Act> acts) {
+  return {.nodes = nodes,
+          .tiles = static_cast<TileId>(nodes * (site.skew ? 48 : 24)),
+          .state_bytes = nodes * site.node_bytes,
+          .link_mbit = site.link_mbit,
+          .oversubscription = site.oversubscription,
+          .rack_nodes = 8,
+          .skew = site.skew,
+          .plan_s = 0.05,
+          .rest_steps = site.skew ? 12 : 9,
+          .acts = std::move(acts)};
+}
+
+class Estimate : public ::testing::TestWithParam<Site> {};
+
+TEST_P(Estimate, OfARunningJobIsGoodToAQuarter) {
+  const std::pair<int, int> shrinks[] = {{4, 1},   {8, 6},   {32, 1},  {32, 8},
+                                         {32, 16}, {32, 25}, {64, 25}, {64, 50}};
+  for (const auto& [nodes, leavers] : shrinks) {
+    for (const Seconds wait_s : {0.2, 1.6, 3.0, 3.8}) {
+      const auto figures =
+          play(story_at(GetParam(), nodes, {{.release = leavers, .wait_s = wait_s}}));
+      ASSERT_EQ(figures["failure"], "");
+      const Seconds took = figures["acts"][0]["release_s"];
+      EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, kTolerance * took)
+          << leavers << " of " << nodes << ", " << wait_s << " s into a superstep";
+    }
+  }
+}
+
+TEST_P(Estimate, IsAsGoodAfterAGrow) {
+  const auto figures =
+      play(story_at(GetParam(), 32, {{.grant = 32}, {.release = 25, .wait_s = 1}}));
+  ASSERT_EQ(figures["failure"], "");
+  const Seconds took = figures["acts"][1]["release_s"];
+  EXPECT_NEAR(figures["acts"][1]["estimate_s"], took, kTolerance * took);
+}
+
+TEST_P(Estimate, BeforeTheJobExistsIsGoodToAQuarter) {
+  const Site& site = GetParam();
+  for (const auto& [nodes, leavers] : {std::pair(32, 1), {32, 16}, {32, 25}, {64, 25}}) {
+    const auto story = story_at(site, nodes, {{.release = leavers, .wait_s = 2}});
+    const plan::JobShape job{.state_bytes = story.state_bytes,
+                             .nodes = static_cast<std::uint32_t>(nodes),
+                             .link_bytes_per_s = site.link_mbit * 125'000,
+                             .oversubscription = std::max(1.0, site.oversubscription),
+                             .step_s = story.superstep_s};
+    const Seconds took = play(story)["acts"][0]["release_s"];
+    EXPECT_NEAR(plan::size_reclaim(job, leavers).time.released, took, kTolerance * took)
+        << leavers << " of " << nodes;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Sites, Estimate,
+    ::testing::Values(Site{.name = "testbed"}, Site{.name = "lean", .link_mbit = 288},
+                      Site{.name = "racks", .oversubscription = 2},
+                      Site{.name = "skew", .skew = true},
+                      Site{.name = "target", .node_bytes = 6e12 / 256, .link_mbit = 25'000}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace bellows::sim
