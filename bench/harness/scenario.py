@@ -59,6 +59,7 @@ class Scenario:
     memory_shares: float = 0  # A node's memory, in shares of the state at the job's smallest.
     slowdown: float = 1  # Of every second node.
     link_mbit: float = 72
+    queue_s: float = 0.02  # What each port can hold.
     hint: bool = False
     file_server: bool = False  # Checkpoints cross the nodes' links.
     tcp: str = "bbr"

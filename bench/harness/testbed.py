@@ -17,7 +17,6 @@ from .cross_traffic import CrossTraffic
 from .hosts import Host
 from .namespace import Namespace
 
-QUEUE_S = 0.020
 LEAST_QUEUE_BYTES = 32 * 1514
 SAMPLE_EVERY_S = 0.25
 # A switch's address is on none of its ports, and namespaces inherit the machine's setting.
@@ -27,13 +26,6 @@ ANSWER_FOR_ANY_ADDRESS = ("ipv4/conf/all/arp_ignore", 0)
 def _batch_bytes(mbit):
     """What may pass as one piece. Frame by frame, the kernel would need cores that we lack."""
     return int(min(max(mbit * 125_000 * 0.002, 4 * 1514), 65536))
-
-
-def _cap(device, mbit, batch_bytes):
-    rate = mbit * 125_000
-    burst = int(max(2 * batch_bytes, rate * 0.001))
-    limit = int(max(rate * QUEUE_S, LEAST_QUEUE_BYTES))
-    return f"qdisc add dev {device} root tbf rate {int(rate * 8)}bit burst {burst} limit {limit}"
 
 
 def _switch_address(rack):
@@ -84,6 +76,14 @@ class Testbed:
         made.set(*ANSWER_FOR_ANY_ADDRESS)
         return made
 
+    def _cap(self, device, mbit):
+        rate = mbit * 125_000
+        burst = int(max(2 * self._batch_bytes, rate * 0.001))
+        limit = int(max(rate * self._scenario.queue_s, LEAST_QUEUE_BYTES))
+        return (
+            f"qdisc add dev {device} root tbf rate {int(rate * 8)}bit burst {burst} limit {limit}"
+        )
+
     def _cable(self, near, far, namespace):
         size = f"mtu 1500 gso_max_size {self._batch_bytes}"
         return f"link add {near} {size} up type veth peer name {far} {size} netns {namespace.path}"
@@ -103,10 +103,7 @@ class Testbed:
         )
         switch.batch(
             "tc",
-            [
-                _cap(f"port{i}", self._scenario.link_mbit, self._batch_bytes)
-                for i in range(len(slots))
-            ],
+            [self._cap(f"port{i}", self._scenario.link_mbit) for i in range(len(slots))],
         )
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(self._connect_node, nodes, addresses, [rack] * len(slots)))
@@ -144,8 +141,8 @@ class Testbed:
             ],
         )
         if mbit := self._scenario.uplink_mbit():
-            self._core.batch("tc", [_cap(port, mbit, self._batch_bytes)])
-            switch.batch("tc", [_cap("uplink", mbit, self._batch_bytes)])
+            self._core.batch("tc", [self._cap(port, mbit)])
+            switch.batch("tc", [self._cap("uplink", mbit)])
             if share := self._scenario.cross_traffic:
                 self._cross.append(CrossTraffic(self.driver_address, switch, mbit * share))
         return switch
@@ -160,7 +157,7 @@ class Testbed:
                 self._route("default", _switch_address(rack), "eth0"),
             ],
         )
-        node.batch("tc", [_cap("eth0", self._scenario.link_mbit, self._batch_bytes)])
+        node.batch("tc", [self._cap("eth0", self._scenario.link_mbit)])
 
     def _sample_uplinks(self):
         while True:
