@@ -57,6 +57,31 @@ We considered fetching just the bad field and mending it in place. That needs a 
 and a way to give up when the other copy is bad too. A disk that has spoiled one file has probably spoiled
 more. So the node distrusts all its copies, and the coordinator saves again at once.
 
+## Pacing the parts
+
+Between real machines, checkpoints on the nodes' own links had stalled supersteps for 4.8 s. The testbed can
+now mount the checkpoints' folder in each node over `sshfs`. Our first guess was that this alone would show the
+stall. It did not: on a flat network, and behind 8:1 uplinks with 20 ms queues, unpaced parts cost a
+superstep 0.13 s at most. It takes a deep queue that several nodes share. One run each of
+`file-server-racks`, on an 8-core virtual machine:
+
+| | Supersteps of 2.05 s | A checkpoint every |
+|---|---|---|
+| unpaced | up to 6.6 s in the second checkpoint; in the third, a healthy rack was evicted | 23 s, at first |
+| paced | at most 0.007 s longer | 24 to 27 s |
+
+A rate alone would not do, since the page cache saves the bytes up and sends them in one burst. So each
+piece is synced before the next is written. Its delay beyond the least ever seen is the queue that a halo
+would meet, and pieces are sized to keep that at 10 ms, or 2.5 ms during a resize. While the node has seeds
+or saves to send, the part trickles.
+
+A busy file server looks just like a queue. Probing a peer would tell them apart, at the price of a second
+protocol. We set a floor instead: a part goes fast enough to be done in about five minutes. A part on a local
+filesystem, or for a job that has stopped, is not paced at all.
+
+The price is that a checkpoint which meets a resize takes longer: 44 s against 21 s in `file-server`. NFS and
+Lustre have not been tried.
+
 ## Export
 
 Datasets are chunked by the size of the largest tile. Uneven tiles then straddle chunks. With HDF5's

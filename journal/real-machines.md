@@ -72,9 +72,9 @@ Not fixed:
 
 - **A checkpoint's writes are not paced**, and here they share the link with the halos. At 72 Mbit/s a
   superstep grew by up to 0.35 s. At 36 it grew by 2.6 s. Twice that met the rebalancing after a loss,
-  and `resize_does_not_stall` found 4.8 s and 4.4 s.
+  and `resize_does_not_stall` found 4.8 s and 4.4 s. They have been [paced](checkpoints.md) since.
 - **A power cut on the file server took back a `step` event** that a follower had been shown
-  (`history_is_never_rewritten`). Steps are appended without fsync.
+  (`history_is_never_rewritten`). Steps are appended without fsync. Readers [sync them](history.md) now.
 - **One recovery took 8.2 s** (`recovery_is_prompt`). That machine was silent for 5.6 s before its
   connections were refused, and the job needed 2.6 s more.
 - **Saves crawl at 36 Mbit/s a machine:** 30 to 86 s, against 7.5 s for twice the state at 72. The save

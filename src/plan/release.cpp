@@ -29,11 +29,22 @@ Seconds time_to_switch(const Drain& drain, Seconds seeding_s) {
   const Seconds seeded = kAllowance + seeding_s;
   constexpr double kTooManyToCount = 100;
   if (drain.step_s * kTooManyToCount <= seeded) return seeded + drain.new_step_s;
-  Seconds boundary = drain.step_left_s + (drain.step_left_s < kAllowance ? drain.step_s : 0);
+  constexpr Seconds kToBegin = 0.25;
+  Seconds boundary = drain.step_left_s + (drain.step_left_s < kToBegin ? drain.step_s : 0);
   while (boundary + drain.new_step_s < seeded + kAllowance) {
     boundary += std::lerp(drain.step_s, drain.new_step_s, boundary / seeded);
   }
   return boundary + drain.new_step_s;
+}
+
+double costliest_to_move(const Problem& problem) {
+  double costliest = 0;
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    const NodeIndex owner = problem.owners[tile];
+    if (owner != kNobody && problem.nodes[owner].leaving)
+      costliest = std::max(costliest, problem.work[tile]);
+  }
+  return costliest;
 }
 
 /// What the busiest nodes have to send and receive.
@@ -44,7 +55,8 @@ struct Burden {
   double most_received = 0;
   int owners = 0;
   int survivors = 0;
-  double slowdown = 1;  ///< Of a superstep.
+  double slowdown = 1;   ///< Of a superstep.
+  double costliest = 0;  ///< Of the tiles that move, as a share of a superstep.
 };
 
 Burden burden_of(const Problem& problem) {
@@ -52,10 +64,12 @@ Burden burden_of(const Problem& problem) {
   Burden burden{.total = std::accumulate(owned.begin(), owned.end(), 0.0)};
   double speed_before = 0;
   double speed_after = 0;
+  double threads_before = 0;
   for (NodeIndex index = 0; index < owned.size(); ++index) {
     const Node& node = problem.nodes[index];
     if (owned[index] > 0) {
       speed_before += node.speed;
+      threads_before += node.threads;
       ++burden.owners;
     }
     if (node.leaving) {
@@ -68,6 +82,8 @@ Burden burden_of(const Problem& problem) {
   }
   if (burden.survivors == 0) return burden;
   burden.slowdown = std::max(1.0, speed_before / speed_after);
+  const double work = std::accumulate(problem.work.begin(), problem.work.end(), 0.0);
+  if (work > 0) burden.costliest = costliest_to_move(problem) * threads_before / work;
 
   double wanted = 0;
   double most_wanted = 0;
@@ -87,8 +103,12 @@ Burden burden_of(const Problem& problem) {
 
 ReleaseEstimate estimate_release(const Drain& drain) {
   // Seeding that ends near a boundary may fall on either side of it.
-  const Seconds switched = std::sqrt(time_to_switch(drain, 0.9 * drain.seeding_s) *
-                                     time_to_switch(drain, 1.2 * drain.seeding_s));
+  Seconds switched = std::sqrt(time_to_switch(drain, 0.9 * drain.seeding_s) *
+                               time_to_switch(drain, 1.2 * drain.seeding_s));
+  // A debt comes about every other time, and is paid at half a second in each superstep.
+  constexpr Seconds kTolerated = 0.5;
+  constexpr Seconds kPaidEachStep = 0.5;
+  switched += std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep / 2 * drain.new_step_s;
   // The save is ordered when the seeds have crossed, and counts from the switch on.
   const Seconds saved = kAllowance + drain.seeding_s + drain.saving_s;
   return {switched, std::max(switched, saved) + kAllowance};
@@ -105,6 +125,11 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
   Drain drain{.step_s = pulse.step_s,
               .new_step_s = pulse.step_s * burden.slowdown,
               .step_left_s = pulse.step_left_s};
+  // Survivors do not trade tiles in a drain, so a costly one lengthens some node's superstep whole.
+  if (1 + burden.costliest > burden.slowdown) {
+    drain.new_step_s = pulse.step_s * (1 + burden.costliest);
+    drain.debt_s = pulse.step_s * burden.costliest;
+  }
   drain.seeding_s = std::max(burden.most_sent / leavers_link, burden.most_received / link);
   if (pulse.saves && burden.survivors > 1) {
     const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);

@@ -11,6 +11,7 @@ struct Drain {
   Seconds step_s = 0;
   Seconds new_step_s = 0;   ///< A superstep on the nodes that stay.
   Seconds step_left_s = 0;  ///< Of the one under way.
+  Seconds debt_s = 0;  ///< Of a shadow that is too costly for its node to have waited for untimed.
 };
 
 ReleaseEstimate estimate_release(const Drain& drain);

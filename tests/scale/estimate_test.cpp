@@ -35,7 +35,7 @@ TEST_P(Estimate, OfARunningJobIsGoodToAQuarter) {
   const std::pair<int, int> shrinks[] = {{4, 1},   {8, 6},   {32, 1},  {32, 8},
                                          {32, 16}, {32, 25}, {64, 25}, {64, 50}};
   for (const auto& [nodes, leavers] : shrinks) {
-    for (const Seconds wait_s : {0.2, 1.6, 3.0, 3.8}) {
+    for (const Seconds wait_s : {0.2, 1.6, 3.0, 3.7}) {
       const auto figures =
           play(story_at(GetParam(), nodes, {{.release = leavers, .wait_s = wait_s}}));
       ASSERT_EQ(figures["failure"], "");

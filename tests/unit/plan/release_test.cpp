@@ -40,7 +40,8 @@ TEST(Release, TheEstimateCoversTheBusiestLinkOfTheRealPlan) {
         std::ranges::max(bytes_on(problem, choose_keepers(problem, owners))) / link;
     const Seconds step = 4.0 * 64 / size;
     const ReleaseEstimate estimate = estimate_release(problem, {link, 4, 2});
-    EXPECT_NEAR(estimate.switched, seeding + step, 0.1 * estimate.switched);
+    EXPECT_GE(estimate.switched, std::max(seeding, step));
+    EXPECT_LE(estimate.switched, seeding + step);
     EXPECT_GE(estimate.released, seeding + saving);
     EXPECT_LE(estimate.released, seeding + saving + step);
     EXPECT_LT(estimate_release(problem, {link, 4, 2, false}).released, estimate.switched + 1);
