@@ -44,10 +44,6 @@ Cargo assemble(const wire::Offer& offer, const std::vector<Bytes>& chunks, store
   return cargo;
 }
 
-bool is_drains_seed(const wire::Pull& pull) {
-  return pull.purpose() == wire::RECLAIM && !pull.has_step();
-}
-
 }  // namespace
 
 void Receiver::add(Errand errand) {
@@ -110,7 +106,7 @@ void Receiver::start_pulls() {
     std::vector<NodeId> full;
     for (auto next = queue.begin(); next != queue.end();) {
       if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return;
-      if (rationed && is_drains_seed(next->errand.pull) && has_enough_seeds_coming()) return;
+      if (rationed && has_enough_coming(next->errand.ahead_s)) return;
       if (std::ranges::find(full, next->source()) != full.end()) {
         ++next;
         continue;
@@ -198,16 +194,16 @@ bool Receiver::is_uplink_taken(const Queued& queued) const {
 
 /// A seed grows old from the moment that it is pulled, and its shadow must make up for that. On a
 /// slow link, seeds that share it would all arrive late.
-bool Receiver::has_enough_seeds_coming() const {
-  constexpr Seconds kAhead = 2;
+bool Receiver::has_enough_coming(Seconds ahead_s) const {
+  if (ahead_s == kNever) return false;
   double coming = 0;
   for (const auto& [id, transfer] : transfers_) {
-    const auto& pull = transfer.queued.errand.pull;
-    if (transfer.verifying || !is_drains_seed(pull)) continue;
-    coming += static_cast<double>(context_.engine().packed_bytes(pull.tile()));
+    const Errand& errand = transfer.queued.errand;
+    if (transfer.verifying || errand.ahead_s == kNever) continue;
+    coming += static_cast<double>(context_.engine().packed_bytes(errand.pull.tile()));
   }
   const double rate = bytes_per_s() > 0 ? bytes_per_s() : context_.config().info.link_bytes_per_s();
-  return coming > kAhead * rate;
+  return coming > ahead_s * rate;
 }
 
 /// While others are under way, one is enough to fill the gaps that they leave. Even that would take

@@ -131,9 +131,15 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     const Seconds usual = usual_step(resize, node);
     // It would not catch up anyway.
     if (is_suspect(node) && seeding.full_load_s() > 1.05 * usual + 0.3) continue;
-    const Seconds catch_up = resize.wave() || load > usual + 0.3
-                                 ? std::min(seeding.catch_up_s(), 1.0)
-                                 : seeding.catch_up_s();
+    if (resize.wave()) {
+      // A grow has no deadline, so it is not worth a stall that anyone would notice.
+      constexpr Seconds kUnnoticed = 0.3;
+      pace =
+          std::max(pace, std::min(load + seeding.catch_up_s(), std::max(load, usual) + kUnnoticed));
+      continue;
+    }
+    const Seconds catch_up =
+        load > usual + 0.3 ? std::min(seeding.catch_up_s(), 1.0) : seeding.catch_up_s();
     pace = std::max(pace, std::min(load, usual + 0.3) + catch_up);
   }
   return pace;

@@ -158,11 +158,18 @@ void Shadows::set_supplied(TileId supplier, Step from) {
 
 // ---- Seeding.
 
+/// Seeds that cross together all arrive late, and only spare time pays off such a debt unnoticed.
+Seconds Shadows::seeds_ahead_s() const {
+  if (purpose_ == wire::RECLAIM) return 2;
+  return has_time_to_spare_ ? kNever : 1.2;
+}
+
 void Shadows::pull(TileId tile) {
   Errand errand;
   errand.pull.set_tile(tile);
   errand.pull.set_purpose(purpose_);
   errand.sources = {shadows_.at(tile).source};
+  errand.ahead_s = seeds_ahead_s();
   errand.prepare = [this, tile](wire::Pull& pull) {
     auto& shadow = shadows_.at(tile);
     shadow.stage = Stage::kPulling;

@@ -92,6 +92,7 @@ class Shadows {
   std::map<TileId, NodeId> worth_renewing(Seconds step_s) const;
   void forget_crawl(double slowdown);
   void follow_speed(TileId tile, Seconds took, Seconds owner_took);
+  Seconds seeds_ahead_s() const;
   void pull(TileId tile);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
   void set_supplied(TileId supplier, Step from);
