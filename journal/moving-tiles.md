@@ -136,6 +136,10 @@ for shadows in the deep shrink, and otherwise one run. The lines are in `bench/r
 
 ## The rivals in the simulator
 
-`bellows-sim --move-by WAY` holds them to every check but the 2 s. None has hung or given a wrong answer. Handover
+`bellows-sim --move-by WAY` holds them to every check but the 2 s. None has given a wrong answer. Handover
 failed 14 seeds in 10,000. In 11, a new coordinator said again that the job was exposed, which any design could
 do, and which is mended. In the other three a faulty newcomer cost a rollback, which is handover's nature.
+
+Later it hung once. An owner took the target of an aborted plan for a committed layout, and kept a tile for the
+wrong node. A move now remembers the layout that committed it. Our first mend kept such a move for ever, and hung
+five seeds of shadows, because a layout can be replaced before it is ever in force.

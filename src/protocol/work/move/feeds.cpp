@@ -46,24 +46,18 @@ void Feeds::update_plan() {
     auto& [tile, move] = *next;
     const auto still = planned.find(tile);
     if (move.switched_at != kNoStep || (still != planned.end() && still->second == move.to) ||
-        was_committed(tile, move.to)) {
+        move.committed_in > in_force->number()) {
       ++next;
     } else {
       close(move, true);
       next = moves_.erase(next);
     }
   }
-  for (const auto& [tile, to] : planned) moves_.try_emplace(tile, Move{to});
-}
-
-/// The record that moves the tile on again may overtake the order that switches it.
-bool Feeds::was_committed(TileId tile, NodeId to) const {
-  const auto newest = context_.record().layout().number();
-  for (auto number = context_.order().cursor().layout() + 1; number < newest; ++number) {
-    const auto layout = context_.layout(number);
-    if (layout && owner_of(*layout, tile) == to) return true;
+  for (const auto& [tile, to] : planned) {
+    auto& move = moves_.try_emplace(tile, Move{to}).first->second;
+    const auto& committed = context_.record().layout();
+    if (owner_of(committed, tile) == move.to) move.committed_in = committed.number();
   }
-  return false;
 }
 
 bool Feeds::is_fed(TileId tile) const {

@@ -53,6 +53,8 @@ class Feeds : public Supply {
     NodeId to = 0;
     std::optional<Feed> feed;
     bool is_cost_told = false;
+    /// A layout. The record that moves the tile on again may overtake the order that switches it.
+    std::uint64_t committed_in = 0;
     Step switched_at = kNoStep;
     Step taken_at = kNoStep;  ///< The new owner has the tile at this step, and its faces.
   };
@@ -63,7 +65,6 @@ class Feeds : public Supply {
     std::optional<Seconds> held_until;
   };
 
-  bool was_committed(TileId tile, NodeId to) const;
   const Wish* wish_for(TileId tile) const;
   void note_wish(NodeId from, const wire::Following& following);
   void open(TileId tile, Move& move, const wire::Pull& pull, Step step);
