@@ -41,6 +41,18 @@ has replayed nothing, but then not every tile would have been tried on its new n
 it will hold the superstep anyway, and leavers put off their last tiles until they are seeded. In one run of each, side
 by side, the first leaver went at 51 s instead of 67, and 1,318 node-seconds were lost instead of 1,454.
 
+That did nothing for the lean site, whose seeds cross in 7 s. A survivor only knew that it would hold the superstep
+once seeds had come, and by then the leavers had run some tiles. One such tile costs a whole superstep. So the wish
+now goes out with the plan, a superstep ahead, and rests on what the superstep will take once all are seeded. Two
+more causes of a missed boundary showed in the simulator. Unchecked shadows ran last, so the commit came 20 ms after
+the barrier. And a debt of 0.13 s, which the barrier was about to absorb, counted as not ready. Seconds to release
+25 of 32 at the lean site, in the simulator, by when in a superstep the request came:
+
+| | 0.2 s | 1.6 s | 3.0 s | 3.7 s |
+|---|---|---|---|---|
+| holding back only once the survivor is busy | 25.5 | 40.2 | 38.2 | 33.2 |
+| now | 25.0 | 22.1 | 21.3 | 21.2 |
+
 ## After a crash in mid-move
 
 The recovery first moved every second copy off the leavers. That sent 2 GiB over the very links that the

@@ -9,10 +9,11 @@ namespace {
 
 /// The order in which tiles compute.
 enum class Precedence : std::uint8_t {
-  kOwed,    // A shadow that the superstep is waiting for.
-  kLong,    // Started late, it would keep one thread busy while the others had nothing to do.
-  kWanted,  // Its seed is about to be pulled, and would spare the future owner this superstep.
-  kFed,     // Its hash and faces are awaited by a shadow.
+  kOwed,      // A shadow that the superstep is waiting for.
+  kLong,      // Started late, it would keep one thread busy while the others had nothing to do.
+  kWanted,    // Its seed is about to be pulled, and would spare the future owner this superstep.
+  kFed,       // Its hash and faces are awaited by a shadow.
+  kDeciding,  // A drain's unchecked shadow. Run last, it would make the commit miss the boundary.
   kOwned,
   kUnseeded,   // Left until last, so that its seed predates this superstep and is checked in it.
   kUnchecked,  // Shadows follow, first those that the commit is waiting for.
@@ -37,7 +38,7 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
 
   if (layout && owner_of(*layout, tile) == context_.self()) {
     // A forwarded cursor can overtake the order, which may ask for a save of this step.
-    if (replica.step != cursor_step_ || feeds_.is_held_back(replica)) return std::nullopt;
+    if (replica.step != cursor_step_ || feeds_.awaits_seeding(replica)) return std::nullopt;
     if (is_long) return Run{cursor, long_rank, true, feeds_.is_fed(tile)};
     if (is_wanted) return Run{cursor, rank(Precedence::kWanted, tile), true};
     if (feeds_.is_fed(tile)) return Run{cursor, rank(Precedence::kFed, tile), true, true};
@@ -53,7 +54,10 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   const bool is_owed =
       is_owned(tile) || (replica.step < cursor_step_ && context_.config().info.threads() > 1);
   if (is_long && !is_owed) return Run{cursor, long_rank, false, true};
+  const bool is_deciding = !shadows_.is_checked(tile) && replica.step == cursor_step_ &&
+                           context_.order().release_by() > 0 && !owned_.empty();
   const auto precedence = is_owed                     ? Precedence::kOwed
+                          : is_deciding               ? Precedence::kDeciding
                           : shadows_.is_checked(tile) ? Precedence::kChecked
                                                       : Precedence::kUnchecked;
   constexpr Step kSteps = 1 << 20;

@@ -54,10 +54,22 @@ void Feeds::update_plan() {
     }
   }
   for (const auto& [tile, to] : planned) {
+    if (!moves_.contains(tile)) presume_wish(to);
     auto& move = moves_.try_emplace(tile, Move{to}).first->second;
     const auto& committed = context_.record().layout();
     if (owner_of(committed, tile) == move.to) move.committed_in = committed.number();
   }
+}
+
+/// A drain's receiver may need a new connection to make its wish, and a boundary may come first.
+void Feeds::presume_wish(NodeId of) {
+  constexpr Seconds kToHear = 0.5;
+  const auto& resizes = context_.record().resizes();
+  const auto& order = context_.order();
+  if (resizes.empty() || resizes[0].wave() || order.release_by() == 0) return;
+  if (context_.settings().move_by() != wire::MOVE_BY_SHADOWS) return;
+  if (resizes[0].step_s() < order.step_s() + 2 * kToHear) return;
+  wishes_.try_emplace(of, Wish{order.cursor().step() + 1, order.step_s() + kToHear});
 }
 
 bool Feeds::is_fed(TileId tile) const {
@@ -73,28 +85,35 @@ const Feeds::Wish* Feeds::wish_for(TileId tile) const {
 }
 
 bool Feeds::is_wanted_later(const Replica& replica) const {
-  const Wish* wish = wish_for(replica.id);
-  return wish != nullptr && wish->seeds_at > replica.step;
+  const auto* wish = wish_for(replica.id);
+  return wish != nullptr && wish->step > replica.step;
 }
 
-bool Feeds::is_held_back(const Replica& replica) const {
-  const Wish* wish = wish_for(replica.id);
-  return wish != nullptr && wish->seeds_at == replica.step && wish->held_until;
+bool Feeds::awaits_seeding(const Replica& replica) const {
+  const auto* wish = wish_for(replica.id);
+  return wish != nullptr && wish->step == replica.step && wish->may_last_s > 0 &&
+         waited_enough_in_ != replica.step;
 }
 
-/// Tiles are held back only while all that this node has left to do would still be done in time.
-void Feeds::note_wish(NodeId from, const wire::Following& following) {
-  constexpr Seconds kForFaces = 1;
+/// Ends the waiting while there is still time to run every tile that is left.
+void Feeds::limit_waiting() {
+  if (wishes_.empty() || !context_.due(next_look_)) return;
+  const auto& cursor = context_.order().cursor();
   Load left(context_.config().info.threads());
+  Seconds may_last_s = kNever;
   replicas_.for_each([&](const Replica& replica) {
-    if (replica.step <= following.seeds_at()) left.add(replica.cost);
+    if (replica.step != cursor.step()) return;
+    left.add(replica.cost);
+    if (awaits_seeding(replica))
+      may_last_s = std::min(may_last_s, wish_for(replica.id)->may_last_s);
   });
-  const Seconds slack = following.busy_until() - context_.job_time() - left.seconds() - kForFaces;
-  auto& wish = wishes_[from] = {following.seeds_at()};
-  if (slack > 0) wish.held_until = context_.now() + slack;
-  for (const auto& [tile, move] : moves_) {
-    if (move.to == from) replicas_.reconsider(tile);
-  }
+  if (may_last_s == kNever) return void(next_look_ = kNever);
+  const Seconds slack = cursor.issued_at() + may_last_s - left.seconds() - context_.job_time();
+  // While no tile runs, the slack runs out with the clock, and never faster.
+  constexpr Seconds kNone = 0.01;
+  if (slack > kNone) return void(next_look_ = context_.after(slack));
+  waited_enough_in_ = cursor.step();
+  replicas_.reconsider_all();
 }
 
 Supply::Stock Feeds::stock(NodeId receiver, const wire::Pull& pull) const {
@@ -173,7 +192,8 @@ void Feeds::send_if_needed(NodeId to, const Feed& feed, Logged& logged) {
 
 void Feeds::forward(const wire::Cursor& cursor) {
   limit_logs();
-  std::erase_if(wishes_, [&](const auto& entry) { return entry.second.seeds_at < cursor.step(); });
+  std::erase_if(wishes_, [&](const auto& entry) { return entry.second.step < cursor.step(); });
+  next_look_ = 0;
   std::set<NodeId> followers;
   for (const auto& [tile, move] : moves_) {
     if (move.feed) followers.insert(move.to);
@@ -206,7 +226,13 @@ void Feeds::forward_hash(TileId tile, Step step, const Computed& computed) {
 }
 
 void Feeds::receive(NodeId from, const wire::Following& following) {
-  if (following.seeds_at() > 0) note_wish(from, following);
+  if (following.seeds_at() > 0) {
+    wishes_[from] = {following.seeds_at(), following.may_last_s()};
+    next_look_ = 0;
+    for (const auto& [tile, move] : moves_) {
+      if (move.to == from) replicas_.reconsider(tile);
+    }
+  }
   for (const auto& shadow : following.shadows()) {
     const auto found = moves_.find(shadow.tile());
     if (found == moves_.end() || found->second.to != from) continue;
@@ -224,11 +250,7 @@ void Feeds::receive(NodeId from, const wire::Following& following) {
 }
 
 void Feeds::advance() {
-  for (auto& [node, wish] : wishes_) {
-    if (!wish.held_until || !context_.due(*wish.held_until)) continue;
-    wish.held_until.reset();
-    replicas_.reconsider_all();
-  }
+  limit_waiting();
   std::erase_if(switched_, [&](TileId tile) {
     auto& move = moves_.at(tile);
     const bool is_taken = (move.taken_at != kNoStep && move.taken_at >= move.switched_at) ||

@@ -33,8 +33,8 @@ class Feeds : public Supply {
   bool is_fed(TileId tile) const;
   /// Whether its future owner would rather have the seed of a later step than this replica's.
   bool is_wanted_later(const Replica& replica) const;
-  /// Whether it should wait for its seed to be taken, as the superstep will be long in any case.
-  bool is_held_back(const Replica& replica) const;
+  /// Whether it should not run yet, so that its seed can still be checked in this superstep.
+  bool awaits_seeding(const Replica& replica) const;
   bool empty() const { return moves_.empty(); }
 
  private:
@@ -58,15 +58,14 @@ class Feeds : public Supply {
     Step switched_at = kNoStep;
     Step taken_at = kNoStep;  ///< The new owner has the tile at this step, and its faces.
   };
-
-  /// What a future owner has said of the seeds that are still to come.
   struct Wish {
-    Step seeds_at = 0;
-    std::optional<Seconds> held_until;
+    Step step = 0;
+    Seconds may_last_s = 0;
   };
 
   const Wish* wish_for(TileId tile) const;
-  void note_wish(NodeId from, const wire::Following& following);
+  void presume_wish(NodeId of);
+  void limit_waiting();
   void open(TileId tile, Move& move, const wire::Pull& pull, Step step);
   void tell_costs(NodeId to);
   void close(Move& move, bool tell);
@@ -78,7 +77,9 @@ class Feeds : public Supply {
   const Inbox& inbox_;
   Outbox& outbox_;
   std::map<TileId, Move> moves_;
-  std::map<NodeId, Wish> wishes_;
+  std::map<NodeId, Wish> wishes_;  ///< Of future owners, for the seeds that are still to go.
+  Step waited_enough_in_ = kNoStep;
+  Seconds next_look_ = 0;
   std::vector<TileId> switched_;
   std::uint64_t logged_bytes_ = 0;
   std::uint64_t max_logged_bytes_ = 0;

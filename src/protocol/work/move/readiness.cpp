@@ -121,7 +121,12 @@ Seconds Shadows::expected_stall() const {
 
 Seconds Shadows::tolerance() const {
   const Seconds waited = context_.now() - seeded_since_ - 2 * context_.order().step_s();
-  return std::clamp(0.1 + 0.1 * waited, 0.1, 1.0);
+  return std::clamp(0.1 + 0.1 * waited, least_tolerance(), 1.0);
+}
+
+/// A drain that misses a boundary keeps its leavers for another superstep, which can be long.
+Seconds Shadows::least_tolerance() const {
+  return std::clamp(0.02 * longest_last_step(), 0.1, 0.3);
 }
 
 void Shadows::report() {
@@ -149,11 +154,13 @@ void Shadows::report() {
   checked = checked && !replicas_.is_overrunning();
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
   const bool job_waits = context_.settings().move_by() == wire::MOVE_BY_STOPPING;
+  // What this superstep waits for, the next need not.
+  const Seconds absorbed = holds_barrier_ ? least_tolerance() : 0;
   seeding.set_seeded(seeded);
   seeding.set_as_of(latest_.issued_at());
   seeding.set_bytes_per_s(bytes_per_s_);
-  seeding.set_ready(seeded && mismatch_.empty() &&
-                    (job_waits || (checked && expected_stall() <= tolerance())));
+  const bool keeps_up = expected_stall() <= std::max(tolerance(), least_tolerance() + absorbed);
+  seeding.set_ready(seeded && mismatch_.empty() && (job_waits || (checked && keeps_up)));
   if (seeding.ready()) last_ready_in_ = latest_.step();
   seeding.set_checked(checked);
   seeding.set_load_s(load.seconds());

@@ -1,7 +1,6 @@
 // The part of Shadows that decides which shadows there should be, and pulls their seeds.
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "protocol/work/move/seed.hpp"
@@ -104,6 +103,7 @@ void Shadows::add(const std::map<TileId, NodeId>& sources) {
     pull(tile);
   }
   if (sources.empty()) return;
+  began_ = {latest_.step(), context_.now(), receiver_.bytes_received()};
   next_forecast_ = 0;
   expect_seeds();
 }
@@ -220,53 +220,6 @@ void Shadows::expect_seeds() {
   const Step from = latest_.step() + (is_working ? 1 : 0);
   for (const auto& [tile, shadow] : shadows_) {
     if (shadow.stage != Stage::kSeeded) set_supplied(tile, from);
-  }
-}
-
-/// A seed taken before its owner has run this superstep can be checked within it, which lets the
-/// commit come a superstep sooner. But if the seeding goes on past the boundary, that superstep is
-/// only a debt, and a node with no time to spare never pays it off. So owners are told in which
-/// superstep the seeding will end, and until then they compute these tiles before they send them.
-void Shadows::forecast_seeds() {
-  if (!context_.due(next_forecast_)) return;
-  std::set<NodeId> sources;
-  double bytes_left = 0;
-  for (const auto& [tile, shadow] : shadows_) {
-    if (shadow.stage == Stage::kSeeded) continue;
-    sources.insert(shadow.source);
-    const double share_left = shadow.stage == Stage::kPulling ? 0.5 : 1;
-    bytes_left += share_left * static_cast<double>(context_.engine().packed_bytes(tile));
-  }
-  // Supersteps shorter than this leave debts too small to matter.
-  constexpr Seconds kInterval = 0.1;
-  const Seconds step_s = std::max(context_.order().step_s(), context_.order().pace_s());
-  next_forecast_ = kNever;
-  if (sources.empty() || step_s < kInterval) return void(forecast_ = {});
-  next_forecast_ = context_.after(kInterval);
-
-  forecast_.observe(context_.now(), receiver_.bytes_received());
-  // With time to spare a debt is soon paid, so it is better to hope for the earlier boundary.
-  const auto time_left = forecast_.time_left((has_time_to_spare_ ? 0.6 : 1) * bytes_left);
-  if (time_left) tell_forecast(sources, context_.job_time() + *time_left, step_s);
-}
-
-void Shadows::tell_forecast(const std::set<NodeId>& sources, Seconds seeded_at, Seconds step_s) {
-  Seconds busy_until = 0;
-  if (holds_barrier_) {
-    busy_until = std::min(context_.job_time() + backlog(), latest_.issued_at() + longest_step());
-  }
-  // One boundary ahead is enough for the owners to hear of it before they start.
-  const Seconds boundary = std::max(latest_.issued_at() + step_s, busy_until);
-  const Step ahead = seeded_at < boundary ? 0 : seeded_at < boundary + step_s ? 1 : 2;
-  const Step seeds_at = latest_.step() + ahead;
-  if (ahead > 0) busy_until = 0;
-  if (seeds_at == told_.seeds_at() && std::abs(busy_until - told_.busy_until()) < 0.5) return;
-  told_.set_seeds_at(seeds_at);
-  told_.set_busy_until(busy_until);
-  for (const NodeId source : sources) {
-    wire::Message message;
-    *message.mutable_following() = told_;
-    context_.send(source, wire::Lane::kHalo, std::move(message));
   }
 }
 

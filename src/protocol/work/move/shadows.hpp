@@ -83,6 +83,11 @@ class Shadows {
     Seconds with_shadows = 0;
     Seconds undisturbed = 0;  ///< Before the resize or after it, whichever is longer.
   };
+  struct Moment {
+    Step step = 0;
+    Seconds time = 0;
+    std::uint64_t bytes_received = 0;
+  };
 
   std::map<TileId, NodeId> wanted();
   void add(const std::map<TileId, NodeId>& sources);
@@ -97,8 +102,11 @@ class Shadows {
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
   void set_supplied(TileId supplier, Step from);
   void expect_seeds();
+  Seconds longest_last_step() const;
   void forecast_seeds();
-  void tell_forecast(const std::set<NodeId>& sources, Seconds seeded_at, Seconds step_s);
+  Step step_after(Seconds time, Seconds step_s) const;
+  Step last_step_of_drain(double bytes_left, Seconds step_s);
+  void wish_for_seeds(const std::set<NodeId>& sources, Step seeds_at);
   void compare(TileId tile, Step step);
   void take_over();
   void tell_owners();
@@ -111,6 +119,7 @@ class Shadows {
   Seconds expected_stall() const;
   /// The stall that is worth paying to be done with the resize. It grows as that drags on.
   Seconds tolerance() const;
+  Seconds least_tolerance() const;
   Seconds time_to_catch_up() const;
 
   Context& context_;
@@ -127,7 +136,9 @@ class Shadows {
   double bytes_per_s_ = 0;
   Forecast forecast_;
   Seconds next_forecast_ = kNever;
-  wire::Following told_;  ///< The last forecast.
+  Step seeds_at_ = 0;
+  Step drains_last_step_ = kNoStep;
+  Moment began_;  ///< When seeds were last added.
   wire::Cursor latest_;
   Seconds previous_issued_at_ = 0;
   std::map<NodeId, Seconds> fed_until_;  ///< When the last cursor that each forwarded was issued.

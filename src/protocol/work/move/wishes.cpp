@@ -1,0 +1,89 @@
+// The part of Shadows that tells owners at which step it wants their seeds.
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/work/move/shadows.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr Seconds kCheckAndCommit = 0.5;
+
+}  // namespace
+
+/// The last superstep of a drain is as long as those after it, and the leavers are idle for most of
+/// it. They can spend that time waiting for their seeds to be taken. Zero if there is none to
+/// spend.
+Seconds Shadows::longest_last_step() const {
+  const auto& resizes = context_.record().resizes();
+  if (purpose_ != wire::RECLAIM || context_.order().release_by() == 0 || resizes.empty()) return 0;
+  if (context_.settings().move_by() != wire::MOVE_BY_SHADOWS) return 0;
+  // Either may be too high, and waiting for longer than the truth would be a stall.
+  const Seconds planned = 0.95 * std::min(resizes[0].step_s(), step_times().undisturbed);
+  return planned > resizes[0].step_before_s() + kCheckAndCommit ? planned : 0;
+}
+
+/// A seed taken before its owner has run this superstep can be checked within it, which lets the
+/// commit come a superstep sooner. But if the seeding goes on past the boundary, that superstep is
+/// only a debt, and a node with no time to spare never pays it off. So owners are told in which
+/// superstep the seeding will end, and until then they compute these tiles before they send them.
+void Shadows::forecast_seeds() {
+  if (!context_.due(next_forecast_)) return;
+  std::set<NodeId> sources;
+  double bytes_left = 0;
+  for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.stage == Stage::kSeeded) continue;
+    sources.insert(shadow.source);
+    const double share_left = shadow.stage == Stage::kPulling ? 0.5 : 1;
+    bytes_left += share_left * static_cast<double>(context_.engine().packed_bytes(tile));
+  }
+  // Supersteps shorter than this leave debts too small to matter.
+  constexpr Seconds kInterval = 0.1;
+  const Seconds step_s = std::max(context_.order().step_s(), context_.order().pace_s());
+  next_forecast_ = kNever;
+  if (sources.empty() || step_s < kInterval) return void(forecast_ = {});
+  next_forecast_ = context_.after(kInterval);
+
+  forecast_.observe(context_.now(), receiver_.bytes_received());
+  if (longest_last_step() > 0)
+    return wish_for_seeds(sources, last_step_of_drain(bytes_left, step_s));
+  // With time to spare a debt is soon paid, so it is better to hope for the earlier boundary.
+  const auto time_left = forecast_.time_left((has_time_to_spare_ ? 0.6 : 1) * bytes_left);
+  if (time_left) wish_for_seeds(sources, step_after(*time_left, step_s));
+}
+
+/// One boundary ahead is enough for the owners to hear of it before they start.
+Step Shadows::step_after(Seconds time, Seconds step_s) const {
+  const double boundaries = (context_.job_time() + time - latest_.issued_at()) / step_s;
+  return latest_.step() + static_cast<Step>(std::clamp(boundaries, 0.0, 2.0));
+}
+
+/// A single tile that its owner runs too early costs a whole superstep more. So this hopes for the
+/// best until windows have opened, takes the better of two rates, and stands by a superstep that
+/// has begun.
+Step Shadows::last_step_of_drain(double bytes_left, Seconds step_s) {
+  constexpr Seconds kWarmUp = 1.2;
+  // The owners have run some tiles already in the superstep in which the seeding began.
+  const Step earliest = began_.step + 1;
+  const Seconds elapsed = context_.now() - began_.time;
+  if (elapsed < kWarmUp) return earliest;
+  if (drains_last_step_ == latest_.step()) return drains_last_step_;
+  const auto received = static_cast<double>(receiver_.bytes_received() - began_.bytes_received);
+  const Seconds time_left = std::min(elapsed * bytes_left / std::max(received, 1.0),
+                                     forecast_.time_left(bytes_left).value_or(kNever));
+  const Seconds overrun = longest_last_step() - kCheckAndCommit - step_s;
+  return drains_last_step_ = std::max(earliest, step_after(time_left - overrun, step_s));
+}
+
+void Shadows::wish_for_seeds(const std::set<NodeId>& sources, Step seeds_at) {
+  if (std::exchange(seeds_at_, seeds_at) == seeds_at) return;
+  for (const NodeId source : sources) {
+    wire::Message message;
+    message.mutable_following()->set_seeds_at(seeds_at);
+    message.mutable_following()->set_may_last_s(longest_last_step());
+    context_.send(source, wire::Lane::kHalo, std::move(message));
+  }
+}
+
+}  // namespace bellows::protocol
