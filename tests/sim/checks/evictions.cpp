@@ -14,6 +14,10 @@ class EvictionCheck : public Watcher {
   /// Slow kernels, full links, broken connections and a ledger in trouble make nobody suspect.
   void on_fault(const Fault& fault) override {
     using enum FaultKind;
+    const bool upsets_ledger = fault.kind == kLedgerAway || fault.kind == kLedgerFailing ||
+                               fault.kind == kLedgerRestored || fault.kind == kLedgerWiped;
+    const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
+    verdicts_may_lapse_ = verdicts_may_lapse_ || upsets_ledger || cuts_ledger;
     if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
         fault.kind != kPartition) {
       return;
@@ -33,6 +37,7 @@ class EvictionCheck : public Watcher {
     }
     for (const wire::Departure& departure : written.departures()) evicted_.insert(departure.id());
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) return;
+    check_rollback(before, written);
     int healthy_lead = 0;
     for (const wire::Member& member : before.members()) {
       if (member.working()) healthy_lead += healthy(member.info().id()) ? 1 : -1;
@@ -57,6 +62,22 @@ class EvictionCheck : public Watcher {
   }
 
  private:
+  /// A reset, a pause or a cut that costs no node costs no rollback either.
+  void check_rollback(const wire::Record& before, const wire::Record& written) {
+    const bool stops = before.state() == wire::RUNNING && written.state() == wire::RECOVERING;
+    if (!stops || before.claims() > 0 || written.claims() > 0) return;
+    const auto is_loss = [&](const wire::Event& event) {
+      return event.event() == "lost" && event.version() == written.version();
+    };
+    if (std::ranges::any_of(written.events(), is_loss)) return;
+    const auto was_silent = [&](const wire::Member& member) {
+      const Process& process = cluster_.process(member.info().id());
+      return member.working() && (!process.alive() || suspect_until_.contains(&process.machine()));
+    };
+    if (verdicts_may_lapse_ && std::ranges::any_of(before.members(), was_silent)) return;
+    cluster_.fail("evictions: the job rolled back, and nobody was lost");
+  }
+
   bool healthy(NodeId id) {
     const Process& process = cluster_.process(id);
     const auto suspect = suspect_until_.find(&process.machine());
@@ -66,6 +87,7 @@ class EvictionCheck : public Watcher {
   Cluster& cluster_;
   std::map<const Machine*, Seconds> suspect_until_;
   std::set<NodeId> evicted_;
+  bool verdicts_may_lapse_ = false;
 };
 
 }  // namespace
