@@ -167,7 +167,7 @@ std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest) const {
 }
 
 /// A deposed coordinator that finds a successor's checkpoint deletes nothing: its own may be going
-/// away as a leftover at this moment.
+/// away as a leftover at this moment. A superstep that is written twice takes only one place.
 std::vector<Step> Checkpoints::prune(const std::string& published) const {
   const auto attempts = list_attempts(*job_);
   const auto own = std::ranges::find(attempts, published, &Attempt::name);
@@ -184,7 +184,8 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
       continue;
     } else if (!is_published(*job_, name)) {
       abandon(name);
-    } else if (kept < kKept && is_whole(*job_, name)) {
+    } else if (kept < kKept && step != own->step && std::ranges::count(others, step) == 0 &&
+               is_whole(*job_, name)) {
       sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before it could.
       ++kept;
       others.push_back(step);

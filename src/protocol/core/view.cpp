@@ -92,8 +92,10 @@ std::optional<wire::Departure::Why> why_departed(const wire::Record& record, Nod
   return std::nullopt;
 }
 
+/// A node may claim the very term in which it is being named as successor.
 std::string stamp_of(const wire::Record& record) {
-  return fmt::format("{}.{}.{:x}", record.term(), record.version(), record.coordinator());
+  return fmt::format("{}.{}.{}.{:x}", record.term(), record.version(), record.claims(),
+                     record.coordinator());
 }
 
 bool takes_part(const wire::Layout& layout, NodeId node) {

@@ -113,6 +113,14 @@ TEST(Checkpoints, KeepsTheTwoNewestAndNoLeftovers) {
   EXPECT_EQ(disk->list("checkpoints").size(), 2);
 }
 
+TEST(Checkpoints, ASuperstepThatIsWrittenAgainDoesNotPushOutTheOneBefore) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 10, 1, 1);
+  make(disk, 20, 1, 2);
+  make(disk, 20, 2, 1);
+  EXPECT_THAT(listed(disk), ElementsAre(20, 10));
+}
+
 TEST(Checkpoints, APowerCutAtAnyPointLeavesTwoThatVerify) {
   const auto disk = std::make_shared<FakeDisk>();
   make(disk, 10);
