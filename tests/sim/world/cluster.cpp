@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "protocol/core/view.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::sim {
@@ -48,7 +49,7 @@ Cluster::Cluster(std::uint64_t seed, const std::function<Scenario(Random&)>& mak
       scenario_(make_scenario(random_)),
       network_(timeline_, random_, scenario_.fabric),
       ledger_(timeline_, random_, scenario_.ledger_latency,
-              [this](const Bytes& value) { on_write(value); }),
+              [this](const Bytes& value, bool was_overtaken) { on_write(value, was_overtaken); }),
       job_disk_(std::make_shared<Volume::Mount>(job_volume_, 0)),
       history_(*job_disk_) {
   if (verbosity_ != Verbosity::kQuiet) print(describe(scenario_));
@@ -83,9 +84,11 @@ const wire::Member* Cluster::member(NodeId id) const {
   return found == record_.members().end() ? nullptr : &*found;
 }
 
-void Cluster::on_write(const Bytes& value) {
+void Cluster::on_write(const Bytes& value, bool was_overtaken) {
   auto written = wire::unpack_record(value);
   if (!written) return fail("ledger: a record that cannot be read was written");
+  // An old swap that finds its old stamp again decides nothing. It is part of the going back.
+  if (was_overtaken && !protocol::is_newer(*written, record_)) return;
   const wire::Record before = std::exchange(record_, std::move(*written));
   if (verbosity_ != Verbosity::kQuiet) print("ledger: " + summarise(record_));
   tell(&Watcher::on_record, before, record_);

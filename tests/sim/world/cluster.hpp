@@ -75,7 +75,7 @@ class Cluster {
   const std::string& failure() const { return failure_; }
 
  private:
-  void on_write(const Bytes& value);
+  void on_write(const Bytes& value, bool was_overtaken);
   void print(const std::string& line) const;
 
   Verbosity verbosity_;

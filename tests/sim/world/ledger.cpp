@@ -21,16 +21,23 @@ void Ledger::read(bool reachable, protocol::LedgerCallback callback) {
 
 void Ledger::swap(bool reachable, std::string expected, protocol::LedgerEntry next,
                   protocol::LedgerCallback callback) {
-  auto effect = [this, expected = std::move(expected), next = std::move(next)] {
+  auto effect = [this, expected = std::move(expected), next = std::move(next),
+                 sent = times_gone_back_] {
     if (entry_.stamp != expected) return;
     old_entries_.push_back(std::exchange(entry_, next));
-    if (!protocol::is_knock(entry_.stamp)) watcher_(entry_.value);
+    if (!protocol::is_knock(entry_.stamp)) watcher_(entry_.value, sent != times_gone_back_);
   };
   call(reachable, std::move(effect), std::move(callback));
 }
 
+void Ledger::wipe() {
+  ++times_gone_back_;
+  entry_ = {};
+}
+
 void Ledger::restore_old_copy() {
   if (old_entries_.empty()) return;
+  ++times_gone_back_;
   const auto reach = std::min(old_entries_.size(), random_.one_of<std::size_t>({1, 4, 1000}));
   entry_ = old_entries_[old_entries_.size() - 1 - random_.below(reach)];
 }

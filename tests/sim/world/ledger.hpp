@@ -19,9 +19,10 @@ class Ledger {
     kAway,     ///< Nothing is answered.
     kFailing,  ///< Some calls are answered. A swap that is not may land, even much later.
   };
-  using Watcher = std::function<void(const Bytes&)>;
+  using Watcher = std::function<void(const Bytes&, bool was_overtaken)>;
 
-  /// `watcher` sees each new record that a swap writes.
+  /// `watcher` sees each new record that a swap writes, and whether the ledger went back while that
+  /// swap was on its way.
   Ledger(Timeline& timeline, Random& random, Seconds latency, Watcher watcher);
 
   void read(bool reachable, protocol::LedgerCallback callback);
@@ -30,7 +31,7 @@ class Ledger {
 
   void set_health(Health health) { health_ = health; }
   void restore_old_copy();
-  void wipe() { entry_ = {}; }
+  void wipe();
 
  private:
   void call(bool reachable, Action effect, protocol::LedgerCallback callback);
@@ -41,6 +42,7 @@ class Ledger {
   Watcher watcher_;
   Health health_ = Health::kWell;
   protocol::LedgerEntry entry_;
+  int times_gone_back_ = 0;
   std::vector<protocol::LedgerEntry> old_entries_;
 };
 
