@@ -89,6 +89,9 @@ seeds; a script for the last failed to reach it.
   gets no answer, now also look for a successor in the history.
 - A save that was first kept with one copy, and made whole later, was reported without a sync. A power cut at that
   moment took the event back, and the successor went to a checkpoint (6146253 in a storm).
+- A paused coordinator woke with a layout that a wiped ledger had forgotten, and took a new one of that number for it
+  (216050). Nodes now forget all layouts when the era changes.
+- A superstep that was checkpointed twice took both places on disk, so damage to it went back to the start.
 - An old owner heard of a later commit before it heard of its own switch. It took the move for aborted, kept the tile,
   and was never released (255524). A move that was once committed now stands.
 

@@ -42,6 +42,8 @@ Seconds Context::take_alarm() {
 
 void Context::set_view(std::shared_ptr<const View> view) {
   post_.view_changed(*view, view_.get());
+  // An era names no older layout, and a ledger that went back may give out their numbers again.
+  if (has_view() && view->record().era() != record().era()) layouts_.clear();
   view_ = std::move(view);
   const auto share = [&](const wire::Layout& layout) {
     if (layout.number() == 0 || layouts_.contains(layout.number())) return;

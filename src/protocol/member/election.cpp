@@ -51,6 +51,7 @@ void Election::advance() {
 
 void Election::look_up() {
   stage_ = Stage::kBusy;
+  learn_view();
   const auto read_files = [disk = context_.config().job_disk] {
     return Files{store::read_head(*disk), store::read_final_status(*disk)};
   };
@@ -80,9 +81,15 @@ void Election::learn_record(const std::optional<LedgerEntry>& entry) {
     record_ = found;
     if (std::exchange(knocked_at_, kNever) != kNever) unanswered_since_ = kNever;
   }
-  // A ledger that was restored from an old copy knows less than we do.
+  // By what was known before the ledger was asked, as its answer may have been overtaken since.
+  is_ledger_behind_ = entry && is_newer(record_, found);
+  has_ledger_gone_back_ = has_ledger_gone_back_ || is_ledger_behind_;
+  learn_view();
+}
+
+/// A ledger that was restored from an old copy knows less than we do.
+void Election::learn_view() {
   if (!is_joining() && is_newer(context_.record(), record_)) record_ = context_.record();
-  is_ledger_behind_ = is_newer(record_, found);
 }
 
 void Election::learn_coordinator(const Files& files) {
@@ -230,7 +237,7 @@ void Election::knock() {
 /// The history would tell of a ledger that went back, but not of what happened while its disk was
 /// full. And with no member left to ask, a ledger that looks sound may have gone back too.
 bool Election::may_have_forgotten() const {
-  if (is_ledger_behind_ || highest_term_ > record_.term()) return true;
+  if (has_ledger_gone_back_ || highest_term_ > record_.term()) return true;
   return is_joining() && record_.term() > 0 && record_.state() != wire::SUSPENDED;
 }
 
@@ -257,6 +264,7 @@ void Election::claim() {
   if (may_have_forgotten()) {
     constexpr std::uint64_t kLeap = 1000;
     record.set_last_number(record.last_number() + kLeap);
+    record.set_era(record.era() + kLeap);
     record.set_receipts_since(record.term());
   }
   record.clear_restore();  // The new term opens with a recovery, which chooses afresh.

@@ -46,6 +46,7 @@ class Election {
   void look_up();
   void found(const std::optional<LedgerEntry>& entry, const Files& files);
   void learn_record(const std::optional<LedgerEntry>& entry);
+  void learn_view();
   void learn_coordinator(const Files& files);
   void decide(const Files& files);
   bool is_over(const Files& files) const;
@@ -66,8 +67,9 @@ class Election {
   Seconds next_round_ = 0;
   std::optional<std::string> ledger_stamp_;  ///< None while the ledger does not answer.
   bool is_ledger_behind_ = false;
-  wire::Record record_;  ///< The newest known.
-  store::Head head_;     ///< The newest coordinator known.
+  bool has_ledger_gone_back_ = false;  ///< Though a knock may have brought it up to date since.
+  wire::Record record_;                ///< The newest known.
+  store::Head head_;                   ///< The newest coordinator known.
   std::uint64_t highest_term_ = 0;
   Seconds unanswered_since_ = kNever;
   Seconds asked_at_ = 0;

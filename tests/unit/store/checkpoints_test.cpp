@@ -180,9 +180,10 @@ TEST(Checkpoints, NamesTheFileForEveryFlippedBitAndEveryTruncation) {
 TEST(Checkpoints, RefusesAPartOfAnotherAttempt) {
   const auto disk = std::make_shared<FakeDisk>();
   const std::string first = make(disk, 10, 1);
-  const std::string second = make(disk, 10, 2);
   const std::string part = "/" + disk->list("checkpoints/" + first).back();
-  disk->contents("checkpoints/" + second + part) = disk->contents("checkpoints/" + first + part);
+  const Bytes of_first = disk->contents("checkpoints/" + first + part);
+  const std::string second = make(disk, 10, 2);
+  disk->contents("checkpoints/" + second + part) = of_first;
   EXPECT_THROW(verify(disk, second), Error);
 }
 
