@@ -28,7 +28,10 @@ class CheckpointCheck : public Watcher {
 
   /// Judged from the ledger, since a full disk can hold the history back for long.
   void on_record(const wire::Record& before, const wire::Record& written) override {
-    if (!written.has_restore() || before.has_restore()) return;
+    // A coordinator chooses once in an era. A rival's claim, undone by a restore, may come between.
+    if (!written.has_restore()) return;
+    const bool is_first = judged_.emplace(written.term(), written.era()).second;
+    if (!is_first || before.has_restore()) return;
     const Step step = written.restore().cursor().step();
     if (written.restore().source() == wire::Restore::MEMORY) return;
     if (step < floor()) {
@@ -66,6 +69,7 @@ class CheckpointCheck : public Watcher {
   Two last_;
   Two furthest_;
   std::set<Step> damaged_;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> judged_;  ///< By term and era.
 };
 
 }  // namespace
