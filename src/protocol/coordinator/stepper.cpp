@@ -1,5 +1,6 @@
 #include "protocol/coordinator/stepper.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.hpp"
@@ -82,7 +83,11 @@ void Stepper::start_step() {
       in_force != committed && !cursor.finished() && office_.do_all_know_the_layouts();
   cursor.set_layout(switches || in_force == 0 ? committed : in_force);
   cursor.set_issued_at(office_.context.job_time());
+  office_.edit_order().set_expected_s(office_.barrier_s);
   if (switches && in_force != 0) {
+    const double before = office_.context.layout(in_force)->nodes_size();
+    const double after = office_.context.record().layout().nodes_size();
+    office_.edit_order().set_expected_s(office_.barrier_s * std::min(1.0, before / after));
     office_.layout_handing_over = in_force;
     auto event = office_.chronicle.event("switch");
     event.set_step(cursor.step());

@@ -47,6 +47,9 @@ class Survey {
 
   /// A newcomer's shadows took `factor` times longer than it can afford. Returns its speed now.
   double handicap(NodeId node, double factor);
+  double handicap_of(NodeId node) const {
+    return handicaps_.contains(node) ? handicaps_.at(node) : 1;
+  }
   /// Returns whether it had one.
   bool lift_handicap(NodeId node) { return handicaps_.erase(node) > 0; }
 

@@ -31,7 +31,10 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     auto& follower = progress.followers.try_emplace(node, Follower{now, now}).first->second;
     // How far behind it is becomes clear only once its shadows have been timed.
     const bool is_early = now < follower.seeded_at + 2 * office_.order().step_s();
-    if (is_early || seeding.ready() || seeding.behind_s() < follower.behind_s - 0.5) {
+    // Balancing is not worth a long spell of held supersteps.
+    const bool is_needed = resize.wave() || office_.order().release_by() > 0;
+    if (is_early || seeding.ready() ||
+        (is_needed && seeding.behind_s() < follower.behind_s - 0.5)) {
       follower.gained_at = now;
     }
     if (follower.gained_at == now)
@@ -62,13 +65,24 @@ Seconds Laggards::usual_step(const wire::Resize& resize) const {
   return resize.wave() ? std::min(planned, office_.barrier_s) : planned;
 }
 
+/// A plan's times rest on a model. A node that is as fast as the plan took it to be needs what it
+/// needs.
+Seconds Laggards::planned_for(const wire::Resize& resize, NodeId node) const {
+  const auto& seeding = office_.report_of(node).seeding();
+  const double surprise = seeding.slowdown() * survey_.handicap_of(node);
+  const bool is_as_planned = !resize.wave() && surprise > 0 && surprise < 1.1;
+  return std::max(usual_step(resize), is_as_planned ? seeding.full_load_s() : 0);
+}
+
 /// A plan knows nothing of a newcomer's speed, and one that is much slower than the owners may be
 /// crawling. In a drain the job goes at its pace only if there is nobody else.
 Seconds Laggards::usual_step(const wire::Resize& resize, NodeId node) const {
   const auto progress = progress_.find(resize.id());
   const bool is_dispensable = progress != progress_.end() && is_suspect(node) &&
                               !progress->second.last_resorts.contains(node);
-  return std::min(usual_step(resize), is_dispensable ? progress->second.trusted_s : kNever);
+  if (is_dispensable && progress->second.trusted_s != kNever)
+    return std::min(planned_for(resize, node), progress->second.trusted_s);
+  return planned_for(resize, node);
 }
 
 bool Laggards::is_suspect(NodeId node) const {
@@ -101,7 +115,7 @@ void Laggards::time_the_trusted(const wire::Resize& drain) {
 Seconds Laggards::allowance(const wire::Resize& resize, NodeId node) const {
   const auto progress = progress_.find(resize.id());
   const bool can_compare = progress != progress_.end() && progress->second.are_trusted_timed;
-  return 1.05 * (can_compare ? usual_step(resize, node) : usual_step(resize)) + 0.2;
+  return 1.05 * (can_compare ? usual_step(resize, node) : planned_for(resize, node)) + 0.2;
 }
 
 Seconds Laggards::slowness(const wire::Resize& resize, NodeId node) const {
@@ -170,7 +184,7 @@ std::string Laggards::blame(const wire::Resize& resize, NodeId node) {
   slow_at_[node] = office_.context.now();
   if (member.working()) return why;
   const auto& seeding = office_.report_of(node).seeding();
-  const double speed = survey_.handicap(node, 1);
+  const double speed = survey_.handicap_of(node);
   double factor =
       slowness(resize, node) > 0 ? 1.15 * seeding.load_s() / allowance(resize, node) : 1.5;
   // The measured slowdown is exact, where the plan's share is only what fitted.

@@ -61,6 +61,7 @@ class Laggards {
   };
 
   Seconds usual_step(const wire::Resize& resize) const;
+  Seconds planned_for(const wire::Resize& resize, NodeId node) const;
   Seconds usual_step(const wire::Resize& resize, NodeId node) const;
   void time_the_trusted(const wire::Resize& drain);
   Seconds allowance(const wire::Resize& resize, NodeId node) const;

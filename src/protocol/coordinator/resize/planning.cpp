@@ -198,7 +198,7 @@ void Resizer::begin(Proposal proposal) {
   if (!resize.wave()) resize.mutable_target()->set_number(office_.next_layout_number());
   if (survey_.censuses() > 0) {
     resize.set_step_s(std::max(proposal.step_before, proposal.step_after));
-    resize.set_step_before_s(proposal.step_before);
+    resize.set_step_before_s(std::min(proposal.step_before, office_.barrier_s));
   }
 
   auto event = office_.chronicle.event("resize_begin");

@@ -199,8 +199,9 @@ void Resizer::commit_prepared_wave() {
   const auto available = [this](NodeId node) {
     // Its readiness may flicker, but not by this much.
     constexpr Seconds kFarBehind = 1.2;
+    const auto& seeding = office_.report_of(node).seeding();
     return is_available(node) && office_.has_just_reported(node) &&
-           office_.report_of(node).seeding().behind_s() < kFarBehind;
+           (seeding.ready() || (seeding.checked() && seeding.behind_s() < kFarBehind));
   };
   if (made_for != premise() || !std::ranges::all_of(resize.nodes(), available)) return;
   layout.set_number(office_.next_layout_number());

@@ -14,7 +14,7 @@ namespace {
 /// What a superstep may be held for a debt: as a rule, and when a deadline needs more. The rest of
 /// the 2 s that are promised is for what the estimates miss.
 constexpr Seconds kGentle = 1.1;
-constexpr Seconds kFirm = 1.3;
+constexpr Seconds kFirm = 1.2;
 
 }  // namespace
 
@@ -47,17 +47,18 @@ void Shadows::follow_speed(TileId tile, Seconds took, Seconds owner_took) {
   const auto [least, most] = std::minmax(implied, took);
   if (least > 1.5 * replica->cost) replicas_.restart_cost(tile, least);
   if (most < 0.85 * replica->cost) replicas_.restart_cost(tile, most);
-  forget_crawl(most / owners_cost);
+  forget_crawl(shadows_.at(tile).source, most / owners_cost);
 }
 
-/// This node has just been seen to have this `slowdown`, so whatever was far slower was in a crawl.
-void Shadows::forget_crawl(double slowdown) {
+/// This node has just had this `slowdown` against `source`, so whatever was far slower was timed in
+/// a crawl. Other owners may be twice as fast.
+void Shadows::forget_crawl(NodeId source, double slowdown) {
   for (auto& [tile, shadow] : shadows_) {
     const Replica* replica = replicas_.find(tile);
     const bool is_timed = replica != nullptr && replica->samples > 0;
     const Seconds cost = is_timed ? replica->cost : shadow.cost_here;
-    if (shadow.owners_cost == 0 || cost < 1.45 * std::max(slowdown, 1.0) * shadow.owners_cost)
-      continue;
+    const double most = 1.45 * std::max(1.0, shadow.source == source ? slowdown : 2 * slowdown);
+    if (shadow.owners_cost == 0 || cost < most * shadow.owners_cost) continue;
     shadow.cost_here = slowdown * shadow.owners_cost;
     if (is_timed) replicas_.restart_cost(tile, shadow.cost_here);
     shadow.checked = false;
@@ -95,16 +96,19 @@ std::map<TileId, NodeId> Shadows::worth_renewing(Seconds step_s) const {
   for (const auto& [tile, shadow] : shadows_) {
     const Replica& replica = *replicas_.find(tile);
     if (replica.step >= latest_.step() || replica.is_running() || shadow.switched_at != kNoStep ||
-        shadow.renewals >= kMostRenewals || 2 * shadow.crossing_s > behind_s(replica)) {
+        shadow.renewals >= kMostRenewals) {
       continue;
     }
     by_gain.emplace(behind_s(replica) * replica.cost / std::max(shadow.wire_s, 1e-6), tile);
   }
+  // The last chance to commit needs every shadow seeded and checked.
+  const Seconds release_by = context_.order().release_by();
+  const Seconds left = release_by > 0 ? release_by - context_.job_time() - 3 * step_s : kNever;
   std::map<TileId, NodeId> chosen;
   Seconds wire_s = 0;
   for (const auto& [gain, tile] : by_gain) {
     const auto& shadow = shadows_.at(tile);
-    if (2 * (wire_s + shadow.wire_s) > behind_s(*replicas_.find(tile))) continue;
+    if (2 * (wire_s + shadow.wire_s) > std::min(left, behind_s(*replicas_.find(tile)))) continue;
     wire_s += shadow.wire_s;
     chosen[tile] = shadow.source;
   }

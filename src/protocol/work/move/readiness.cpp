@@ -108,7 +108,7 @@ Seconds Shadows::expected_stall() const {
   Load each_step(context_.config().info.threads());
   replicas_.for_each([&](const Replica& replica) { each_step.add(replica.cost); });
   const Seconds usual =
-      std::max(context_.order().step_s(), holds_barrier_ ? each_step.seconds() : 0);
+      std::max(context_.order().expected_s(), holds_barrier_ ? each_step.seconds() : 0);
   const Seconds step_s = std::max(usual, context_.order().pace_s());
   const Seconds elapsed = std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
   const Seconds late = std::max(0.0, elapsed + backlog() - step_s);

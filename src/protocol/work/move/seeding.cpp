@@ -198,8 +198,7 @@ void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
     const auto& replica = shadow.cost_here > 0
                               ? replicas_.add(tile, result.value->first, shadow.cost_here, 1)
                               : replicas_.add(tile, result.value->first, shadow.owners_cost);
-    shadow.crossing_s = context_.now() - shadow.pulled_since;
-    shadow.wire_s = std::min(shadow.crossing_s, context_.now() - last_seed_at_);
+    shadow.wire_s = context_.now() - std::max(shadow.pulled_since, last_seed_at_);
     last_seed_at_ = context_.now();
     shadow.stage = Stage::kSeeded;
     shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(replica.step));

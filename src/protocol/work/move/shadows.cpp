@@ -87,13 +87,19 @@ void Shadows::advance() {
   forecast_seeds();
   const double rate = resize_ == 0 ? 0 : receiver_.recent_bytes_per_s();
   changed_ = std::exchange(bytes_per_s_, rate) != rate || changed_;
+  // The kernel of a dropped shadow holds a thread, and may be the only sign of a crawl.
+  if (resize_ != 0 && replicas_.has_orphans()) {
+    for (auto& [tile, shadow] : shadows_) changed_ |= std::exchange(shadow.checked, false);
+  }
   if (resize_ != 0 && context_.report().seeding().ready() && replicas_.is_overrunning())
     changed_ = true;
   take_over();
   tell_owners();
   // A report looks at every replica, and must leave this thread time to carry the seeds.
   const Seconds interval = std::max(0.004, 2e-5 * static_cast<double>(replicas_.size()));
-  if (changed_ && context_.due(next_report_)) {
+  // A forwarded cursor can overtake the order, which says how long its superstep should take.
+  const bool is_informed = latest_.step() <= context_.order().cursor().step();
+  if (changed_ && is_informed && context_.due(next_report_)) {
     renew_seeds();
     changed_ = false;
     next_report_ = context_.now() + interval;

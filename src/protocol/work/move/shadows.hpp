@@ -68,8 +68,7 @@ class Shadows {
     std::uint64_t transfer = 0;
     Step pulled_at = 0;  ///< The seed is of this step or a later one.
     Seconds pulled_since = 0;
-    Seconds crossing_s = 0;  ///< How long its seed took.
-    Seconds wire_s = 0;      ///< The same, less the time until the seed before it came.
+    Seconds wire_s = 0;  ///< How long its seed took, once the one before it had come.
     int renewals = 0;
     Seconds owners_cost = 0;
     Seconds cost_here = 0;  ///< Known only if it is being seeded a second time.
@@ -95,7 +94,7 @@ class Shadows {
   void seed_again(const std::map<TileId, NodeId>& sources);
   void renew_seeds();
   std::map<TileId, NodeId> worth_renewing(Seconds step_s) const;
-  void forget_crawl(double slowdown);
+  void forget_crawl(NodeId source, double slowdown);
   void follow_speed(TileId tile, Seconds took, Seconds owner_took);
   Seconds seeds_ahead_s() const;
   void pull(TileId tile);

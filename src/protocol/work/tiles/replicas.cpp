@@ -109,7 +109,7 @@ bool Replicas::has_free_thread() const {
 }
 
 bool Replicas::is_overrunning() const {
-  return orphans_ > 0 || (!overdue_at_.empty() && context_.due(*overdue_at_.begin()));
+  return !overdue_at_.empty() && context_.due(*overdue_at_.begin());
 }
 
 void Replicas::advance() {

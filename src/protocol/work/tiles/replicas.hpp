@@ -93,8 +93,9 @@ class Replicas {
   void reconsider_all();
 
   void advance();
-  /// Whether a kernel has run for longer than its tile's past would explain, or has outlived it.
+  /// Whether a kernel has run for longer than its tile's past would explain.
   bool is_overrunning() const;
+  bool has_orphans() const { return orphans_ > 0; }
   bool has_work() const { return running_ > 0 || !runnable_.empty(); }
 
  private:
