@@ -12,7 +12,7 @@ FEWEST_NODES, MOST_NODES = 5, 9
 SITES = {
     "kestrel": {"pace": 1.5, "mbit": 16, "failure_timeout": 4},
     "gauntlet": {"pace": 1, "mbit": 16, "failure_timeout": 4},
-    "converge": {"mbit": 8, "failure_timeout": 4},
+    "converge": {"mbit": 2, "failure_timeout": 4},
     "orchard": {"pace": 0.7, "mbit": 8, "failure_timeout": 4},
 }
 
