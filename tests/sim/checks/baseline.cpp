@@ -16,7 +16,9 @@ void Baseline::on_record(const wire::Record& written) {
   for (const wire::Resize& resize : written.resizes()) {
     if (resize.wave()) continue;
     layouts_.insert_or_assign(resize.target().number(), holdings_of(resize.target()));
-    drained_onto_.insert(resize.nodes().begin(), resize.nodes().end());
+    for (const NodeId node : resize.nodes()) {
+      (before_.contains(node) ? working_receivers_ : drained_onto_).insert(node);
+    }
   }
 }
 
@@ -42,6 +44,7 @@ Seconds Baseline::with_crawlers(Seconds since) const {
       if (until < since) continue;
       const Seconds crawling = slowdown * step_time(cluster_, node, tiles);
       if (before_.contains(node)) slowest = std::max(slowest, std::min(crawling, before_.at(node)));
+      if (working_receivers_.contains(node)) slowest = std::max(slowest, crawling);
       if (!drained_onto_.contains(node)) continue;
       crawlers.insert(node);
       at_their_speed = std::max(at_their_speed, crawling);

@@ -1,7 +1,6 @@
 #include "sim/checks/drain_clock.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include "sim/checks/step_time.hpp"
 
@@ -11,16 +10,8 @@ namespace {
 /// The last seed lands within one superstep, and is checked in the next. The commit may just miss
 /// the end of that, and the new owners must begin one more before the old ones may go.
 constexpr double kStepsToLeave = 4;
-/// For the plan, the ledger and the tree.
+/// For each of them: the plan, the ledger, the tree, and what a superstep may stall.
 constexpr Seconds kOverhead = 2;
-
-NodeId owner_in(const wire::Layout& layout, TileId tile) {
-  return layout.nodes(static_cast<int>(layout.owners(static_cast<int>(tile))));
-}
-
-int count_leavers(const wire::Record& record) {
-  return static_cast<int>(std::ranges::count_if(record.members(), &wire::Member::has_deadline));
-}
 
 bool has_new_leaver(const wire::Record& before, const wire::Record& written) {
   return std::ranges::any_of(written.members(), [&](const wire::Member& member) {
@@ -32,22 +23,30 @@ bool has_new_leaver(const wire::Record& before, const wire::Record& written) {
 
 }  // namespace
 
-DrainClock::DrainClock(Cluster& cluster) : cluster_(cluster) {}
+void DrainClock::on_delivery(NodeId from, const Process& to, const wire::Message& message) {
+  if (message.has_pull() && !message.pull().has_step())
+    pulls_[{from, message.pull().transfer()}] = message.pull().tile();
+  if (!message.has_offer()) return;
+  const auto pull = pulls_.extract({to.id(), message.offer().transfer()});
+  if (!pull || message.offer().missing()) return;
+  std::uint64_t bytes = 0;
+  for (const auto& piece : message.offer().pieces()) bytes += piece.size();
+  seed_bytes_[pull.mapped()] = std::max(seed_bytes_[pull.mapped()], bytes);
+}
 
 void DrainClock::on_fault(const Fault& fault) {
   starts_afresh_ = true;
-  seeded_at_ = std::max(seeded_at_, cluster_.now() + fault.lasts);
+  disturbed_until_ = std::max(disturbed_until_, cluster_.now() + fault.lasts);
 }
 
 void DrainClock::on_record(const wire::Record& before, const wire::Record& written) {
-  if (has_new_leaver(before, written) || written.members_size() < before.members_size()) {
-    starts_afresh_ = true;
-  }
-  if (count_leavers(written) == 0 || !written.has_layout()) {
+  const bool is_demand = has_new_leaver(before, written);
+  if (is_demand) disturbed_until_ = std::max(disturbed_until_, cluster_.now());
+  if (is_demand || written.members_size() < before.members_size()) starts_afresh_ = true;
+  if (std::ranges::none_of(written.members(), &wire::Member::has_deadline)) {
     step_s_ = 0;
     return;
   }
-  if (has_new_leaver(before, written)) seeded_at_ = std::max(seeded_at_, cluster_.now());
   step_s_ = std::max(step_s_, step_time(cluster_, holdings_of(written.layout())));
   for (const wire::Resize& resize : written.resizes()) {
     if (!resize.wave() && std::exchange(drain_, resize.id()) != resize.id())
@@ -60,52 +59,39 @@ void DrainClock::on_record(const wire::Record& before, const wire::Record& writt
 void DrainClock::plan(const wire::Layout& from, const wire::Resize& drain) {
   std::set<Move> moves;
   for (int i = 0; i < drain.tiles_size(); ++i) {
-    moves.emplace(drain.tiles(i), drain.nodes(static_cast<int>(drain.to(i))));
+    const auto owner = from.owners(static_cast<int>(drain.tiles(i)));
+    moves.insert({drain.tiles(i), from.nodes(static_cast<int>(owner)),
+                  drain.nodes(static_cast<int>(drain.to(i)))});
   }
-  missed_s2_ = time_missed(from, moves);
   const auto earlier = std::exchange(moves_, moves);
+  queued_s_ = std::max(0.0, cluster_.network().busy_until() - cluster_.now());
   if (std::exchange(starts_afresh_, false)) {
-    seeded_at_ = std::max({seeded_at_, cluster_.now(), cluster_.network().busy_until()});
+    legs_ = {{std::max(disturbed_until_, cluster_.now() + queued_s_), moves}};
   } else {
     std::erase_if(moves, [&](const Move& move) { return earlier.contains(move); });
-    if (!moves.empty()) seeded_at_ = std::max(seeded_at_, cluster_.now());
+    if (!moves.empty()) legs_.push_back({cluster_.now(), moves});
   }
-  seeded_at_ += time_to_seed(from, moves);
+  step_before_s_ = step_time(cluster_, holdings_of(from));
   step_s_ = std::max(step_s_, step_time(cluster_, holdings_of(drain.target())));
 }
 
-/// A seed grows old as it crosses its owner's link, which it shares with the other receivers'
-/// seeds. The first also waits for whatever is on the wire already.
-double DrainClock::time_missed(const wire::Layout& from, const std::set<Move>& moves) const {
-  const Seconds queued = std::max(0.0, cluster_.network().busy_until() - cluster_.now());
-  std::map<NodeId, std::set<NodeId>> receivers;
-  for (const auto& [tile, to] : moves) receivers[owner_in(from, tile)].insert(to);
-  std::map<NodeId, double> missed;
-  std::map<NodeId, Seconds> costliest;
-  double most = 0;
-  for (const auto& [tile, to] : moves) {
-    const auto sharing = static_cast<double>(receivers[owner_in(from, tile)].size());
-    const Seconds crossing =
-        sharing * seed_bytes(tile) / cluster_.scenario().fabric.link_bytes_per_s;
-    const Seconds kernel = step_time(cluster_, to, {tile});
-    missed[to] += crossing * kernel;
-    costliest[to] = std::max(costliest[to], kernel);
-    most = std::max(most, missed[to] + queued * costliest[to]);
-  }
-  return most;
+Seconds DrainClock::seeded_at() const {
+  Seconds time = 0;
+  for (const Leg& leg : legs_) time = std::max(time, leg.not_before) + time_to_seed(leg.moves);
+  for (const Move& move : moves_) time = std::max(time, cluster_.process(move.to).crawl().until);
+  return std::max(time, disturbed_until_);
 }
 
 /// Over the busiest link.
-Seconds DrainClock::time_to_seed(const wire::Layout& from, const std::set<Move>& moves) const {
+Seconds DrainClock::time_to_seed(const std::set<Move>& moves) const {
   const Fabric& fabric = cluster_.scenario().fabric;
   enum class Link : std::uint8_t { kOut, kIn, kUp, kDown };
   std::map<std::pair<Link, std::uint64_t>, Seconds> busy;
-  for (const auto& [tile, to] : moves) {
-    const NodeId owner = owner_in(from, tile);
+  for (const auto& [tile, from, to] : moves) {
     const double bytes = seed_bytes(tile);
-    busy[{Link::kOut, owner}] += bytes / fabric.link_bytes_per_s;
+    busy[{Link::kOut, from}] += bytes / fabric.link_bytes_per_s;
     busy[{Link::kIn, to}] += bytes / fabric.link_bytes_per_s;
-    const auto owners_rack = cluster_.process(owner).machine().spec.rack;
+    const auto owners_rack = cluster_.process(from).machine().spec.rack;
     const auto rack = cluster_.process(to).machine().spec.rack;
     if (rack == owners_rack) continue;
     busy[{Link::kUp, owners_rack}] += bytes / fabric.uplink_bytes_per_s;
@@ -116,28 +102,46 @@ Seconds DrainClock::time_to_seed(const wire::Layout& from, const std::set<Move>&
   return longest;
 }
 
+/// Seconds of crossing times seconds of kernel, at the receiver that has the most. A seed shares
+/// its owner's link with those of the other receivers. The first also waits for whatever is on the
+/// wire, and for one saved tile that had been asked for: a chunk cannot be called back.
+double DrainClock::missed() const {
+  const Scenario& scenario = cluster_.scenario();
+  const double rate = scenario.fabric.link_bytes_per_s;
+  const auto saved_bytes = static_cast<double>(scenario.workload.engine().packed_bytes(0));
+  const Seconds wait = queued_s_ + saved_bytes * scenario.fabric.chunk_scale / rate;
+  std::map<NodeId, std::set<NodeId>> receivers;
+  for (const Move& move : moves_) receivers[move.from].insert(move.to);
+  std::map<NodeId, double> sums;
+  std::map<NodeId, Seconds> costliest;
+  double most = 0;
+  for (const auto& [tile, from, to] : moves_) {
+    const Seconds kernel = step_time(cluster_, to, {tile});
+    sums[to] += static_cast<double>(receivers[from].size()) * seed_bytes(tile) / rate * kernel;
+    costliest[to] = std::max(costliest[to], kernel);
+    most = std::max(most, sums[to] + wait * costliest[to]);
+  }
+  return most;
+}
+
 /// On the wire. With tiles this small, a seed's rim can be several times its cells.
 double DrainClock::seed_bytes(TileId tile) const {
   const Scenario& scenario = cluster_.scenario();
-  const grid::Engine& engine = scenario.workload.engine();
-  double bytes = static_cast<double>(engine.packed_bytes(tile));
-  // A new tile's faces hold both fields, and a rim usually one.
-  for (const auto& face : engine.start(tile)->faces())
-    bytes += static_cast<double>(face.cells->size()) / 2;
-  return bytes * scenario.fabric.chunk_scale;
-}
-
-Seconds DrainClock::soonest() const {
-  Seconds from = seeded_at_;
-  for (const auto& [tile, to] : moves_) from = std::max(from, cluster_.process(to).crawl().until);
-  return from + kStepsToLeave * (step_s_ + kOverhead);
+  const auto seen = seed_bytes_.find(tile);
+  const auto bytes =
+      seen != seed_bytes_.end() ? seen->second : scenario.workload.engine().packed_bytes(tile);
+  return static_cast<double>(bytes) * scenario.fabric.chunk_scale;
 }
 
 /// While a seed crosses, the job runs `crossing / step` supersteps that its shadow must replay.
-/// Each later superstep has `limit` to spare for that, so it takes `crossing * kernel / limit` in
-/// all.
-Seconds DrainClock::soonest_with_stalls_of(Seconds limit) const {
-  return soonest() + missed_s2_ / limit;
+Seconds DrainClock::soonest() const {
+  const Seconds replay = step_before_s_ > 0 ? missed() / step_before_s_ : 0;
+  return seeded_at() + replay + kStepsToLeave * (step_s_ + kOverhead);
+}
+
+/// Each `spare` of replay then takes a whole superstep.
+Seconds DrainClock::soonest_with(Seconds spare) const {
+  return soonest() + missed() / spare;
 }
 
 }  // namespace bellows::sim
