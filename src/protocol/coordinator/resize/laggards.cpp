@@ -4,6 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
+#include <utility>
+
+#include "plan/planner.hpp"
 
 namespace bellows::protocol {
 
@@ -23,7 +27,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     if (!resize.wave() && slowness(resize, node) > 0) {
       // With nobody else to be had, another plan can wait a little.
       constexpr Seconds kPatience = 8;
-      if (!progress.last_resorts.contains(node) || now > resize.began_at() + kPatience)
+      if (!needs_its_suspects(resize) || !is_set_aside(node) || now > resize.began_at() + kPatience)
         why = blame(resize, node);
       continue;
     }
@@ -77,12 +81,14 @@ Seconds Laggards::planned_for(const wire::Resize& resize, NodeId node) const {
 /// A plan knows nothing of a newcomer's speed, and one that is much slower than the owners may be
 /// crawling. In a drain the job goes at its pace only if there is nobody else.
 Seconds Laggards::usual_step(const wire::Resize& resize, NodeId node) const {
+  const Seconds planned = planned_for(resize, node);
   const auto progress = progress_.find(resize.id());
-  const bool is_dispensable = progress != progress_.end() && is_suspect(node) &&
-                              !progress->second.last_resorts.contains(node);
-  if (is_dispensable && progress->second.trusted_s != kNever)
-    return std::min(planned_for(resize, node), progress->second.trusted_s);
-  return planned_for(resize, node);
+  if (progress == progress_.end() || !is_suspect(node)) return planned;
+  return std::min(planned, progress->second.trusted_s);
+}
+
+bool Laggards::needs_its_suspects(const wire::Resize& resize) const {
+  return !resize.wave() && progress_.at(resize.id()).trusted_s == kNever;
 }
 
 bool Laggards::is_suspect(NodeId node) const {
@@ -93,21 +99,23 @@ bool Laggards::is_suspect(NodeId node) const {
 
 /// What the nodes that are not suspect are seen to need.
 void Laggards::time_the_trusted(const wire::Resize& drain) {
-  const auto [found, is_new] = progress_.try_emplace(drain.id());
-  auto& progress = found->second;
-  for (const NodeId node : drain.nodes()) {
-    if (is_new && is_set_aside(node)) progress.last_resorts.insert(node);
+  auto& progress = progress_[drain.id()];
+  std::set<NodeId> trusted(drain.target().nodes().begin(), drain.target().nodes().end());
+  const auto suspects = std::erase_if(trusted, [this](NodeId node) { return is_suspect(node); });
+  if (std::exchange(progress.suspects, suspects) != suspects) {
+    const auto counts = [&](const wire::Member& it) { return trusted.contains(it.info().id()); };
+    progress.do_trusted_suffice = plan::fits(survey_.situation(counts).problem);
   }
-  const auto suspect = [this](NodeId node) { return is_suspect(node); };
   progress.are_trusted_timed = true;
-  progress.trusted_s = std::ranges::all_of(drain.target().nodes(), suspect)
-                           ? kNever
-                           : std::max(drain.step_before_s(), survey_.busiest_s());
+  progress.trusted_s =
+      progress.do_trusted_suffice ? std::max(drain.step_before_s(), survey_.busiest_s()) : kNever;
   for (const NodeId node : drain.nodes()) {
     if (is_suspect(node)) continue;
     const auto& seeding = office_.report_of(node).seeding();
     if (seeding.resize() != drain.id() || !seeding.checked()) progress.are_trusted_timed = false;
     progress.trusted_s = std::max(progress.trusted_s, seeding.full_load_s());
+    // It was planned for only for lack of others, but has recovered.
+    if (seeding.resize() == drain.id() && seeding.checked()) aside_.erase(node);
   }
 }
 
@@ -147,9 +155,9 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     if (is_suspect(node) && seeding.full_load_s() > 1.05 * usual + 0.3) continue;
     if (resize.wave()) {
       // A grow has no deadline, so it is not worth a stall that anyone would notice.
-      constexpr Seconds kUnnoticed = 0.3;
-      pace =
-          std::max(pace, std::min(load + seeding.catch_up_s(), std::max(load, usual) + kUnnoticed));
+      // Unless the debt would then take for ever.
+      const Seconds extra = std::clamp(seeding.behind_s() / 10, 0.3, 1.0);
+      pace = std::max(pace, std::min(load + seeding.catch_up_s(), std::max(load, usual) + extra));
       continue;
     }
     const Seconds catch_up =
@@ -173,8 +181,7 @@ bool Laggards::must_make_do_with(const wire::Resize& resize, NodeId node) const 
   constexpr Seconds kForSeeds = 45;
   const Seconds left = office_.order().release_by() - office_.context.job_time();
   const Seconds step_s = office_.report_of(node).seeding().full_load_s();
-  return progress_.at(resize.id()).last_resorts.contains(node) && left < 4 * step_s + kForSeeds &&
-         left > 3 * step_s;
+  return needs_its_suspects(resize) && left < 4 * step_s + kForSeeds && left > 3 * step_s;
 }
 
 /// Sees that the next plan gives the node less, or nothing.
@@ -193,7 +200,7 @@ std::string Laggards::blame(const wire::Resize& resize, NodeId node) {
   constexpr double kUseless = 0.3;
   if (survey_.handicap(node, factor) < kUseless) {
     if (!must_make_do_with(resize, node)) try_again_later(node);
-  } else if (!resize.wave() && speed < 1 && is_suspect(node)) {
+  } else if (!resize.wave() && speed < 1 && is_suspect(node) && !needs_its_suspects(resize)) {
     set_aside(node, 30);
   }
   return why;

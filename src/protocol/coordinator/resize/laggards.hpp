@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -51,7 +50,8 @@ class Laggards {
   struct Progress {
     std::map<NodeId, Follower> followers;
     std::optional<Seconds> most_ready_at;
-    std::set<NodeId> last_resorts;  ///< Planned for, though they were set aside.
+    std::size_t suspects = 0;
+    bool do_trusted_suffice = true;
     Seconds trusted_s = kNever;
     bool are_trusted_timed = false;
   };
@@ -63,6 +63,7 @@ class Laggards {
   Seconds usual_step(const wire::Resize& resize) const;
   Seconds planned_for(const wire::Resize& resize, NodeId node) const;
   Seconds usual_step(const wire::Resize& resize, NodeId node) const;
+  bool needs_its_suspects(const wire::Resize& resize) const;
   void time_the_trusted(const wire::Resize& drain);
   Seconds allowance(const wire::Resize& resize, NodeId node) const;
   bool is_failing(const wire::Resize& resize, NodeId node, const Follower& follower) const;

@@ -170,6 +170,7 @@ void Resizer::planned(Aim aim, std::optional<Proposal> proposal) {
   if (aim == Aim::kDrain || flaw_) {
     office_.abort_resizes(flaw_.value_or("a reclaim overrides it"));
     flaw_.reset();
+    next_balance_ = office_.context.now() + balance_pause_;
   }
   if (!proposal || proposal->resize.tiles().empty()) return;
   if (aim != Aim::kBalance || is_worth_balancing(*proposal)) begin(std::move(*proposal));
