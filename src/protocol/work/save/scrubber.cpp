@@ -1,5 +1,6 @@
 #include "protocol/work/save/scrubber.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/work/save/shelving.hpp"
@@ -16,6 +17,10 @@ void Scrubber::advance() {
   if (!context_.is_stepping() || !context_.order().has_kept() || !context_.due(next_check_)) return;
   const Step kept = context_.order().kept().step();
   const auto* copy = up_to_version_ ? copies_.find_from(kept, next_tile_) : nullptr;
+  const auto is_old = [&](const auto& field) { return field.version <= *up_to_version_; };
+  while (copy != nullptr && std::ranges::none_of(copy->fields, is_old)) {
+    copy = copies_.find_from(kept, copy->tile + 1);
+  }
   if (copy != nullptr && copies_.damage(kept).empty()) return check(*copy);
   up_to_version_ = kept;
   next_tile_ = 0;
