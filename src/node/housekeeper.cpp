@@ -9,6 +9,7 @@ namespace bellows::node {
 namespace {
 
 constexpr std::chrono::milliseconds kChoresEvery{500};
+constexpr std::size_t kFilesInARound = 256;  // So that the other chores are not kept waiting.
 
 }  // namespace
 
@@ -25,6 +26,16 @@ Housekeeper::~Housekeeper() {
   finish();
 }
 
+void Housekeeper::look_after(std::weak_ptr<store::Shelf> shelf) {
+  const std::lock_guard lock(shelf_mutex_);
+  shelf_ = std::move(shelf);
+}
+
+std::shared_ptr<store::Shelf> Housekeeper::shelf() {
+  const std::lock_guard lock(shelf_mutex_);
+  return shelf_.lock();
+}
+
 void Housekeeper::finish() {
   thread_ = {};
   write_files();
@@ -36,6 +47,7 @@ void Housekeeper::work(const std::stop_token& stop) {
   std::condition_variable_any alarm;
   while (!alarm.wait_for(lock, stop, kChoresEvery, [&] { return stop.stop_requested(); })) {
     memory_.check();
+    if (const auto current = shelf()) current->sweep(kFilesInARound);
     write_files();
   }
 }

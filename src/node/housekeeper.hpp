@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -9,11 +11,12 @@
 #include "node/metrics.hpp"
 #include "node/options.hpp"
 #include "node/trace.hpp"
+#include "store/shelf.hpp"
 
 namespace bellows::node {
 
 /// A thread for the chores that may block, and that the protocol does not know of: giving memory
-/// back, and writing the metrics and the trace.
+/// and scratch space back, and writing the metrics and the trace.
 class Housekeeper {
  public:
   /// Throws Error.
@@ -24,13 +27,19 @@ class Housekeeper {
   Metrics* metrics() { return metrics_ ? &*metrics_ : nullptr; }
   Trace* trace() { return trace_ ? &*trace_ : nullptr; }
 
+  /// Names the shelf of the current incarnation.
+  void look_after(std::weak_ptr<store::Shelf> shelf);
+
   /// Ends the thread, and writes the files a last time.
   void finish();
 
  private:
   void work(const std::stop_token& stop);
   void write_files();
+  std::shared_ptr<store::Shelf> shelf();
 
+  std::mutex shelf_mutex_;
+  std::weak_ptr<store::Shelf> shelf_;
   MemoryGovernor memory_;
   std::optional<Metrics> metrics_;
   std::optional<Trace> trace_;

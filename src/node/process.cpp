@@ -83,6 +83,7 @@ class Process {
     std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
     const auto shelf = std::make_shared<store::Shelf>(store::posix_disk(scratch_.path()),
                                                       tile_budget(options_.memory_bytes));
+    housekeeper_.look_after(shelf);
     protocol::NodeConfig config{settings_,
                                 introduce(tcp.id, transport->address()),
                                 settings_.binary_hash(),

@@ -63,9 +63,9 @@ class Shelf::Store {
     while (spill_oldest()) spares_->free_beyond(room_for_spares());
   }
 
-  void sweep() {
+  void sweep(std::size_t most) {
     std::unique_lock lock(mutex_);
-    while (!garbage_.empty()) {
+    for (; most > 0 && !garbage_.empty(); --most) {
       const File file = std::move(garbage_.back());
       garbage_.pop_back();
       lock.unlock();
@@ -130,6 +130,9 @@ class Shelf::Store {
 
   // Nothing is synced: a node that loses power comes back as a newcomer, with no use for its files.
   void spill(Key key, const Bytes& bytes) {
+    // More goes than comes. But removing a whole save's files takes seconds, and a superstep may be
+    // waiting for this.
+    sweep(2);
     File file;
     std::unique_ptr<Disk::Writer> writer;
     for (int copy = 0; !writer; ++copy) {  // An earlier shelf may have used this folder.
@@ -200,20 +203,18 @@ std::shared_ptr<Bytes> Shelf::blank(std::size_t size) {
 }
 
 std::shared_ptr<const Blob> Shelf::put(SharedBytes bytes, std::uint64_t hash) {
-  store_->sweep();
   auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
   store_->make_room();
   return blob;
 }
 
 void Shelf::reserve(std::uint64_t live_bytes) {
-  store_->sweep();
   store_->set_live_bytes(live_bytes);
   store_->make_room();
 }
 
-void Shelf::sweep() {
-  store_->sweep();
+void Shelf::sweep(std::size_t most) {
+  store_->sweep(most);
 }
 
 std::uint64_t Shelf::bytes_in_memory() const {

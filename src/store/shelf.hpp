@@ -49,8 +49,9 @@ class Shelf {
   /// Error if the disk will not take what has to go.
   void reserve(std::uint64_t live_bytes);
 
-  /// Frees the disk space of blobs that have gone. May block. put() does this too.
-  void sweep();
+  /// Frees the disk space of blobs that have gone, or of so many. May block. Each spill frees a
+  /// little too.
+  void sweep(std::size_t most = SIZE_MAX);
 
   std::uint64_t bytes_in_memory() const;
   std::uint64_t bytes_spare() const;

@@ -84,6 +84,17 @@ TEST(Shelf, KeepsFewSparesWhenItHoldsLittle) {
   EXPECT_EQ(shelf.bytes_spare(), kBlock);
 }
 
+TEST(Shelf, ASpillRemovesSomeOfADroppedSavesFilesButNotAll) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 0);
+  std::vector<std::shared_ptr<const Blob>> blobs;
+  for (int i = 0; i < 10; ++i) blobs.push_back(put(shelf, 'a'));
+  blobs = {};
+  const auto next = put(shelf, 'b');
+  EXPECT_EQ(shelf.bytes_on_disk(), 900);
+  shelf.sweep(3);
+  EXPECT_EQ(shelf.bytes_on_disk(), 600);
+}
+
 TEST(Shelf, MakesRoomForLiveTiles) {
   Shelf shelf(std::make_shared<FakeDisk>(), 250);
   const std::array blobs{put(shelf, 'a'), put(shelf, 'b')};
