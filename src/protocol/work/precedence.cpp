@@ -9,16 +9,19 @@ namespace {
 
 /// The order in which tiles compute.
 enum class Precedence : std::uint8_t {
-  kOwed,      // A shadow that the superstep is waiting for.
-  kLong,      // Started late, it would keep one thread busy while the others had nothing to do.
-  kWanted,    // Its seed is about to be pulled, and would spare the future owner this superstep.
-  kFed,       // Its hash and faces are awaited by a shadow.
-  kDeciding,  // A drain's unchecked shadow. Run last, it would make the commit miss the boundary.
+  kOwed,    // A shadow that the superstep is waiting for.
+  kLong,    // Started late, it would keep one thread busy while the others had nothing to do.
+  kWanted,  // Its seed is about to be pulled, and would spare the future owner this superstep.
+  kFed,     // Its hash and faces are awaited by a shadow.
   kOwned,
   kUnseeded,   // Left until last, so that its seed predates this superstep and is checked in it.
+  kDeciding,   // A drain's unchecked shadow. Run last, it would make the commit miss the boundary.
+  kClosing,    // So a few owned tiles come after those. More would hold up the drain's save.
   kUnchecked,  // Shadows follow, first those that the commit is waiting for.
   kChecked,
 };
+
+constexpr std::size_t kOwnedForEachClosing = 10;
 
 std::int64_t rank(Precedence precedence, std::int64_t within) {
   return (static_cast<std::int64_t>(precedence) << 56) + within;
@@ -33,6 +36,7 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
   const bool is_long = agenda_.is_long(replica);
+  const bool is_draining = context_.order().release_by() > 0;
   const bool is_wanted = feeds_.is_wanted_later(replica);
   const auto long_rank = rank(Precedence::kLong, agenda_.place(replica, is_wanted));
 
@@ -46,7 +50,10 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
     if (feeds_.is_to_move(tile)) {
       return Run{cursor, rank(Precedence::kUnseeded, context_.tile_count() - tile), true};
     }
-    return Run{cursor, rank(Precedence::kOwned, tile), true};
+    const bool is_closing =
+        is_draining && shadows_.size() > 0 && !owned_.empty() &&
+        tile >= owned_[owned_.size() - 1 - owned_.size() / kOwnedForEachClosing];
+    return Run{cursor, rank(is_closing ? Precedence::kClosing : Precedence::kOwned, tile), true};
   }
   if (!shadows_.contains(tile)) return std::nullopt;
   // The current superstep may be waiting for it. And with several threads, some would run dry while
@@ -54,8 +61,8 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   const bool is_owed =
       is_owned(tile) || (replica.step < cursor_step_ && context_.config().info.threads() > 1);
   if (is_long && !is_owed) return Run{cursor, long_rank, false, true};
-  const bool is_deciding = !shadows_.is_checked(tile) && replica.step == cursor_step_ &&
-                           context_.order().release_by() > 0 && !owned_.empty();
+  const bool is_deciding =
+      !shadows_.is_checked(tile) && replica.step == cursor_step_ && is_draining && !owned_.empty();
   const auto precedence = is_owed                     ? Precedence::kOwed
                           : is_deciding               ? Precedence::kDeciding
                           : shadows_.is_checked(tile) ? Precedence::kChecked

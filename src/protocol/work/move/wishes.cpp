@@ -63,11 +63,11 @@ Step Shadows::step_after(Seconds time, Seconds step_s) const {
 /// best until windows have opened, takes the better of two rates, and stands by a superstep that
 /// has begun.
 Step Shadows::last_step_of_drain(double bytes_left, Seconds step_s) {
-  constexpr Seconds kWarmUp = 1.2;
+  const Seconds warm_up = std::max(1.2, longest_last_step() / 6);
   // The owners have run some tiles already in the superstep in which the seeding began.
   const Step earliest = began_.step + 1;
   const Seconds elapsed = context_.now() - began_.time;
-  if (elapsed < kWarmUp) return earliest;
+  if (elapsed < warm_up) return earliest;
   if (drains_last_step_ == latest_.step()) return drains_last_step_;
   const auto received = static_cast<double>(receiver_.bytes_received() - began_.bytes_received);
   const Seconds time_left = std::min(elapsed * bytes_left / std::max(received, 1.0),
