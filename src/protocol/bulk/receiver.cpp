@@ -132,6 +132,7 @@ void Receiver::start_pulls() {
         next->errand.prepare(pull);
         context_.send(next->source(), wire::Lane::kBulk, std::move(message));
         transfers_[id].queued = std::move(*next);
+        transfers_[id].pulled_at = context_.now();
         next = queue.erase(next);
       }
     }
@@ -210,11 +211,14 @@ bool Receiver::has_enough_coming(Seconds ahead_s) const {
 /// half the link, as it comes from an idle node, so there must be a gap.
 bool Receiver::has_room_to_free_sources() const {
   constexpr double kFull = 0.85;
+  constexpr Seconds kOfferDue = 0.5;
   std::size_t freeing = 0;
   bool any_other = false;
   for (const auto& [id, transfer] : transfers_) {
     if (transfer.verifying) continue;
     const bool frees = transfer.queued.errand.frees_source;
+    // Its tile has yet to be computed, which may take the rest of a long superstep.
+    if (!frees && !transfer.offer && context_.now() > transfer.pulled_at + kOfferDue) continue;
     if (!frees && transfer.offer && last_rate_ > kFull * best_rate_) return false;
     any_other = any_other || !frees;
     if (frees) ++freeing;

@@ -64,6 +64,7 @@ class Receiver {
   };
   struct Transfer {
     Queued queued;
+    Seconds pulled_at = 0;
     std::optional<wire::Offer> offer;
     std::vector<Bytes> chunks;
     std::uint64_t ungranted = 0;
