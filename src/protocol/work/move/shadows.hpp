@@ -135,7 +135,7 @@ class Shadows {
   double bytes_per_s_ = 0;
   Forecast forecast_;
   Seconds next_forecast_ = kNever;
-  Step seeds_at_ = 0;
+  wire::Following wish_;  ///< The last that was sent.
   Step drains_last_step_ = kNoStep;
   Moment began_;  ///< When seeds were last added.
   wire::Cursor latest_;

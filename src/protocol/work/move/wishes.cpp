@@ -1,9 +1,10 @@
 // The part of Shadows that tells owners at which step it wants their seeds.
 
 #include <algorithm>
-#include <utility>
+#include <cmath>
 
 #include "protocol/work/move/shadows.hpp"
+#include "protocol/work/tiles/load.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -19,8 +20,18 @@ Seconds Shadows::longest_last_step() const {
   const auto& resizes = context_.record().resizes();
   if (purpose_ != wire::RECLAIM || context_.order().release_by() == 0 || resizes.empty()) return 0;
   if (context_.settings().move_by() != wire::MOVE_BY_SHADOWS) return 0;
+  // The owners' costs come only with the first seeds, so until then this node's cheapest must do.
+  Load at_least(context_.config().info.threads());
+  Seconds cheapest = kNever;
+  std::size_t tiles = shadows_.size();
+  replicas_.for_each([&](const Replica& replica) {
+    if (replica.samples > 0) cheapest = std::min(cheapest, replica.cost);
+    if (!contains(replica.id)) ++tiles;
+  });
+  if (cheapest != kNever) at_least.add(cheapest, tiles);
+  const Seconds measured = std::max(step_times().undisturbed, at_least.seconds());
   // Either may be too high, and waiting for longer than the truth would be a stall.
-  const Seconds planned = 0.95 * std::min(resizes[0].step_s(), step_times().undisturbed);
+  const Seconds planned = 0.95 * std::min(resizes[0].step_s(), measured);
   return planned > resizes[0].step_before_s() + kCheckAndCommit ? planned : 0;
 }
 
@@ -77,11 +88,15 @@ Step Shadows::last_step_of_drain(double bytes_left, Seconds step_s) {
 }
 
 void Shadows::wish_for_seeds(const std::set<NodeId>& sources, Step seeds_at) {
-  if (std::exchange(seeds_at_, seeds_at) == seeds_at) return;
+  const Seconds may_last_s = longest_last_step();
+  const bool is_news =
+      seeds_at != wish_.seeds_at() || std::abs(may_last_s - wish_.may_last_s()) > 0.1 * may_last_s;
+  if (!is_news) return;
+  wish_.set_seeds_at(seeds_at);
+  wish_.set_may_last_s(may_last_s);
   for (const NodeId source : sources) {
     wire::Message message;
-    message.mutable_following()->set_seeds_at(seeds_at);
-    message.mutable_following()->set_may_last_s(longest_last_step());
+    *message.mutable_following() = wish_;
     context_.send(source, wire::Lane::kHalo, std::move(message));
   }
 }
