@@ -143,3 +143,8 @@ do, and which is mended. In the other three a faulty newcomer cost a rollback, w
 Later it hung once. An owner took the target of an aborted plan for a committed layout, and kept a tile for the
 wrong node. A move now remembers the layout that committed it. Our first mend kept such a move for ever, and hung
 five seeds of shadows, because a layout can be replaced before it is ever in force.
+
+Another hang and three crashes in 15,000 seeds had one cause. A node that heard late of a recovery restored the tiles
+of the newest layout, which under handover can name a node that has not yet heard of anything.
+After that, 25,000 seeds of handover had eight rollbacks for a newcomer and two unwarranted `exposed` events, which were not
+traced. Stopping and the storm passed 15,000 each.

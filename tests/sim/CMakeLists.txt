@@ -22,7 +22,9 @@ foreach(weather newcomers storm)
            COMMAND bellows-sim --weather ${weather}
                    --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-${weather}.txt)
 endforeach()
-add_test(NAME sim_regressions_handover COMMAND bellows-sim --move-by handover --seed 5903)
+add_test(NAME sim_regressions_handover
+         COMMAND bellows-sim --move-by handover
+                 --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-handover.txt)
 add_test(NAME sim_followed COMMAND bellows-sim --seeds 1..500 --weather storm --followed)
 # Each of these hangs if a leaver goes before its last faces have arrived.
 foreach(seed 254 404 441)

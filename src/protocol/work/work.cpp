@@ -67,7 +67,8 @@ void Work::follow_record_and_order() {
   if (!context_.record().has_restore()) return take_stock();
   if (context_.report().has_inventory()) {
     context_.edit_report().clear_inventory();
-    restore();
+    // If the job runs already, it needed nothing from here, and the layout may be a later one.
+    if (context_.record().state() != wire::RUNNING) restore();
   }
   if (!context_.is_stepping()) return;
 
