@@ -22,6 +22,17 @@ wire::Order carried_over(const wire::Order& order) {
   return next;
 }
 
+bool has_new_tree(const wire::Record& draft, const wire::Record& published) {
+  const auto counts = [](const wire::Record& record) {
+    const auto stays = [](const auto& member) {
+      return member.working() && !member.has_deadline();
+    };
+    return std::pair(std::ranges::count_if(record.members(), &wire::Member::working),
+                     std::ranges::count_if(record.members(), stays));
+  };
+  return counts(draft) != counts(published);
+}
+
 /// A predecessor's checkpoint cannot be finished without its manifest, nor its save without knowing
 /// whether it had been reported.
 wire::Order inherited(wire::Order order) {
@@ -207,26 +218,31 @@ void Coordinator::advance() {
     if (auto order = office_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
     office_.total = nullptr;
   }
-  if (stage_ != Stage::kOpening && !is_tree_forming()) office_.scribe.advance();
+  if (stage_ != Stage::kOpening && !should_put_off_writing()) office_.scribe.advance();
   office_.chronicle.advance();
 }
 
-/// No superstep can end until tallies have come up a tree of the newest shape. So while a barrier
-/// is overdue, further comings and goings wait for that.
-bool Coordinator::is_tree_forming() {
-  constexpr Seconds kPatience = 1;
+/// No superstep can end until news of the tree's shape has gone down, and tallies have come up it.
+/// So comings and goings wait while a barrier is overdue for that. If the links are so full that it
+/// takes long, they also wait for the next cursor, and travel with it.
+bool Coordinator::should_put_off_writing() {
+  constexpr Seconds kPatience = 2.5;
   const auto& order = office_.order();
-  const auto* total = tree_.gather.total();
   const auto& draft = office_.draft();
-  const bool may_wait = has_published_ && office_.is_running() &&
-                        draft.layout().number() == context_.record().layout().number();
-  if (!may_wait || (total != nullptr && total->shape() == draft.shape())) {
-    forming_since_ = kNever;
-    return false;
-  }
-  forming_since_ = std::min(forming_since_, context_.now());
-  const bool is_overdue = context_.job_time() > order.cursor().issued_at() + order.step_s();
-  return is_overdue && !office_.scribe.is_writing() && !context_.due(forming_since_ + kPatience);
+  const Seconds now = context_.job_time();
+  const bool is_urgent = !has_published_ || !office_.is_running() ||
+                         draft.term() != context_.record().term() ||
+                         draft.layout().number() != context_.record().layout().number() ||
+                         (order.release_by() > 0 && now > order.release_by() - 2 * kPatience);
+  const auto* total = tree_.gather.total();
+  const Seconds elapsed = now - order.cursor().issued_at();
+  const bool is_forming = elapsed > order.step_s() && (!total || total->shape() != draft.shape());
+  const bool is_slow = order.expected_s() < 2 && office_.barrier_s > survey_.busiest_s() + 0.3;
+  const bool waits =
+      !is_urgent && !office_.scribe.is_settled() && !office_.scribe.is_writing() &&
+      (is_forming || (is_slow && elapsed > 0.15 && has_new_tree(draft, context_.record())));
+  put_off_since_ = waits ? std::min(put_off_since_, context_.now()) : kNever;
+  return waits && !context_.due(put_off_since_ + (is_slow ? kPatience : 1));
 }
 
 /// All that is on the path from one superstep to the next.

@@ -51,7 +51,7 @@ class Coordinator {
   void publish(wire::Record record);
   void hand_over(wire::Record record);
   void read_reports();
-  bool is_tree_forming();
+  bool should_put_off_writing();
   void step();
   void review();
   bool has_business() const;
@@ -73,7 +73,7 @@ class Coordinator {
   Desk desk_;
   Stage stage_ = Stage::kOpening;
   bool has_published_ = false;
-  Seconds forming_since_ = kNever;
+  Seconds put_off_since_ = kNever;
   Seconds reviewed_at_ = 0;
   Seconds next_review_ = 0;
 };

@@ -23,7 +23,7 @@ bool Stepper::is_barrier_reached() {
   if (!order.has_cursor()) return true;
   const Seconds elapsed = office_.context.job_time() - order.cursor().issued_at();
   if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at()) {
-    office_.barrier_s = elapsed;
+    barrier_before_s_ = std::exchange(office_.barrier_s, elapsed);
   }
   return order.pace_s() == 0 ||
          office_.context.due(office_.context.now() + order.pace_s() - elapsed);
@@ -83,11 +83,14 @@ void Stepper::start_step() {
       in_force != committed && !cursor.finished() && office_.do_all_know_the_layouts();
   cursor.set_layout(switches || in_force == 0 ? committed : in_force);
   cursor.set_issued_at(office_.context.job_time());
-  office_.edit_order().set_expected_s(office_.barrier_s);
+  // One long superstep says little about the next.
+  const Seconds usual =
+      barrier_before_s_ > 0 ? std::min(office_.barrier_s, barrier_before_s_) : office_.barrier_s;
+  office_.edit_order().set_expected_s(usual);
   if (switches && in_force != 0) {
     const double before = office_.context.layout(in_force)->nodes_size();
     const double after = office_.context.record().layout().nodes_size();
-    office_.edit_order().set_expected_s(office_.barrier_s * std::min(1.0, before / after));
+    office_.edit_order().set_expected_s(usual * std::min(1.0, before / after));
     office_.layout_handing_over = in_force;
     auto event = office_.chronicle.event("switch");
     event.set_step(cursor.step());

@@ -25,7 +25,8 @@ class Stepper {
   void log_step(const wire::StepTally& tally, const std::vector<std::string>& output);
 
   Office& office_;
-  Seconds timed_ = 0;  ///< When the last superstep that was timed began.
+  Seconds barrier_before_s_ = 0;  ///< Of the superstep before the last.
+  Seconds timed_ = 0;             ///< When the last superstep that was timed began.
 };
 
 }  // namespace bellows::protocol
