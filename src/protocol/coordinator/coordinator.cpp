@@ -232,12 +232,13 @@ bool Coordinator::should_put_off_writing() {
   const Seconds now = context_.job_time();
   const bool is_urgent = !has_published_ || !office_.is_running() ||
                          draft.term() != context_.record().term() ||
-                         draft.layout().number() != context_.record().layout().number() ||
-                         (order.release_by() > 0 && now > order.release_by() - 2 * kPatience);
+                         draft.layout().number() != context_.record().layout().number();
+  const bool has_time = order.release_by() == 0 || now < order.release_by() - 2 * kPatience;
   const auto* total = tree_.gather.total();
   const Seconds elapsed = now - order.cursor().issued_at();
   const bool is_forming = elapsed > order.step_s() && (!total || total->shape() != draft.shape());
-  const bool is_slow = order.expected_s() < 2 && office_.barrier_s > survey_.busiest_s() + 0.3;
+  const bool is_slow =
+      has_time && order.expected_s() < 2 && office_.barrier_s > survey_.busiest_s() + 0.3;
   const bool waits =
       !is_urgent && !office_.scribe.is_settled() && !office_.scribe.is_writing() &&
       (is_forming || (is_slow && elapsed > 0.15 && has_new_tree(draft, context_.record())));

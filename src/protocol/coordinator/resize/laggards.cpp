@@ -154,8 +154,8 @@ Seconds Laggards::pace_for(const wire::Resize& resize) {
     // It would not catch up anyway.
     if (is_suspect(node) && seeding.full_load_s() > 1.05 * usual + 0.3) continue;
     if (resize.wave()) {
-      // A grow has no deadline, so it is not worth a stall that anyone would notice.
-      // Unless the debt would then take for ever.
+      // A grow has no deadline, so it is not worth a stall that anyone would notice; unless
+      // the debt would then take for ever.
       const Seconds extra = std::clamp(seeding.behind_s() / 10, 0.3, 1.0);
       pace = std::max(pace, std::min(load + seeding.catch_up_s(), std::max(load, usual) + extra));
       continue;

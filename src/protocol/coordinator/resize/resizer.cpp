@@ -74,12 +74,19 @@ bool Resizer::wants_job_stopped() const {
 
 // ---- Resizes under way.
 
-/// Within a superstep it only rises, since a newcomer that says it is ready has counted on it.
+/// Within a superstep it only rises, since a newcomer that says it is ready has counted on it;
+/// unless the resize that set it has been aborted.
 void Resizer::set_pace() {
+  const auto& resizes = office_.context.record().resizes();
+  const bool is_over = std::ranges::find(resizes, paced_for_, &wire::Resize::id) == resizes.end();
+  if (is_over && office_.has_switched() && office_.order().pace_s() > 0)
+    office_.edit_order().clear_pace_s();
   const Seconds braked = brake_.pace();
-  for (const auto& resize : office_.context.record().resizes()) {
+  for (const auto& resize : resizes) {
     const Seconds pace = std::max(laggards_.pace_for(resize), braked);
-    if (pace > 1.03 * office_.order().pace_s()) office_.edit_order().set_pace_s(pace);
+    if (pace <= 1.03 * office_.order().pace_s()) continue;
+    office_.edit_order().set_pace_s(pace);
+    paced_for_ = resize.id();
   }
 }
 

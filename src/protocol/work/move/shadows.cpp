@@ -97,6 +97,10 @@ void Shadows::advance() {
   tell_owners();
   // A report looks at every replica, and must leave this thread time to carry the seeds.
   const Seconds interval = std::max(0.004, 2e-5 * static_cast<double>(replicas_.size()));
+  // After a pause, kernels seem to have run for all of it, until their results have been read.
+  if (context_.now() >
+      std::exchange(advanced_at_, context_.now()) + 2 * context_.heartbeat_interval())
+    next_report_ = context_.now() + 0.05;
   // A forwarded cursor can overtake the order, which says how long its superstep should take.
   const bool is_informed = latest_.step() <= context_.order().cursor().step();
   if (changed_ && is_informed && context_.due(next_report_)) {

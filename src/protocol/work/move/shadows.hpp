@@ -146,6 +146,7 @@ class Shadows {
   Step last_ready_in_ = kNoStep;
   Seconds last_seed_at_ = -kNever;
   Seconds seeded_since_ = kNever;
+  Seconds advanced_at_ = 0;
   Seconds next_report_ = 0;
   Seconds next_progress_ = 0;
   bool changed_ = false;
