@@ -41,8 +41,8 @@ Shadows::StepTimes Shadows::step_times(Guess guess) const {
   const auto cost_of = [&](const Shadow& shadow) {
     if (shadow.cost_here > 0) return shadow.cost_here;
     if (guess == Guess::kAsOnOwner) return shadow.owners_cost;
-    if (cheapest == kNever) return 0.0;
-    return std::min(cheapest, scale * shadow.owners_cost);
+    const Seconds least = std::min(scale, 0.5) * shadow.owners_cost;
+    return cheapest == kNever ? least : std::clamp(cheapest, least, scale * shadow.owners_cost);
   };
   const auto& record = context_.record();
   const auto& target = record.resizes().empty() || record.resizes(0).wave()
@@ -107,8 +107,9 @@ Seconds Shadows::feed_lag() const {
 Seconds Shadows::expected_stall() const {
   Load each_step(context_.config().info.threads());
   replicas_.for_each([&](const Replica& replica) { each_step.add(replica.cost); });
-  const Seconds usual =
-      std::max(context_.order().expected_s(), holds_barrier_ ? each_step.seconds() : 0);
+  // A node that holds the barrier will hold it for at least the tolerance.
+  const Seconds held = holds_barrier_ ? std::min(tolerance(), 0.4) + each_step.seconds() : 0;
+  const Seconds usual = std::max(context_.order().expected_s(), held);
   const Seconds step_s = std::max(usual, context_.order().pace_s());
   const Seconds elapsed = std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
   const Seconds late = std::max(0.0, elapsed + backlog() - step_s);

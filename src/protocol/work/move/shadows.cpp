@@ -161,11 +161,16 @@ Step Shadows::oldest_step() const {
   return oldest;
 }
 
+/// One that is being seeded again would otherwise be behind again when it came. And a costly one
+/// among a drain's last seeds would leave a debt that takes many supersteps to pay.
 bool Shadows::any_short_of(Step step) const {
+  constexpr Seconds kCostly = 0.5;
+  const auto is_wanted = [](const auto& entry) { return entry.second.stage == Stage::kWanted; };
+  const bool are_last = purpose_ == wire::RECLAIM && std::ranges::none_of(shadows_, is_wanted);
   return std::ranges::any_of(shadows_, [&](const auto& entry) {
-    // One that is being seeded again would otherwise be behind again when it came.
-    if (entry.second.stage != Stage::kSeeded) return entry.second.cost_here > 0;
-    return replicas_.find(entry.first)->step < step;
+    const auto& [tile, shadow] = entry;
+    if (shadow.stage == Stage::kSeeded) return replicas_.find(tile)->step < step;
+    return shadow.cost_here > 0 || (are_last && shadow.owners_cost > kCostly);
   });
 }
 
