@@ -1,6 +1,8 @@
 """Ways to break a job. Each is noted first. One that lasts returns the function that heals it."""
 
+import functools
 import itertools
+import os
 import shutil
 import signal
 import threading
@@ -68,7 +70,7 @@ class Faults:
         self._job.launch(node)
 
     def pause(self, name):
-        return self._stop("pause", self._process(name), nodes=[name])
+        return self._stop("pause", self._process(name).signal, nodes=[name])
 
     def crawl(self, name, mbit):
         network, address = self._job.network, self._address(name)
@@ -93,7 +95,9 @@ class Faults:
         return self._lasting("bad_link", lambda: drop(pairs), nodes=[one, other], both=both_ways)
 
     def pause_ledger(self, member="first"):
-        return self._stop("ledger_pause", self._job.ledgers[member], member=member)
+        """etcd has a session of its own, so stopping the command that serves it would not do."""
+        etcd = self._job.ledgers[member].child("etcd")
+        return self._stop("ledger_pause", functools.partial(os.kill, etcd), member=member)
 
     def kill_ledger(self, member="first"):
         """The cure starts it again, from whatever data it then has."""
@@ -139,10 +143,10 @@ class Faults:
 
         return self._lasting("full_disk", fill)
 
-    def _stop(self, what, process, **details):
+    def _stop(self, what, send, **details):
         def stop():
-            process.signal(signal.SIGSTOP)
-            return lambda: process.signal(signal.SIGCONT)
+            send(signal.SIGSTOP)
+            return lambda: send(signal.SIGCONT)
 
         return self._lasting(what, stop, **details)
 

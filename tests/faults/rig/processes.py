@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 # The kernel ties a child's life to the thread that started it, so one lasting thread starts all.
 _parent = ThreadPoolExecutor(1)
@@ -18,7 +19,7 @@ def spawn(command, **options):
 
 
 class Process:
-    """A command in the background. Signals go to its children too."""
+    """A command in the background. Signals go to its whole process group."""
 
     def __init__(self, command, log, on_exit=None):
         self.log = log
@@ -41,6 +42,17 @@ class Process:
         if self.code is None:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self.pid, number)
+
+    def child(self, name):
+        """The id of the one child that runs this program."""
+        found = []
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            with contextlib.suppress(OSError):
+                head, _, tail = stat.read_text().rpartition(")")
+                if head.endswith(f"({name}") and int(tail.split()[1]) == self.pid:
+                    found.append(int(stat.parent.name))
+        (pid,) = found
+        return pid
 
     def kill(self):
         self.signal(signal.SIGKILL)
