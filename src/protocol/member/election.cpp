@@ -24,10 +24,14 @@ Election::Election(Context& context, Contacts& contacts, Hooks hooks)
   // Most trouble is not the coordinator's, and is mended before this time is up.
   wait(stagger());
   const auto& record = context_.record();
-  if (context_.view().parent(context_.self()) == record.coordinator()) {
+  const NodeId coordinator = record.coordinator();
+  const bool is_out_of_reach = std::ranges::count(context_.post().out_of_reach(), coordinator) > 0;
+  if (is_out_of_reach || context_.view().parent(context_.self()) == coordinator) {
     head_ = {record.term(), peer_of(record.members(0))};
-    unanswered_since_ = std::max(contacts_.heard_at(record.coordinator()),
-                                 context_.now() - context_.failure_timeout());
+    // To hear one that does not hear us is no comfort.
+    unanswered_since_ = std::max(
+        is_out_of_reach ? contacts_.answered_at(coordinator) : contacts_.heard_at(coordinator),
+        context_.now() - context_.failure_timeout());
   }
 }
 
@@ -193,7 +197,7 @@ bool Election::may_depose() {
 
   const auto dead = [&](NodeId node) { return contacts_.is_gone(node); };
   // A ledger that has gone back may not list the members that there are.
-  const bool knows_members = record_.term() >= head_.term;
+  const bool knows_members = record_.term() >= highest_term_;
   if (is_gone && knows_members && std::ranges::all_of(sample_->nodes, dead)) return true;
   if (!context_.due(asked_at_ + kProbePatience)) return false;
 
@@ -262,9 +266,10 @@ void Election::claim() {
   record.set_claims(record.claims() + 1);
   record.set_coordinator(context_.self());
   if (may_have_forgotten()) {
-    constexpr std::uint64_t kLeap = 1000;
-    record.set_last_number(record.last_number() + kLeap);
-    record.set_era(record.era() + kLeap);
+    // By the term, which the history's file names keep even on a full disk.
+    const std::uint64_t floor = 10'000 * record.term();
+    record.set_last_number(std::max(record.last_number() + 1000, floor));
+    record.set_era(std::max(record.era() + 1000, floor));
     record.set_receipts_since(record.term());
   }
   record.clear_restore();  // The new term opens with a recovery, which chooses afresh.
