@@ -30,6 +30,11 @@ Assignment choose_keepers(const Problem& problem, const Assignment& owners);
 Assignment choose_owners_among(const Problem& problem,
                                const std::vector<std::vector<NodeIndex>>& holders);
 
+/// A few keepers take over all of a lost node's tiles. This passes some of their own tiles on to
+/// the other `holders` of those, which evens out the work without moving a byte.
+Assignment spread_among(const Problem& problem, const std::vector<std::vector<NodeIndex>>& holders,
+                        Assignment owners);
+
 /// The `count` nodes, not leaving already, that are cheapest to drain; `spared` only if it must be.
 std::vector<NodeIndex> choose_leavers(const Problem& problem, std::size_t count, NodeIndex spared);
 

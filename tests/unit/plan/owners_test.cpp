@@ -158,5 +158,28 @@ TEST(Owners, ALostNodesTilesAreSharedAmongTheirHolders) {
   EXPECT_THAT(tile_counts(problem, owners), ElementsAre(3, 3));
 }
 
+TEST(Owners, KeepersPassOnWhatALossWouldAddToThem) {
+  constexpr NodeIndex kLeft = 249;
+  Problem problem = even_problem(cubes(16, 16, 16), 256);
+  for (NodeIndex node = 0; node < 256; ++node) problem.nodes[node].host = (255 - node) / 7;
+  problem = settled(problem);
+  std::vector<std::vector<NodeIndex>> holders(problem.owners.size());
+  for (TileId tile = 0; tile < holders.size(); ++tile) {
+    for (const NodeIndex node : {problem.owners[tile], problem.keepers[tile]}) {
+      if (node < kLeft) holders[tile].push_back(node);
+    }
+    if (problem.owners[tile] >= kLeft) problem.owners[tile] = kNobody;
+  }
+  problem.nodes.resize(kLeft);
+  const Assignment taken_over = choose_owners_among(problem, holders);
+  const Assignment owners = spread_among(problem, holders, taken_over);
+  EXPECT_GE(std::ranges::max(tile_counts(problem, taken_over)), 20);
+  EXPECT_EQ(std::ranges::max(tile_counts(problem, owners)), 17);
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    ASSERT_GT(std::ranges::count(holders[tile], owners[tile]), 0);
+  }
+  EXPECT_LE(moved_bytes(problem, owners), 2.5 * moved_bytes(problem, taken_over));
+}
+
 }  // namespace
 }  // namespace bellows::plan::testing

@@ -188,7 +188,8 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
   auto work = [situation = std::move(situation), save = std::move(save)]() mutable {
     auto& problem = situation.problem;
     problem.owners.resize(save.holders.size(), plan::kNobody);
-    const auto owners = plan::choose_owners_among(problem, save.holders);
+    const auto owners =
+        plan::spread_among(problem, save.holders, plan::choose_owners_among(problem, save.holders));
     for (auto& node : problem.nodes) node.leaving = false;
     problem.keepers.assign(owners.size(), plan::kNobody);
     for (std::size_t tile = 0; tile < owners.size(); ++tile) {
