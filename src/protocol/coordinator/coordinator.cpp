@@ -230,7 +230,7 @@ bool Coordinator::should_put_off_writing() {
   const auto& order = office_.order();
   const auto& draft = office_.draft();
   const Seconds now = context_.job_time();
-  const bool is_urgent = !has_published_ || !office_.is_running() ||
+  const bool is_urgent = !has_published_ || !detector_.is_idle() || !office_.is_running() ||
                          draft.term() != context_.record().term() ||
                          draft.layout().number() != context_.record().layout().number();
   const bool has_time = order.release_by() == 0 || now < order.release_by() - 2 * kPatience;
@@ -243,7 +243,7 @@ bool Coordinator::should_put_off_writing() {
       !is_urgent && !office_.scribe.is_settled() && !office_.scribe.is_writing() &&
       (is_forming || (is_slow && elapsed > 0.15 && has_new_tree(draft, context_.record())));
   put_off_since_ = waits ? std::min(put_off_since_, context_.now()) : kNever;
-  return waits && !context_.due(put_off_since_ + (is_slow ? kPatience : 1));
+  return waits && !context_.due(put_off_since_ + (has_time ? kPatience : 1));
 }
 
 /// All that is on the path from one superstep to the next.

@@ -221,8 +221,10 @@ void Saver::review() {
     const auto target = layout_to_drain_into();
     if (target && save.layout() != *target) return order(*target, true);
     // Any other save would be out of date by the time that it was done, and the links are needed.
-    const bool is_in_the_way = current.has_save() && !is_kept(save) && save.layout() <= in_force &&
-                               save.checkpoint().empty();
+    const bool carries_checkpoint =
+        !save.checkpoint().empty() && save.checkpoint() == current.checkpoint();
+    const bool is_in_the_way =
+        current.has_save() && !is_kept(save) && save.layout() <= in_force && !carries_checkpoint;
     if (is_in_the_way) drop();
     if (!current.has_save() && checkpointer_.is_wanted()) order(in_force, false);
     return;

@@ -45,6 +45,7 @@ void Shadows::follow_speed(TileId tile, Seconds took, Seconds owner_took) {
   if (owners_cost < Agenda::kShort / 10) return;
   const Seconds implied = owners_cost * took / owner_took;
   const auto [least, most] = std::minmax(implied, took);
+  if (1.5 * most < replica->cost) shadows_.at(tile).renewals = 0;
   if (least > 1.5 * replica->cost) replicas_.restart_cost(tile, least);
   if (most < 0.85 * replica->cost) replicas_.restart_cost(tile, most);
   forget_crawl(shadows_.at(tile).source, most / owners_cost);

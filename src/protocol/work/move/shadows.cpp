@@ -55,7 +55,9 @@ void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
 }
 
 void Shadows::replayed(const Replica& replica, const Computed& computed) {
-  shadows_.at(replica.id).hashes[replica.step].ours = {computed.hash, computed.took};
+  notice_pause();
+  shadows_.at(replica.id).hashes[replica.step].ours = {computed.hash, computed.took,
+                                                       context_.now() - computed.took};
   compare(replica.id, replica.step);
   to_tell_.insert(replica.id);
   changed_ = true;
@@ -69,7 +71,7 @@ void Shadows::compare(TileId tile, Step step) {
   changed_ = true;
   if (ours->hash == owners->hash) {
     follow_speed(tile, ours->took, owners->took);
-    shadow.checked = true;
+    shadow.checked = ours->began_at >= woke_at_;
   } else {
     diverged(tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step));
   }
@@ -83,7 +85,18 @@ void Shadows::diverged(TileId tile, const std::string& why) {
   changed_ = true;
 }
 
+/// What was measured before a pause says nothing of this node now. And its kernels seem to have run
+/// for all of it, until their results have been read.
+void Shadows::notice_pause() {
+  const Seconds now = context_.now();
+  if (now < std::exchange(awake_at_, now) + 2 * context_.heartbeat_interval()) return;
+  woke_at_ = now;
+  next_report_ = now + 0.05;
+  for (auto& [tile, shadow] : shadows_) changed_ |= std::exchange(shadow.checked, false);
+}
+
 void Shadows::advance() {
+  notice_pause();
   forecast_seeds();
   const double rate = resize_ == 0 ? 0 : receiver_.recent_bytes_per_s();
   changed_ = std::exchange(bytes_per_s_, rate) != rate || changed_;
@@ -97,10 +110,6 @@ void Shadows::advance() {
   tell_owners();
   // A report looks at every replica, and must leave this thread time to carry the seeds.
   const Seconds interval = std::max(0.004, 2e-5 * static_cast<double>(replicas_.size()));
-  // After a pause, kernels seem to have run for all of it, until their results have been read.
-  if (context_.now() >
-      std::exchange(advanced_at_, context_.now()) + 2 * context_.heartbeat_interval())
-    next_report_ = context_.now() + 0.05;
   // A forwarded cursor can overtake the order, which says how long its superstep should take.
   const bool is_informed = latest_.step() <= context_.order().cursor().step();
   if (changed_ && is_informed && context_.due(next_report_)) {

@@ -57,6 +57,7 @@ class Shadows {
   struct Outcome {
     std::uint64_t hash = 0;
     Seconds took = 0;
+    Seconds began_at = 0;  ///< Known only of ours.
   };
   struct Hashes {
     std::optional<Outcome> ours;
@@ -107,6 +108,7 @@ class Shadows {
   Step last_step_of_drain(double bytes_left, Seconds step_s);
   void wish_for_seeds(const std::set<NodeId>& sources, Step seeds_at);
   void compare(TileId tile, Step step);
+  void notice_pause();
   void take_over();
   void tell_owners();
   void report();
@@ -146,7 +148,8 @@ class Shadows {
   Step last_ready_in_ = kNoStep;
   Seconds last_seed_at_ = -kNever;
   Seconds seeded_since_ = kNever;
-  Seconds advanced_at_ = 0;
+  Seconds awake_at_ = kNever;
+  Seconds woke_at_ = -kNever;  ///< From the last pause.
   Seconds next_report_ = 0;
   Seconds next_progress_ = 0;
   bool changed_ = false;

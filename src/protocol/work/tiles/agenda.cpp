@@ -47,14 +47,15 @@ std::int64_t Agenda::place(const Replica& replica, bool is_wanted) const {
 bool Agenda::should_yield(const Replica& replica,
                           const std::function<bool(const Replica&)>& is_due) {
   constexpr Seconds kPatience = 0.25;
-  if (longest_ < 4 * kShort || context_.now() >= began_at_ + kPatience) return false;
+  if (longest_ < 4 * kShort) return false;
   std::uint32_t claims = 0;
   Seconds until = kNever;
   replicas_.for_each([&](const Replica& other) {
     if (other.is_running()) return void(++claims);
     if (!is_due(other) || !is_long(other) || place(other) >= place(replica)) return;
     const Seconds at_stake = keeps_order_ ? other.cost : other.cost - replica.cost;
-    const Seconds patient_until = began_at_ + std::min(at_stake / 4, kPatience);
+    const Seconds patient_until =
+        std::max(began_at_, other.ran_until) + std::min(at_stake / 4, kPatience);
     if (at_stake < 4 * kShort || context_.now() >= patient_until) return;
     ++claims;
     until = std::min(until, patient_until);

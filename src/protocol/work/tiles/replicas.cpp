@@ -146,6 +146,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     auto* returned = slot_of(id, tile);
     if (returned == nullptr) return void(--orphans_);
     returned->replica.running_since = kNever;
+    returned->replica.ran_until = context_.now();
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
     constexpr std::uint32_t kAveragedSteps = 16;
     auto& replica = returned->replica;

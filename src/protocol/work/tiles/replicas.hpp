@@ -22,6 +22,7 @@ struct Replica {
   Seconds cost = 0;           ///< Of a superstep on one thread, averaged over the recent ones.
   std::uint32_t samples = 0;  ///< With none, `cost` is a guess.
   Seconds running_since = kNever;
+  Seconds ran_until = -kNever;
 
   bool is_running() const { return running_since != kNever; }
   Seconds time_left(Seconds now) const { return std::max(0.0, running_since + cost - now); }
