@@ -121,8 +121,13 @@ Seconds Shadows::expected_stall() const {
 }
 
 Seconds Shadows::tolerance() const {
-  const Seconds waited = context_.now() - seeded_since_ - 2 * context_.order().step_s();
-  return std::clamp(0.1 + 0.1 * waited, least_tolerance(), 1.0);
+  const Seconds step_s = context_.order().step_s();
+  const Seconds waited = context_.now() - seeded_since_ - 2 * step_s;
+  // A drain pays off some debt in every superstep. Where those are short, one or two more cost its
+  // leavers little, and a deadline that is near asks for more by itself.
+  const bool can_wait = purpose_ == wire::RECLAIM && context_.order().release_by() > 0;
+  const Seconds most = can_wait ? std::clamp(0.05 * std::max(step_s, waited / 2), 0.3, 1.0) : 1.0;
+  return std::clamp(0.1 + 0.1 * waited, least_tolerance(), most);
 }
 
 /// A drain that misses a boundary keeps its leavers for another superstep, which can be long.
