@@ -75,6 +75,8 @@ void Shadows::renew_seeds() {
   if (last_ready_in_ != kNoStep && latest_.step() <= last_ready_in_ + 1) return;
   const auto is_seeded = [](const Shadow& shadow) { return shadow.stage == Stage::kSeeded; };
   if (!std::ranges::all_of(shadows_ | std::views::values, is_seeded)) return;
+  // While a kernel is stuck, fresh seeds would only grow old behind it.
+  if (replicas_.has_orphans() || replicas_.is_overrunning()) return;
   const Seconds debt = expected_stall();
   if (debt < 2 * kGentle) return;
 

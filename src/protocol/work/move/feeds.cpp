@@ -20,6 +20,7 @@ void Feeds::update_plan() {
   const auto in_force = context_.layout_in_force();
   if (!in_force || !context_.is_stepping()) return;
   const NodeId self = context_.self();
+  next_look_ = 0;  // A wish may be older than the move or the superstep that it is for.
   switched_.clear();
   for (auto& [tile, move] : moves_) {
     if (move.switched_at == kNoStep && owner_of(*in_force, tile) == move.to) {
