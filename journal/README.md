@@ -47,5 +47,6 @@ current ones are in the [README](../README.md).
 
 - [The simulator](simulator.md): the bugs that it found, the bugs planted in it, and the seeds that still fail.
 - [Checking the promises from outside](promise-check.md): what a recorder and a checker found, and where they were wrong.
+- [Stalls and deadlines](stalls.md): why drains stalled, and how the exemptions for it were closed.
 - [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
 - [Fuzzing the decoders](fuzzing.md): the long run, and what it found.

@@ -26,7 +26,7 @@ have failed. It ran seeds 1 to 52,000 and the regression seeds, at `8d29c9c`. At
 | No bound on stalls for the other `--move-by` designs | none | as strict: they came later, and CI does not select them |
 
 The exemptions for evictions and for a retried release have since been [closed](evictions.md), and are gone
-from the checks. What limits remain are in [promises.md](../docs/promises.md). The exemptions that were removed had answered
+from the checks. So are those for stalls, releases and idle nodes, but for [four narrow ones](stalls.md#what-the-checks-still-allow). What limits remain are in [promises.md](../docs/promises.md). The exemptions that were removed had answered
 rarer failures on other commits, so a longer run may meet those again.
 
 A later check, that `exposed` has a reason, was itself widened to deadlines that are set and fall due while
@@ -47,4 +47,4 @@ of the ledger too.
 off. The simulator did not catch it. It is [back](simulator.md#planted-bugs).
 
 **Not checked.** Some changes to `tests/faults` were made before its first commit, and only their results
-could be read. One is easier than first meant: `converge` runs on 8 Mbit/s links, not 2.
+could be read. One was easier than first meant: `converge` ran on 8 Mbit/s links. It has its 2 back.

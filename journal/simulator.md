@@ -83,12 +83,10 @@ These ask for less than they first did:
 
 | Checker | It now allows |
 |---|---|
-| progress | an idle node, unless using it would take a sixth off the superstep |
-| releases | more than 120 s, where three times the wire time of all seeds is more. Tiny tiles have rims several times their size |
-| stalls | any stall while a leaver's deadline is under 60 s away; or after a drain onto a newcomer that has crawled. The baseline puts each node's costliest tile last |
+| progress, releases, stalls | what the scenario forces: see [stalls.md](stalls.md#what-the-checks-still-allow) |
 | several | that a wiped or restored ledger forgets a member which no survivor knew |
 
-[The audit](audit.md) counts how often each is used.
+They once allowed much more. [The audit](audit.md) counted how often that was used.
 
 ## Planted bugs
 

@@ -106,6 +106,17 @@ TEST_P(Stalls, AnOnlyReceiverThatStaysSlowIsUsedBeforeTheDeadline) {
   EXPECT_LT(time_until_gone(0, 2), 120);
 }
 
+// Leavers wait in a drain's last superstep for their seeds to be taken, but not for ever.
+TEST_P(Stalls, LeaversDoNotWaitForAReceiverThatIsPaused) {
+  begin_at({.kernel_s = 0.1, .crossing_s = 0.01}, 4, 1);
+  join(4);
+  reclaim(0, 3);
+  run_for(1.5);
+  node(4).pause(3);
+  reclaim(3, 4);
+  EXPECT_LT(time_until_gone(0, 4), 90);
+}
+
 // It is the last to finish, so it is still being saved when the next superstep begins.
 TEST_P(Stalls, AThreadIsKeptForACostlyTileThatIsBeingSaved) {
   const auto more = [](Scenario& scenario) {

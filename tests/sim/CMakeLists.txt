@@ -17,7 +17,7 @@ add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage)
 add_test(NAME sim_regressions
          COMMAND bellows-sim --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
 set_tests_properties(sim PROPERTIES TIMEOUT 3600)
-foreach(weather newcomers storm)
+foreach(weather calm newcomers storm)
   add_test(NAME sim_regressions_${weather}
            COMMAND bellows-sim --weather ${weather}
                    --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-${weather}.txt)
