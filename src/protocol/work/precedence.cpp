@@ -1,6 +1,8 @@
 // The part of Work that decides which tile computes next, and how long shadows may take.
 
 #include <cstdint>
+#include <span>
+#include <utility>
 
 #include "protocol/work/work.hpp"
 
@@ -15,13 +17,10 @@ enum class Precedence : std::uint8_t {
   kFed,     // Its hash and faces are awaited by a shadow.
   kOwned,
   kUnseeded,   // Left until last, so that its seed predates this superstep and is checked in it.
-  kDeciding,   // A drain's unchecked shadow. Run last, it would make the commit miss the boundary.
-  kClosing,    // So a few owned tiles come after those. More would hold up the drain's save.
   kUnchecked,  // Shadows follow, first those that the commit is waiting for.
+  kClosing,    // A few owned tiles, which give a drain the time to commit before the boundary.
   kChecked,
 };
-
-constexpr std::size_t kOwnedForEachClosing = 10;
 
 std::int64_t rank(Precedence precedence, std::int64_t within) {
   return (static_cast<std::int64_t>(precedence) << 56) + within;
@@ -36,7 +35,6 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
   const bool is_long = agenda_.is_long(replica);
-  const bool is_draining = context_.order().release_by() > 0;
   const bool is_wanted = feeds_.is_wanted_later(replica);
   const auto long_rank = rank(Precedence::kLong, agenda_.place(replica, is_wanted));
 
@@ -50,9 +48,7 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
     if (feeds_.is_to_move(tile)) {
       return Run{cursor, rank(Precedence::kUnseeded, context_.tile_count() - tile), true};
     }
-    const bool is_closing =
-        is_draining && shadows_.size() > 0 && !owned_.empty() &&
-        tile >= owned_[owned_.size() - 1 - owned_.size() / kOwnedForEachClosing];
+    const bool is_closing = tile >= first_closing_;
     return Run{cursor, rank(is_closing ? Precedence::kClosing : Precedence::kOwned, tile), true};
   }
   if (!shadows_.contains(tile)) return std::nullopt;
@@ -61,10 +57,7 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   const bool is_owed =
       is_owned(tile) || (replica.step < cursor_step_ && context_.config().info.threads() > 1);
   if (is_long && !is_owed) return Run{cursor, long_rank, false, true};
-  const bool is_deciding =
-      !shadows_.is_checked(tile) && replica.step == cursor_step_ && is_draining && !owned_.empty();
   const auto precedence = is_owed                     ? Precedence::kOwed
-                          : is_deciding               ? Precedence::kDeciding
                           : shadows_.is_checked(tile) ? Precedence::kChecked
                                                       : Precedence::kUnchecked;
   constexpr Step kSteps = 1 << 20;
@@ -88,6 +81,32 @@ bool Work::may_start(const Replica& replica, const Run& run) {
   return agenda_.has_room_for(replica, owned_, cursor_step_, shadows_.longest_step(guess));
 }
 
+Seconds Work::end_of_waiting() const {
+  const Seconds elapsed = context_.job_time() - context_.order().cursor().issued_at();
+  return context_.now() - elapsed + shadows_.longest_step();
+}
+
+/// More of them would hold up the drain's save. They wait only as long as the barrier would.
+void Work::choose_closing_tiles() {
+  constexpr std::size_t kOwnedForEach = 10;
+  const bool is_wanted =
+      context_.order().release_by() > 0 && shadows_.size() > 0 && !owned_.empty();
+  TileId first = kNoneClosing;
+  if (is_wanted) {
+    if (!context_.due(next_closing_review_)) return;
+    const auto closing = std::span(owned_).last(1 + owned_.size() / kOwnedForEach);
+    Seconds until = end_of_waiting();
+    for (const TileId tile : closing) {
+      if (const auto* replica = replicas_.find(tile)) until -= replica->cost;
+    }
+    // A shadow's kernel may have just begun by then.
+    if (const auto* replica = replicas_.find(closing[0])) until -= replica->cost;
+    next_closing_review_ = context_.due(until) ? kNever : until;
+    if (next_closing_review_ != kNever) first = closing[0];
+  }
+  if (std::exchange(first_closing_, first) != first) replicas_.reconsider_all();
+}
+
 /// A working node has no idle time in which its shadows could keep up, so it holds the barrier for
 /// them: for as long as a superstep will take it after the resize, and a little more to catch up.
 bool Work::should_wait_for_shadows() {
@@ -95,8 +114,7 @@ bool Work::should_wait_for_shadows() {
   if (!replicas_.has_work() && !shadows_.any_short_of(share_.step())) return false;
   // By the time that it comes, more may have been measured.
   if (!shadow_deadline_ || context_.due(*shadow_deadline_)) {
-    const Seconds elapsed = context_.job_time() - context_.order().cursor().issued_at();
-    shadow_deadline_ = context_.now() - elapsed + shadows_.longest_step();
+    shadow_deadline_ = end_of_waiting();
   }
   return !context_.due(*shadow_deadline_);
 }

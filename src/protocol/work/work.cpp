@@ -42,6 +42,7 @@ std::optional<wire::Tally> Work::advance() {
   scrubber_.advance();
   sender_.advance();
   receiver_.advance();
+  choose_closing_tiles();
   replicas_.advance();
   outbox_.flush();
   if (share_.can_close() && !should_wait_for_shadows()) share_.close();
@@ -123,6 +124,7 @@ void Work::start_step() {
   agenda_.begin([&](TileId tile) { return is_owned(tile) || shadows_.contains(tile); });
   if (!cursor.finished()) share_.begin(cursor_step_ + 1, owned_.size());
   shadow_deadline_.reset();
+  next_closing_review_ = 0;
   learn(cursor);
   feeds_.forward(cursor);
   cursors_.erase(cursors_.begin(),

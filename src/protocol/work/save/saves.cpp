@@ -105,6 +105,11 @@ void Saves::pull(TileId tile) {
   errand.frees_source = duty.missing.at(tile) == wire::SAVE_WHOLE;
   // The old owner comes first: if it is leaving, its link is idle.
   errand.sources = {owner_of(*duty.source, tile), owner_of(*duty.target, tile)};
+  // It may be a moment late in hearing of the save, and the new owner a superstep late with the
+  // tile.
+  constexpr std::size_t kMoreTries = 4;
+  if (errand.frees_source)
+    errand.sources.insert(errand.sources.begin(), kMoreTries, owner_of(*duty.source, tile));
   std::erase(errand.sources, context_.self());
   if (errand.sources.empty()) {
     duty_->error = fmt::format("the only copy of tile {} is damaged", tile);
