@@ -128,7 +128,7 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
   // Survivors do not trade tiles in a drain, so a costly one lengthens some node's superstep whole.
   if (1 + burden.costliest > burden.slowdown) {
     drain.new_step_s = pulse.step_s * (1 + burden.costliest);
-    drain.debt_s = pulse.step_s * burden.costliest;
+    drain.debt_s = pulse.step_s * (1 + burden.costliest - burden.slowdown);
   }
   drain.seeding_s = std::max(burden.most_sent / leavers_link, burden.most_received / link);
   if (pulse.saves && burden.survivors > 1) {
