@@ -23,14 +23,7 @@ wire::Order carried_over(const wire::Order& order) {
 }
 
 bool has_new_tree(const wire::Record& draft, const wire::Record& published) {
-  const auto counts = [](const wire::Record& record) {
-    const auto stays = [](const auto& member) {
-      return member.working() && !member.has_deadline();
-    };
-    return std::pair(std::ranges::count_if(record.members(), &wire::Member::working),
-                     std::ranges::count_if(record.members(), stays));
-  };
-  return counts(draft) != counts(published);
+  return count_working(draft) != count_working(published);
 }
 
 /// A predecessor's checkpoint cannot be finished without its manifest, nor its save without knowing

@@ -10,10 +10,11 @@ namespace bellows::protocol {
 namespace {
 
 /// Each level may meet two full queues on the way up and two on the way down, which costs far more
-/// than another child does. Growing with the logarithm keeps up to 6,000 nodes within three levels.
-std::size_t fan_out_for(std::size_t working) {
-  constexpr std::size_t kLeast = 8;
-  return std::max<std::size_t>(kLeast, std::bit_width(working) * 7 / 5);
+/// than another child does. So a larger job has a wider tree. Its size is taken from its tiles,
+/// which never change, as a new width would give every node new connections in mid-resize.
+std::size_t fan_out_for(std::size_t tiles) {
+  constexpr int kLeast = 8;
+  return std::max(kLeast, static_cast<int>(std::bit_width(tiles)) * 7 / 5 - 7);
 }
 
 }  // namespace
@@ -33,8 +34,7 @@ void View::index() {
   for (const auto& member : record_.members()) {
     positions_.emplace(member.info().id(), positions_.size());
   }
-  // Newcomers do not count, so the working members' tree changes only with the record's shape.
-  fan_out_ = fan_out_for(std::ranges::count_if(record_.members(), &wire::Member::working));
+  fan_out_ = fan_out_for(record_.layout().owners().size());
 }
 
 std::optional<std::size_t> View::position(NodeId node) const {

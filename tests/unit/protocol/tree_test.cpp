@@ -3,8 +3,6 @@
 
 #include <vector>
 
-#include <cmath>
-
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/core/view.hpp"
 
@@ -35,11 +33,10 @@ std::vector<NodeId> ids_of(const wire::Record& record) {
 
 RC_GTEST_PROP(View, ReachesEveryMemberOnceFromTheRoot, ()) {
   const View view(record_of(*rc::gen::inRange<NodeId>(1, 700)));
-  const auto most_children = std::max(8.0, 1.4 * (std::log2(view.record().members_size()) + 1));
   std::vector<NodeId> reached{1};
   for (std::size_t i = 0; i < reached.size(); ++i) {
     const auto children = view.children(reached[i]);
-    RC_ASSERT(static_cast<double>(children.size()) <= most_children);
+    RC_ASSERT(children.size() <= 8U);
     for (const NodeId child : children) RC_ASSERT(view.parent(child) == reached[i]);
     reached.insert(reached.end(), children.begin(), children.end());
   }
@@ -48,7 +45,9 @@ RC_GTEST_PROP(View, ReachesEveryMemberOnceFromTheRoot, ()) {
 
 TEST(View, IsAtMostThreeLevelsDeepOnAWholeCluster) {
   for (const NodeId count : {256, 586, 1000, 2400}) {
-    const View view(record_of(count));
+    auto record = record_of(count);
+    record.mutable_layout()->mutable_owners()->Resize(static_cast<int>(16 * count), 0);
+    const View view(record);
     EXPECT_EQ(view.parent(view.parent(view.parent(view.parent(count)))), 0) << count;
   }
 }
@@ -114,7 +113,8 @@ TEST(ArrangeTree, CountsAShapeOnlyWhenOldTalliesWouldMislead) {
   };
   EXPECT_EQ(shape_after([](auto& r) { r.add_members()->mutable_info()->set_id(9); }), 1);
   EXPECT_EQ(shape_after([](auto& r) { find_member(r, 3)->set_deadline(120); }), 1);
-  EXPECT_EQ(shape_after([](auto& r) { find_member(r, 2)->set_deadline(120); }), 2);
+  EXPECT_EQ(shape_after([](auto& r) { find_member(r, 2)->set_deadline(120); }), 1);
+  EXPECT_EQ(shape_after([](auto& r) { r.mutable_layout()->add_owners(0); }), 2);
   EXPECT_EQ(shape_after([](auto& r) { remove_member(r, 3, wire::Departure::LOST); }), 2);
   EXPECT_EQ(shape_after([](auto& r) { r.set_era(7); }), 2);
 }

@@ -54,18 +54,25 @@ void reinstate_member(wire::Record& record, const wire::Member& member) {
   *record.add_members() = member;
 }
 
+std::ptrdiff_t count_working(const wire::Record& record) {
+  return std::ranges::count_if(record.members(), &wire::Member::working);
+}
+
 void arrange_tree(wire::Record& record, const wire::Record& previous) {
-  // Leavers come after those who stay, so that their going moves few others.
+  // A member that goes gives all those after it a new parent, and the barrier waits for their
+  // connections. So when the first one goes, the other leavers are put last and then move nobody.
+  const bool has_shrunk = count_working(record) < count_working(previous);
   const auto place = [&](const wire::Member* member) {
     if (member->info().id() == record.coordinator()) return 0;
     if (!member->working()) return 3;
-    return member->has_deadline() ? 2 : 1;
+    return has_shrunk && member->has_deadline() ? 2 : 1;
   };
   auto& members = *record.mutable_members();
   std::stable_sort(members.pointer_begin(), members.pointer_end(),
                    [&](const auto* a, const auto* b) { return place(a) < place(b); });
-  if (record.era() != previous.era() || working_tree(record) != working_tree(previous) ||
-      record.shape() == 0) {
+  const bool has_new_fan_out = record.layout().owners_size() != previous.layout().owners_size();
+  if (record.era() != previous.era() || has_new_fan_out ||
+      working_tree(record) != working_tree(previous) || record.shape() == 0) {
     record.set_shape(record.shape() + 1);
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+
 #include "base/types.hpp"
 #include "wire/record.pb.h"
 
@@ -13,6 +15,8 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why);
 /// Undoes remove_member().
 void reinstate_member(wire::Record& record, const wire::Member& member);
 void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why);
+
+std::ptrdiff_t count_working(const wire::Record& record);
 
 /// Puts the members in the order of the tree, and counts a new shape if the working part of it is
 /// not as it was in `previous`.
