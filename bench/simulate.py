@@ -111,6 +111,7 @@ def parse_arguments():
     add("--out", type=Path, default=ROOT / "out/simulated", help="earlier results here are kept")
     add("--jobs", type=int, default=os.cpu_count())
     add("--beside", type=Path, nargs="+", default=[], help="results.json of real runs, to compare")
+    add("--idle", type=Path, default=ROOT / "bench/results/idle.txt", help="from bench/idle.py")
     add("--plot", type=Path, default=ROOT / "docs/growth.png")
     return parser.parse_args()
 
@@ -132,7 +133,8 @@ def main():
     played = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
     sizes = [played.pop(name) for name in growth.stories() if name in played]
     if sizes:
-        growth.draw([figures for figures in sizes if not figures["failure"]], arguments.plot)
+        idle = map(json.loads, arguments.idle.read_text().splitlines())
+        growth.draw([figures for figures in sizes if not figures["failure"]], idle, arguments.plot)
     measured = [row for path in arguments.beside for row in json.loads(path.read_text())]
     print(table(played, [row for row in measured if row["method"] == "shadows"]))
     return 0 if all(run.result() for run in runs) else 1

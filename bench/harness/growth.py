@@ -67,12 +67,32 @@ PANELS = {
 LOGARITHMIC = ("a resize", "connections", "The record")
 
 
-def draw(sizes, path):
-    figure = Figure(figsize=(11, 8.5), layout="constrained")
-    nodes = [figures["story"]["nodes"] for figures in sizes]
-    for axes, (title, lines) in zip(figure.subplots(3, 3).flat, PANELS.items()):
+def _of_idle_nodes(key):
+    def most(role):
+        return lambda figures: figures[role][key]["most"]
+
+    roles = {"coordinator": "coordinator", "with one small tile": "one_tile", "spare": "spare"}
+    return {label: most(role) for label, role in roles.items()}
+
+
+REAL_PANELS = {
+    "Real: private memory, largest (MiB)": _of_idle_nodes("private_mib"),
+    "Real: processor, busiest (% of a core)": _of_idle_nodes("cpu_percent"),
+}
+
+
+def draw(sizes, idle, path):
+    """`sizes` are the figures of the stories above, and `idle` the lines of bench/idle.py."""
+    figure = Figure(figsize=(11, 11), layout="constrained")
+    simulated = {figures["story"]["nodes"]: figures for figures in sizes}
+    real = {figures["nodes"]: figures for figures in idle}
+    panels = [(*each, simulated) for each in PANELS.items()]
+    panels += [(*each, real) for each in REAL_PANELS.items()]
+    for index, (title, lines, runs) in enumerate(panels):
+        axes = figure.add_subplot(4, 3, index + 1)
+        nodes = list(runs)
         for colour, (label, measure) in zip(COLOURS, lines.items()):
-            axes.plot(nodes, [measure(each) for each in sizes], "o-", color=colour, label=label)
+            axes.plot(nodes, list(map(measure, runs.values())), "o-", color=colour, label=label)
         axes.set_title(title, loc="left", fontsize=10)
         axes.set_xscale("log")
         axes.set_xticks(nodes, [str(count) for count in nodes], fontsize=8)

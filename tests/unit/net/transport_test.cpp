@@ -118,6 +118,20 @@ TEST_F(TransportTest, APeerThatHangsIsUnreachable) {
   EXPECT_EQ(a.failures[0].sign, Suspicion::UNREACHABLE);
 }
 
+TEST_F(TransportTest, APeerThatStopsReadingIsUnreachable) {
+  TcpOptions impatient = options();
+  impatient.failure_timeout = 2;
+  End a(impatient);
+  End b(options());
+  establish(a, b);
+  wire::Message large;
+  large.mutable_chunk()->set_data(Bytes(48 << 20, 'x'));
+  a.transport->send(b.peer, Lane::kControl, large);
+  ASSERT_TRUE(run_until({&a}, [&] { return !a.failures.empty(); }));
+  EXPECT_EQ(a.failures[0].sign, Suspicion::UNREACHABLE);
+  EXPECT_TRUE(a.failures[0].why.ends_with("nothing was acknowledged in time")) << a.failures[0].why;
+}
+
 TEST_F(TransportTest, ADialThatIsNotHeardIsMadeAfresh) {
   // A listener whose backlog is full drops every SYN.
   asio::io_context io;
