@@ -34,6 +34,7 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
               {"plan", 1, 0},
               {"checkpoint", 1, kBackgroundNiceness},
               {"history", 1, 0},
+              {"clean-up", 1, kBackgroundNiceness},
               {"ledger", 1, 0}}} {}
 
 // ---- The loop

@@ -82,7 +82,7 @@ class ProcessWorld final : public protocol::World {
   bool has_rung_ = false;
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
-  std::array<ThreadPool, 6> pools_;
+  std::array<ThreadPool, 7> pools_;
 };
 
 }  // namespace bellows::node

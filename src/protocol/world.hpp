@@ -19,6 +19,7 @@ enum class Pool : std::uint8_t {
   kPlan,        ///< The planner.
   kCheckpoint,  ///< Checkpoints on shared disk.
   kHistory,     ///< The history. One thread, in order.
+  kCleanUp,     ///< Deleting from shared disk, which is slow, and which no recovery may wait for.
 };
 
 struct Task {

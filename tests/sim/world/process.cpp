@@ -144,7 +144,8 @@ void Process::cut_power() {
 }
 
 void Process::die_in_mid_task() {
-  for (const auto kind : {protocol::Pool::kCheckpoint, protocol::Pool::kHistory}) {
+  for (const auto kind :
+       {protocol::Pool::kCheckpoint, protocol::Pool::kHistory, protocol::Pool::kCleanUp}) {
     for (protocol::Task& task : pools_[static_cast<int>(kind)].running) {
       job_disk_->die_after(cluster_.random().below(cluster_.random().one_of({4, 24})));
       task.work();
@@ -250,6 +251,7 @@ Seconds Process::price(const protocol::Task& task) {
     case protocol::Pool::kPlan:
       return scenario.plan_s ? *scenario.plan_s : random.spread(1e-3, 0.5);
     case protocol::Pool::kCheckpoint:
+    case protocol::Pool::kCleanUp:
       return scenario.disk_latency * random.uniform(2, 20);
     case protocol::Pool::kHistory:
       return scenario.disk_latency * random.uniform(0.2, 2);

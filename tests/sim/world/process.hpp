@@ -108,7 +108,7 @@ class Process : public protocol::World, public Endpoint {
   std::shared_ptr<Volume> scratch_ = std::make_shared<Volume>();
   std::shared_ptr<Volume::Mount> job_disk_;
   std::unique_ptr<protocol::Node> node_;
-  std::array<Pool, 5> pools_;
+  std::array<Pool, 6> pools_;
 };
 
 }  // namespace bellows::sim

@@ -63,7 +63,7 @@ void Checkpointer::abandon() {
     store::Checkpoints(disk).abandon(name);
   };
   // What this fails to delete, the next checkpoint to be published will.
-  tasks_.run(Pool::kCheckpoint, "abandon checkpoint", {}, work, [](auto) {});
+  tasks_.run(Pool::kCleanUp, "abandon checkpoint", {}, work, [](auto) {});
   attempt_.reset();
   office_.edit_order().clear_checkpoint();
 }
