@@ -100,3 +100,15 @@ seeds; a script for the last failed to reach it.
 A seed tells another story after every change, so these cases are also scripts in `tests/scripted`. Of its first
 16 scripts, 13 fail on the code as it was before. The other three hold what the rewrite could break; one is for
 a fault that it did bring in.
+
+## Where it stands
+
+On 8-core virtual machines, at `992cb48`: 24 campaign rounds of `orchard` (480 faults, seed 9400) kept every promise,
+stalls and recovery times apart, which were not judged. So had 46 rounds on the way there, among them the six seeds
+that used to evict a newcomer. A silent node was replaced 0.8 s after its timeout, and a silent coordinator 1.6 s after.
+
+Two changes were to the simulator itself. A sync by a file's own writer did not reach the file server (88297). And a
+swap that landed late on a restored ledger was taken for the job's newest decision (8006167 in a storm).
+
+**Still open.** A wave's commit may wait in the draft behind another write. If its newcomer dies just then, the commit
+and the loss go into one record, and the job rolls back (423250 at `992cb48`; about one seed in 400,000).
