@@ -76,11 +76,15 @@ Each is worked out from the scenario. The counts are of 30,000 seeds.
 The first two are models of this protocol, not proofs that none could do better. A job that stood still while its
 seeds crossed would have nothing to replay.
 
-The deep shrink from 32 nodes took 74.5 s before and 74.3 s after, with stalls of 0.07 and 0.21 s. Those are single
+The deep shrink from 32 nodes took 74.5 s before and 73.0 s after, with stalls of 0.07 and 0.26 s. Those are single
 runs on the testbed.
 
 ## What still fails
 
-About one seed in 50,000. Most are stalls of 2.0 to 2.7 s, where a change of the tree meets full links and a held
-superstep, or where one long superstep made a newcomer think that it had time. The rest are drains onto a node that
-crawled, or over a very slow link, which end in an announced stall that the check finds needless.
+One of seeds 1 to 130,000 failed at `70b7d77`, on a stall of 2.16 s. Forcing the weather finds more. Those that we read
+were of three kinds: a change of the tree that meets full links and a held superstep; one long superstep that
+makes a newcomer think it has time (seed 248102 with faulty newcomers, 2.49 s); and links so slow that a chain of
+resizes outlasts the check's patience.
+
+With six mechanisms switched off together, 5 of the 11 stories in `tests/scripted/stalls_test.cpp` fail. We have not
+shown that the other six catch the flaws that they describe.
