@@ -117,6 +117,9 @@ class Process {
     info.set_pid(getpid());
     info.set_threads(options_.threads);
     info.set_memory_bytes(tile_budget(options_.memory_bytes));
+    std::error_code unknown;
+    const auto space = std::filesystem::space(scratch_.path(), unknown);
+    if (!unknown) info.set_scratch_bytes(space.available);
     info.set_link_bytes_per_s(options_.link_mbit * 1e6 / 8);
     info.set_preemptible(options_.preemptible);
     return info;

@@ -57,6 +57,7 @@ struct Scenario {
   std::vector<Seconds> kernel_s;  ///< For each tile, on a thread of speed 1.
   std::uint64_t memory_bytes = 0;
   std::uint64_t shelf_bytes = 0;
+  std::optional<std::uint64_t> scratch_bytes;  ///< What nodes say that they have. It never fills.
   bool link_rate_known = false;
   /// A client follows the events. That flushes them, so power cuts are harsher without one.
   bool followed = false;

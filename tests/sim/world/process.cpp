@@ -61,6 +61,7 @@ protocol::NodeConfig Process::make_config() {
   info.set_rack("rack" + std::to_string(machine_.spec.rack));
   info.set_threads(machine_.spec.threads);
   info.set_memory_bytes(scenario.memory_bytes);
+  if (scenario.scratch_bytes) info.set_scratch_bytes(*scenario.scratch_bytes);
   info.set_preemptible(machine_.spec.preemptible);
   if (scenario.link_rate_known) {
     info.set_link_bytes_per_s(scenario.fabric.link_bytes_per_s / scenario.fabric.chunk_scale);

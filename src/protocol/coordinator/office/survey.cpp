@@ -185,6 +185,22 @@ plan::Pulse Survey::pulse() const {
           .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size())};
 }
 
+bool Survey::has_room_for_saves() const {
+  std::uint64_t memory = 0;
+  std::uint64_t scratch = 0;
+  std::uint64_t copies = 0;
+  for (const auto& member : office_.draft().members()) {
+    if (member.has_deadline()) continue;
+    if (!member.info().has_scratch_bytes()) return true;
+    memory += member.info().memory_bytes();
+    scratch += member.info().scratch_bytes();
+    copies = std::min<std::uint64_t>(copies + 1, 2);
+  }
+  const auto sum = [](const auto& bytes) { return std::reduce(bytes.begin(), bytes.end()); };
+  const auto spare = memory - std::min(memory, memory_for(sum(live_bytes_)));
+  return !office_.are_saves_on() || spare + scratch >= copies * sum(bytes_);
+}
+
 bool Survey::is_informed() const {
   constexpr Seconds kPatience = 0.3;
   if (censuses_ > 0) return true;

@@ -55,6 +55,8 @@ class Survey {
 
   double link_bytes_per_s() const;
   plan::Pulse pulse() const;
+  /// Whether the nodes that stay can hold both copies of one save, beside the live tiles.
+  bool has_room_for_saves() const;
 
  private:
   void take_census();

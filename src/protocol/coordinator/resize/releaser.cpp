@@ -199,6 +199,11 @@ void Releaser::estimate(wire::Reply& reply, Seconds within) const {
   reply.set_estimate_s(drain.value_or(2 * office_.order().step_s()));
   if (!drain) {
     reply.set_warning("the job does not fit on what remains, so it will checkpoint and suspend");
+  } else if (!survey_.has_room_for_saves()) {
+    reply.set_warning(
+        "the nodes that remain have too little memory and --scratch for a save, so saves will "
+        "fail; "
+        "release fewer, or suspend the job");
   } else if (*drain > within) {
     reply.set_warning(fmt::format(
         "the deadline of {:g} s cannot be met safely: the estimate is {:.1f} s. The "
