@@ -104,8 +104,8 @@ a fault that it did bring in.
 ## Where it stands
 
 On 8-core virtual machines, at `992cb48`: 24 campaign rounds of `orchard` (480 faults, seed 9400) kept every promise,
-stalls and recovery times apart, which were not judged. So had 46 rounds on the way there, among them the six seeds
-that used to evict a newcomer. A silent node was replaced 0.8 s after its timeout, and a silent coordinator 1.6 s after.
+stalls and recovery times apart, which were not judged. So had 46 rounds on the way there, among them seed 9205.
+In two lone silences each, the job stepped again 0.8 s after a node's timeout, and 1.6 s after a coordinator's.
 
 Two changes were to the simulator itself. A sync by a file's own writer did not reach the file server (88297). And a
 swap that landed late on a restored ledger was taken for the job's newest decision (8006167 in a storm).

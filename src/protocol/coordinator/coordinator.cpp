@@ -94,6 +94,8 @@ void Coordinator::take_office() {
   if (self.joined_at() == 0) {
     self.set_joined_at(context_.job_time());
     office_.announce("joined", self);
+    if (!self.has_deadline() && was_given_back(office_.draft(), context_.self()))
+      self.set_deadline(self.joined_at());
   }
   recovery_.begin("the coordinator was lost");
   for (const auto& member : office_.draft().members()) {

@@ -41,10 +41,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   auto& member = add_member(office_.scribe.edit_aside(), join.info());
   member.set_joined_at(office_.context.job_time());
   office_.announce("joined", member);
-  // It was given back before it heard of its admission, and the ledger has gone back since.
-  for (const auto& receipt : draft.receipts()) {
-    if (std::ranges::count(receipt.ids(), from.id) > 0) member.set_deadline(member.joined_at());
-  }
+  if (was_given_back(draft, from.id)) member.set_deadline(member.joined_at());
   parts_.resizer.nodes_changed();
 }
 

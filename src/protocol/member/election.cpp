@@ -117,6 +117,11 @@ void Election::learn_coordinator(const Files& files) {
 }
 
 void Election::decide(const Files& files) {
+  // A restored ledger may not know that the job was suspended, and its members let go.
+  if (files.final_status && files.final_status->term() == record_.term() &&
+      files.final_status->state() == wire::SUSPENDED) {
+    record_.set_state(wire::SUSPENDED);
+  }
   const bool is_member = find_member(record_, context_.self()) != nullptr;
   if (is_over(files)) {
     record_.set_state(files.final_status->state());

@@ -58,6 +58,12 @@ std::ptrdiff_t count_working(const wire::Record& record) {
   return std::ranges::count_if(record.members(), &wire::Member::working);
 }
 
+bool was_given_back(const wire::Record& record, NodeId node) {
+  return std::ranges::any_of(record.receipts(), [&](const wire::Receipt& receipt) {
+    return std::ranges::count(receipt.ids(), node) > 0;
+  });
+}
+
 void arrange_tree(wire::Record& record, const wire::Record& previous) {
   // A member that goes gives all those after it a new parent, and the barrier waits for their
   // connections. So when the first one goes, the other leavers are put last and then move nobody.

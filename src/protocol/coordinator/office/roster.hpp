@@ -18,6 +18,10 @@ void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Depa
 
 std::ptrdiff_t count_working(const wire::Record& record);
 
+/// A node may be released before it hears of its admission, and then join a job whose ledger has
+/// forgotten both.
+bool was_given_back(const wire::Record& record, NodeId node);
+
 /// Puts the members in the order of the tree, and counts a new shape if the working part of it is
 /// not as it was in `previous`.
 void arrange_tree(wire::Record& record, const wire::Record& previous);
