@@ -8,7 +8,6 @@ namespace bellows::protocol {
 
 void Uplinks::review() {
   if (put_off_.empty()) return void(search_ = {});
-  if (search_.is_over) return;
   // Long enough for a wave to begin, and for its newcomers to say what rate they get.
   constexpr Seconds kLookInterval = 1.2;
   if (search_.next_look == 0) search_.next_look = office_.context.after(kLookInterval);
@@ -18,8 +17,10 @@ void Uplinks::review() {
   search_.best_rate = std::max(search_.best_rate, rate);
   if (rate < 0.6 * search_.best_rate) {
     search_.shares = std::max(search_.shares / 2, Search{}.shares);
-    search_.is_over = true;
-  } else if (rate > 0.8 * search_.best_rate) {
+    search_.has_overshot = true;
+    // Those who were let in already must be given time to finish.
+    search_.next_look = office_.context.after(4 * kLookInterval);
+  } else if (rate > 0.8 * search_.best_rate && !search_.has_overshot) {
     search_.shares *= 2;
     next_try_ = 0;
   }

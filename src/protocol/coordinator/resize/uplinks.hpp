@@ -37,7 +37,7 @@ class Uplinks {
     double shares = 1;
     double best_rate = 0;
     Seconds next_look = 0;
-    bool is_over = false;
+    bool has_overshot = false;
   };
 
   double mean_rate() const;
