@@ -1,78 +1,114 @@
 # What the runtime costs at rest
 
 **The problem.** With real compute, Bellows should reach 95% of the MPI version with saves off, and saves
-should cost at most 5% more at 4 s supersteps. With the bare stencil (`rest-50ms`) it reached 35%.
+should cost at most 5% more at 4 s supersteps. The first figures, from a busy machine, were 92% and 17%.
 
-**The machine** was a 32-core AMD EPYC virtual machine that other work kept 88-100% busy in every run below.
-So the wall-clock figures show no target as met, and say little about by how much it is missed. Shares of
-processor time, from `perf`, are steadier. All of this needs repeating on a quiet machine.
+**Where it stands.** The lines are in [bench/results/compute.txt](../bench/results/compute.txt).
 
-## Where the time went
+| Three runs each | Saves off, of MPI's speed | Saves cost | Trail |
+|---|---|---|---|
+| `rest-4s`, 16 nodes (3.7 s) | 98, 98, 97% | 17, 11, 10% | 7 |
+| `rest-4s`, 8 nodes (3.3 s) | 87, 99, 97% | 3, 9, 6% | 7 |
+| the same for 42 supersteps of 4.3 s | | 7, 3, 7% | 8 |
+| `rest-50ms`, 8 nodes | 64, 54, 56% | 2.5 to 2.7 times | 10 |
+| the same with `--tile 128,64,64` | 67, 70, 71% | 2.2 to 2.6 times | 15 |
 
-`rest-50ms` on 8 nodes, saves off, in percent of the nodes' processor time. One run each.
+So the first aim is met, but for one run that we put down to drift, and **the second is missed**. The 17% is a
+fresh machine's. The 14 supersteps of `rest-4s` hold two saves in the 11 that count, where a long job has one in 7.
 
-| | Before | Results gathered |
-|---|---|---|
-| The kernel | 35 | 43 |
-| The rest of the compute thread: face copies, malloc | 19 | 22 |
-| The operating system: switching threads, and TCP | 28 | 15 |
-| The protocol's thread, without TLS | 13 | 14 |
-| TLS | 6 | 6 |
+**The machines** are virtual ones on AMD EPYC hosts that have other tenants: one with 32 cores, and two with 8.
+Nothing else ran in them. Still, one build's superstep drifts by 3% within minutes, and the bare stencil's,
+which is bound by memory, by 30%. Each node and each MPI rank is confined to one core, so all that the
+runtime does, and the testbed's switching too, comes out of the kernel's time. Unconfined, 16 nodes on 32
+cores would get for nothing what MPI's ranks cannot use.
 
-**Changed: results are gathered.** The protocol's thread was woken after each tile, and sent each face by
-itself. Now a compute thread with a backlog wakes it only after 2 ms. All time over kernel time fell from 2.9
-to 2.3. That was with 32 tiles queued ahead. We kept the protocol's 8, and did not profile that again.
+## Saves off
 
-**Changed: dropped saves are freed gradually.** Unmapping took 0.18 s a GiB in a test of its own, and faulting
-the pages in 0.56 s. A node of 2 GiB drops 4 GiB at once, and did so on the protocol's thread. Now the shelf
-frees a little for each blob that it takes in, so malloc can reuse the pages. We did not see the gain in a
-whole run: the noise was larger.
+On a quiet machine nothing had to change: the first run reached 97.7%. The 92% was the other load.
 
-The first version of that took the deep shrink (16 to 4 nodes) from 96% of `--memory` to 108%. Probably
-memory freed in one of malloc's arenas was no use to a thread in another. When memory is tight, the housekeeper
-now frees all that was dropped, twice a second, and the figure is 96% again (one run each).
+## Saves
+
+At first a save of 256 MiB lengthened the supersteps that it fell in by 1.2 to 1.5 s in all, and came every
+fourth superstep. The profile was flat. What we changed, in the order of its effect:
+
+- **Saves come less often.** The saved superstep may trail by 8, and trailed by 5. The coordinator now times
+  its saves, and leaves 4 to 7 supersteps between them. This is most of the gain. Its price is that a crash
+  costs up to three supersteps more.
+- **A save reuses the memory of the last but one** (`store/spares`). Malloc had been left to do that, and gave
+  pages back in between. A node's peak fell from 1,627 to 1,415 MiB, and in the half-size deep shrink from 96%
+  of `--memory` to 89%.
+- **Chunks are put together on a copying thread.** The protocol's thread had faulted in each tile's pages.
+- **The protocol's thread has a malloc arena to itself.** With four arenas it spent 14% of its time in
+  `_int_malloc` while large nodes saved, and with eight 2%.
+- Smaller: the scan of queued pulls, a report on all shadows every 4 ms, a scrub of copies with nothing to
+  scrub, an ack for each chunk beside its grant, and xxHash without its wide vectors. None was timed alone.
+
+A save now takes 0.9 to 1.5 s on the small machines, as the host's load varies, and 1.8 s on the large one.
+Of the processor time, about a third is TCP and the testbed's three hops, a quarter the cipher, and the rest
+copies, malloc and the protocol. To do better takes a faster cipher ([transport.md](transport.md)), or a spare core.
+
+**A longer interval had a price elsewhere.** The second save moved from step 5 to step 7, which is where `grow`
+makes its request. It is the one that faults in a second pair of copies, and the stall at half size was 0.41 and 0.18 s. Now the
+interval goes by the slower of the last two saves, so it stays at 4 until there have been two. And a save that
+falls due in a resize waits for it, until it trails by 8. Over 20 simulated grows in dribs, that took the
+median time until all were in use from 13.8 to 12.1 s. The half-size `grow` then stalled for 0.07 to 0.11 s.
 
 **What did not help.**
-- Prefetching the whole field before its halo is filled, the faces, or both. The time moved into the prefetch.
+- Another malloc (mimalloc, preloaded), and, for the bare stencil, huge pages. Neither showed above the noise.
+- Waking for a frame only once the rest of it has come (`SO_RCVLOWAT`). We guessed that a chunk woke its receiver
+  many times. There were 6 to 17% fewer reads, and no superstep was shorter.
+- We guessed that chunks were small. They are 90 KiB, which is 2.5 ms of that link. Larger ones would delay halos.
+- We guessed that the copies between Protocol Buffers, frames and TLS were the cost. They are under a tenth of it.
 - Reserving a frame's size when its header arrives. A test forbids it, rightly: a peer could claim 64 MiB with
   four bytes.
-- We guessed that the copies between Protocol Buffers, frames and TLS were the cost. They were about 2%.
 
-## Figures
+## 50 ms supersteps
 
-16 nodes on 16 cores, with `taskset`. Median superstep of each run, in seconds.
+The tiles of this small job are about 0.5 MiB, and their faces two thirds the size of the field that has a halo.
+On 8 nodes with saves off, of a superstep of 57 ms (one run; MPI took 35 ms, of which its kernel 24):
 
-| | MPI | Saves off | Saves on | Trail | `machine_busy` |
+| Kernel | Copying faces, and malloc | TCP and waking | Cipher | The rest of the protocol | Idle |
 |---|---|---|---|---|---|
-| `rest-50ms` | 0.065, 0.107, 0.080 | 0.149, 0.137, 0.186 | not run | | 0.91-1.0 |
-| `rest-4s` | 4.6, 5.2, 4.2 | 6.5, 6.9, 7.1 | 7.2, 7.1, 8.0 | 4, 4, 4 | 0.94-1.0 |
+| 22 | 11 | 5 | 3 | 6 | 10 |
 
-In a lull, MPI's supersteps took 3.8 s. In `rest-4s`, for each 100 of processor time in the kernel, a node spent
-6 more with saves off, and 19 and 20 more with saves on (two runs, four supersteps each). The first figure
-leaves out 3 that one run spent on a checkpoint, and includes rebalancing that the other load provoked.
+Larger tiles are the remedy that exists ([tiles.md](tiles.md)). The runtime cannot choose them by the number of
+nodes, since the answer depends on the tiling. With saves on, one follows another without a pause, and cannot
+keep within 8 supersteps. Such a job should set `--save-every` to some hundreds.
 
-Saves off took almost exactly twice the kernel's 3.6 s, which suggested two compute threads on one core. So
-we pinned each node to a core of its own, by hand, for one short run each. Saves off then took 4.10-4.17 s,
-which is 92% of MPI's best. With saves on, the mean of eight supersteps was 4.84 s, or 17% more. The driver
-does not pin nodes, so give it more cores than nodes.
+**Changed earlier: results are gathered.** The protocol's thread was woken after each tile, and sent each face by
+itself. Now a compute thread with a backlog wakes it only after 2 ms. All time over kernel time fell from 2.9 to 2.3.
 
-`large` would need about 110 GB, which we could not take on a shared machine. It ran at half the count: 4 to 6 to 3
-nodes of 2 GiB. One run ended, on the right answer, with `machine_busy` at 0.88. Two others were stopped for
-load, and a third was not checked.
+**What did not help:** 32 tiles queued ahead in place of 8 (58 and 62 ms, against 59 and 64), and prefetching
+a field before its halo is filled. The time moved into the prefetch.
 
-| | Stall | Jitter at rest | In use, or released | Trail | Of `--memory` |
-|---|---|---|---|---|---|
-| 4 to 6 | 4.8 s | 7.7 s | 22 s | 18 | 97% |
-| 6 to 3 | 5.5 s | 7.7 s | 48 s | 18 | 97% |
+## Nodes of 2 GiB
 
-## Still missed
+`large` goes from 8 nodes to 12 to 6, with 16 GiB of state. Live tiles, the last save's pair and the next one's are
+five copies, and in the drain there are shadows and the leavers' copies too. That is why it needs over 100 GiB. It fits
+in 125, with each node held to 12 GiB by `--memory`, and the six that remain spilling.
 
-- **95% of MPI.** At 4 s the processor time allows about 94%, if the runtime has no core of its own. At 50 ms we
-  measured 43-78%. Faces between a node's own tiles are copied twice, and with tiles of under 1 MiB they
-  are about two thirds the size of the field. Larger tiles are the remedy that exists ([tiles.md](tiles.md)).
-- **Saves within 5%.** They take about 13% of a core, or 7 ns a byte, mostly on the protocol's thread. The
-  profile is flat: wake-ups, TCP, malloc's search of its bins, and the scan of queued pulls. A spare core would
-  hide this, and `--save-every 6` should cut it by a third. Neither was measured.
-- **`large`**, on stall, release and trail. Saves crossed at a fifth to a half of the link's rate. Pacing takes
-  a busy processor for a queue, which may be why. Two supersteps just after the release took over 20 s. We suspect
-  that tiles waited for their copies while the shelf spilled to a busy disk, but did not trace it.
+| Three runs each, on 32 cores | 8 to 12: stall, s | 12 to 6: stall, s | Released, s | Node-seconds lost |
+|---|---|---|---|---|
+| `cf08d2c`, the first in a fresh machine | 1.19, 0.19, 0.13 | 0.53, 0.38, 0.44 | 27.6, 26.3, 24.3 | 36-86, and 97-123 |
+| `6bd082a`, memory written beforehand | 0.18, 0.19, 0.12 | 0.60, 1.14, 0.90 | 27.1, 24.9, 24.1 | 35-44, and 105-120 |
+| MPI, one run | 15.1 | 18.7 | 6.4 | 204, and 149 |
+
+The release is within its 30 s. **The shrink's stall misses 0.5 s**, and grew between the two commits. It falls in
+the drain's last one or two supersteps. Between those commits leavers began to wait there for their seeds to be taken,
+and survivors to allow their shadows more time. Both go by measured costs, and with 24 kernels and 12 saves on 32
+cores those are too high: a superstep on 12 nodes takes 2.9 s beside a save, and 2.3 s without. That is a guess that
+we have not tested. Stop, copy, resume has not been run at this size.
+
+**Memory that a virtual machine has never touched is slow.** The host must find it first. That took 2.5 to 4 s
+a GiB, against 0.45 s for an ordinary fault and 0.03 s to write the page again. Pinning 2 GiB into such memory
+takes longer than a superstep. The small machines give idle memory back, so there every run pays. With a quarter of
+the cores and the state, they stalled for 0.48 to 0.75 s in the grow and 0.46 to 1.04 s in the shrink.
+
+**Removing spilled files held up supersteps.** On six nodes, a superstep now and then took 7 to 8 s in place of
+4.8. A trace showed that a save's first two pins took 3 s each: they removed the thousands of files of the save that had
+just been dropped. Having the housekeeper remove them too did nothing, as the next save began at once and got
+there first. So we doubted the cause, and blamed the spilling itself, until the trace. Now a spill removes two
+files and the housekeeper the rest. On two such nodes the longest superstep fell from 7.1 to 4.4 s.
+
+**Left.** A keeper has two tiles at a time on their way from one source. With one source, tiles of 1 MiB and
+2.3 Gbit/s, that fills half the link. We did not try more.

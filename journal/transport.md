@@ -26,6 +26,9 @@ One thread therefore carries about 7 Gbit/s each way at once. That is enough for
 for a 25 Gbit/s link. More threads for the bulk lane, kernel TLS, or UCX behind `Transport` would be
 the next step. None has been tried.
 
+The cipher is two thirds of that cost. OpenSSL 3.0 ran AES-GCM at 2.9 to 4.1 GB/s on these processors, and ChaCha20
+at 3.8 to 4.3, which was not worth a change. The kernel that we had was built without TLS.
+
 ## A connection goes one way
 
 A node sends only on connections that it dialled. Two nodes never have to agree which of two crossing
