@@ -6,23 +6,24 @@ when a target starts. Each target also checks a property, such as that a face ch
 
 ## The long run
 
-libFuzzer with ASan and UBSan, clang 19, on a heavily loaded 32-core VM. The aim was 10 million inputs each.
+`./run fuzz --runs 10000000`: libFuzzer with ASan and UBSan, clang 19, on a VM with 8 cores. The history's run is
+of `bfc004c`, and the others of `6726bd9`. Nothing was found.
 
-| Target | Inputs | Edges | Time |
+| Target | Inputs | Edges | Core-seconds |
 |---|--:|--:|--:|
-| frames and messages | 10,000,000 | 6,555 | 247 s |
-| record | 10,000,000 | 1,287 | 161 s |
-| partial | 10,000,000 | 1,010 | 543 s |
-| face | 10,000,000 | 172 | 322 s |
-| tile | 10,000,000 | 411 | 646 s |
-| manifest | 10,000,000 | 1,033 | 527 s |
-| checkpoint part | 10,000,000 | 683 | 839 s |
-| settings | **over 3,300,000**, stopped | 1,129 | 48 min |
-| history | **over 4,300,000**, stopped | 2,608 | 34 min, then 12 min on five processes |
+| frames and messages | 10,001,086 | 7,594 | 290 |
+| record | 10,000,752 | 1,412 | 153 |
+| partial | 10,000,000 | 1,023 | 131 |
+| face | 10,000,000 | 186 | 219 |
+| tile | 10,000,000 | 426 | 414 |
+| manifest | 10,000,000 | 1,045 | 460 |
+| checkpoint part | 10,000,094 | 689 | 371 |
+| settings | 10,000,000 | 1,201 | 1,946 |
+| history | 10,000,000 | 2,773 | 10,635 |
 
-The last two fell short. `./run fuzz settings history --runs 10000000` would finish the job, in hours.
-The history's count is 1.4 million of a first version and 2.9 million of the present one, the latter
-built without comparison tracing.
+A first run, with one process for each target, was stopped at 3.3 million inputs for the settings and 4.3 million
+for the history. A target now runs as many processes of 250,000 inputs, which share its corpus. Each begins by
+running that corpus again, and those inputs count.
 
 ## What it found
 
@@ -33,7 +34,7 @@ last batch on purpose. The input is kept.
 The first correction was too weak, as a review found. In that case it compared the successor only with
 itself, and to save time it tried the takeover on one input in 16. Now every input has a takeover. With a
 headless segment, the history after the seal must equal that of a copy without the segment, and before
-the seal readers may lack only the last batch. The long run above was made before this change.
+the seal readers may lack only the last batch.
 
 ## A wrong guess
 

@@ -34,6 +34,9 @@ probably why the first 155 rounds took 1.4 s each, and the last 95 took 2.0 s. T
 A second run, on commit 2a3277b, also passed: 197,764 supersteps and 500 resizes in 465 s. The coordinator had 5.1,
 5.3, 5.6 and 5.6 MiB, and the other nodes 4.1 to 4.3 MiB. Descriptors were as above.
 
+A third, on 6726bd9 and a VM with 8 cores, passed too: 102,147 supersteps and 500 resizes in 203 s. The coordinator had
+5.5, 5.7, 5.7 and 5.8 MiB, the other nodes 4.6 to 4.7, and etcd 13.7 to 25.8. Descriptors were as above.
+
 ## Floods
 
 Three nodes with 0.106 s supersteps, and one process that opened connections to all of them as fast as it could
