@@ -44,6 +44,7 @@ class Story:
         self.kill = self.fault(20.5, "kill", nodes=["b"])
         self.lost = self.event(20.6, "lost", node="b")
         self.rollback = self.event(21, "rollback", step=16, source="memory", layout=2)
+        self.layout(23, 2, "acce", 16, ["ac", "ce", "ce", "ea"])
         self.later_steps = self.steps(22, range(17, 31), layout=2, nodes=3)
 
     def _release_a_worker(self):
@@ -52,7 +53,11 @@ class Story:
         self.release = self.command(30.2, "release", ["--within", "20"], reply)
         self.event(30.5, "resize_begin", resize=2, to=2, **{"from": 3})
         self.leaver = {"name": "c", "host": "c", "state": "leaving", "deadline_in_s": 17}
-        self.status = self.poll(33, "status", note=None, nodes=[self.leaver])
+        self.leaver["tiles"] = 2
+        others = [{"name": n, "host": n, "state": "active", "tiles": 1} for n in "ae"]
+        facts = {"state": "running", "layout": 2, "saved_step": 16, "checkpoint_step": 2}
+        facts |= {"note": None, "term": 1, "coordinator": "a", "nodes": [self.leaver, *others]}
+        self.status = self.poll(33, "status", **facts)
         self.commit = self.event(34.5, "resize_commit", resize=2, layout=3, step=29)
         self.last_steps = self.steps(36, range(31, 41), layout=3, nodes=2)
         self.event(37.5, "saved", step=31)
@@ -209,6 +214,37 @@ BREACHES = {
             s.leaver.update(state="active"),
         )
     ],
+    "only_leavers_are_released": [lambda s: s.event(42, "released", node="e")],
+    "a_short_silence_is_no_death": [
+        lambda s: (s.kill.update(t=19.9, what="pause", id=2), s.note(20.4, "healed", fault=2))
+    ],
+    "a_bad_link_costs_one_end": [
+        lambda s: (
+            s.kill.update(what="bad_link", nodes=["b", "e"], id=2),
+            s.event(20.7, "lost", node="e"),
+        )
+    ],
+    "fallback_is_the_furthest_checkpoint": [
+        lambda s: (
+            s.event(15.5, "checkpoint", step=1),
+            lose_both_copies(s, source="checkpoint", step=1),
+        )
+    ],
+    "status_shows_one_layout": [lambda s: s.leaver.update(tiles=1)],
+    "supersteps_use_committed_layouts": [
+        lambda s: s.later_steps[3].update(layout=3),
+        lambda s: s.later_steps[3].update(layout=1),
+        lambda s: s.last_steps[8].update(layout=2),
+    ],
+    "status_claims_only_what_happened": [
+        lambda s: s.status["answer"].update(saved_step=20),
+        lambda s: s.status["answer"].update(checkpoint_step=20),
+    ],
+    "a_term_has_one_coordinator": [
+        lambda s: s.poll(34, "status", **s.status["answer"] | {"coordinator": "e"})
+    ],
+    "nothing_is_decided_without_the_ledger": [lambda s: s.event(6, "joined", node="d")],
+    "status_answers_promptly": [lambda s: s.status.update(began=27)],
     "resize_does_not_stall": [lambda s: delay(s.last_steps, 3)],
     "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],
 }

@@ -1,6 +1,6 @@
 """Judges a record of what clients saw against docs/promises.md. It knows nothing of the runtime."""
 
-from . import answers, doubts, layouts, losses, releases, timing
+from . import agreement, answers, doubts, layouts, losses, releases, timing
 from .record import Record
 
 PROMISES = (
@@ -26,14 +26,28 @@ PROMISES = (
 )
 
 # A busy machine can break these by itself, so they are judged only on request.
-TIMED_PROMISES = (timing.resize_does_not_stall, timing.recovery_is_prompt)
+TIMED_PROMISES = (
+    timing.resize_does_not_stall,
+    timing.recovery_is_prompt,
+    agreement.status_answers_promptly,
+)
 
-# These need a record with every fault and every node's exit, as a campaign's has.
+# These need a record with every fault and every node's exit, and a ledger of one
+# member, as a campaign's has.
 CAMPAIGN_PROMISES = (
     doubts.fallback_needs_two_faults,
     doubts.one_kill_excuses_one_loss,
     doubts.leavers_process_ends_in_time,
     doubts.leaver_never_returns_to_work,
+    doubts.only_leavers_are_released,
+    doubts.a_short_silence_is_no_death,
+    doubts.a_bad_link_costs_one_end,
+    doubts.fallback_is_the_furthest_checkpoint,
+    agreement.status_shows_one_layout,
+    agreement.supersteps_use_committed_layouts,
+    agreement.status_claims_only_what_happened,
+    agreement.a_term_has_one_coordinator,
+    agreement.nothing_is_decided_without_the_ledger,
 )
 
 

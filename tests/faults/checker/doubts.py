@@ -2,8 +2,8 @@
 
 import math
 
-from .losses import outnumbered
-from .record import FATAL, SILENCING, SLACK_S
+from .losses import outnumbered, silences_count_since
+from .record import ENDINGS, FATAL, SILENCING, SLACK_S
 from .releases import demands
 
 
@@ -82,3 +82,62 @@ def leaver_never_returns_to_work(record):
                 if states.get(demand.node) == "active":
                     yield f"{demand.node} was asked for, but works again {record.when(poll['t'])}"
                     break
+
+
+def only_leavers_are_released(record):
+    """A node is given back only if it was asked for, or the job has ended."""
+    for released in record.events("released"):
+        node, t = released["node"], released["t"]
+        sent = [c for c in record.commands("release") if c["began"] <= t]
+        asked = any(demand.node == node and demand.t <= t for demand in demands(record))
+        # A request that got no answer may have been acted on.
+        asked = asked or any(node in ",".join(command["args"]).split(",") for command in sent)
+        last = record.last("started", *ENDINGS, before=t + SLACK_S)
+        if not asked and not (last and last["event"] in ENDINGS):
+            if not record.events(*ENDINGS, after=t - SLACK_S, before=t + SLACK_S):
+                yield f"{node} was released {record.when(t)}, but nobody asked for it"
+
+
+def _faults_of(record, node, t):
+    """Those that a verdict on the node could rest on."""
+    silences = record.faults(*SILENCING, after=silences_count_since(record, t), before=t)
+    faults = record.faults(*FATAL, before=t) + silences
+    return [
+        fault
+        for fault in faults
+        if node in fault.nodes or (fault.what == "partition" and outnumbered(record, fault, t))
+    ]
+
+
+def a_short_silence_is_no_death(record):
+    """Half the failure timeout, which leaves the other half for heartbeats and retransmission."""
+    for lost in record.events("lost"):
+        node, t = lost["node"], lost["t"]
+        faults = _faults_of(record, node, t)
+        if faults and all(fault.what in SILENCING for fault in faults):
+            seconds = sum(min(fault.ended, t) - fault.began for fault in faults)
+            if seconds < record.failure_timeout / 2:
+                yield f"{node} was lost {record.when(t)} for {seconds:.1f} s: {lost.get('why')}"
+
+
+def a_bad_link_costs_one_end(record):
+    for link in record.faults("bad_link"):
+        evicted = {
+            node
+            for node in link.nodes
+            for lost in record.events("lost", node=node, after=link.began)
+            if _faults_of(record, node, lost["t"]) == [link]
+        }
+        if len(evicted) > 1:
+            yield f"both of {sorted(evicted)} were lost for their link {record.when(link.began)}"
+
+
+def fallback_is_the_furthest_checkpoint(record):
+    """After a rollback, the last checkpoint written need not be the one that has come furthest."""
+    for event in record.events("rollback", "started"):
+        t = event["t"]
+        if event["source"] == "memory" or record.faults("damage_checkpoint", before=t):
+            continue
+        furthest = max((e["step"] for e in record.events("checkpoint", before=t)), default=0)
+        if event["step"] < furthest:
+            yield f"the job went on from {event['step']} {record.when(t)}, not from {furthest}"

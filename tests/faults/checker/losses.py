@@ -115,7 +115,7 @@ def outnumbered(record, partition, t):
     return len(working - hit) <= len(partition.nodes)
 
 
-def _silences_count_since(record, t):
+def silences_count_since(record, t):
     """A verdict needs a coordinator and the ledger, so it can come long after the silence."""
     step = record.last("step", before=t - 3 * record.failure_timeout)
     since = step["t"] if step else -math.inf
@@ -134,7 +134,7 @@ def only_the_faulty_are_lost(record):
             continue
         if _was_left_by_run(record, node, t):
             continue
-        faults = record.faults(*SILENCING, after=_silences_count_since(record, t), before=t)
+        faults = record.faults(*SILENCING, after=silences_count_since(record, t), before=t)
         if any(node in fault.nodes for fault in faults):
             continue
         if not any(f.what == "partition" and outnumbered(record, f, t) for f in faults):
@@ -170,7 +170,7 @@ def rollback_has_a_cause(record):
 
 def _verdict_may_have_lapsed(record, t):
     """Its eviction is taken back if the ledger stays away, but the job has stopped by then."""
-    span = {"after": _silences_count_since(record, t), "before": t}
+    span = {"after": silences_count_since(record, t), "before": t}
     faults = record.faults(*SILENCING, **span) if record.faults(*LEDGER, **span) else []
     just_before = math.nextafter(t, 0)
     return any(not record.is_newcomer(node, just_before) for f in faults for node in f.nodes)

@@ -22,6 +22,7 @@ class Fault:
     nodes: tuple
     began: float
     ended: float  # When it was healed. A kill ends at once.
+    lifted: float  # When the healing began. etcd serves a while before the rig knows of it.
     details: dict
 
 
@@ -104,12 +105,14 @@ class Record:
     @cached_property
     def _faults(self):
         healed = {entry["fault"]: entry["t"] for entry in self.entries("healed")}
+        lifted = {e["fault"]: e.get("began", e["t"]) for e in self.entries("healed")}
         return [
             Fault(
                 entry["what"],
                 tuple(entry.get("nodes", ())),
                 entry["t"],
                 healed.get(entry["id"], math.inf) if "id" in entry else entry["t"],
+                lifted.get(entry["id"], math.inf) if "id" in entry else entry["t"],
                 entry,
             )
             for entry in self.entries("fault")

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import threading
+import time
 
 
 def flip_a_bit(path):
@@ -156,8 +157,9 @@ class Faults:
         cure = inflict()
 
         def heal():
+            began = time.time()
             cure()
-            self._job.notes.add("healed", fault=number)
+            self._job.notes.add("healed", fault=number, began=began)
 
         return heal
 
