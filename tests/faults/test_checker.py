@@ -205,7 +205,15 @@ BREACHES = {
     "fallback_needs_two_faults": [
         lambda s: (s.event(20.7, "exposed", step=16), s.rollback.update(source="checkpoint")),
     ],
-    "one_kill_excuses_one_loss": [lambda s: s.event(28, "lost", node="b")],
+    "one_kill_excuses_one_loss": [
+        lambda s: s.event(28, "lost", node="b"),
+        lambda s: (
+            s.fault(22, "pause", nodes=["b"], id=2),
+            s.note(22.5, "healed", fault=2),
+            s.event(37, "lost", node="b"),
+        ),
+        lambda s: (s.fault(34, "partition", nodes=["a"], id=2), s.event(37, "lost", node="b")),
+    ],
     "leavers_process_ends_in_time": [lambda s: s.exit.update(t=60)],
     "leaver_never_returns_to_work": [
         lambda s: (

@@ -1,6 +1,7 @@
 """Stricter twins of checks that accept the job's own excuses. These go by the faults dealt."""
 
 import math
+from collections import Counter
 
 from .losses import outnumbered, silences_count_since
 from .record import ENDINGS, FATAL, SILENCING, SLACK_S
@@ -43,16 +44,26 @@ def fallback_needs_two_faults(record):
             yield f"save {saved['step']} was given up {record.when(t)} for {sorted(hit)} alone"
 
 
+def _was_cut_off_by_a_tie(record, node, t):
+    """A partition names one side. If that is no smaller and has the coordinator, it may win."""
+    leader = record.last("coordinator", before=t)["node"]
+    return any(
+        leader in partition.nodes and node not in partition.nodes
+        for partition in record.faults("partition", after=t - record.failure_timeout, before=t)
+        if outnumbered(record, partition, t)
+    )
+
+
 def one_kill_excuses_one_loss(record):
     """A node that was killed once, and came back, is not lost again without a new fault."""
+    unexplained = Counter()
     for lost in record.events("lost"):
         node, t = lost["node"], lost["t"]
         kills = [fault for fault in record.faults(*FATAL, before=t) if node in fault.nodes]
-        if not kills or node in _silenced(record, t, t):
+        if not kills or node in _silenced(record, t, t) or _was_cut_off_by_a_tie(record, node, t):
             continue
-        since = {"after": kills[0].began, "before": t}
-        silences = [f for f in record.faults(*SILENCING, **since) if node in f.nodes]
-        if len(record.events("lost", node=node, **since)) > len(kills) + len(silences):
+        unexplained[node] += 1
+        if unexplained[node] > len(kills):
             yield f"{node} was lost again {record.when(t)}: {lost.get('why')}"
 
 
