@@ -1,6 +1,8 @@
 # On separate machines
 
-Until now all nodes had shared one kernel, one clock and one disk. Six jobs were run on virtual machines,
+There were two rounds. [The second](#the-second-round) has the newer figures.
+
+Until the first, all nodes had shared one kernel, one clock and one disk. Six jobs were run on virtual machines,
 once each. **All six ended on the digest of one undisturbed process.** The history checker, with
 `--timed`, passed three of the records and found five breaches in the other three. One is fixed.
 
@@ -83,8 +85,89 @@ Not fixed:
   the bulk lane allows itself. That is a guess, and was not tested.
 - **Estimates for shallow releases are about half the truth.** They take five to ten supersteps.
 
-## Not run
+## Not run in the first round
 
 NFS or Lustre; physical machines and switches; an MTU of 1,500; a ledger of three; 8 to 12 to 6 large
 nodes; the alternatives; any run a second time. `bench/run.py --hosts` was not used either, since it needs
 a remote shell: nodes were started on a timetable, and `tests/faults/record.py` kept the record.
+
+## The second round
+
+Ten jobs, played by `bench/machines.py` ([how](../docs/benchmarks.md#on-separate-machines)). **All ten ended on
+the digest of a run on one node.** The checker, with `--timed`, found three breaches, all of `recovery_is_prompt`.
+
+There were 68 small machines as before, and one large one for the ledger, the clients and JOB. Under a cap of 126
+Mbit/s they measured 106 to 126, with a median of 124. Unlike the first round, every job asked for a checkpoint each
+minute, over the same links. The resizes kept that round's 16 MiB a node, twice what the scenario files say now.
+To save time, `steps` was cut from run to run, which shortens the rest after the last resize. The second
+partition also came 30 s earlier in its job than the first.
+
+### The story, and 200 back from 256
+
+The story has 7 nodes on each machine, at 126 Mbit/s. It grows in 32 dribs, a machine at a time. After 45 s one
+machine's power is cut, with five to seven waves open. Each time that was **one rollback, from memory**.
+
+| Run | Code | Dribs: stall | In use, mean and worst | Recovery | Supersteps undone | 200 back: stall | Released | Estimate |
+|---|---|---|---|---|---|---|---|---|
+| 1 | dd9ab0f | **0.72 s** | 19 s, **42 s** | **6.4 s** | 5 | **0.66 s** | 25 s | **11.5 s** |
+| 2 | 414d359 | **0.73 s** | 16 s, **30 s** | **7.1 s** | 6 | **0.77 s** | 25 s | **15.7 s** |
+| 3 | a1e2b03, with the second and third fixes below | 0.13 s | 13 s, **23 s** | 1.6 s | 14 | 0.36 s | 34 s | **14.6 s** |
+| 4 | 23a1e19 | 0.15 s | 15 s, **28 s** | **6.4 s** | 6 | 0.33 s | 34 s | **14.8 s** |
+
+200 back from 256 has 4 nodes on each of 64 machines, at 72 Mbit/s.
+
+| Run | Code | Stall | Released, with two copies | Estimate |
+|---|---|---|---|---|
+| 1 | 414d359 | **1.18 s** | 79 s | **52 s** |
+| 2 | 23a1e19 | 0.01 s | 74 s | **52 s** |
+
+Bold misses its aim. So the stalls were met twice in the story and once in the deep shrink, not three times on one
+commit. New programs were copied to the machines during the first story's release. The last story and the last deep
+shrink rested for only one and two supersteps at their final size, and their stalls are measured against those.
+
+### Faults, all in one job
+
+256 nodes of 8 MiB on 64 machines, at 36 Mbit/s. Clocks were up to an hour off. Round trips took 20 to 24 ms, with
+1% loss each way, until the nodes that had been cut off were back. Neither record has a breach.
+
+| Fault | a1e2b03, with two fixes | 23a1e19 |
+|---|---|---|
+| 6 machines cut off for 35 s, during the first checkpoint | Lost after 11 s. Stepping again, from the start, **39 s** later | Lost after 11 s. Stepping again, from the start, 2.3 s later |
+| The healing | All 24 nodes rejoined, after about 27 s | The same |
+| Power cut on one machine, a checkpoint nearly written | One rollback from memory, in 2.6 s | Not run |
+| Power cut on the file server and ledger, and then on all, a checkpoint a tenth written | Started again by the same commands. No event was taken back. The torn checkpoint was not used. **None was whole yet**, so it began afresh | Not run |
+
+### What was fixed
+
+**A host's nodes shared their keepers.** This showed in a rehearsal in namespaces: supersteps of 4.1 s took 6.0 after
+seven nodes had gone together. In the planner, with 259 nodes, the worst keeper took over 57% of a node's share after a
+typical host's loss, and 101% after the worst one's. Nodes of one host now avoid each other's keepers: 22% for both.
+
+**Keepers still carried all that was lost.** That is the 0.73 s: three tiles more on top of sixteen. More keepers for
+each node would still have left two. But every tile has two holders after a save, so a keeper can pass some of its own
+tiles to *their* keepers, and no byte moves. Passing them one hop left a node with 18 tiles. Following chains gives 17,
+the least possible, and about twice as many tiles change owner as were lost.
+
+**A drain grew impatient too soon.** Its seeds took 10 s, where the wire needs about 3, and the shadows were left in
+debt. What a superstep would wait for them rose by 0.1 s a second, to 0.8 s, with 100 s of the deadline left. It now stays
+at 0.3 s while supersteps are short. The price is two supersteps more: 34 s against 25.
+
+**A recovery waited behind a deletion.** The checkpoint that the partition spoiled had 256 parts. Deleting them over a slow
+file system shared one thread with listing the checkpoints, and the recovery began only when the parts were nearly gone.
+Deleting has its own thread now. The checker did not see this, since it times only the loss of a single host.
+
+The first round's saves no longer crawl. Two jobs of 128 nodes at 36 Mbit/s (dd9ab0f) ran side by side, one with segments
+of 1,460 bytes and one with the MTU of 60,000. Both had their first save after 12 s. So the MTU is not in the way now,
+and we do not know whether it was.
+
+### What is left
+
+- **Recovery.** In three cuts of four, the machine was silent for 5 s before it refused connections. The job then needed
+  1.4 to 2.2 s. The checker holds a kill to 3 s from the cut, and we left the record as it was.
+- **Paced checkpoints are slow here.** One that needs 7.5 s of each link took 70 to 110 s. With 22 ms to the file server it
+  was on course for several minutes, since each small piece waits for its sync. That is why none was whole in time.
+- **Estimates are 30 to 57% too low.** Why seeds start so slowly on a shared link was not found.
+- **Saves give way to a stream of waves,** and trailed by up to 16 supersteps.
+- Pruning after a checkpoint still shares the thread that a recovery needs.
+- Not run again: nodes of 2 GiB, a release under skewed clocks, a partition with the coordinator in it, and going
+  on from a whole checkpoint after a power cut.
