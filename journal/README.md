@@ -9,6 +9,7 @@ current ones are in the [README](../README.md).
 - [The shape of the protocol](protocol-shape.md): messages that carry state, one record, and no leases.
 - [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
 - [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
+- [Thin uplinks](uplinks.md): a grow in many small waves, onto racks whose tiles adjoin.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
 - [Layouts](planner-layouts.md): moving few bytes while regions stay compact.

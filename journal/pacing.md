@@ -38,12 +38,11 @@ flow's base delay, not the targets. Where order matters it is now enforced by co
 |---|---|
 | All newcomers at once, and a slowest rate of 100 KB/s a flow | One superstep of 52 s. A rack's flows at their slowest filled the uplink, and TCP backed off. |
 | A slowest rate of 14 KB/s | Following took 36 MiB a superstep after a tenth of the seeds. One superstep of 8 to 10 s. |
-| A rack's newcomers seed in turns (shipped) | Following grows evenly, from 10 to 48 MiB. Not quite done after 160 s. No stall with CUBIC and saves within racks; one superstep of 10 s with BBR and saves across them. |
+| A rack's newcomers seed in turns (`e401d10`) | Following grows evenly, from 10 to 48 MiB. Not quite done after 160 s. No stall with CUBIC and saves within racks; one superstep of 10 s with BBR and saves across them. |
 
 The bottleneck is following itself. At the end, faces take half of the spare uplink, and old halos some
 more, so seeds get a sixth. That is an effect of scaling down: a 32 MiB node's faces are 5% of its state,
-and a 12 GB node's would be about 0.6%. Giving a rack's newcomers adjoining tiles, and committing each as it
-is done, would remove it. That is not built.
+and a 12 GB node's would be about 0.6%. Turns were replaced by waves: see [uplinks.md](uplinks.md).
 
 ## Who goes first
 

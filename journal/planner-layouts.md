@@ -57,7 +57,7 @@ that, and a balanced layout is meant to move nothing.
 
 A tile from another rack counts as one more face, and a region starts in its own rack if it can. With
 old and new nodes in every rack, moves across racks fell from 82% to 11% for 64 to 117, and from 96%
-to 22% for 128 to 78.
+to 22% for 128 to 78. Faces between racks have since been given more weight: see [uplinks.md](uplinks.md).
 
 ## Uneven loads
 

@@ -1,0 +1,119 @@
+# Growing through thin uplinks
+
+`grow-racks` doubles a job from 64 nodes onto four new racks, behind 8:1 uplinks of which another job wants
+30%. An uplink has 46 MiB a superstep to spare, and must carry 512 MiB of seeds. Stopping the job lost about
+5,900 node-seconds when I began. Shadows lose 64 for each second that the newcomers wait, so I aimed at 90 s.
+
+Unless it says otherwise, a figure is one run at full size on an 8-core virtual machine, paced by sleeps, with
+40 to 55% of the cores busy. The lines are in `bench/results/racks.txt`.
+
+## The problem
+
+The first design let a rack's newcomers seed in turns, within one resize (added in `e401d10`, removed in
+`d8a755f`). It took 144 s on a larger machine, and lost 9,209. Bytes by lane showed what filled the old racks'
+uplinks:
+
+- The job's own halos, 11 MiB a superstep. I had forgotten these. The grid is periodic, so a rack has four
+  sides.
+- Following, which grew to about 24 MiB. Until the commit a shadow's faces come from its old owner, even those
+  that it shares with the newcomer beside it.
+- Saves, 4 MiB at their slowest.
+
+Committing early ends the following, but only turns it into halos, unless the neighbour is in the same rack.
+
+## Choosing, with a model
+
+The simulator was no use here. Its tiles are smaller than a chunk, so windows do nothing, and stopping used
+19% of the uplink in it against 95% on the testbed. I wrote a throwaway model instead: the real planner, and
+links as fluids. It gave 161 s for the design above.
+
+| Design | In the model |
+|---|---|
+| Small waves, each planned as if no others were waiting, so that the job speeds up at once | Never ends. A rack's tiles are scattered, and at 2.3 s a superstep their halos fill the uplink. |
+| The same, with each newcomer held to its final share | The same. |
+| Planned whole, begun two newcomers of a rack at a time | 147 s. A rack ends with 22 MiB of halo. |
+| The same, with faces between racks weighing twice as much in the planner | 130 s, 20 MiB. |
+| Those faces weighing five times as much, and annealed five times as hot | 13 MiB. With waves chosen by uplink, and saves at half the rate, 101 s. |
+
+A heavier face alone did next to nothing, which I had not expected: at the nodes' temperature, racks are
+frozen from the start. Hotter, they take shape first and nodes later. Weights of 2, 3 and 9 gave 14 to 15 MiB.
+By hand, the best is 8. The surface between nodes is no worse for it. The plan takes 170 ms instead of 25, and
+above 50,000 tiles there are too few sweeps for it to be tried.
+
+## Then the testbed
+
+| Change, each on top of the last | In use, s | Uplink | Lost |
+|---|---|---|---|
+| Waves from one plan (at half size, where turns took 216 s) | about 180 | | |
+| Two seeds in flight for a newcomer, not twelve | 98 | 76% | 6,233 |
+| A new flow doubts the path's base delay; saves crawl at a third of the rate | 93 | 76% | 5,858 |
+| One newcomer's seeds waiting for an uplink, not two | 100 | 69% | 6,060 |
+| Every window grows by 512 bytes a round; the next wave begins sooner (`d8a755f`; three runs) | 85 to 98 | 73 to 79% | 5,104 to 5,637 |
+| A rack that has fallen behind may have more waiting (`136065a`; two runs) | 86 | 78% | 5,243, 5,265 |
+| The slowest nodes are relieved first (`98375ab`; two runs) | 93, 95 | 79% | 5,068, 5,069 |
+
+Printing each newcomer's progress every three seconds showed most of these.
+
+- **Seeds in flight are followed too,** on all six sides. With twelve each, following was 20 MiB in the first
+  superstep.
+- **Later waves starved earlier ones.** The first wave committed after 160 s. A flow that begins behind a
+  queue takes it for the empty path. Across racks, a long first round trip is now taken for a queue.
+- **Fat flows starved thin ones,** some for 30 s. A window's step was a sixteenth of itself, so shares never
+  converged. I guess that they part in the first place because a thin flow has one noisy sample a round, where
+  a fat one takes the least of several.
+- **A rack that fell behind ended alone,** with 3 s supersteps whose halos left its seeds a third of the
+  uplink.
+
+The last row is a trade. The last newcomer waits 8 s longer, as shorter supersteps send more halos. But the
+others are of use sooner, and the strict stall falls from 1.5 s to 1.1.
+
+Letting a newcomer tolerate more delay as it neared its end, so that waves would finish in order, lost: 5,246
+against 5,104.
+
+How many newcomers an uplink can serve is found by doubling, until each gets less than 0.6 of the best rate.
+The first version used the receiver's own rate, which leaves out its rests, and so let in too many. The second
+halved only once, and in two runs of three stayed at twice what was best, losing 5,320.
+
+## Where it stands
+
+| At `03b7304`, but for MPI | Stall, s | In use, s | Uplink | The other job keeps | Lost |
+|---|---|---|---|---|---|
+| Shadows, four runs | 0.05 | 91 to 95 | 78 to 80% | 96% | 4,996 to 5,298 |
+| Stopping, three runs | 37 | 40 to 43 | 106 to 113% | 43 to 47% | 5,026 to 5,246 |
+| MPI, one run | 113 | 118 | 36% | 85% | 14,881 |
+
+The stall and the uplink meet their gates. **Against stopping it is a tie, and by the worst run a miss.**
+Stopping has become faster meanwhile, and beats the wire's floor by pushing the other job aside. Shadows could
+do that too, with a higher target delay, but a neighbour would pay for it. With CUBIC they lost 5,064. At half
+size, where halos weigh more, the last run was of an early row above: 4,509 against stopping's 2,931.
+
+## Racks at 2:1, and uneven load
+
+All at half size, but `churn`.
+
+| | Stall, s | Time, s | |
+|---|---|---|---|
+| 2:1, grow | 0.02 | 15 or 19 | With turns 15. The search costs 2 s, and so three times in four a superstep. |
+| 2:1, dribs | 0 | 15 | |
+| 2:1, shrink | 0.24 | 17 | |
+| 2:1, deep | 0.23 | 73 | **Estimated at 116 s.** The link's rate is learned from saves, which the uplinks hold back. |
+| 2:1, deep with a kill | 0.15 | 101 | |
+| Skewed grow, alone | 0.15 | 9.1 to **11.5** | Beside another run, one in three stalled for **1.1 s**. I did not find out why. |
+| Skewed shrink | 0.3 | 17 | |
+| Skewed deep, one run | 0.14 | 74 | Estimated at 98 s, **a third too much.** |
+
+In three runs each, `skew` settled at 1.03 times an even share and `slow-nodes` at 1.02, with no late resize.
+After `churn`, halo traffic was 1.09 to 1.13 times the first layout's. None of these needed a change.
+
+## What it costs
+
+- The grow is about 50 resizes, not one.
+- The strict stall was 0.3 s and is about 1.1 s. No superstep is longer than before the grow, but one on 110
+  nodes is not yet as short as 110 nodes could make it.
+- No save ends while it lasts. At 8:1 one takes two minutes even at rest.
+
+## The superstep of 10 s
+
+One like it came again, when too many newcomers had been let in. It was not a slow superstep: a connection had
+broken, and the job had rolled back. That was before `e4fa465` and `ef8b48c`, since which a full queue does
+not break a connection and a broken one costs no rollback. It has not been seen since.
