@@ -57,8 +57,6 @@ TEST_P(Estimate, IsAsGoodAfterAGrow) {
 TEST_P(Estimate, BeforeTheJobExistsIsGoodToAQuarter) {
   const Site& site = GetParam();
   for (const auto& [nodes, leavers] : {std::pair(32, 1), {32, 16}, {32, 25}, {64, 25}}) {
-    // It cannot know that a lone leaver has a tile which takes half a superstep.
-    if (site.skew && leavers == 1) continue;
     const auto story = story_at(site, nodes, {{.release = leavers, .wait_s = 2}});
     const plan::JobShape job{.state_bytes = story.state_bytes,
                              .nodes = static_cast<std::uint32_t>(nodes),

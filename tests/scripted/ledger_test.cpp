@@ -128,6 +128,16 @@ TEST_P(Office, ElectionsDoNotHideThatTheLedgerWentBack) {
   EXPECT_THAT(events("lost"), ::testing::Contains("n3"));
 }
 
+// The check of saves reads the holders in every answer to the client.
+TEST_P(Office, ASuccessorThatIsYoungerThanTheSaveKnowsItsHolders) {
+  begin(2, 2);
+  start(2);
+  start(3);
+  run_until_event("resize_commit");
+  release(0, {"n0", "n1"});
+  run_until([&] { return events("released").size() == 2; });
+}
+
 TEST_P(Office, ALeaverDoesNotHandOverToTheDead) {
   begin(3);
   node(1).cut_power();
