@@ -16,9 +16,7 @@ void Baseline::on_record(const wire::Record& written) {
   for (const wire::Resize& resize : written.resizes()) {
     if (resize.wave()) continue;
     layouts_.insert_or_assign(resize.target().number(), holdings_of(resize.target()));
-    for (const NodeId node : resize.nodes()) {
-      (before_.contains(node) ? working_receivers_ : drained_onto_).insert(node);
-    }
+    drained_onto_.insert(resize.nodes().begin(), resize.nodes().end());
   }
 }
 
@@ -44,7 +42,6 @@ Seconds Baseline::with_crawlers(Seconds since) const {
       if (until < since) continue;
       const Seconds crawling = slowdown * step_time(cluster_, node, tiles);
       if (before_.contains(node)) slowest = std::max(slowest, std::min(crawling, before_.at(node)));
-      if (working_receivers_.contains(node)) slowest = std::max(slowest, crawling);
       if (!drained_onto_.contains(node)) continue;
       crawlers.insert(node);
       at_their_speed = std::max(at_their_speed, crawling);

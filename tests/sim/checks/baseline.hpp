@@ -31,7 +31,6 @@ class Baseline {
   std::map<std::uint64_t, Holdings> layouts_;
   std::map<NodeId, Seconds> before_;  ///< The baseline when each was first given tiles.
   std::set<NodeId> drained_onto_;
-  std::set<NodeId> working_receivers_;  ///< No longer newcomers, so nothing is promised of a crawl.
 };
 
 }  // namespace bellows::sim

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 #include <string>
+#include <tuple>
 
 #include "sim/checks/checks.hpp"
 #include "store/checkpoints.hpp"
@@ -28,11 +29,11 @@ class CheckpointCheck : public Watcher {
 
   /// Judged from the ledger, since a full disk can hold the history back for long.
   void on_record(const wire::Record& before, const wire::Record& written) override {
-    // A coordinator chooses once in an era. A rival's claim, undone by a restore, may come between.
+    // Each choice is judged once. It shows again if a rival's claim is undone by a restore.
     if (!written.has_restore()) return;
-    const bool is_first = judged_.emplace(written.term(), written.era()).second;
-    if (!is_first || before.has_restore()) return;
     const Step step = written.restore().cursor().step();
+    const bool is_first = judged_.emplace(written.term(), written.era(), step).second;
+    if (!is_first || before.has_restore()) return;
     if (written.restore().source() == wire::Restore::MEMORY) return;
     if (step < floor()) {
       cluster_.fail("checkpoints: step {} was on disk, but it went back to {}", floor(), step);
@@ -69,7 +70,7 @@ class CheckpointCheck : public Watcher {
   Two last_;
   Two furthest_;
   std::set<Step> damaged_;
-  std::set<std::pair<std::uint64_t, std::uint64_t>> judged_;  ///< By term and era.
+  std::set<std::tuple<std::uint64_t, std::uint64_t, Step>> judged_;  ///< Term, era and choice.
 };
 
 }  // namespace

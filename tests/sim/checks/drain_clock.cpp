@@ -103,13 +103,10 @@ Seconds DrainClock::time_to_seed(const std::set<Move>& moves) const {
 }
 
 /// Seconds of crossing times seconds of kernel, at the receiver that has the most. A seed shares
-/// its owner's link with those of the other receivers. The first also waits for whatever is on the
-/// wire, and for one saved tile that had been asked for: a chunk cannot be called back.
+/// its owner's link with those of the other receivers. The first also waits for what is on the
+/// wire.
 double DrainClock::missed() const {
-  const Scenario& scenario = cluster_.scenario();
-  const double rate = scenario.fabric.link_bytes_per_s;
-  const auto saved_bytes = static_cast<double>(scenario.workload.engine().packed_bytes(0));
-  const Seconds wait = queued_s_ + saved_bytes * scenario.fabric.chunk_scale / rate;
+  const double rate = cluster_.scenario().fabric.link_bytes_per_s;
   std::map<NodeId, std::set<NodeId>> receivers;
   for (const Move& move : moves_) receivers[move.from].insert(move.to);
   std::map<NodeId, double> sums;
@@ -119,7 +116,7 @@ double DrainClock::missed() const {
     const Seconds kernel = step_time(cluster_, to, {tile});
     sums[to] += static_cast<double>(receivers[from].size()) * seed_bytes(tile) / rate * kernel;
     costliest[to] = std::max(costliest[to], kernel);
-    most = std::max(most, sums[to] + wait * costliest[to]);
+    most = std::max(most, sums[to] + queued_s_ * costliest[to]);
   }
   return most;
 }

@@ -89,10 +89,9 @@ class StallCheck : public Watcher {
     if (!is_over && (is_recent || !by_resize)) excused_ = true;
   }
 
-  /// A deadline comes before the 2 s, but only if the two cannot both be kept. A job cannot aim
-  /// at the limit itself, as kernels and the network vary.
+  /// A deadline comes before the 2 s, but only if the two cannot both be kept.
   void on_commit(const wire::Record& written) {
-    const Seconds soonest = drains_.soonest_with(kLongestStall / 2);
+    const Seconds soonest = drains_.soonest_with(kLongestStall);
     const bool is_forced = std::ranges::any_of(written.members(), [&](const wire::Member& member) {
       const Seconds due = cluster_.now() + member.deadline() - written.written_at();
       return member.working() && member.has_deadline() && due < soonest;
