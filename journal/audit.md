@@ -48,3 +48,32 @@ off. The simulator did not catch it. It is [back](simulator.md#planted-bugs).
 
 **Not checked.** Some changes to `tests/faults` were made before its first commit, and only their results
 could be read. One was easier than first meant: `converge` ran on 8 Mbit/s links. It has its 2 back.
+
+## The second audit
+
+Someone who wrote none of them read the changes to tests and benchmarks since `791bc48`. A throwaway build ran that
+commit's checks of stalls, releases and idle nodes beside the new ones, at `fd72295`. On seeds 1 to 30,000 and the
+regression seeds, the new checks passed no run that the old would have failed. They are still weaker than the
+bare promises. The counts are of those 30,000.
+
+| Change | Evidence | Outcome |
+|---|---|---|
+| One announced stall for a deadline | 55 runs, up to 24 s; 2 had the full 120 s | a limit |
+| A late release, by the drain's clock | 6 runs, up to 182 s | a limit |
+| The clock allows for replay (`042697d`) | calm seed 91246 fails without it | weaker, and left |
+| A crawling newcomer may set the pace (`48b76d3`) | 6 runs, up to 26 s | a limit |
+| An idle node that any tile would make the slowest (`a0cca70`) | 424 runs, where the old exemption saved 18% | a limit |
+| A crawling receiver that already works may cost anything; a seed may wait for a saved tile (`042697d`); a superstep spares only 1 s | no run needs them | removed |
+| Three false alarms mended: a stale swap (`00c76fb`), a delayed history (`b1c382b`), a choice of checkpoint judged twice (`000a405`) | the old forms pass too | as strict; the last now judges a changed choice again |
+| A script of a young successor (`ea2b4ff`), and a skewed case of the estimate (`6e20f1a`), were dropped | both pass | restored |
+| A script was dropped in which 4 of 7 die and the coordinator is cut off (`413655f`) | fails 8 of 8: it evicts both other survivors | weaker; a limit |
+| The estimate is asked for 3.7 s into a superstep, not 3.8 (`dd9ab0f`) | 1 case of 40 is 31% low at 3.8 | weaker; a limit |
+| The estimate's unit test takes a range, not 10% of a formula (`dd9ab0f`) | 3 cases are outside the 10% | weaker; the stories hold it to 25% |
+| A wave may put 5 shares on an uplink, not 4; 104 of 128 nodes save 5% of a superstep, not 10% (`a9b21a9`) | 5 shares, and 9.4% | weaker; no promise rests on them |
+| The tree is three deep only with 16 tiles a node (`17f3d10`) | deeper from 586 nodes, in a record with no tiles | weaker; its width now follows the tiles |
+| The growth test saves every 4 supersteps (`8a1843a`) | its old workload; it passes with the new default too | as strict |
+| The far side of an even partition counts as hit (`7f3c7e6`, `24c796b`) | read only | as strict: either side may win a tie |
+| The largest scenarios have half the state and link rate (`3a5cbaf`) | the 7.5 s ratio and the tile count are kept | lighter on processors: 8 and 4 MiB a node |
+
+The Slurm test has its backfill again, and a pause of the ledger now reaches etcd. Both are stricter. The longer
+failure timeout for `stopping` and `storm` favours those designs. All nine planted bugs apply, and are caught.

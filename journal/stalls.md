@@ -68,7 +68,7 @@ Each is worked out from the scenario. The counts are of 30,000 seeds.
 
 | Allowed | Why it must be | Seeds |
 |---|---|--:|
-| One announced stall, if the deadline could not be met with a second a superstep | Both promises cannot hold | 69 |
+| One announced stall, if the deadline could not be met with 2 s a superstep | Both promises cannot hold | 55 |
 | A release later than 120 s, by the wire, the replay and four supersteps | One link can need 250 s | 6 |
 | A crawling newcomer costs what its absence would | It looks like a slow machine | 9 |
 | A node idle though there are tiles enough, if any of them would slow the job | It may be half as fast | 480 |
