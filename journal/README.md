@@ -12,6 +12,7 @@ current ones are in the [README](../README.md).
 - [Thin uplinks](uplinks.md): a grow in many small waves, onto racks whose tiles adjoin.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
+- [Estimates](estimates.md): how long a release will take, the memory that it needs, and where that is wrong.
 - [Layouts](planner-layouts.md): moving few bytes while regions stay compact.
 - [The cost model](cost-model.md): telling costly tiles from slow nodes, through noise.
 
@@ -27,7 +28,7 @@ current ones are in the [README](../README.md).
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
 - [The history](history.md): one story from many coordinators.
 - [Who is evicted](evictions.md): resending instead of evicting, trying a link, and verdicts that lapse.
-- [Checkpoints](checkpoints.md): which two are the newest, spilling copies, and export.
+- [Checkpoints](checkpoints.md): which two are the newest, spilling and scrubbing copies, pacing, and export.
 
 ## Processes and the network
 

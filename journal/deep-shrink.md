@@ -53,6 +53,8 @@ the barrier. And a debt of 0.13 s, which the barrier was about to absorb, counte
 | holding back only once the survivor is busy | 25.5 | 40.2 | 38.2 | 33.2 |
 | now | 25.0 | 22.1 | 21.3 | 21.2 |
 
+Real processes still take 38 to 41 s: see [estimates.md](estimates.md).
+
 ## After a crash in mid-move
 
 The recovery first moved every second copy off the leavers. That sent 2 GiB over the very links that the
