@@ -222,7 +222,13 @@ BREACHES = {
             s.leaver.update(state="active"),
         )
     ],
-    "only_leavers_are_released": [lambda s: s.event(42, "released", node="e")],
+    "only_leavers_are_released": [
+        lambda s: s.event(42, "released", node="e"),
+        lambda s: (
+            s.note(42.05, "event", index=99, event=s.event(42, "released", node="e")),
+            s.note(42.1, "sigterm", node="e"),
+        ),
+    ],
     "a_short_silence_is_no_death": [
         lambda s: (s.kill.update(t=19.9, what="pause", id=2), s.note(20.4, "healed", fault=2))
     ],

@@ -97,16 +97,22 @@ def leaver_never_returns_to_work(record):
 
 def only_leavers_are_released(record):
     """A node is given back only if it was asked for, or the job has ended."""
+    # Job time can trail the recorder's by milliseconds, so both sides go by the recorder's clock.
+    seen = {entry["event"]["t"]: entry["t"] for entry in record.entries("event")}
     for released in record.events("released"):
         node, t = released["node"], released["t"]
-        sent = [c for c in record.commands("release") if c["began"] <= t]
-        asked = any(demand.node == node and demand.t <= t for demand in demands(record))
+        asked = [demand.t for demand in demands(record) if demand.node == node]
         # A request that got no answer may have been acted on.
-        asked = asked or any(node in ",".join(command["args"]).split(",") for command in sent)
-        last = record.last("started", *ENDINGS, before=t + SLACK_S)
-        if not asked and not (last and last["event"] in ENDINGS):
-            if not record.events(*ENDINGS, after=t - SLACK_S, before=t + SLACK_S):
-                yield f"{node} was released {record.when(t)}, but nobody asked for it"
+        sent = record.commands("release")
+        asked += [command["began"] for command in sent if node in _words(command)]
+        if min(asked, default=math.inf) <= seen.get(t, t):
+            continue
+        if not record.events(*ENDINGS, after=t - SLACK_S, before=t + SLACK_S):
+            yield f"{node} was released {record.when(t)}, but nobody asked for it"
+
+
+def _words(command):
+    return ",".join(command["args"]).split(",")
 
 
 def _faults_of(record, node, t):
