@@ -1,4 +1,4 @@
-"""Each fault really happens, and its cure really ends it. The kernel is the witness, not the job."""
+"""Each fault really happens, and its cure ends it. The witness is the kernel, not the job."""
 
 import contextlib
 import os
