@@ -110,8 +110,9 @@ def draw(sizes, idle, path):
             axes.legend(fontsize=8, frameon=False)
     figure.supxlabel("Nodes", fontsize=10)
     figure.suptitle(
-        f"Simulated: the control plane against node count ({TILES_PER_NODE} tiles and 1 GB a node,"
-        " 25 Gbit/s, 4 s supersteps; a resize is a quarter of the nodes)",
+        "The control plane against node count. Simulated but for the last row:\n"
+        f"{TILES_PER_NODE} tiles and 1 GB a node, 25 Gbit/s, 4 s supersteps;"
+        " a resize is a quarter of the nodes",
         fontsize=11,
     )
     figure.savefig(path, dpi=110)
