@@ -126,7 +126,9 @@ void Replicas::compute(Slot& slot, const Run& run) {
   const TileId id = slot.replica.id;
   BELLOWS_CHECK(run.cursor->step() == slot.replica.step);
   BELLOWS_CHECK(inbox_.is_complete(id, slot.replica.step));
-  const Seconds expected = slot.replica.samples > 0 ? slot.replica.cost : 1;
+  // A new shadow goes by its owner's cost. Taken for long, each would wait for this thread in turn.
+  const bool is_priced = slot.replica.samples > 0 || slot.replica.cost > 0;
+  const Seconds expected = is_priced ? slot.replica.cost : 1;
   slot.replica.running_since = context_.now();
   slot.lent = true;
   ++running_;
