@@ -61,7 +61,7 @@ class Story:
         self.commit = self.event(34.5, "resize_commit", resize=2, layout=3, step=29)
         self.last_steps = self.steps(36, range(31, 41), layout=3, nodes=2)
         self.event(37.5, "saved", step=31)
-        self.released = self.event(38.5, "released", node="c")
+        self.released = self.event(38.5, "released", node="c", version=9)
         self.exit = self.note(38.6, "node_exit", node="c", code=0)
         self.shrunk = self.layout(41, 3, "aaee", 31, ["ae"] * 4)
 
@@ -228,6 +228,12 @@ BREACHES = {
             s.note(42.05, "event", index=99, event=s.event(42, "released", node="e")),
             s.note(42.1, "sigterm", node="e"),
         ),
+    ],
+    "only_a_deadline_gives_up_a_copy": [
+        lambda s: (
+            s.event(38.5, "exposed", step=31, version=9),
+            s.poll(39, "status", **s.status["answer"]),
+        )
     ],
     "a_short_silence_is_no_death": [
         lambda s: (s.kill.update(t=19.9, what="pause", id=2), s.note(20.4, "healed", fault=2))

@@ -40,6 +40,7 @@ CAMPAIGN_PROMISES = (
     doubts.leavers_process_ends_in_time,
     doubts.leaver_never_returns_to_work,
     doubts.only_leavers_are_released,
+    doubts.only_a_deadline_gives_up_a_copy,
     doubts.a_short_silence_is_no_death,
     doubts.a_bad_link_costs_one_end,
     doubts.fallback_is_the_furthest_checkpoint,

@@ -115,6 +115,24 @@ def _words(command):
     return ",".join(command["args"]).split(",")
 
 
+def only_a_deadline_gives_up_a_copy(record):
+    """A leaver that has time left keeps the second copy, if two nodes stay that could hold it."""
+    for released in record.events("released"):
+        node, t = released["node"], released["t"]
+        deadlines = [demand.deadline for demand in demands(record) if demand.node == node]
+        if not deadlines or min(deadlines) < t + SLACK_S:
+            continue
+        before = [poll["answer"] for poll in record.answers("layout") if poll["t"] < t][-1:]
+        after = [poll["answer"] for poll in record.answers("status") if poll["began"] > t][:1]
+        held = any(node in names for layout in before for names in layout["holders"])
+        staying = [n for status in after for n in status["nodes"] if n["state"] != "leaving"]
+        # Events that one write to the ledger caused have its version.
+        exposed = [e for e in record.events("exposed") if e.get("version") == released["version"]]
+        if held and exposed and len(staying) >= 2:
+            left = min(deadlines) - t
+            yield f"{node} took a second copy with it {record.when(t)}, with {left:.0f} s left"
+
+
 def _faults_of(record, node, t):
     """Those that a verdict on the node could rest on."""
     silences = record.faults(*SILENCING, after=silences_count_since(record, t), before=t)
