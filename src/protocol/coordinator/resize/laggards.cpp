@@ -35,8 +35,9 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize) {
     auto& follower = progress.followers.try_emplace(node, Follower{now, now}).first->second;
     // How far behind it is becomes clear only once its shadows have been timed.
     const bool is_early = now < follower.seeded_at + 2 * office_.order().step_s();
-    // Balancing is not worth a long spell of held supersteps.
-    const bool is_needed = resize.wave() || office_.order().release_by() > 0;
+    // Balancing is not worth a long spell of held supersteps, unless it puts a node to work.
+    const bool is_needed = resize.wave() || resize.to_count() > resize.from_count() ||
+                           office_.order().release_by() > 0;
     if (is_early || seeding.ready() ||
         (is_needed && seeding.behind_s() < follower.behind_s - 0.5)) {
       follower.gained_at = now;
