@@ -40,5 +40,10 @@ some runs, and before leavers held their tiles back two runs took 23 and 31 s. W
 not help, and neither did running all owned tiles last. Either one stalled the superstep by over a second.
 Committing with a few shadows unchecked would end it, at the price of not having tried every tile.
 
+A trace then showed what made them late: 1.8 s of gaps between kernels, none as long as 0.15 s. A shadow that had
+never run was taken for a long kernel, and so was not queued ahead. That run stalled 1.3 s and took 62 s. With the
+owner's cost used instead, the gaps are 0.02 s, and three runs did not stall. They still took 41 s, as the commit
+still missed the boundary. That has another cause, which is not found.
+
 **Nodes that share a machine's link** were estimated 35 to 57% too low on 64 machines. The estimate gives each
 node the best rate that it has had, and they cannot all have it at once.
