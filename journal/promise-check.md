@@ -41,9 +41,9 @@ Each was corrected from the record, and the limit went into `docs/promises.md`.
 
 - A resumed job logs `rollback`, not `started`. The checker took that for a lost save.
 - A recovery that meets a damaged checkpoint commits a layout that no event names.
-- A new coordinator lists too few holders until they have reported.
+- A new coordinator lists too few holders until they have reported. That was the system's fault after all, and is mended.
 - A silence of 2.8 s against a timeout of 4 s broke connections, and the job rolled back with nobody lost.
-  No document promises otherwise.
+  No document promised otherwise then. Now a broken connection costs nothing, and the check holds that.
 - A leaver that was lost exits with 1, rightly, even if the job is suspended within the second.
 - A stall of 2.5 s was an artefact: the unpaced last supersteps had got into the baseline.
 - The recorder's own test lost a race with its job's end, at a load of 370. It now stops its victim first.
@@ -68,8 +68,8 @@ in their halos and in what they change, and prints a checksum in every superstep
 | `3a16df6` | 9000-9019, 9100-9105 | 520 | 26 of 26 | 9: 3 forgot a demand, 5 evicted a newcomer, 2 listed no holders, 1 unsettled; two did two |
 | `a78018e` | 9200-9221, 9300-9305 | 560 | 28 of 28 | 1 evicted a newcomer |
 
-Seeds from 8200, 9100 and 9300 ran `kestrel`, and the others `orchard`. No seed was run twice. The figures
-of the last row, and what is still open, are in `docs/promises.md`.
+Seeds from 8200, 9100 and 9300 ran `kestrel`, and the others `orchard`. No seed was run twice. In all these runs,
+and the first 500 faults, **a pause of the ledger never reached etcd.** Those pauses are in the counts, but did nothing.
 
 **A forgotten demand.** Every check passed seed 8201, but one node's process had lived 89 s beyond its
 demand. It was cut off when `release` named it. It was lost, came back as a newcomer, and even coordinated.
@@ -79,3 +79,37 @@ again. After the fix, none of 475 demands was forgotten, and 12 such leavers exi
 **A wrong check.** `fallback_needs_two_faults` failed on seed 8119, where a partition split four nodes
 evenly and the side that the fault did not name was evicted. It now counts that side as hit, by the rule
 that `only_the_faulty_are_lost` already had.
+
+## The third check: are the faults real?
+
+`pause_ledger` stopped the process group of `bellows ledger`, but etcd has a session of its own. Every check passed,
+because they all asked whether the job survived, and none whether it had been hit. Two things now do.
+
+- `test_rig.py` asks the kernel. It reads process states in `/proc`, sends datagrams between all pairs of places
+  through each kind of cut, and times transfers over a capped link. It fails with the old `pause_ledger`. No other fault was false.
+  The faults of disks have no probe of their own but `flip_a_bit` and `truncate`; most of their tests wait for the job to report them.
+- `nothing_is_decided_without_the_ledger` fails if anything joins, commits or is released during an outage.
+
+The list of promises was drawn up a third time, without reading `src/`. Eleven that a client can observe had no check.
+Six are in `checker/agreement.py`: until then, nothing compared `status` with `layout` or the history.
+
+| Commit | Seeds | Faults | Exact | Rounds that broke a promise |
+|---|---|---|---|---|
+| `03b7304` | 124 between 31000 and 31565 | 2,480 | 124 of 124 | 2 gave up a second copy early, 1 forgot a demand |
+| `9377e33` | 60 between 31600 and 31864 | 1,200 | 59 of 59 that ended | 1 released a node after 130 s, 1 never finished a grow and was given up, 1 logged an exit as a loss |
+
+No seed was run twice. `docs/promises.md` has the figures and each breach. `only_a_deadline_gives_up_a_copy` was written
+after reading a record that had passed, and the records were judged again.
+
+**Two wrong checks** raised false alarms in three more rounds, and each was replaced.
+
+- `one_kill_excuses_one_loss` failed on seed 31001. A restarted node was on the far side of an even split, and was evicted. The
+  check now knows that case, if the coordinator is on the near side. In return, a silence long past no longer excuses a loss.
+- The new `only_leavers_are_released` failed on seeds 31262 and 31265. It compared the job's clock with the recorder's, and a spare
+  is released in a few milliseconds. It now goes by when the recorder saw the event.
+
+Seeds 31000 to 31003 were recorded before the rig noted when a cure began, so the check on outages cannot judge them.
+
+**Seen, but not checked.** In 34 of 694 recoveries from one loss, one survivor took all the lost tiles. Those that were read had gone
+back to a save from before a grow. Two messages mislead. A job with only leavers left says that it does not fit in memory (seed 31001).
+`status` says that nothing is running when the coordinator and etcd are down, though other nodes wait (seed 31142).
