@@ -107,41 +107,56 @@ tile, side and step, so with pure kernels one from an earlier era is still right
 was ended because a node computed wrongly. So the simulator now flips a bit in every face that reaches a node
 of a later era, as a sanitizer poisons freed memory.
 
-## The long run
+## The long runs
 
-The million seeds have **not** been run. The machine was shared, and the protocol was still changing.
-Each of these runs began at seed 1, and what it found was fixed, in part, before the next:
+Each began at seed 1. The checks grew stricter from one to the next, so the counts do not compare exactly.
 
 | Commit | Seeds | Simulated hours | Failed |
 |---|--:|--:|--:|
 | `2b957df` | 125,000 | 2,072 | 22 |
 | `399e599` | 100,000 | 1,656 | 8 |
 | `c031a58` | 70,000 | 1,160 | 3 |
+| `03b7304` | 1,000,000 | 17,108 | 11 |
+| `9377e33` | 1,000,000 | 17,107 | 15 |
 
-Six seeds still failed after those runs, and about one in 15,000 overall. The six are in `regressions.txt` now.
-Those on evictions, elections and the ledger led to [a rewrite](evictions.md).
+A million seeds take about seven core-hours. None failed on the answer, a save, a layout, a checkpoint or an eviction.
 
-How often each fault met each phase, in those runs together. Several phases can hold at once.
+Three of the 11 were fixed. One was a drain that never ended: a survivor had been given a tile that never fitted beside
+its own within the stall limit, so the shadow never ran. Two were grows by way of balancing, which were given up while
+their shadows were still gaining. We first blamed a baseline taken too early, and then phases of different cost.
+Printing the values at the moment of the verdict settled it.
+
+**These 15 still fail at `9377e33`,** and so are not in the lists that CI runs:
+
+| Seeds | What happens |
+|---|---|
+| 214219, 284823, 352988, 470502, 743532, 850115, 581739 | An announced stall that the deadline did not need: 2.4 to 5.9 s, and 49 s in the last. The first six came with a tighter check |
+| 920942, 932510 | Stalls of 2.05 and 2.19 s |
+| 291656, 309366, 363405, 869559 | A resize outlasts the check's patience. Seeds take minutes to cross, and the debt is paid at a second a superstep. Only drains seed again |
+| 500123 | A release misses 120 s, with its seeds still not across |
+| 423250 | A newcomer dies while its commit waits behind another write. Both go into one record, and the job rolls back |
+
+How often each fault met each phase, in that last run. Several phases can hold at once.
 
 | fault | steady | starting | seeding | following | committed | releasing | saving | checkpointing | recovering |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| crash | 13575 | 1665 | 33003 | 43817 | 17315 | 55949 | 72224 | 23517 | 12715 |
-| power cut | 6693 | 903 | 21773 | 26190 | 9338 | 34039 | 40295 | 14903 | 9028 |
-| host power cut | 1819 | 255 | 4508 | 5433 | 2212 | 7861 | 9665 | 3403 | 2675 |
-| blackout | 1733 | 252 | 3873 | 5457 | 2217 | 7525 | 9460 | 2771 | 2386 |
-| pause | 1872 | 281 | 9701 | 11318 | 3411 | 11854 | 15165 | 4813 | 2141 |
-| crawl | 1956 | 229 | 9801 | 11045 | 3382 | 12158 | 14912 | 5175 | 1696 |
-| long kernel | 1889 | 231 | 4666 | 6184 | 2562 | 9121 | 10114 | 3885 | 1561 |
-| cut link | 1373 | 269 | 4489 | 5907 | 2413 | 8243 | 9957 | 3401 | 1906 |
-| isolation | 2107 | 228 | 4495 | 5776 | 2405 | 8296 | 9738 | 3547 | 2134 |
-| partition | 1908 | 277 | 4413 | 5875 | 2539 | 8490 | 9859 | 3734 | 2218 |
-| reset | 1522 | 229 | 4405 | 5977 | 2505 | 8159 | 10181 | 3350 | 1901 |
-| bit flip | 2096 | 212 | 4412 | 6257 | 2758 | 8490 | 10424 | 3447 | 1592 |
-| ledger away | 2043 | 288 | 3947 | 6002 | 2331 | 8291 | 9981 | 3313 | 1682 |
-| ledger failing | 2018 | 333 | 4227 | 6221 | 2477 | 8710 | 10702 | 3403 | 1731 |
-| ledger restored | 2015 | 270 | 4408 | 5834 | 2650 | 8389 | 10347 | 3486 | 1598 |
-| ledger wiped | 2047 | 236 | 4250 | 6081 | 2589 | 8459 | 10470 | 3402 | 1596 |
-| disk full | 2149 | 225 | 4390 | 6341 | 2617 | 9137 | 10600 | 3702 | 1583 |
-| checkpoint damage | 1014 | 201 | 1670 | 2322 | 949 | 3288 | 4059 | 1994 | 543 |
-| spill damage | 222 | 0 | 389 | 647 | 301 | 1006 | 1248 | 384 | 149 |
-| clock jump | 1955 | 314 | 4389 | 6144 | 2541 | 8621 | 10365 | 3398 | 1630 |
+| crash | 47542 | 5483 | 118371 | 141986 | 57171 | 188934 | 233190 | 78053 | 41459 |
+| power cut | 23970 | 3263 | 75597 | 87056 | 31919 | 115310 | 132024 | 48774 | 32385 |
+| host power cut | 6312 | 787 | 15499 | 17925 | 7573 | 26956 | 31294 | 11167 | 9696 |
+| blackout | 6115 | 720 | 14299 | 16979 | 7306 | 24950 | 30407 | 9573 | 8120 |
+| pause | 6993 | 915 | 33383 | 37109 | 10904 | 38785 | 47811 | 16538 | 7211 |
+| crawl | 6720 | 846 | 34787 | 36619 | 11420 | 40345 | 48474 | 17458 | 5627 |
+| long kernel | 6506 | 798 | 17063 | 18863 | 8696 | 30187 | 33329 | 12849 | 5558 |
+| cut link | 4787 | 783 | 15760 | 18973 | 8269 | 28054 | 31818 | 11403 | 6426 |
+| isolation | 7148 | 978 | 15698 | 19055 | 8051 | 28382 | 32251 | 12110 | 7146 |
+| partition | 7031 | 1030 | 15692 | 18808 | 8265 | 28252 | 32011 | 12101 | 7129 |
+| reset | 5215 | 676 | 15551 | 19367 | 8856 | 28687 | 32828 | 11194 | 4944 |
+| bit flip | 7128 | 856 | 15642 | 19934 | 8797 | 28794 | 33864 | 11687 | 5380 |
+| ledger away | 6938 | 849 | 14369 | 20278 | 8111 | 28695 | 33221 | 11065 | 5451 |
+| ledger failing | 7111 | 1011 | 15358 | 19310 | 8902 | 28942 | 33627 | 11422 | 5496 |
+| ledger restored | 7048 | 886 | 15563 | 19298 | 8712 | 28460 | 33319 | 11660 | 5292 |
+| ledger wiped | 7129 | 843 | 15414 | 19589 | 8747 | 28665 | 33830 | 11434 | 5361 |
+| disk full | 7249 | 721 | 15319 | 19717 | 8624 | 29333 | 33201 | 11616 | 5243 |
+| checkpoint damage | 3938 | 637 | 5998 | 7680 | 3458 | 11485 | 13372 | 6694 | 1835 |
+| spill damage | 841 | 0 | 1601 | 1965 | 972 | 3553 | 4097 | 1405 | 501 |
+| clock jump | 7271 | 830 | 15603 | 19705 | 8770 | 29039 | 33903 | 11572 | 5360 |
