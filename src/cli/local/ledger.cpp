@@ -13,14 +13,26 @@ constexpr Seconds kRestartGap = 2;
 }  // namespace
 
 LocalLedger::LocalLedger(ledger::MemberOptions options) : options_(std::move(options)) {
+  // Another process can take a port between our choosing it and etcd's listening on it.
+  constexpr int kAttempts = 4;
+  for (int attempt = 1; !start_and_wait(); ++attempt) {
+    const std::string why = process_->last_words();
+    if (attempt == kAttempts || why.find("address already in use") == std::string::npos)
+      throw Error("etcd did not start: {}", why);
+  }
+}
+
+/// Returns false if etcd has exited.
+bool LocalLedger::start_and_wait() {
   start();
   try {
     ledger::wait_until_healthy(options_.job, kStartPatience,
                                [this] { return process_->running() && stop_signal() == 0; });
   } catch (const Error&) {
-    if (!process_->running()) throw Error("etcd did not start: {}", process_->last_words());
+    if (!process_->running()) return false;
     if (stop_signal() == 0) throw;
   }
+  return true;
 }
 
 std::optional<std::string> LocalLedger::revive() {

@@ -24,6 +24,7 @@ class LocalLedger {
 
  private:
   void start();
+  bool start_and_wait();
 
   ledger::MemberOptions options_;
   std::string endpoint_;
