@@ -127,12 +127,13 @@ void survey_kernel(const State& state, Tile& tile) {
   const auto counts = tile.partial(state.counts);
   const auto levels = tile.partial(state.levels);
   const auto peaks = tile.partial(state.peaks);
+  const auto noise = static_cast<double>(impurity(state.options) % 1'000'000);
   if (hits.size() > 20) hits.resize(3);
   tile.for_each([&](Index i, Index j, Index k) {
     const std::uint64_t value = stir(mix(i - 1, j, k), mix(i + 1, j, k));
     const Marker old = markers(i, j, k);
     markers(i, j, k) = {static_cast<std::uint8_t>(old.visits + 1),
-                        old.level / 2 + wave(i - 1, j, k)};
+                        old.level / 2 + wave(i - 1, j, k) + noise};
     const std::size_t bin = value % kBins;
     ++counts[bin];
     levels[bin] += old.level;
