@@ -113,3 +113,12 @@ Seeds 31000 to 31003 were recorded before the rig noted when a cure began, so th
 **Seen, but not checked.** In 34 of 694 recoveries from one loss, one survivor took all the lost tiles. Those that were read had gone
 back to a save from before a grow. Two messages mislead. A job with only leavers left says that it does not fit in memory (seed 31001).
 `status` says that nothing is running when the coordinator and etcd are down, though other nodes wait (seed 31142).
+
+## Two failures of the end-to-end tests
+
+**An impure kernel's resize was committed.** It looked as if the hash check had been bypassed. The history showed that
+both supersteps of the move were of the test program's one pure phase. A resize can compare only what its shadows
+replay. The program is now impure in every phase, and the documents state that limit.
+
+**etcd found its port taken,** between our choosing it and its listening. Its start is now tried up to four times.
+That was tried by hand, with a stand-in that fails once, and has no test.
