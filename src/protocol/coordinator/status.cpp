@@ -16,10 +16,9 @@ wire::ResizeStatus describe(const Office& office, const Survey& survey,
   status.set_bytes(resize.bytes());
   bool seeded = true;
   for (const NodeId node : resize.nodes()) {
-    const auto& seeding = office.report_of(node).seeding();
-    const bool is_current = seeding.resize() == resize.id();
-    if (is_current) status.set_bytes_done(status.bytes_done() + seeding.bytes_done());
-    seeded = seeded && is_current && seeding.seeded();
+    const auto& seeding = office.seeding_of(resize, node);
+    status.set_bytes_done(status.bytes_done() + seeding.bytes_done());
+    seeded = seeded && seeding.seeded();
   }
   status.set_bytes_done(std::min(status.bytes_done(), resize.bytes()));
   status.set_phase(seeded ? "following" : "seeding");

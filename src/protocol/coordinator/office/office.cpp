@@ -41,6 +41,11 @@ const wire::Report& Office::report_of(NodeId node) const {
   return is_current ? found->second.report : wire::Report::default_instance();
 }
 
+const wire::Seeding& Office::seeding_of(const wire::Resize& resize, NodeId node) const {
+  const auto& seeding = report_of(node).seeding();
+  return seeding.resize() == resize.id() ? seeding : wire::Seeding::default_instance();
+}
+
 bool Office::has_just_reported(NodeId node) const {
   return reports_.contains(node) &&
          context.now() < reports_.at(node).at + 1.5 * context.heartbeat_interval();

@@ -38,8 +38,7 @@ Seconds Brake::pace_for_deadline() {
 
   std::uint64_t bytes_done = 0;
   for (const NodeId node : resizes[0].nodes()) {
-    const auto& seeding = office_.report_of(node).seeding();
-    if (seeding.resize() == resizes[0].id()) bytes_done += seeding.bytes_done();
+    bytes_done += office_.seeding_of(resizes[0], node).bytes_done();
   }
   const bool is_new = resize_ != resizes[0].id();
   if (is_new || office_.context.due(looked_at_ + kLookInterval)) {

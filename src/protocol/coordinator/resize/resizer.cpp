@@ -93,8 +93,8 @@ void Resizer::set_pace() {
 bool Resizer::abort_on_mismatch() {
   for (const auto& resize : office_.context.record().resizes()) {
     for (const NodeId node : resize.nodes()) {
-      const auto& seeding = office_.report_of(node).seeding();
-      if (seeding.resize() != resize.id() || seeding.mismatch().empty()) continue;
+      const auto& seeding = office_.seeding_of(resize, node);
+      if (seeding.mismatch().empty()) continue;
       office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
       office_.abort_resizes(seeding.mismatch());
       flaw_.reset();
@@ -142,10 +142,10 @@ void Resizer::find_flaw() {
 std::optional<Seconds> Resizer::stall_at_switch(const wire::Resize& resize) const {
   Seconds stall = 0;
   for (const NodeId node : resize.nodes()) {
-    const auto& seeding = office_.report_of(node).seeding();
+    const auto& seeding = office_.seeding_of(resize, node);
     // A node that wakes from a pause repeats what it said before, until it has caught up on news.
     const bool is_informed = seeding.as_of() > office_.order().cursor().issued_at() - 1;
-    if (seeding.resize() != resize.id() || !is_informed || !office_.has_just_reported(node) ||
+    if (!is_informed || !office_.has_just_reported(node) ||
         (resize.wave() && laggards_.is_on_trial(node))) {
       return std::nullopt;
     }

@@ -32,8 +32,8 @@ double Uplinks::mean_rate() const {
   int count = 0;
   for (const auto& wave : office_.context.record().resizes()) {
     for (const NodeId node : wave.nodes()) {
-      const auto& seeding = office_.report_of(node).seeding();
-      if (seeding.resize() != wave.id() || seeding.seeded() || seeding.bytes_per_s() == 0) continue;
+      const auto& seeding = office_.seeding_of(wave, node);
+      if (seeding.seeded() || seeding.bytes_per_s() == 0) continue;
       sum += seeding.bytes_per_s();
       ++count;
     }
@@ -67,8 +67,7 @@ std::optional<plan::Ration> Uplinks::ration(const Situation& situation) const {
       const auto source = situation.index_of(owner_of(office_.draft().layout(), tile));
       const auto receiver = situation.index_of(to);
       if (source == plan::kNobody || receiver == plan::kNobody) return;
-      const auto& seeding = office_.report_of(to).seeding();
-      const double done = seeding.resize() == wave.id() ? seeding.bytes_done() / bytes[to] : 0;
+      const double done = office_.seeding_of(wave, to).bytes_done() / bytes[to];
       ration.waiting.add(problem.nodes[source], problem.nodes[receiver],
                          std::max(0.0, 1 - done) * problem.bytes[tile]);
       ration.seeding.insert(receiver);

@@ -168,10 +168,8 @@ std::optional<std::uint64_t> Saver::layout_to_drain_into() const {
   }
   if (record.resizes().empty() || record.resizes(0).wave()) return std::nullopt;
   const auto& resize = record.resizes(0);
-  const bool is_seeded = std::ranges::all_of(resize.nodes(), [&](NodeId node) {
-    const auto& seeding = office_.report_of(node).seeding();
-    return seeding.resize() == resize.id() && seeding.seeded();
-  });
+  const bool is_seeded = std::ranges::all_of(
+      resize.nodes(), [&](NodeId node) { return office_.seeding_of(resize, node).seeded(); });
   return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
 }
 
