@@ -1,10 +1,10 @@
 #include "protocol/coordinator/coordinator.hpp"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/office/succession.hpp"
 #include "protocol/coordinator/status.hpp"
 
 namespace bellows::protocol {
@@ -26,14 +26,6 @@ bool has_new_tree(const wire::Record& draft, const wire::Record& published) {
   return count_working(draft) != count_working(published);
 }
 
-/// A predecessor's checkpoint cannot be finished without its manifest, nor its save without knowing
-/// whether it had been reported.
-wire::Order inherited(wire::Order order) {
-  order.clear_checkpoint();
-  if (order.save().id() != order.kept().id()) order.clear_save();
-  return order;
-}
-
 }  // namespace
 
 Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
@@ -41,11 +33,10 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
     : context_(context),
       tree_(tree),
       inherits_order_(succession != nullptr),
-      office_(
-          context, record,
-          succession != nullptr ? inherited(succession->order()) : carried_over(context.order()),
-          {[this](const auto& written) { committed(written); },
-           [this](auto written) { publish(std::move(written)); }}),
+      office_(context, record,
+              succession != nullptr ? inherited_order(*succession) : carried_over(context.order()),
+              {[this](const auto& written) { committed(written); },
+               [this](auto written) { publish(std::move(written)); }}),
       survey_(office_),
       stepper_(office_),
       checkpointer_(office_),
@@ -57,12 +48,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       detector_(office_, tree.contacts, recovery_, checkpointer_),
       desk_({office_, tree.contacts, survey_, detector_, resizer_, releaser_, checkpointer_}) {
   office_.saved_step = office_.order().saved_step();
-  if (succession != nullptr) {
-    office_.layout_handing_over = succession->order().handing_over();
-    for (const auto& layout : succession->layouts()) context.remember(layout);
-    for (const auto& holders : succession->recovered())
-      office_.recovered_copies.emplace_back(holders.nodes().begin(), holders.nodes().end());
-  }
+  if (succession != nullptr) inherit(office_, *succession);
   auto event = office_.chronicle.event("coordinator");
   event.set_node(context.config().info.name());
   office_.chronicle.log(std::move(event));
@@ -116,26 +102,9 @@ void Coordinator::committed(const wire::Record& record) {
 }
 
 void Coordinator::hand_over(wire::Record record) {
-  wire::Message message;
-  auto& succession = *message.mutable_succession();
-  *succession.mutable_order() = office_.order();
-  succession.mutable_order()->set_handing_over(office_.layout_handing_over);
-  // What was announced after the last write goes with this node, and must be announced again.
-  const auto& unwritten = office_.draft().events();
-  if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
-    succession.mutable_order()->clear_exposed_after();
-  const auto& kept = office_.order().kept();
-  for (const auto number : std::set{kept.layout(), kept.source_layout()}) {
-    if (const auto layout = context_.layout(number)) *succession.add_layouts() = *layout;
-  }
-  for (const auto& nodes : office_.recovered_copies) {
-    if (kept.repair())
-      succession.add_recovered()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
-  }
   const auto successor = peer_of(*find_member(record, record.coordinator()));
-  record.clear_events();
-  office_.chronicle.entrust(record, true);
-  *succession.mutable_record() = std::move(record);
+  wire::Message message;
+  *message.mutable_succession() = bequeath(office_, std::move(record));
   context_.send(successor, wire::Lane::kControl, std::move(message));
   stage_ = Stage::kOver;
 }
@@ -310,20 +279,12 @@ void Coordinator::hand_over_if_leaving() {
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.
   if ((self.working() || record.has_restore()) && !is_steady) return;
   if (self.working() && !releaser_.is_good_time_to_hand_over()) return;
-  // The oldest is the most likely to know every layout that a save still rests on.
-  const wire::Member* successor = nullptr;
-  const auto merit = [](const wire::Member& member) {
-    return std::tuple(member.working(), !member.info().preemptible(), -member.joined_at());
-  };
-  for (const auto& member : record.members()) {
-    if (member.has_deadline() || (office_.is_running() && !member.working())) continue;
-    if (successor == nullptr || merit(member) > merit(*successor)) successor = &member;
-  }
+  const auto* successor = choose_successor(office_);
   if (successor == nullptr) return;
   // It may have died unnoticed, and the job would then have to elect another.
   const NodeId id = successor->info().id();
   if (context_.now() > tree_.contacts.answered_at(id) + kProbePatience) return detector_.probe(id);
-  office_.scribe.edit().set_coordinator(successor->info().id());
+  office_.scribe.edit().set_coordinator(id);
   office_.scribe.edit().set_term(record.term() + 1);
   stage_ = Stage::kHandingOver;
 }

@@ -1,0 +1,61 @@
+#include "protocol/coordinator/office/succession.hpp"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <utility>
+
+namespace bellows::protocol {
+
+const wire::Member* choose_successor(const Office& office) {
+  // The oldest is the most likely to know every layout that a save still rests on.
+  const auto merit = [](const wire::Member& member) {
+    return std::tuple(member.working(), !member.info().preemptible(), -member.joined_at());
+  };
+  const wire::Member* successor = nullptr;
+  for (const auto& member : office.draft().members()) {
+    if (member.has_deadline() || (office.is_running() && !member.working())) continue;
+    if (successor == nullptr || merit(member) > merit(*successor)) successor = &member;
+  }
+  return successor;
+}
+
+wire::Succession bequeath(Office& office, wire::Record record) {
+  wire::Succession succession;
+  *succession.mutable_order() = office.order();
+  succession.mutable_order()->set_handing_over(office.layout_handing_over);
+  // What was announced after the last write goes with this node, and must be announced again.
+  const auto& unwritten = office.draft().events();
+  if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
+    succession.mutable_order()->clear_exposed_after();
+  const auto& kept = office.order().kept();
+  for (const auto number : std::set{kept.layout(), kept.source_layout()}) {
+    if (const auto layout = office.context.layout(number)) *succession.add_layouts() = *layout;
+  }
+  for (const auto& nodes : office.recovered_copies) {
+    if (kept.repair())
+      succession.add_recovered()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  }
+  record.clear_events();
+  office.chronicle.entrust(record, true);
+  *succession.mutable_record() = std::move(record);
+  return succession;
+}
+
+/// A predecessor's checkpoint cannot be finished without its manifest, nor its save without knowing
+/// whether it had been reported.
+wire::Order inherited_order(const wire::Succession& succession) {
+  auto order = succession.order();
+  order.clear_checkpoint();
+  if (order.save().id() != order.kept().id()) order.clear_save();
+  return order;
+}
+
+void inherit(Office& office, const wire::Succession& succession) {
+  office.layout_handing_over = succession.order().handing_over();
+  for (const auto& layout : succession.layouts()) office.context.remember(layout);
+  for (const auto& holders : succession.recovered())
+    office.recovered_copies.emplace_back(holders.nodes().begin(), holders.nodes().end());
+}
+
+}  // namespace bellows::protocol
