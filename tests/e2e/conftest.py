@@ -10,6 +10,10 @@ from harness import GAUNTLET, Job, bring_to_an_end
 _FAILED = pytest.StashKey[bool]()
 
 
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: not item.get_closest_marker("long"))
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
     """Keeps only a failed test's folder: etcd reserves 128 MB for each job, and there are many."""

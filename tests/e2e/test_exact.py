@@ -66,6 +66,7 @@ def resize(job, before, after):
     job.wait_steady(after)
 
 
+@pytest.mark.long
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize(
     ("workload", "pace", "resizes"),

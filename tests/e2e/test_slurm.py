@@ -98,6 +98,7 @@ def test_no_extra_waits_for_the_machines_that_are_preempted(job, slurm):
     assert len(job.events.all("released")) == 2
 
 
+@pytest.mark.long
 def test_nodes_leave_before_their_time_limits(job, slurm, reference):
     submit(job)
     job.wait_steady(4)
@@ -137,6 +138,7 @@ def test_an_extra_that_crashes_is_replaced(job, slurm, reference):
     assert_resumes_exactly(job, slurm, reference)
 
 
+@pytest.mark.long
 def test_extras_do_not_outlive_a_core_that_is_killed(job, slurm):
     submit(job, extras=7)
     nodes = job.wait_steady(6)["nodes"]

@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""count_tests.py FOLDER [FAILED_STAGE...] adds up the JUnit files in FOLDER/STAGE/."""
+"""sum_up.py FOLDER STAGE... prints a line for each stage, and the count of tests.
+
+FOLDER/STAGE/ holds JUnit files, and a `verdict`: the stage's exit status and its seconds.
+"""
 
 import sys
 from collections import Counter
@@ -23,12 +26,18 @@ def count_stage(folder, failed):
     return counts or Counter(passed=1)
 
 
-def main(results, *failed):
-    stages = Path(results).iterdir()
-    total = sum((count_stage(stage, stage.name in failed) for stage in stages), Counter())
+def main(results, *stages):
+    print()
+    total = Counter()
+    for stage in stages:
+        folder = Path(results, stage)
+        status, seconds = map(int, (folder / "verdict").read_text().split())
+        print(f"{stage:6} {'FAILED' if status else 'passed'} in {seconds} s")
+        total += count_stage(folder, status != 0)
     skipped = f", {total['skipped']} skipped" if total["skipped"] else ""
     print(f"{total['passed']} passed, {total['failed']} failed{skipped}")
+    return 1 if total["failed"] else 0
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    sys.exit(main(*sys.argv[1:]))

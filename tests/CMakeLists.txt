@@ -1,0 +1,20 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# add_each_test(PROGRAM PREFIX [PROPERTY VALUE...]) shows CTest the program's tests one by one, so
+# that they run side by side. Those of the highest COST start first.
+function(add_each_test program prefix)
+  gtest_discover_tests(${program} TEST_PREFIX ${prefix}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 120 PROPERTIES ${ARGN})
+endfunction()
+
+foreach(folder programs reference unit install model sim scripted)
+  add_subdirectory(${folder})
+endforeach()
+if(BELLOWS_SANITIZE MATCHES fuzzer)
+  add_subdirectory(fuzz)
+endif()
+# Under a sanitizer these would be built and never run.
+if(NOT BELLOWS_SANITIZE)
+  add_subdirectory(scale)
+endif()
