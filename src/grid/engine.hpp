@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/types.hpp"
-#include "grid/partial.hpp"
+#include "grid/reduce/partial.hpp"
 #include "grid/tiling.hpp"
 
 namespace bellows::grid {

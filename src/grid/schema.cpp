@@ -1,10 +1,11 @@
+#include "grid/schema.hpp"
+
 #include <algorithm>
 #include <charconv>
 #include <cmath>
 
 #include "base/check.hpp"
-#include "grid/blueprint.hpp"
-#include "grid/program.hpp"
+#include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
 #include "grid/validate.hpp"
 
@@ -61,7 +62,7 @@ Triple counts_for(const Grid& grid, const Triple& tile_shape) {
 
 }  // namespace
 
-wire::Schema schema_of(const Definition& definition, const Tiling::Triple& counts) {
+wire::Schema schema_of(const Definition& definition, const Triple& counts) {
   wire::Schema schema;
   for (std::size_t d = 0; d < definition.grid.extent.size(); ++d) {
     schema.add_extent(definition.grid.extent[d]);
@@ -78,7 +79,7 @@ wire::Schema schema_of(const Definition& definition, const Tiling::Triple& count
   return schema;
 }
 
-wire::Schema describe(const Definition& definition, std::optional<Tiling::Triple> tile_shape) {
+wire::Schema describe(const Definition& definition, std::optional<Triple> tile_shape) {
   validate(definition);
   wire::Schema schema = schema_of(definition, tile_shape ? counts_for(definition.grid, *tile_shape)
                                                          : automatic_counts(definition));
@@ -89,7 +90,7 @@ wire::Schema describe(const Definition& definition, std::optional<Tiling::Triple
   return schema;
 }
 
-Tiling::Triple parse_tile_shape(std::string_view text) {
+Triple parse_tile_shape(std::string_view text) {
   Triple shape{};
   const char* const end = text.data() + text.size();
   const char* next = text.data();

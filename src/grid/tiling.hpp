@@ -5,16 +5,18 @@
 #include <optional>
 
 #include "base/types.hpp"
+#include "bellows/geometry.hpp"
 
 namespace bellows::grid {
+
+/// The way to a neighbouring tile: -1, 0 or 1 in each dimension.
+using Offset = std::array<int, 3>;
 
 /// How a grid is cut into tiles. Each dimension is split as evenly as it can be, so no tile is a
 /// sliver. Tiles are numbered with the first dimension varying fastest; unused dimensions have an
 /// extent of 1.
 class Tiling {
  public:
-  using Triple = std::array<std::int64_t, 3>;
-
   Tiling(Triple extent, std::array<bool, 3> periodic, Triple counts)
       : extent_(extent), periodic_(periodic), counts_(counts) {}
 
@@ -41,7 +43,7 @@ class Tiling {
   }
 
   /// The tile one place away by `offset`; none beyond a fixed edge. It can be `tile` itself.
-  std::optional<TileId> neighbour(TileId tile, const std::array<int, 3>& offset) const {
+  std::optional<TileId> neighbour(TileId tile, const Offset& offset) const {
     Triple at = position(tile);
     for (int d = 0; d < 3; ++d) {
       at[d] += offset[d];

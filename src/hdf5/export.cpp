@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/check.hpp"
-#include "grid/program.hpp"
+#include "grid/schema.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
 #include "hdf5/xdmf.hpp"
@@ -23,7 +23,7 @@ constexpr std::size_t kCacheBytesPerField = 20 << 20;
 constexpr std::size_t kCacheSlots = 10007;
 
 /// The slowest dimension first, as HDF5 has it.
-Shape reversed(const grid::Tiling::Triple& triple, int dimensions) {
+Shape reversed(const Triple& triple, int dimensions) {
   return {triple.rend() - dimensions, triple.rend()};
 }
 
@@ -115,7 +115,7 @@ class FieldWriter {
 
   // Chunks the size of a tile keep each write in a few places, however long the grid's rows are.
   Handle create_grid() const {
-    grid::Tiling::Triple chunk{};
+    Triple chunk{};
     for (int d = 0; d < 3; ++d) chunk[d] = (tiling_.extent()[d] - 1) / tiling_.counts()[d] + 1;
     const Handle space = space_of(with_bytes(reversed(tiling_.extent(), dimensions_)));
     return create_dataset(file_, field_.name(), type_, space,

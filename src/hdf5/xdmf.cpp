@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "grid/program.hpp"
+#include "grid/schema.hpp"
 
 namespace bellows::hdf5 {
 namespace {

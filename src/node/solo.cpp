@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "base/environment.hpp"
-#include "grid/check_mode.hpp"
+#include "grid/check/check_mode.hpp"
 #include "grid/program.hpp"
 #include "grid/serial_run.hpp"
 

@@ -48,7 +48,7 @@ float node_threshold(float noise) {
 template <class Visit>
 void for_each_neighbour(const grid::Tiling& tiling, TileId tile, Visit visit) {
   for (int face = 0; face < 6; ++face) {
-    std::array<int, 3> offset{};
+    grid::Offset offset{};
     offset[face / 2] = face % 2 == 0 ? -1 : 1;
     const auto other = tiling.neighbour(tile, offset);
     if (other && *other != tile) visit(*other);

@@ -112,7 +112,7 @@ double halo_surface(const grid::Tiling& tiling, const Assignment& owners) {
   double cells = 0;
   for (TileId tile = 0; tile < tiling.tile_count(); ++tile) {
     for (int d = 0; d < 3; ++d) {
-      std::array<int, 3> offset{};
+      grid::Offset offset{};
       offset[d] = 1;
       const auto other = tiling.neighbour(tile, offset);
       if (!other || owners[*other] == owners[tile]) continue;

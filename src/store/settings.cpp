@@ -7,7 +7,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
-#include "grid/program.hpp"
+#include "grid/schema.hpp"
 #include "store/files.hpp"
 
 namespace bellows::store {

@@ -2,7 +2,7 @@
 
 #include "fuzz/small_job.hpp"
 #include "fuzz/target.hpp"
-#include "grid/partial.hpp"
+#include "grid/reduce/partial.hpp"
 
 namespace bellows::fuzz {
 

@@ -67,7 +67,7 @@ BUGS = {
             "reader->manifest().cursor().step()",
             "reader->manifest().cursor().step() - 1",
         ),
-        ("grid/live_tile.cpp", "|| fields[field].version > step", ""),
+        ("grid/tile/live_tile.cpp", "|| fields[field].version > step", ""),
     ],
     "a checkpoint published before fsync": [("store/files.cpp", "file_->sync();", "")],
 }

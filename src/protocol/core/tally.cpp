@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
-#include "grid/partial.hpp"
+#include "grid/reduce/partial.hpp"
 
 namespace bellows::protocol {
 namespace {

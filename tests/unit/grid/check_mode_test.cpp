@@ -1,4 +1,4 @@
-#include "grid/check_mode.hpp"
+#include "grid/check/check_mode.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "grid/exact_sum.hpp"
+#include "grid/reduce/exact_sum.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

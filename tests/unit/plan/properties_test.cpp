@@ -13,8 +13,8 @@ int pick(int low, int high) {
 }
 
 grid::Tiling any_tiling(bool equal_tiles) {
-  grid::Tiling::Triple counts = {1, 1, 1};
-  grid::Tiling::Triple extent = {1, 1, 1};
+  Triple counts = {1, 1, 1};
+  Triple extent = {1, 1, 1};
   std::array<bool, 3> periodic{};
   for (int d = pick(0, 2); d >= 0; --d) {
     counts[d] = pick(1, 7);

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "grid/partial.hpp"
+#include "grid/reduce/partial.hpp"
 
 namespace bellows::protocol {
 namespace {

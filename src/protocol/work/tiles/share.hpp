@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/check.hpp"
-#include "grid/partial.hpp"
+#include "grid/reduce/partial.hpp"
 #include "protocol/core/context.hpp"
 
 namespace bellows::protocol {

@@ -1,4 +1,4 @@
-#include "grid/kernel_run.hpp"
+#include "grid/tile/kernel_run.hpp"
 
 #include <algorithm>
 #include <utility>

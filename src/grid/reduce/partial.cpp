@@ -1,4 +1,4 @@
-#include "grid/partial.hpp"
+#include "grid/reduce/partial.hpp"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "grid/array_shape.hpp"
+#include "grid/tile/array_shape.hpp"
 
 #include <cstring>
 #include <type_traits>

@@ -1,4 +1,4 @@
-#include "grid/blueprint.hpp"
+#include "grid/tile/blueprint.hpp"
 
 #include <algorithm>
 #include <cstdlib>

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -8,13 +7,11 @@
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
 #include "bellows/geometry.hpp"
+#include "grid/tiling.hpp"
 
 // Boxes here are relative to a tile's first own cell, so a halo's can be negative.
 
 namespace bellows::grid {
-
-/// The way to a neighbouring tile: -1, 0 or 1 in each dimension.
-using Offset = std::array<int, 3>;
 
 /// All cells of the tile that covers `box` of the grid.
 inline Box own_cells(const Box& box) {

@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
-#include "grid/blueprint.hpp"
 #include "grid/engine.hpp"
-#include "grid/kernel_run.hpp"
+#include "grid/tile/blueprint.hpp"
+#include "grid/tile/kernel_run.hpp"
 
 namespace bellows::grid {
 

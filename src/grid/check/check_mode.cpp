@@ -1,4 +1,4 @@
-#include "grid/check_mode.hpp"
+#include "grid/check/check_mode.hpp"
 
 #include <algorithm>
 #include <array>
@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "grid/blueprint.hpp"
-#include "grid/rehearsal.hpp"
+#include "grid/check/rehearsal.hpp"
+#include "grid/tile/blueprint.hpp"
 
 namespace bellows::grid {
 namespace {

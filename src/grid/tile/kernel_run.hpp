@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "bellows/detail/definition.hpp"
-#include "grid/blueprint.hpp"
-#include "grid/buffer.hpp"
-#include "grid/column.hpp"
-#include "grid/partial.hpp"
+#include "grid/reduce/column.hpp"
+#include "grid/reduce/partial.hpp"
+#include "grid/tile/blueprint.hpp"
+#include "grid/tile/buffer.hpp"
 #include "grid/user_code.hpp"
 
 namespace bellows::grid {

@@ -10,7 +10,7 @@
 
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
-#include "grid/array_shape.hpp"
+#include "grid/tile/array_shape.hpp"
 
 namespace bellows::grid {
 

@@ -1,4 +1,4 @@
-#include "grid/exact_sum.hpp"
+#include "grid/reduce/exact_sum.hpp"
 
 #include <algorithm>
 #include <array>

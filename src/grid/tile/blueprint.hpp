@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bellows/detail/definition.hpp"
-#include "grid/array_shape.hpp"
+#include "grid/tile/array_shape.hpp"
 #include "grid/tiling.hpp"
 
 namespace bellows::grid {

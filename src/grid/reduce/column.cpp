@@ -1,4 +1,4 @@
-#include "grid/column.hpp"
+#include "grid/reduce/column.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -7,7 +7,7 @@
 #include <limits>
 
 #include "base/check.hpp"
-#include "grid/exact_sum.hpp"
+#include "grid/reduce/exact_sum.hpp"
 
 namespace bellows::grid {
 namespace {

@@ -1,11 +1,11 @@
-#include "grid/rehearsal.hpp"
+#include "grid/check/rehearsal.hpp"
 
 #include <cstring>
 #include <utility>
 
 #include "base/check.hpp"
-#include "grid/blueprint.hpp"
-#include "grid/column.hpp"
+#include "grid/reduce/column.hpp"
+#include "grid/tile/blueprint.hpp"
 
 namespace bellows::grid {
 namespace {

@@ -1,4 +1,4 @@
-#include "grid/live_tile.hpp"
+#include "grid/tile/live_tile.hpp"
 
 #include <algorithm>
 #include <bit>

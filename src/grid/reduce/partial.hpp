@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/types.hpp"
-#include "grid/column.hpp"
+#include "grid/reduce/column.hpp"
 
 namespace bellows::grid {
 

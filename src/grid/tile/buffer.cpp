@@ -1,4 +1,4 @@
-#include "grid/buffer.hpp"
+#include "grid/tile/buffer.hpp"
 
 #include <algorithm>
 #include <cstring>

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "bellows/detail/definition.hpp"
+#include "grid/tiling.hpp"
+#include "wire/job.pb.h"
+
+// A job's schema: its grid, tiling and fields. Each function throws Error for what a user got
+// wrong.
+
+namespace bellows::grid {
+
+/// Checks the program, runs its preflights, and cuts the grid into tiles no larger than
+/// `tile_shape`. Without one, the tiling depends only on the grid and the fields.
+wire::Schema describe(const Definition& definition,
+                      std::optional<Triple> tile_shape = std::nullopt);
+
+/// The schema of a valid definition that is cut into `counts` tiles.
+wire::Schema schema_of(const Definition& definition, const Triple& counts);
+
+/// Reads "X", "X,Y" or "X,Y,Z". The last size stands for any that are left out.
+Triple parse_tile_shape(std::string_view text);
+
+/// `schema` may come from a damaged file.
+Tiling tiling_of(const wire::Schema& schema);
+
+}  // namespace bellows::grid
