@@ -73,17 +73,17 @@ void CostModel::observe(NodeId node, std::span<const TileId> tiles,
     readings.push_back({tiles[i], static_cast<float>(std::log(per_cell))});
   }
   if (readings.empty()) return;
-  if (census_.contains(node)) digest();
+  if (census_.contains(node)) learn();
   census_[node] = std::move(readings);
 }
 
 void CostModel::forget(NodeId node) {
-  digest();
+  learn();
   slowness_.erase(node);
 }
 
-std::vector<double> CostModel::work() const {
-  digest();
+std::vector<double> CostModel::work() {
+  learn();
   std::vector<double> work(tiling_.tile_count());
   for (TileId tile = 0; tile < work.size(); ++tile) {
     const double per_cell =
@@ -93,13 +93,13 @@ std::vector<double> CostModel::work() const {
   return work;
 }
 
-double CostModel::speed(NodeId node) const {
-  digest();
+double CostModel::speed(NodeId node) {
+  learn();
   const auto known = slowness_.find(node);
   return known == slowness_.end() ? 1 : std::exp(-known->second.shown);
 }
 
-void CostModel::digest() const {
+void CostModel::learn() {
   if (census_.empty()) return;
   tiles_.resize(tiling_.tile_count());
   learn_level();
@@ -112,12 +112,12 @@ void CostModel::digest() const {
   census_.clear();
 }
 
-float CostModel::surprise(NodeId node, const Reading& reading) const {
+float CostModel::surprise(NodeId node, const Reading& reading) {
   return reading.time - level_ - slowness_[node].mean - tiles_[reading.tile].cost.mean;
 }
 
 // All costs change together from one phase of a program to the next.
-void CostModel::learn_level() const {
+void CostModel::learn_level() {
   std::vector<float> surprises;
   for (const auto& [node, readings] : census_) {
     for (const Reading& reading : readings) surprises.push_back(surprise(node, reading));
@@ -125,7 +125,7 @@ void CostModel::learn_level() const {
   level_ += median(surprises);
 }
 
-void CostModel::learn_noise() const {
+void CostModel::learn_noise() {
   std::vector<float> of_tiles;
   std::vector<float> of_nodes;
   for (const auto& [node, readings] : census_) {
@@ -146,7 +146,7 @@ void CostModel::learn_noise() const {
 
 // The best witnesses to a node's speed are the tiles whose own cost is known. A tile that seems
 // many times costlier than it was has probably changed, unless it has only just come.
-void CostModel::learn_node(NodeId node, const std::vector<Reading>& readings) const {
+void CostModel::learn_node(NodeId node, const std::vector<Reading>& readings) {
   std::vector<float> trusted;
   std::vector<float> others;
   for (const Reading& reading : readings) {
@@ -187,7 +187,7 @@ bool CostModel::believes(TileId id, bool moved, const std::vector<float>& surpri
   return change < 0 || tile.repeats + alike / 2 + (moved && !tile.trusted) >= (quiet ? 2 : 4);
 }
 
-void CostModel::learn_tiles() const {
+void CostModel::learn_tiles() {
   const float limit = std::max(kLeastDifference, kTileSignificance * tile_noise_);
   std::vector<float> surprises(tiles_.size());
   for (const auto& [node, readings] : census_) {
@@ -221,7 +221,7 @@ void CostModel::learn_tiles() const {
 }
 
 // Only sums of level, slowness and cost are measured, so the parts must be kept from drifting.
-void CostModel::recentre() const {
+void CostModel::recentre() {
   std::vector<float> values;
   for (const auto& [node, slowness] : slowness_) values.push_back(slowness.mean);
   const float typical_node = median(values);
@@ -239,7 +239,7 @@ void CostModel::recentre() const {
 }
 
 // Nodes come in a few kinds, so each is shown as the mean of those that are about as fast.
-void CostModel::show_nodes() const {
+void CostModel::show_nodes() {
   std::vector<float> sorted;
   for (const auto& [node, slowness] : slowness_) sorted.push_back(slowness.mean);
   std::ranges::sort(sorted);
@@ -265,7 +265,7 @@ void CostModel::show_nodes() const {
 
 // A cost is averaged with those of like neighbours, and shown only once it is clearly not what was
 // shown before. Otherwise plans would chase the noise.
-void CostModel::show_tiles() const {
+void CostModel::show_tiles() {
   for (TileId id = 0; id < tiles_.size(); ++id) {
     TileCost& tile = tiles_[id];
     const float error = tile_noise_ / std::sqrt(std::max(1, tile.cost.samples));

@@ -12,7 +12,7 @@ namespace bellows::plan {
 
 /// Tells costly tiles from slow nodes. A measurement shows only their product, until a tile has
 /// been seen on two nodes. Differences that are within the noise are flattened away, so that an
-/// even load is planned as one. Not safe to share between threads, even for questions.
+/// even load is planned as one. For one thread at a time.
 class CostModel {
  public:
   explicit CostModel(const grid::Tiling& tiling);
@@ -22,10 +22,10 @@ class CostModel {
   void forget(NodeId node);
 
   /// For Problem::work, in seconds on a typical thread. By cell count until anything is measured.
-  std::vector<double> work() const;
+  std::vector<double> work();
 
   /// Of one thread, relative to a typical one; 1 for an unknown node.
-  double speed(NodeId node) const;
+  double speed(NodeId node);
 
  private:
   /// A mean of recent samples.
@@ -52,24 +52,24 @@ class CostModel {
 
   /// Takes in the measurements that have gathered. A node's mean nothing until they can be set
   /// beside the others', so this waits for the next question.
-  void digest() const;
-  void learn_level() const;
-  void learn_noise() const;
-  void learn_node(NodeId node, const std::vector<Reading>& readings) const;
-  void learn_tiles() const;
+  void learn();
+  void learn_level();
+  void learn_noise();
+  void learn_node(NodeId node, const std::vector<Reading>& readings);
+  void learn_tiles();
   bool believes(TileId tile, bool moved, const std::vector<float>& surprises) const;
-  void recentre() const;
-  void show_nodes() const;
-  void show_tiles() const;
-  float surprise(NodeId node, const Reading& reading) const;
+  void recentre();
+  void show_nodes();
+  void show_tiles();
+  float surprise(NodeId node, const Reading& reading);
 
   grid::Tiling tiling_;
-  mutable Census census_;
-  mutable std::vector<TileCost> tiles_;  ///< Empty until something is measured.
-  mutable std::map<NodeId, Estimate> slowness_;
-  mutable float level_ = 0;       ///< A typical cell's time on a typical thread.
-  mutable float tile_noise_ = 0;  ///< The standard deviation of one reading.
-  mutable float node_noise_ = 0;  ///< The same, of all of a node's readings together.
+  Census census_;
+  std::vector<TileCost> tiles_;  ///< Empty until something is measured.
+  std::map<NodeId, Estimate> slowness_;
+  float level_ = 0;       ///< A typical cell's time on a typical thread.
+  float tile_noise_ = 0;  ///< The standard deviation of one reading.
+  float node_noise_ = 0;  ///< The same, of all of a node's readings together.
 };
 
 }  // namespace bellows::plan

@@ -16,7 +16,7 @@ constexpr double kStableOverload = 1.5;
 }  // namespace
 
 KeeperRules::KeeperRules(const Problem& problem, const Assignment& owners)
-    : nodes_(problem.nodes), owned_(nodes_.size()), least_faults_(nodes_.size(), ~0u) {
+    : nodes_(problem.nodes), owned_(nodes_.size()), least_flaws_(nodes_.size(), ~0u) {
   for (TileId tile = 0; tile < owners.size(); ++tile) {
     Owned& owned = owned_[owners[tile]];
     ++owned.tiles;
@@ -31,9 +31,9 @@ KeeperRules::KeeperRules(const Problem& problem, const Assignment& owners)
   });
   racks_ = rack_rule(problem.keep_across_racks);
   for (const NodeIndex owner : ring_) {
-    unsigned& least = least_faults_[owner];
+    unsigned& least = least_flaws_[owner];
     for (auto keeper = ring_.begin(); keeper != ring_.end() && least > 0; ++keeper) {
-      least = std::min(least, faults(owner, *keeper));
+      least = std::min(least, flaws(owner, *keeper));
     }
   }
 }

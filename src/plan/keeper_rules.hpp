@@ -17,11 +17,11 @@ class KeeperRules {
 
   /// Whether no node is a better place than `keeper` for the copies of `owner`.
   bool allows(NodeIndex owner, NodeIndex keeper) const {
-    return faults(owner, keeper) == least_faults_[owner];
+    return flaws(owner, keeper) == least_flaws_[owner];
   }
   /// The same, racks aside: good enough for a copy that is there already.
   bool tolerates(NodeIndex owner, NodeIndex keeper) const {
-    return (faults(owner, keeper) | kWrongRack) == (least_faults_[owner] | kWrongRack);
+    return (flaws(owner, keeper) | kWrongRack) == (least_flaws_[owner] | kWrongRack);
   }
 
   /// The bytes that each node should hold once the copies of the preemptible owners are placed,
@@ -30,10 +30,10 @@ class KeeperRules {
 
  private:
   /// Bits, the worst highest.
-  enum Fault : unsigned { kWrongRack = 1, kLeaving = 2, kSameHost = 4, kSelf = 8, kIdle = 16 };
+  enum Flaw : unsigned { kWrongRack = 1, kLeaving = 2, kSameHost = 4, kSelf = 8, kIdle = 16 };
   enum class Racks { kAny, kSame, kOther };
 
-  unsigned faults(NodeIndex owner, NodeIndex keeper) const {
+  unsigned flaws(NodeIndex owner, NodeIndex keeper) const {
     const Node& a = nodes_[owner];
     const Node& b = nodes_[keeper];
     const bool wrong_rack = racks_ == (a.rack == b.rack ? Racks::kOther : Racks::kSame);
@@ -52,7 +52,7 @@ class KeeperRules {
   std::vector<Owned> owned_;
   std::vector<NodeIndex> ring_;
   Racks racks_;
-  std::vector<unsigned> least_faults_;
+  std::vector<unsigned> least_flaws_;
 };
 
 }  // namespace bellows::plan

@@ -25,6 +25,11 @@ struct Node {
   bool may_receive = true;  ///< If false it can keep or lose tiles, but gains none.
   bool preemptible = false;
   bool is_timed = true;  ///< If false, `speed` is a guess.
+
+  bool receives() const { return may_receive && !leaving; }
+
+  /// For work that cannot be shared between threads, as one tile's cannot.
+  Seconds time_on_one_thread(double work) const { return work * threads / speed; }
 };
 
 struct Problem {
@@ -40,6 +45,9 @@ struct Problem {
   /// Second copies go to another rack where that leaves them evenly spread. A save then survives
   /// the loss of a rack, but crosses the uplinks. If false, they stay in the owner's rack.
   bool keep_across_racks = true;
+
+  NodeIndex owner_of(TileId tile) const { return owners.empty() ? kNobody : owners[tile]; }
+  bool is_frozen(TileId tile) const { return !frozen.empty() && frozen[tile]; }
 };
 
 }  // namespace bellows::plan

@@ -137,7 +137,7 @@ Assignment choose_owners_among(const Problem& problem,
   std::vector<TileId> open;
   for (TileId tile = 0; tile < holders.size(); ++tile) {
     BELLOWS_CHECK(!holders[tile].empty());
-    const NodeIndex owner = problem.owners.empty() ? kNobody : problem.owners[tile];
+    const NodeIndex owner = problem.owner_of(tile);
     if (std::ranges::count(holders[tile], owner) > 0 &&
         (!leaving(owner) || std::ranges::all_of(holders[tile], leaving))) {
       give(tile, owner);

@@ -20,7 +20,7 @@ Problem uneven_job(unsigned seed) {
 }
 
 TEST(CostModel, GoesByCellsUntilSomethingIsMeasured) {
-  const CostModel model({{5, 1, 1}, {}, {2, 1, 1}});
+  CostModel model({{5, 1, 1}, {}, {2, 1, 1}});
   EXPECT_DOUBLE_EQ(model.work()[1], 1.5 * model.work()[0]);
   EXPECT_EQ(model.speed(7), 1);
 }

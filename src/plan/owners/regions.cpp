@@ -3,7 +3,7 @@
 #include <queue>
 #include <tuple>
 
-#include "plan/stages.hpp"
+#include "plan/owners/stages.hpp"
 
 namespace bellows::plan {
 namespace {
@@ -98,7 +98,7 @@ class Grower {
       move(best.tile, best.taker);
       for (const auto& face : draft_.geometry().faces(best.tile)) {
         offer(offers, face.other, best.taker);
-        if (!seeds_.empty()) add_seed(face.other);
+        if (!starts_.empty()) add_start(face.other);
       }
     }
   }
@@ -115,20 +115,20 @@ class Grower {
     take_all(offers);
   }
 
-  void add_seed(TileId tile) {
+  void add_start(TileId tile) {
     if (!available(tile)) return;
     const NodeIndex source = draft_.old_owner(tile);
-    seeds_[source == kNobody ? 0 : node(source).rack].push(
+    starts_[source == kNobody ? 0 : node(source).rack].push(
         {-contact(tile, owner(tile)), ++serial_, tile, kNobody});
   }
 
-  void grow_from(Offers& seeds, NodeIndex taker) {
-    while (!seeds.empty()) {
-      const TileId seed = seeds.top().tile;
-      if (available(seed) && !wants(taker, seed)) return;
-      seeds.pop();
+  void grow_from(Offers& starts, NodeIndex taker) {
+    while (!starts.empty()) {
+      const TileId start = starts.top().tile;
+      if (available(start) && !wants(taker, start)) return;
+      starts.pop();
       Offers offers;
-      offer(offers, seed, taker);
+      offer(offers, start, taker);
       take_all(offers);
     }
   }
@@ -136,14 +136,14 @@ class Grower {
   /// The others start new regions, one after another, from the most exposed tile: that leaves the
   /// fewest scraps for the last of them. Each looks in its own rack first.
   void start_regions() {
-    for (const TileId tile : tiles_) add_seed(tile);
+    for (const TileId tile : tiles_) add_start(tile);
     for (const NodeIndex taker : takers_) {
-      if (const auto own = seeds_.find(node(taker).rack); own != seeds_.end()) {
+      if (const auto own = starts_.find(node(taker).rack); own != starts_.end()) {
         grow_from(own->second, taker);
       }
     }
     for (const NodeIndex taker : takers_) {
-      for (auto& [rack, seeds] : seeds_) grow_from(seeds, taker);
+      for (auto& [rack, starts] : starts_) grow_from(starts, taker);
     }
   }
 
@@ -170,7 +170,7 @@ class Grower {
   std::vector<double> quotas_;
   std::vector<bool> open_;  ///< The tiles that may yet be taken.
   std::vector<NodeIndex> takers_;
-  std::map<std::uint32_t, Offers> seeds_;  ///< By the rack that they are in now.
+  std::map<std::uint32_t, Offers> starts_;  ///< By the rack that they are in now.
   std::uint32_t serial_ = 0;
 };
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <set>
 
-#include "plan/stages.hpp"
+#include "plan/owners/stages.hpp"
 
 namespace bellows::plan {
 namespace {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "plan/draft.hpp"
+#include "plan/owners/draft.hpp"
 
 // The stages of choose_owners, in their order. `tiles` are admitted, and of about the same cost.
 namespace bellows::plan {

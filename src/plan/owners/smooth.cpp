@@ -2,7 +2,7 @@
 #include <cmath>
 #include <random>
 
-#include "plan/stages.hpp"
+#include "plan/owners/stages.hpp"
 
 namespace bellows::plan {
 namespace {

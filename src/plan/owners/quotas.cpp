@@ -5,7 +5,7 @@
 #include <queue>
 #include <tuple>
 
-#include "plan/stages.hpp"
+#include "plan/owners/stages.hpp"
 
 namespace bellows::plan {
 namespace {

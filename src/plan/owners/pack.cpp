@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <set>
 
+#include "plan/owners/stages.hpp"
 #include "plan/planner.hpp"
-#include "plan/stages.hpp"
 
 namespace bellows::plan {
 namespace {
@@ -16,9 +16,9 @@ std::optional<Assignment> pack_with(const Problem& problem, bool sticky) {
   std::vector<TileId> homeless;
   for (const bool frozen_pass : {true, false}) {
     for (TileId tile = 0; tile < owners.size(); ++tile) {
-      const NodeIndex owner = problem.owners.empty() ? kNobody : problem.owners[tile];
+      const NodeIndex owner = problem.owner_of(tile);
       const bool stays = owner != kNobody && !problem.nodes[owner].leaving;
-      const bool frozen = stays && !problem.frozen.empty() && problem.frozen[tile];
+      const bool frozen = stays && problem.is_frozen(tile);
       if (frozen != frozen_pass) continue;
       if (stays && (frozen || sticky || !problem.nodes[owner].may_receive) &&
           room[owner] >= problem.live_bytes[tile]) {
@@ -36,7 +36,7 @@ std::optional<Assignment> pack_with(const Problem& problem, bool sticky) {
   std::set<std::pair<std::uint64_t, NodeIndex>> by_room;
   for (NodeIndex node = 0; node < room.size(); ++node) {
     const Node& it = problem.nodes[node];
-    if (it.may_receive && !it.leaving) by_room.emplace(room[node], node);
+    if (it.receives()) by_room.emplace(room[node], node);
   }
   for (const TileId tile : homeless) {
     const auto tightest = by_room.lower_bound({problem.live_bytes[tile], 0});

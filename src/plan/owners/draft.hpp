@@ -45,9 +45,7 @@ class Draft {
   bool accepts(NodeIndex node, TileId tile) const;
   bool has_room(NodeIndex node, std::uint64_t more_bytes, std::uint64_t freed_bytes = 0) const;
 
-  NodeIndex old_owner(TileId tile) const {
-    return problem_.owners.empty() ? kNobody : problem_.owners[tile];
-  }
+  NodeIndex old_owner(TileId tile) const { return problem_.owner_of(tile); }
   bool crosses_racks(TileId tile, NodeIndex node) const {
     const NodeIndex source = old_owner(tile);
     return source != kNobody && problem_.nodes[source].rack != problem_.nodes[node].rack;

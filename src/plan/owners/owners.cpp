@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "base/check.hpp"
+#include "plan/owners/stages.hpp"
 #include "plan/planner.hpp"
-#include "plan/stages.hpp"
 
 namespace bellows::plan {
 namespace {
@@ -151,7 +151,7 @@ Seconds step_time(const Problem& problem, const Assignment& owners) {
     const Node& node = problem.nodes[owners[tile]];
     work[owners[tile]] += problem.work[tile];
     ++tiles[owners[tile]];
-    slowest = std::max(slowest, problem.work[tile] * node.threads / node.speed);
+    slowest = std::max(slowest, node.time_on_one_thread(problem.work[tile]));
   }
   for (std::size_t index = 0; index < work.size(); ++index) {
     slowest = std::max(slowest, time_in_rounds(problem.nodes[index], work[index], tiles[index]));

@@ -7,27 +7,20 @@ namespace bellows::plan {
 void employ_idle_nodes(const Problem& problem, Assignment& owners) {
   std::vector<std::size_t> tiles_on(problem.nodes.size());
   for (const NodeIndex owner : owners) ++tiles_on[owner];
-  const auto is_idle = [&](NodeIndex index) {
-    const Node& node = problem.nodes[index];
-    return tiles_on[index] == 0 && node.may_receive && !node.leaving;
-  };
   std::vector<NodeIndex> idle;
   for (NodeIndex index = 0; index < tiles_on.size(); ++index) {
-    if (is_idle(index)) idle.push_back(index);
+    if (tiles_on[index] == 0 && problem.nodes[index].receives()) idle.push_back(index);
   }
   if (idle.empty()) return;
 
   // Costs are only estimates.
   const Seconds limit = 1.05 * step_time(problem, owners);
-  const auto time_on = [&](const Node& node, TileId tile) {
-    return problem.work[tile] * node.threads / node.speed;
-  };
   for (const NodeIndex index : idle) {
     const Node& node = problem.nodes[index];
     const auto may_take = [&](TileId tile) {
-      const bool is_frozen =
-          !problem.frozen.empty() && problem.frozen[tile] && problem.owners[tile] == owners[tile];
-      const Seconds time = time_on(node.is_timed ? node : problem.nodes[owners[tile]], tile);
+      const bool is_frozen = problem.is_frozen(tile) && problem.owners[tile] == owners[tile];
+      const Node& timed = node.is_timed ? node : problem.nodes[owners[tile]];
+      const Seconds time = timed.time_on_one_thread(problem.work[tile]);
       return tiles_on[owners[tile]] > 1 && !is_frozen && time <= limit &&
              problem.live_bytes[tile] <= node.capacity_bytes;
     };

@@ -1,4 +1,4 @@
-#include "plan/draft.hpp"
+#include "plan/owners/draft.hpp"
 
 #include <algorithm>
 #include <limits>
@@ -39,7 +39,7 @@ Draft::Draft(const Problem& problem)
     const NodeIndex owner = old_owner(tile);
     if (owner == kNobody || problem.nodes[owner].leaving) continue;
     owners_[tile] = owner;
-    pinned_[tile] = !problem.frozen.empty() && problem.frozen[tile];
+    pinned_[tile] = problem.is_frozen(tile);
   }
   if (!problem.shadows.empty()) keep_shadows();
   for (TileId tile = 0; tile < owners_.size(); ++tile) {
@@ -64,7 +64,7 @@ void Draft::keep_shadows() {
     if (owners_[tile] == before[tile]) continue;
     const Node& node = problem_.nodes[owners_[tile]];
     Load& load = loads[owners_[tile]];
-    const bool is_too_long = work_[tile] * node.threads / node.speed > 1.05 * least_time_;
+    const bool is_too_long = node.time_on_one_thread(work_[tile]) > 1.05 * least_time_;
     pinned_[tile] = !is_too_long &&
                     load.work - work_[tile] < fair_time_ * node.speed * (1 - 1e-9) &&
                     load.live_bytes <= node.capacity_bytes;
@@ -77,12 +77,12 @@ void Draft::keep_shadows() {
 
 Seconds Draft::time(NodeIndex node, double work, double costliest) const {
   const Node& it = problem_.nodes[node];
-  const Seconds one_tile = costliest * it.threads / it.speed;
+  const Seconds one_tile = it.time_on_one_thread(costliest);
   return std::max(work / it.speed, one_tile > least_time_ * 1.03 ? one_tile : 0);
 }
 
 bool Draft::receives(NodeIndex node) const {
-  return problem_.nodes[node].may_receive && !problem_.nodes[node].leaving;
+  return problem_.nodes[node].receives();
 }
 
 bool Draft::accepts(NodeIndex node, TileId tile) const {
