@@ -2,10 +2,10 @@
 
 #include <openssl/evp.h>
 
-#include <chrono>
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "base/environment.hpp"
 #include "ledger/members.hpp"
 
@@ -15,7 +15,7 @@ namespace {
 // A request that reaches etcd during an election can hang long after the election is over, so it is
 // better to give up early and ask again.
 constexpr long kAttemptMilliseconds = 1500;
-constexpr std::chrono::milliseconds kNoNewAttemptAfter{2 * kAttemptMilliseconds + 500};
+constexpr Seconds kNoNewAttemptAfter = (2 * kAttemptMilliseconds + 500) / 1000.0;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{32} << 20;
 
 std::size_t collect(char* data, std::size_t, std::size_t size, void* target) {
@@ -83,11 +83,11 @@ std::optional<nlohmann::json> Gateway::call(const std::string& path,
   if (endpoints_.empty()) error_ = "the job has no ledger; start one with `bellows ledger`";
 
   const std::string body = request.dump();
-  const auto give_up = std::chrono::steady_clock::now() + kNoNewAttemptAfter;
+  const Seconds give_up = steady_seconds() + kNoNewAttemptAfter;
   for (std::size_t tried = 0; tried < endpoints_.size(); ++tried) {
     if (auto answer = post(endpoints_[current_ % endpoints_.size()], path, body)) return answer;
     ++current_;
-    if (std::chrono::steady_clock::now() > give_up) break;
+    if (steady_seconds() > give_up) break;
   }
   endpoints_.clear();
   return std::nullopt;

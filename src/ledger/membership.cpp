@@ -1,10 +1,9 @@
 #include "ledger/membership.hpp"
 
 #include <algorithm>
-#include <chrono>
-#include <thread>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "ledger/gateway.hpp"
 
 namespace bellows::ledger {
@@ -13,8 +12,8 @@ namespace {
 using nlohmann::json;
 
 // etcd refuses a change of members until those that it has have been in touch for five seconds.
-constexpr std::chrono::seconds kPatience{60};
-constexpr std::chrono::milliseconds kRetryAfter{200};
+constexpr Seconds kPatience = 60;
+constexpr Seconds kRetryAfter = 0.2;
 
 /// A member as etcd itself knows it.
 struct Enrolled {
@@ -65,10 +64,10 @@ std::optional<std::string> try_to_enrol(Gateway& gateway, const Member& member) 
 
 std::string enrol(const std::filesystem::path& job, const Member& member) {
   Gateway gateway(private_access(job));
-  const auto give_up = std::chrono::steady_clock::now() + kPatience;
-  while (std::chrono::steady_clock::now() < give_up) {
+  const Seconds give_up = steady_seconds() + kPatience;
+  while (steady_seconds() < give_up) {
     if (const auto cluster = try_to_enrol(gateway, member)) return *cluster;
-    std::this_thread::sleep_for(kRetryAfter);
+    sleep_for(kRetryAfter);
   }
   throw Error("cannot add '{}' to the ledger ({}); start its other members first", member.name,
               gateway.error());

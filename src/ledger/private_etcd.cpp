@@ -8,11 +8,10 @@
 #include <asio/io_context.hpp>
 #include <cctype>
 #include <cerrno>
-#include <chrono>
 #include <cstring>
-#include <thread>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "base/environment.hpp"
 #include "ledger/gateway.hpp"
 #include "ledger/membership.hpp"
@@ -26,6 +25,7 @@ namespace fs = std::filesystem;
 // Below the ports that the kernel hands out by itself, so that no outgoing connection takes one
 // before etcd binds it, or while etcd is down.
 constexpr net::PortRange kUsualPorts{20000, 32000};
+constexpr Seconds kPollGap = 0.02;
 constexpr std::string_view kScheme = "https://";
 
 /// Members that start together take turns, so that only one founds the ledger.
@@ -140,10 +140,8 @@ MemberLaunch prepare_member(const MemberOptions& options) {
 
   const fs::path folder = ledger_folder(job) / member.name;
   const fs::path data = folder / "data";
-  // An empty environment, so that no ETCD_ variable or proxy of the user's changes the member.
   MemberLaunch launch{
       etcd_command(program, member, data, net::issue_credentials(job, address.to_string(), folder)),
-      {},
       member.client_url};
   if (fs::exists(data / "member" / "wal")) {
     publish_member(job, member);
@@ -165,12 +163,12 @@ MemberLaunch prepare_member(const MemberOptions& options) {
 void wait_until_healthy(const fs::path& job, Seconds timeout,
                         const std::function<bool()>& keep_waiting) {
   Gateway gateway(private_access(job));
-  const auto give_up = std::chrono::steady_clock::now() + std::chrono::duration<Seconds>(timeout);
+  const Seconds give_up = steady_seconds() + timeout;
   while (!gateway.call("/v3/kv/range", {{"key", to_base64("/bellows")}})) {
-    if (!keep_waiting() || std::chrono::steady_clock::now() >= give_up) {
+    if (!keep_waiting() || steady_seconds() >= give_up) {
       throw Error("the ledger did not start ({})", gateway.error());
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    sleep_for(kPollGap);
   }
 }
 

@@ -18,11 +18,11 @@ struct MemberOptions {
   std::optional<net::PortRange> ports = std::nullopt;  ///< It takes two of them.
 };
 
-/// How to run one member of a job's private etcd.
+/// How to run one member of a job's private etcd. Give it an empty environment, so that no ETCD_
+/// variable or proxy of the user's changes it.
 struct MemberLaunch {
-  std::vector<std::string> command;      ///< The first word is an absolute path.
-  std::vector<std::string> environment;  ///< NAME=VALUE: the whole of it, for execve.
-  std::string endpoint;                  ///< The URL at which clients will reach it.
+  std::vector<std::string> command;  ///< The first word is an absolute path.
+  std::string endpoint;              ///< The URL at which clients will reach it.
 };
 
 /// Readies JOB/ledger for a member to start, and publishes its endpoint. The first name founds the

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <chrono>
 #include <climits>
 #include <cstdlib>
 #include <filesystem>
@@ -52,20 +51,7 @@ std::uint64_t usable_memory() {
   return least;
 }
 
-template <class Clock>
-Seconds seconds_of() {
-  return std::chrono::duration<Seconds>(Clock::now().time_since_epoch()).count();
-}
-
 }  // namespace
-
-Seconds steady_seconds() {
-  return seconds_of<std::chrono::steady_clock>();
-}
-
-Seconds unix_seconds() {
-  return seconds_of<std::chrono::system_clock>();
-}
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};

@@ -10,9 +10,6 @@
 
 namespace bellows::node {
 
-Seconds steady_seconds();
-Seconds unix_seconds();
-
 std::string host_name();
 
 /// Fills in the name, host, threads, memory and scratch, where they are not given.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/machine.hpp"
+#include "base/clock.hpp"
 
 namespace bellows::node {
 namespace {

@@ -4,7 +4,7 @@
 #include <cerrno>
 #include <csignal>
 
-#include "node/machine.hpp"
+#include "base/clock.hpp"
 
 namespace bellows::node {
 namespace {

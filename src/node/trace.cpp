@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "node/machine.hpp"
+#include "base/clock.hpp"
 
 namespace bellows::node {
 namespace {

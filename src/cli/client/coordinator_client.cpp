@@ -4,7 +4,7 @@
 #include <random>
 
 #include "base/check.hpp"
-#include "cli/os/process.hpp"
+#include "base/clock.hpp"
 #include "store/history.hpp"
 #include "wire/record_codec.hpp"
 

@@ -6,10 +6,10 @@
 #include <map>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/os/process.hpp"
 #include "cli/report/report.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/screen.hpp"

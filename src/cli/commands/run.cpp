@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/crew.hpp"

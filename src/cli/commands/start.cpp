@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/ledger.hpp"

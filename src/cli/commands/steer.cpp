@@ -7,10 +7,10 @@
 #include <set>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/os/process.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
@@ -95,7 +95,7 @@ void cancel_in_history(const Job& job, wire::JobStatus status) {
   status.set_state(wire::FAILED);
   status.set_outcome(wire::kCancelled);
   wire::Event event;
-  event.set_t(node::unix_seconds());
+  event.set_t(unix_seconds());
   event.set_event("failed");
   event.set_step(status.step());
   event.set_why(status.outcome());

@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "base/types.hpp"
 #include "cli/os/process.hpp"
 #include "node/entry.hpp"

@@ -1,6 +1,7 @@
 #include "cli/local/ledger.hpp"
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/client/job.hpp"
 
 namespace bellows::cli {
@@ -50,7 +51,7 @@ void LocalLedger::start() {
   started_at_ = steady_seconds();
   const ledger::MemberLaunch member = ledger::prepare_member(options_);
   endpoint_ = member.endpoint;
-  process_.emplace(Launch{member.command, member.environment},
+  process_.emplace(Launch{member.command},
                    options_.job / kLogFolder / fmt::format("ledger-{}.log", options_.name));
 }
 

@@ -5,11 +5,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <thread>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
@@ -151,10 +149,6 @@ void catch_stop_signals() {
 
 int stop_signal() {
   return caught_signal;
-}
-
-void sleep_for(Seconds duration) {
-  std::this_thread::sleep_for(std::chrono::duration<Seconds>(duration));
 }
 
 }  // namespace bellows::cli

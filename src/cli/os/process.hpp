@@ -8,9 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/types.hpp"
-#include "node/machine.hpp"
-
 namespace bellows::cli {
 
 struct Launch {
@@ -67,8 +64,5 @@ class Child {
 /// From now on SIGINT, SIGTERM and SIGHUP only set what stop_signal() gives.
 void catch_stop_signals();
 int stop_signal();
-
-using node::steady_seconds;
-void sleep_for(Seconds duration);
 
 }  // namespace bellows::cli

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "base/clock.hpp"
 #include "base/environment.hpp"
-#include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 
 namespace bellows::cli {

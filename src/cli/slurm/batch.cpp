@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
 #include "cli/show/text.hpp"

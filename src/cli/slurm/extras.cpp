@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "cli/os/process.hpp"
+#include "base/clock.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
 

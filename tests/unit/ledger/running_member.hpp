@@ -17,7 +17,7 @@ class RunningMember {
  public:
   explicit RunningMember(const MemberOptions& options) : launch_(prepare_member(options)) {
     const std::vector<char*> command = c_strings(launch_.command);
-    const std::vector<char*> environment = c_strings(launch_.environment);
+    const std::vector<char*> environment{nullptr};
     pid_ = fork();
     if (pid_ != 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);

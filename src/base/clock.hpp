@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/types.hpp"
+
+// The real clocks. The protocol asks its World instead.
+
+namespace bellows {
+
+Seconds steady_seconds();
+Seconds unix_seconds();
+
+void sleep_for(Seconds duration);
+
+}  // namespace bellows
