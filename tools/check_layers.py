@@ -1,13 +1,23 @@
 #!/usr/bin/python3
-"""Checks that includes point only down the layers, and that the pure layers stay pure."""
+"""Checks the direction of includes between folders, and that the pure layers stay pure."""
 
+import os
 import re
 import sys
 from pathlib import Path
 
-# Lowest first. A layer may include its own headers and those of the layers before it.
-LAYERS = "base wire grid plan store hdf5 protocol net ledger node cli".split()
-CLI_LAYERS = "os show client local slurm report commands".split()  # The same, within src/cli/.
+# The parts of each folder, lowest first. A part may include only itself and those before it. Every
+# sub-folder must be listed. Files that are not listed lie above all that is.
+ORDER = {
+    "src": "base wire grid plan store hdf5 protocol net ledger node cli",
+    "src/grid": "tiling user_code validate reduce engine tile check",
+    "src/plan": "problem geometry planner owners",
+    "src/protocol": "world core bulk member work coordinator",
+    "src/protocol/work": "tiles save move",
+    "src/protocol/coordinator": "office save failure resize",
+    "src/cli": "os show client local slurm report commands parse",
+}
+LAYERS = ORDER["src"].split()
 
 # A seeded simulator runs these, so they touch no socket, clock, thread or disk.
 PURE = {"grid", "plan", "protocol"}
@@ -15,10 +25,24 @@ IMPURE_HEADER = re.compile(
     r"(chrono|ctime|time\.h|thread|mutex|shared_mutex|condition_variable|future|semaphore|latch"
     r"|barrier|stop_token|pthread\.h|filesystem|fstream|iostream|cstdio|stdio\.h|unistd\.h|fcntl\.h"
     r"|csignal|signal\.h|netdb\.h|poll\.h|asio\.hpp|hdf5\.h|store/posix_disk\.hpp"
-    r"|base/environment\.hpp|(sys|netinet|arpa|asio|openssl|curl|spdlog|tbb|hdf5)/.*)"
+    r"|base/(environment|clock)\.hpp|(sys|netinet|arpa|asio|openssl|curl|spdlog|tbb|hdf5)/.*)"
 )
 
 INCLUDE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
+
+
+def parts_of(folder):
+    return ORDER.get(str(folder), "").split()
+
+
+def upward(path, header):
+    """Says so if the header lies above the file, in the folder where their ways part."""
+    folder = Path(os.path.commonpath([path.parent, header.parent]))
+    ours, theirs = (Path(file.relative_to(folder).parts[0]).stem for file in (path, header))
+    order = parts_of(folder)
+    if ours in order and theirs not in order[: order.index(ours) + 1]:
+        return f"in {folder}, {ours} lies below {theirs}"
+    return None
 
 
 def objection(path, header):
@@ -32,20 +56,15 @@ def objection(path, header):
     if top != "src":
         private = target in LAYERS or header.startswith("bellows/detail/")
         return "programs use only the public API" if private else None
-    if layer not in LAYERS:
-        return f"src/{layer} is not a layer"
-    if target in LAYERS and LAYERS.index(target) > LAYERS.index(layer):
-        return f"{layer} lies below {target}"
-    part, used = path.parts[2], header.removeprefix("cli/").split("/")[0]
-    if layer == target == "cli" and part in CLI_LAYERS and used in CLI_LAYERS:
-        if CLI_LAYERS.index(used) > CLI_LAYERS.index(part):
-            return f"cli/{part} lies below cli/{used}"
     if layer in PURE and IMPURE_HEADER.fullmatch(header):
         return f"{layer} touches no socket, clock, thread or disk"
-    return None
+    return upward(path, Path("src", header)) if target in LAYERS else None
 
 
 def violations(root):
+    for folder in sorted({file.parent.relative_to(root) for file in root.glob("src/*/**/*.?pp")}):
+        if folder.name not in parts_of(folder.parent):
+            yield f"{folder}: give it a place in ORDER, in tools/check_layers.py"
     for top in ("include", "src", "apps", "examples"):
         for file in sorted((root / top).rglob("*.[ch]pp")):
             path = file.relative_to(root)

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "protocol/node.hpp"
+#include "protocol/core/gauges.hpp"
 #include "store/shelf.hpp"
 
 namespace prometheus {

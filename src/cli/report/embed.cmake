@@ -1,4 +1,4 @@
-# Joins the files in page/ into one string, in the generated header cli/report_page.hpp.
+# Joins the files in page/ into one string, in the generated header cli/report/page.hpp.
 function(read_page_files variable)
   set(joined "")
   foreach(name IN LISTS ARGN)
@@ -14,7 +14,7 @@ read_page_files(STYLE style.css)
 read_page_files(SCRIPT text.js data.js charts.js layouts.js page.js)
 read_page_files(PAGE page.html)
 string(CONFIGURE "${PAGE}" PAGE @ONLY)
-file(CONFIGURE OUTPUT generated/cli/report_page.hpp @ONLY CONTENT [[
+file(CONFIGURE OUTPUT generated/cli/report/page.hpp @ONLY CONTENT [[
 #pragma once
 #include <string_view>
 namespace bellows::cli::report {

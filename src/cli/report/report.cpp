@@ -5,8 +5,8 @@
 #include "cli/client/sighting.hpp"
 #include "cli/report/accounts.hpp"
 #include "cli/report/layouts.hpp"
+#include "cli/report/page.hpp"
 #include "cli/report/timeline.hpp"
-#include "cli/report_page.hpp"
 #include "cli/show/text.hpp"
 #include "store/history_reader.hpp"
 

@@ -5,9 +5,9 @@
 #include <map>
 #include <memory>
 
+#include "protocol/core/config.hpp"
 #include "protocol/core/post.hpp"
 #include "protocol/core/view.hpp"
-#include "protocol/node.hpp"
 #include "protocol/world.hpp"
 
 namespace bellows::protocol {

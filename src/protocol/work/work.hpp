@@ -8,6 +8,7 @@
 
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/bulk/sender.hpp"
+#include "protocol/core/gauges.hpp"
 #include "protocol/work/move/arrivals.hpp"
 #include "protocol/work/move/feeds.hpp"
 #include "protocol/work/move/shadows.hpp"

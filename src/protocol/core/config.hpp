@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "grid/engine.hpp"
+#include "protocol/core/news_reader.hpp"
+#include "store/disk.hpp"
+#include "store/shelf.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::protocol {
+
+struct NodeConfig {
+  wire::Settings settings;
+  wire::NodeInfo info;
+  std::uint64_t binary_hash = 0;
+  std::shared_ptr<const grid::Engine> engine;
+  std::shared_ptr<store::Disk> job_disk;
+  std::shared_ptr<store::Shelf> shelf;
+  std::shared_ptr<NewsReader> news_reader = std::make_shared<NewsReader>();
+  /// False for a node that was started before a user suspended the job, and so must not undo that.
+  bool may_resume = true;
+};
+
+}  // namespace bellows::protocol
