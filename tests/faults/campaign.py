@@ -14,9 +14,11 @@ from pathlib import Path
 
 from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, judge
 from checker.figures import describe, figures_of
+from rig.clocks import why_no_wrong_clocks
 from rig.job import Job
 from rig.network import why_no_namespaces
 from rig.programs import ROOT
+from rig.rough import RoughStorm
 from rig.storm import SITES, Storm
 
 FAULTS_A_ROUND = 20
@@ -29,9 +31,9 @@ def play(seed, faults, program, options):
     folder = options.out / f"{program}-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
     site = SITES[program] | ({"mbit": None} if options.loopback else {})
-    job, breaches = Job(folder, program, **site), []
+    job, breaches = Job(folder, program, **site, clocks_differ=options.rough), []
     try:
-        Storm(job, seed).blow(faults)
+        (RoughStorm if options.rough else Storm)(job, seed).blow(faults)
         job.finish()
     except AssertionError as error:
         breaches.append(f"the round stopped: {error}")
@@ -55,13 +57,17 @@ def parse_options():
     parser.add_argument("--program", choices=SITES, help="default: three in turn, by seed")
     parser.add_argument("--jobs", type=int, default=4, help="rounds at once")
     parser.add_argument("--timed", action="store_true", help="judge stalls and recovery times too")
-    parser.add_argument("--loopback", action="store_true", help="no root, and no network faults")
+    site = parser.add_mutually_exclusive_group()
+    site.add_argument("--loopback", action="store_true", help="no root, and no network faults")
+    site.add_argument("--rough", action="store_true", help="racks, loss, wrong clocks, bad disks")
     parser.add_argument(
         "--out", type=Path, default=ROOT / "out" / time.strftime("faults/%F-%H%M%S")
     )
     options = parser.parse_args()
     if not options.loopback and (why := why_no_namespaces()):
         parser.error(f"{why}; or give --loopback")
+    if options.rough and (why := why_no_wrong_clocks()):
+        parser.error(f"--rough {why}")
     options.out = options.out.resolve()
     return options
 

@@ -32,10 +32,10 @@ class Story:
 
     def _lose_a_newcomer(self):
         self.event(10.2, "joined", node="d")
-        self.event(10.4, "resize_begin", resize=1, to=5, **{"from": 4})
+        self.event(10.4, "resize_begin", resize=1, bytes=1, to=5, **{"from": 4})
         self.fault(11.2, "kill", nodes=["d"])
         self.event(11.3, "lost", node="d")
-        self.abort = self.event(11.4, "resize_abort", resize=1)
+        self.abort = self.event(11.4, "resize_abort", resize=1, why="d has gone")
 
     def _lose_a_worker(self):
         self.event(17.5, "saved", step=16)
@@ -50,13 +50,14 @@ class Story:
     def _release_a_worker(self):
         self.event(30.1, "release_requested", node="c")
         reply = json.dumps({"names": ["c"], "warning": None})
-        self.release = self.command(30.2, "release", ["--within", "20"], reply)
-        self.event(30.5, "resize_begin", resize=2, to=2, **{"from": 3})
+        self.release = self.command(30.2, "release", ["--names", "c", "--within", "20"], reply)
+        self.event(30.5, "resize_begin", resize=2, bytes=1, to=2, **{"from": 3})
         self.leaver = {"name": "c", "host": "c", "state": "leaving", "deadline_in_s": 17}
         self.leaver["tiles"] = 2
         others = [{"name": n, "host": n, "state": "active", "tiles": 1} for n in "ae"]
         facts = {"state": "running", "layout": 2, "saved_step": 16, "checkpoint_step": 2}
         facts |= {"note": None, "term": 1, "coordinator": "a", "nodes": [self.leaver, *others]}
+        facts |= {"exposed": False}
         self.status = self.poll(33, "status", **facts)
         self.commit = self.event(34.5, "resize_commit", resize=2, layout=3, step=29)
         self.last_steps = self.steps(36, range(31, 41), layout=3, nodes=2)
@@ -264,6 +265,36 @@ BREACHES = {
         lambda s: s.poll(34, "status", **s.status["answer"] | {"coordinator": "e"})
     ],
     "nothing_is_decided_without_the_ledger": [lambda s: s.event(6, "joined", node="d")],
+    "events_have_their_fields": [lambda s: s.abort.pop("why")],
+    "only_members_leave": [
+        lambda s: s.event(39, "lost", node="c"),
+        lambda s: s.event(39, "joined", node="a"),
+    ],
+    "only_finished_supersteps_are_saved": [
+        lambda s: s.event(22.5, "saved", step=20),
+        lambda s: s.event(39.5, "saved", step=30),
+    ],
+    "holders_are_members": [
+        lambda s: s.shrunk.update(holders=[[*"ac"]] * 4),
+        lambda s: s.shrunk.update(holders=[[*"ab"]] * 4),
+    ],
+    "a_missing_copy_is_admitted": [
+        lambda s: [s.layout(t, 2, "acce", 16, ["a", "ce", "ce", "ea"]) for t in (32, 34)]
+    ],
+    "release_names_what_was_asked": [
+        lambda s: s.release.update(args=["--names", "c,e"]),
+        lambda s: s.release.update(args=["--any", "2"]),
+    ],
+    "waiting_fails_only_for_a_loss": [
+        lambda s: s.release.update(args=["--names", "c", "--wait"], code=1, err="no answer\n")
+    ],
+    "damage_that_is_met_is_named": [
+        lambda s: (
+            s.fault(5, "damage_checkpoint", step=2, file="checkpoints/2/manifest"),
+            lose_both_copies(s, source="start", step=0),
+        )
+    ],
+    "report_always_works": [lambda s: s.command(25, "report", [], "").update(code=1)],
     "status_answers_promptly": [lambda s: s.status.update(began=27)],
     "resize_does_not_stall": [lambda s: delay(s.last_steps, 3)],
     "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],

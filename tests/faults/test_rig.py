@@ -3,10 +3,13 @@
 import contextlib
 import os
 import socket
+import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
+from rig import clocks
 from rig.faults import flip_a_bit, truncate
 
 from bench.harness.namespace import Namespace
@@ -177,6 +180,32 @@ def test_links_are_capped_both_ways(new_job):
     for way in ways:
         assert 1e6 * 8 / 16e6 < seconds_to_send(job, *way, 1_000_000 + 2 * burst) < 1e6 * 8 / 0.8e6
     job.settle()
+
+
+def test_spoilt_links_are_late_and_lossy(new_job):
+    job = start(new_job, mbit=16)
+    job.network.spoil(delay_s=0.02, loss=0.05)
+    near, far = (open_socket(job, name, socket.SOCK_DGRAM) for name in NAMES[:2])
+    sent, delays = 400, []
+    far.settimeout(1)
+    for _ in range(sent // 100):
+        for _ in range(100):
+            near.sendto(str(time.monotonic()).encode(), far.getsockname())
+        with contextlib.suppress(TimeoutError):
+            while stamp := far.recv(100):
+                delays.append(time.monotonic() - float(stamp))
+    assert min(delays) >= 0.02 and sent / 2 < len(delays) < sent
+
+
+@pytest.mark.parametrize("seconds", [-3600, 3600])
+def test_wrong_clocks_are_wrong(seconds):
+    if why := clocks.why_no_wrong_clocks():
+        pytest.skip(why)
+    script = "import time; print(time.time(), time.monotonic())"
+    said = subprocess.check_output([*clocks.launcher(seconds), sys.executable, "-c", script])
+    date, uptime = map(float, said.split())
+    assert date - time.time() == pytest.approx(seconds, abs=60)
+    assert uptime - time.monotonic() == pytest.approx(abs(seconds), abs=60)
 
 
 @pytest.mark.parametrize("spoil", [flip_a_bit, truncate])

@@ -6,8 +6,7 @@ target_link_libraries(gauntlet_program PUBLIC bellows_grid)
 add_executable(gauntlet gauntlet_main.cpp)
 target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
 
-add_executable(ballast ballast.cpp)
-target_link_libraries(ballast PRIVATE Bellows::bellows)
-
-add_executable(orchard orchard.cpp)
-target_link_libraries(orchard PRIVATE Bellows::bellows)
+foreach(program ballast glacier highway orchard)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE Bellows::bellows)
+endforeach()

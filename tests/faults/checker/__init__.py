@@ -1,6 +1,6 @@
 """Judges a record of what clients saw against docs/promises.md. It knows nothing of the runtime."""
 
-from . import agreement, answers, doubts, layouts, losses, releases, timing
+from . import accounts, agreement, answers, doubts, layouts, losses, releases, timing
 from .record import Record
 
 PROMISES = (
@@ -49,6 +49,15 @@ CAMPAIGN_PROMISES = (
     agreement.status_claims_only_what_happened,
     agreement.a_term_has_one_coordinator,
     agreement.nothing_is_decided_without_the_ledger,
+    accounts.events_have_their_fields,
+    accounts.only_members_leave,
+    accounts.only_finished_supersteps_are_saved,
+    accounts.holders_are_members,
+    accounts.a_missing_copy_is_admitted,
+    accounts.release_names_what_was_asked,
+    accounts.waiting_fails_only_for_a_loss,
+    accounts.damage_that_is_met_is_named,
+    accounts.report_always_works,
 )
 
 

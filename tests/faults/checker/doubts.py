@@ -104,15 +104,16 @@ def only_leavers_are_released(record):
         asked = [demand.t for demand in demands(record) if demand.node == node]
         # A request that got no answer may have been acted on.
         sent = record.commands("release")
-        asked += [command["began"] for command in sent if node in _words(command)]
+        asked += [command["began"] for command in sent if _may_name(command, node)]
         if min(asked, default=math.inf) <= seen.get(t, t):
             continue
         if not record.events(*ENDINGS, after=t - SLACK_S, before=t + SLACK_S):
             yield f"{node} was released {record.when(t)}, but nobody asked for it"
 
 
-def _words(command):
-    return ",".join(command["args"]).split(",")
+def _may_name(command, node):
+    words = ",".join(command["args"]).split(",")
+    return node in words or ("--any" in words and not command["out"])
 
 
 def only_a_deadline_gives_up_a_copy(record):

@@ -1,5 +1,6 @@
 """Ways to break a job. Each is noted first. One that lasts returns the function that heals it."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -121,13 +122,21 @@ class Faults:
         spoil(path)
         return path
 
+    def spilled(self, name):
+        """The files in a node's scratch folder, which come and go."""
+        files = []
+        with contextlib.suppress(FileNotFoundError):
+            for path in self._job.nodes[name].scratch.rglob("*"):
+                files += [path] if path.is_file() and path.stat().st_size else []
+        return files
+
     def corrupt_spill(self, name):
         """Flips a bit in each file of a node's scratch folder, and returns how many there were."""
         self._note("corrupt_spill", nodes=[name])
-        files = [p for p in self._job.nodes[name].scratch.rglob("*") if p.is_file()]
-        files = [path for path in files if path.stat().st_size]
+        files = self.spilled(name)
         for path in files:
-            flip_a_bit(path)
+            with contextlib.suppress(FileNotFoundError, IndexError):
+                flip_a_bit(path)
         return len(files)
 
     def fill_disk(self, folder):

@@ -7,6 +7,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from . import clocks
 from .faults import Faults
 from .network import Loopback, Network, Place
 from .processes import Process
@@ -22,20 +23,33 @@ class Node:
     scratch: Path
     options: tuple
     process: Process = None
+    rack: str = None
+    skew_s: int = 0
 
 
 class Job:
     """`mbit` caps every link; without it nodes share loopback, and nothing needs root."""
 
-    def __init__(self, folder, program="kestrel", *, pace=2, mbit=None, failure_timeout=10):
+    def __init__(
+        self,
+        folder,
+        program="kestrel",
+        *,
+        pace=2,
+        mbit=None,
+        failure_timeout=10,
+        threads=1,
+        clocks_differ=False,
+    ):
         self.folder, self.path = folder, folder / "job"
         folder.mkdir(parents=True, exist_ok=True)
-        self.program, self._pace = PROGRAMS[program], pace
+        self.program, self._pace, self._threads = PROGRAMS[program], pace, threads
         self.failure_timeout = failure_timeout
         self.network = Network(mbit) if mbit else Loopback()
         self.notes = Notes(folder / "record.jsonl")
-        self.notes.add("job", failure_timeout=failure_timeout, program=program, mbit=mbit)
-        self.client = Recorder(self.path, self.notes, self.network.core.launcher)
+        facts = {"failure_timeout": failure_timeout, "clocks_differ": clocks_differ}
+        self.notes.add("job", **facts, program=program, mbit=mbit)
+        self.client = Recorder(self.path, self.notes, self.network.core.launcher, clocks_differ)
         self.faults = Faults(self)
         self.nodes, self.ledgers, self.runner = {}, {}, None
         self.client.on_event.append(self._wipe_if_released)
@@ -49,10 +63,10 @@ class Job:
             self.start_ledger(member)
         self.client.watch()
 
-    def start(self, nodes, *options, **how):
+    def start(self, nodes, *options, prepare=None, **how):
         """Returns once a superstep is saved on so many nodes."""
         self.create(nodes, *options, **how)
-        self.grant(nodes)
+        self.grant(nodes, prepare=prepare)
         self.client.wait("saved")
         return self
 
@@ -83,12 +97,16 @@ class Job:
     def launch(self, node):
         def note_exit(process):
             self.notes.add("node_exit", node=node.name, code=process.code, err=process.last_words())
+            if node.skew_s:
+                clocks.tidy_up_after(process.pid)
 
         node.scratch.mkdir(parents=True, exist_ok=True)
-        line = [*node.place.launcher, BIN / "bellows", "node", self.path, "--name", node.name]
-        line += ["--listen", node.place.address, "--host-id", node.host, "--threads", 1]
-        line += ["--scratch", node.scratch, *node.options]
-        self.notes.add("node_start", node=node.name, host=node.host)
+        line = [*node.place.launcher, *(clocks.launcher(node.skew_s) if node.skew_s else ())]
+        line += [BIN / "bellows", "node", self.path, "--name", node.name]
+        line += ["--listen", node.place.address, "--host-id", node.host]
+        line += ["--threads", self._threads, "--scratch", node.scratch, *node.options]
+        line += ["--rack", node.rack] if node.rack else []
+        self.notes.add("node_start", node=node.name, host=node.host, skew_s=node.skew_s)
         node.process = Process(line, self.folder / f"{node.name}.log", note_exit)
 
     def run(self, nodes):

@@ -5,10 +5,15 @@
 
 import itertools
 import shutil
+import subprocess
+import sys
 import threading
 from typing import NamedTuple
 
 from bench.harness.namespace import Namespace
+
+from . import delay_line
+from .processes import spawn
 
 _NODES = "10.1.0.0/16"
 # With one hardware address everywhere there is no ARP, which would make a one-way cut two-way.
@@ -46,7 +51,7 @@ class Network:
         self.mbit = mbit
         self._lock = threading.Lock()
         self._preferences = itertools.count(100)
-        self._nodes = {}
+        self._nodes, self._delay_line = {}, None
         self._router = Namespace.create()
         self._router.set("ipv4/ip_forward", 1)
         for device in ("all", "default"):
@@ -89,6 +94,21 @@ class Network:
         node.batch("tc", [f"qdisc replace dev eth0 {shape}"])
         self._router.batch("tc", [f"qdisc replace dev {port} {shape}"])
 
+    def spoil(self, delay_s, loss):
+        """From now on, what nodes send each other is late, and that share of it is lost."""
+        line = [*self.core.launcher, sys.executable, delay_line.__file__, "late", delay_s, loss]
+        self._delay_line = spawn(line, stdout=subprocess.PIPE)
+        assert self._delay_line.stdout.readline(), "no TUN device could be made"
+        self._router.batch(
+            "ip",
+            [
+                "link set late up",
+                "route add default dev late table 7",
+                "rule add pref 30000 iif late lookup main",
+                f"rule add pref 30001 from {_NODES} to {_NODES} lookup 7",
+            ],
+        )
+
     def drop(self, pairs):
         """Silently loses what is sent from the first of each pair to the second. Returns a cure."""
         return self._add_rules([f"from {source} to {to} blackhole" for source, to in pairs])
@@ -103,6 +123,9 @@ class Network:
         return self._add_rules(rules)
 
     def close(self):
+        if self._delay_line:
+            self._delay_line.kill()
+            self._delay_line.communicate()
         for namespace in (self._router, *(node for node, _ in self._nodes.values())):
             namespace.close()
 

@@ -4,6 +4,9 @@ import os
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Callable
+
+from . import oracles
 
 ROOT = Path(__file__).resolve().parents[3]
 BIN = Path(os.environ.get("BELLOWS_BIN", ROOT / "build" / "bin")).resolve()
@@ -15,6 +18,8 @@ class Program:
     line: str
     can_pace: bool = True
     tile: str = None
+    oracle: Callable = None  # Gives the output of so many supersteps, without the library.
+    tight_memory: str = "18M"  # A node with this much spills its saved copies.
 
     def command(self, steps=ENDLESS, pace=0):
         """`pace` is in node-seconds a superstep. It changes no result."""
@@ -27,6 +32,7 @@ class Program:
         *output, last = subprocess.check_output(
             self.command(steps), env=env, text=True
         ).splitlines()
+        output = list(self.oracle(steps)) if self.oracle else output
         return {"digest": last.split()[-1], "output": output}
 
 
@@ -39,5 +45,9 @@ PROGRAMS = {
     "converge": Program("converge 40 {steps} 0", can_pace=False),
     # Phases that differ in their halos and in what they change, and a checksum in every superstep.
     "orchard": Program("orchard --steps {steps}"),
+    # One dimension, a deep halo, and uneven cost.
+    "highway": Program("highway --steps {steps}", oracle=oracles.highway, tight_memory="4M"),
+    # A thin slab that is changed in place, large globals, and a cost that wanders.
+    "glacier": Program("glacier --steps {steps}", oracle=oracles.glacier, tight_memory="3M"),
     "four-tiles": Program("kestrel --grid 32,32,64 --noise 7 --steps {steps}", tile="32,32,16"),
 }

@@ -31,11 +31,12 @@ class Notes:
 
 
 class Recorder:
-    def __init__(self, job, notes, launcher=()):
+    def __init__(self, job, notes, launcher=(), clocks_differ=False):
         self.job = job
         self.notes = notes
         self.on_event = []  # Called from the follower's thread, the moment an event is seen.
         self._launcher = launcher
+        self._clocks_differ = clocks_differ
         self._events = []
         self._closing = threading.Event()
         self._threads = []
@@ -129,6 +130,6 @@ class Recorder:
                     event = json.loads(line)
                     for react in list(self.on_event):
                         react(event)
-                    self.notes.add("event", index=index, event=event)
-                    self._events.append(event)
+                    seen = self.notes.add("event", index=index, event=event)["t"]
+                    self._events.append(event | {"t": seen} if self._clocks_differ else event)
             self._clients.discard(client)

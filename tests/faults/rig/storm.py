@@ -14,6 +14,8 @@ SITES = {
     "gauntlet": {"pace": 1, "mbit": 16, "failure_timeout": 4},
     "converge": {"mbit": 2, "failure_timeout": 4},
     "orchard": {"pace": 0.7, "mbit": 8, "failure_timeout": 4},
+    "highway": {"pace": 1.2, "mbit": 6, "failure_timeout": 4},
+    "glacier": {"pace": 4, "mbit": 6, "failure_timeout": 4, "threads": 2},
 }
 
 
@@ -27,10 +29,11 @@ class Storm:
         self._calm = threading.Event()
         self._busy = set()  # Nodes, "network" and "ledger" that are under a lasting fault.
         self._asked_back = set()
+        self._choosing = threading.Lock()  # Held while the job chooses who is to leave.
 
     def blow(self, faults):
         """Returns when the job has had so many faults, and has settled again."""
-        self._job.start(6, "--save-every", 2, "--checkpoint-every", 5)
+        self._job.start(6, "--save-every", 2, "--checkpoint-every", 5, prepare=self._furnish)
         self._later(self._schedule)
         try:
             while faults:
@@ -60,12 +63,18 @@ class Storm:
             staying = [name for name in job.alive() if name not in self._asked_back]
             choice, count = draw.random(), draw.randint(1, 2)
             if len(staying) < FEWEST_NODES + count or (choice < 0.4 and len(staying) < MOST_NODES):
-                job.grant(count)
+                job.grant(count, prepare=self._furnish)
             elif choice < 0.5:
-                self._later(job.client.command, "checkpoint")
+                self._ask_for_output()
             else:
                 members = [name for name in staying if job.client.events("joined", node=name)]
                 self._reclaim(draw.sample(members, min(count, len(members))), choice < 0.7)
+
+    def _furnish(self, name):
+        """Here all machines are alike."""
+
+    def _ask_for_output(self):
+        self._later(self._job.client.command, "checkpoint")
 
     def _reclaim(self, names, by_signal):
         self._asked_back.update(names)
@@ -75,13 +84,16 @@ class Storm:
         elif names:
             self._later(self._job.client.command, "release", "--names", ",".join(names), "--json")
 
-    def _strike(self):
-        """Returns whether the fault that was drawn could be dealt."""
+    def _kinds(self):
         kinds = [self._kill] * 3 + [self._kill_two, self._kill_when_saved, self._restart]
         kinds += [self._pause] * 2 + [self._upset_ledger]
         if isinstance(self._job.network, Network):
             kinds += [self._partition] * 2 + [self._bad_link, self._crawl]
-        kind, names = self._draw.choice(kinds), self._victims()
+        return kinds
+
+    def _strike(self):
+        """Returns whether the fault that was drawn could be dealt."""
+        kind, names = self._draw.choice(self._kinds()), self._victims()
         return len(names) >= 3 and kind(names)
 
     def _victims(self):
@@ -105,7 +117,7 @@ class Storm:
     def _restart(self, names):
         keep_scratch = self._draw.random() < 0.5
         # A leaver that is started again would be wiped for its former self's release.
-        if names[0] in self._asked_back:
+        if self._choosing.locked() or names[0] in self._asked_back:
             return False
         self._faults.restart(names[0], keep_scratch=keep_scratch)
         return True
