@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "store/shelf.hpp"
+#include "wire/message.pb.h"
 
 namespace bellows::protocol {
 
@@ -17,5 +19,12 @@ struct Cargo {
   Step step = 0;
   std::vector<Piece> pieces;
 };
+
+/// Tells a receiver what is to come.
+wire::Offer offer_of(std::uint64_t transfer, const Cargo& cargo);
+
+/// The chunks must add up to what was offered. Throws Error if they do not match its checksums. Not
+/// for the protocol's thread, as the memory may have to be faulted in.
+Cargo assemble(const wire::Offer& offer, const std::vector<Bytes>& chunks, store::Shelf& shelf);
 
 }  // namespace bellows::protocol

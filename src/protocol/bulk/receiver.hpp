@@ -1,13 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <list>
 #include <map>
 #include <vector>
 
 #include "protocol/bulk/cargo.hpp"
-#include "protocol/bulk/window.hpp"
+#include "protocol/bulk/pacer.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -29,10 +28,11 @@ struct Errand {
 };
 
 /// The receiving half of the bulk lane. It runs errands a few at a time, most urgent first and
-/// otherwise in order, and holds each sender to a window by granting chunks.
+/// otherwise in order, and grants their chunks as the pacer allows.
 class Receiver {
  public:
-  explicit Receiver(Context& context) : context_(context), tasks_(context.world()) {}
+  explicit Receiver(Context& context)
+      : context_(context), pacer_(context), tasks_(context.world()) {}
 
   void add(Errand errand);
   void cancel_if(const std::function<bool(const wire::Pull&)>& unwanted);
@@ -43,13 +43,8 @@ class Receiver {
   void advance();
 
   std::size_t transfers() const { return transfers_.size(); }
-  std::uint64_t bytes_received() const { return bytes_received_; }
-  std::uint64_t window_bytes() const;
-  /// The best that this node's link has carried of late; zero if that is not known yet. The mean
-  /// would say more about the neighbours' saves than about what a drain will get.
-  double bytes_per_s() const;
-  /// In the last half second, rests included; zero before that.
-  double recent_bytes_per_s() const { return recent_rate_; }
+  std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
+  const LinkMeter& meter() const { return pacer_.meter(); }
 
  private:
   struct Queued {
@@ -58,56 +53,37 @@ class Receiver {
     Seconds not_before = 0;
     NodeId source() const { return errand.sources[attempts % errand.sources.size()]; }
   };
-  struct Granted {
-    std::uint64_t bytes = 0;
-    Seconds at = 0;
-  };
   struct Transfer {
     Queued queued;
     Seconds pulled_at = 0;
     std::optional<wire::Offer> offer;
     std::vector<Bytes> chunks;
     std::uint64_t ungranted = 0;
-    std::deque<Granted> granted;
+    std::uint64_t awaited = 0;
     bool verifying = false;
   };
   using Transfers = std::map<std::uint64_t, Transfer>;
 
-  bool is_in_other_rack(NodeId node) const;
-  Window& window_of(const Transfer& transfer);
   void start_pulls();
-  Seconds usual_delay(NodeId source) const;
-  Seconds target_delay(const Transfer& transfer) const;
-  Seconds common_queue() const;
   bool is_uplink_taken(const Queued& queued) const;
   bool has_enough_coming(Seconds ahead_s) const;
   bool has_room_to_free_sources() const;
   bool has_room_at(NodeId source, wire::Purpose purpose) const;
-  bool is_link_full();
+
+  void pull(Queued queued);
   void grant(std::uint64_t id, Transfer& transfer);
-  void measure(std::uint64_t bytes, Seconds granted_at);
   void verify(Transfers::iterator transfer);
   Transfers::iterator retry(Transfers::iterator transfer);
   Transfers::iterator drop(Transfers::iterator transfer);
 
   Context& context_;
+  Pacer pacer_;
   Tasks tasks_;
   std::map<wire::Purpose, std::list<Queued>> queued_;  ///< At most one errand for each tile.
   Transfers transfers_;
   std::size_t delivering_ = 0;
   bool may_start_ = false;
-  std::uint64_t bytes_received_ = 0;
   Seconds next_start_ = kNever;
-  /// One for each purpose, as a sender may sit on the grants of the less urgent.
-  std::map<std::pair<NodeId, wire::Purpose>, Window> windows_;
-  std::optional<std::pair<Seconds, std::uint64_t>> mark_;  ///< A time, and the bytes by then.
-  double recent_rate_ = 0;
-  double last_rate_ = 0;
-  Seconds shortest_round_trip_ = 0;
-  double best_rate_ = 0;
-  double measured_bytes_ = 0;
-  Seconds measured_time_ = 0;
-  Seconds last_arrival_ = 0;
 };
 
 }  // namespace bellows::protocol

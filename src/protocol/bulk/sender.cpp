@@ -87,16 +87,7 @@ void Sender::offer(const Key& key, std::optional<Cargo> cargo) {
     return context_.send(key.first, wire::Lane::kBulk, missing(key.second));
   }
   wire::Message message;
-  auto& offer = *message.mutable_offer();
-  offer.set_transfer(key.second);
-  offer.set_step(cargo->step);
-  for (const auto& piece : cargo->pieces) {
-    auto& listed = *offer.add_pieces();
-    listed.set_version(piece.version);
-    listed.set_hash(piece.hash);
-    listed.set_omitted(piece.bytes == nullptr);
-    listed.set_size(piece.bytes ? piece.bytes->size() : 0);
-  }
+  *message.mutable_offer() = offer_of(key.second, *cargo);
   context_.send(key.first, wire::Lane::kBulk, std::move(message));
   found->second.cargo = std::move(cargo);
   found->second.active_at = context_.now();

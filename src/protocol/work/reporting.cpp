@@ -51,7 +51,7 @@ std::optional<wire::Tally> Work::tally() {
   if (told_ && !differs(tally, *told_)) return std::nullopt;
   told_ = tally;
   if (share_.tally()) *tally.mutable_step() = *share_.tally();
-  if (const double rate = receiver_.bytes_per_s(); rate > 0) {
+  if (const double rate = receiver_.meter().bytes_per_s(); rate > 0) {
     tally.set_bulk_bytes_per_s(rate);
     tally.set_bulk_samples(1);
     tally.set_best_bulk_bytes_per_s(rate);

@@ -38,7 +38,7 @@ std::optional<wire::Tally> Work::advance() {
   shadows_.set_holds_barrier(!share_.tally() && context_.view().is_working(context_.self()));
   shadows_.advance();
   arrivals_.advance();
-  saves_.advance({sender_.transfers() > 0, receiver_.bytes_per_s()});
+  saves_.advance({sender_.transfers() > 0, receiver_.meter().bytes_per_s()});
   scrubber_.advance();
   sender_.advance();
   receiver_.advance();

@@ -1,4 +1,4 @@
-#include "protocol/bulk/piece_size.hpp"
+#include "protocol/work/save/piece_size.hpp"
 
 #include <gtest/gtest.h>
 

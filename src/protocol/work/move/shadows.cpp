@@ -98,7 +98,7 @@ void Shadows::notice_pause() {
 void Shadows::advance() {
   notice_pause();
   forecast_seeds();
-  const double rate = resize_ == 0 ? 0 : receiver_.recent_bytes_per_s();
+  const double rate = resize_ == 0 ? 0 : receiver_.meter().recent_bytes_per_s();
   changed_ = std::exchange(bytes_per_s_, rate) != rate || changed_;
   // The kernel of a dropped shadow holds a thread, and may be the only sign of a crawl.
   if (resize_ != 0 && replicas_.has_orphans()) {

@@ -56,7 +56,7 @@ void Shadows::forecast_seeds() {
   if (sources.empty() || step_s < kInterval) return void(forecast_ = {});
   next_forecast_ = context_.after(kInterval);
 
-  forecast_.observe(context_.now(), receiver_.bytes_received());
+  forecast_.observe(context_.now(), receiver_.meter().bytes());
   if (longest_last_step() > 0)
     return wish_for_seeds(sources, last_step_of_drain(bytes_left, step_s));
   // With time to spare a debt is soon paid, so it is better to hope for the earlier boundary.
@@ -80,7 +80,7 @@ Step Shadows::last_step_of_drain(double bytes_left, Seconds step_s) {
   const Seconds elapsed = context_.now() - began_.time;
   if (elapsed < warm_up) return earliest;
   if (drains_last_step_ == latest_.step()) return drains_last_step_;
-  const auto received = static_cast<double>(receiver_.bytes_received() - began_.bytes_received);
+  const auto received = static_cast<double>(receiver_.meter().bytes() - began_.bytes_received);
   const Seconds time_left = std::min(elapsed * bytes_left / std::max(received, 1.0),
                                      forecast_.time_left(bytes_left).value_or(kNever));
   const Seconds overrun = longest_last_step() - kCheckAndCommit - step_s;

@@ -21,7 +21,8 @@ Saves::Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& rec
       copies_(copies),
       replicas_(replicas),
       receiver_(receiver),
-      tasks_(context.world()) {}
+      tasks_(context.world()),
+      part_(context, copies) {}
 
 void Saves::order_changed() {
   const auto& order = context_.order();
@@ -34,7 +35,7 @@ void Saves::order_changed() {
     if (order.has_save()) begin(order.save());
   }
   copies_.keep_only(kept, step_of(order.has_save(), order.save()));
-  if (order.checkpoint() != checkpoint_started_) part_.reset();
+  part_.order_changed();
   if (order.save().has_cursor()) copies_.set_cursor(order.save().cursor());
   if (order.kept().has_cursor()) copies_.set_cursor(order.kept().cursor());
 }
@@ -81,6 +82,29 @@ std::optional<wire::SaveLevel> Saves::level_needing(TileId tile) const {
   const bool can_wait = interim_holder(context_.view(), source, target, tile) != 0;
   return can_wait ? wire::SAVE_WHOLE : wire::SAVE_SAFE;
 }
+
+void Saves::advance(const LinkUse& link) {
+  begin_part_if_pinned();
+  part_.advance(link);
+  for (auto& [node, message] : std::exchange(kept_notices_, {})) {
+    context_.send(node, wire::Lane::kBulk, std::move(message));
+  }
+  if (!duty_) return;
+  constexpr Seconds kReviewInterval = 0.2;
+  if (!duty_->to_pin.empty() && duty_->source != duty_->target && context_.due(next_review_)) {
+    next_review_ = context_.after(kReviewInterval);
+    pull_what_cannot_be_pinned();
+  }
+}
+
+void Saves::begin_part_if_pinned() {
+  if (!duty_ || !duty_->error.empty()) return;
+  const auto& name = duty_->order.checkpoint();
+  if (name.empty() || part_.has_begun(name) || level() < wire::SAVE_PINNED) return;
+  part_.begin(name, duty_->order.step(), duty_->owned);
+}
+
+// ---- Getting the copies.
 
 /// First what makes the save safe. Then all keepers take the leavers in the same order, so that
 /// they become free one after another, and not all at the end.
@@ -197,6 +221,8 @@ void Saves::receive(const wire::Kept& kept) {
   for (const TileId tile : kept.tiles()) duty_->standing_in.erase(tile);
 }
 
+// ---- Serving other keepers.
+
 Supply::Stock Saves::stock(NodeId /*receiver*/, const wire::Pull& pull) const {
   if (copies_.find(pull.step(), pull.tile()) != nullptr) return Stock::kHere;
   const bool is_coming = duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
@@ -218,38 +244,7 @@ void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
   });
 }
 
-void Saves::advance(const LinkUse& link) {
-  write_checkpoint(link);
-  for (auto& [node, message] : std::exchange(kept_notices_, {})) {
-    context_.send(node, wire::Lane::kBulk, std::move(message));
-  }
-  if (!duty_) return;
-  constexpr Seconds kReviewInterval = 0.2;
-  if (!duty_->to_pin.empty() && duty_->source != duty_->target && context_.due(next_review_)) {
-    next_review_ = context_.after(kReviewInterval);
-    pull_what_cannot_be_pinned();
-  }
-}
-
-void Saves::write_checkpoint(const LinkUse& link) {
-  const bool may_begin = duty_ && !duty_->order.checkpoint().empty() &&
-                         duty_->order.checkpoint() != checkpoint_started_ &&
-                         level() >= wire::SAVE_PINNED && duty_->error.empty();
-  if (may_begin) {
-    checkpoint_started_ = duty_->order.checkpoint();
-    std::vector<store::Copy> tiles;
-    for (const TileId tile : duty_->owned)
-      tiles.push_back(*copies_.find(duty_->order.step(), tile));
-    part_.emplace(context_, checkpoint_started_, tiles);
-  }
-  if (!part_) return;
-  part_->advance(link);
-  if (!part_->outcome()) return;
-  if (!part_->outcome()->empty()) copies_.distrust();
-  checkpoint_done_.set_name(checkpoint_started_);
-  checkpoint_done_.set_error(*part_->outcome());
-  part_.reset();
-}
+// ---- Reporting.
 
 wire::SaveLevel Saves::level() const {
   if (!duty_->owned.empty() && !copies_.has_cursor(duty_->order.step())) return wire::SAVE_STARTED;
@@ -261,30 +256,30 @@ wire::SaveLevel Saves::level() const {
 
 bool Saves::is_writing_checkpoint() const {
   const auto& name = context_.order().checkpoint();
-  if (name.empty() || name == checkpoint_done_.name()) return false;
-  return name == checkpoint_started_ || (duty_ && duty_->order.checkpoint() == name);
+  if (name.empty() || part_.outcome().name() == name) return false;
+  return part_.has_begun(name) || (duty_ && duty_->order.checkpoint() == name);
 }
 
 void Saves::fill(wire::Tally& tally) const {
+  const auto on_this_node = [&](const std::string& what) {
+    return fmt::format("node {}: {}", context_.config().info.name(), what);
+  };
   if (duty_) {
     auto& save = *tally.mutable_save();
     save.set_id(duty_->order.id());
     save.set_level(level());
     save.set_digest(duty_->digest);
-    if (!duty_->error.empty()) {
-      save.set_error(fmt::format("node {}: {}", context_.config().info.name(), duty_->error));
-    }
+    if (!duty_->error.empty()) save.set_error(on_this_node(duty_->error));
   }
   const auto& kept = context_.order().kept();
   if (const auto damage = copies_.damage(kept.step()); kept.id() != 0 && !damage.empty()) {
     tally.mutable_flaw()->set_save(kept.id());
-    tally.mutable_flaw()->set_what(
-        fmt::format("node {}: {}", context_.config().info.name(), damage));
+    tally.mutable_flaw()->set_what(on_this_node(damage));
   }
   const auto& name = context_.order().checkpoint();
   if (name.empty() || is_writing_checkpoint()) return;
   tally.mutable_checkpoint()->set_name(name);
-  if (name == checkpoint_done_.name()) *tally.mutable_checkpoint() = checkpoint_done_;
+  if (part_.outcome().name() == name) *tally.mutable_checkpoint() = part_.outcome();
 }
 
 std::optional<std::uint64_t> Saves::drained_of() const {

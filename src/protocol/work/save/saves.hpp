@@ -61,7 +61,7 @@ class Saves : public Supply {
   void hold(std::uint64_t save, Result<store::Copy> copy);
   void count_as_held(const store::Copy& copy);
   wire::SaveLevel level() const;
-  void write_checkpoint(const LinkUse& link);
+  void begin_part_if_pinned();
 
   Context& context_;
   Copies& copies_;
@@ -71,9 +71,7 @@ class Saves : public Supply {
   std::optional<Duty> duty_;
   std::map<NodeId, wire::Message> kept_notices_;
   Seconds next_review_ = 0;
-  std::string checkpoint_started_;
-  std::optional<PartWriting> part_;
-  wire::CheckpointTally checkpoint_done_;
+  PartWriting part_;
 };
 
 }  // namespace bellows::protocol

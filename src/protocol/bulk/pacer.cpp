@@ -1,0 +1,138 @@
+#include "protocol/bulk/pacer.hpp"
+
+#include <algorithm>
+
+#include "protocol/bulk/limits.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Well under the 20 ms or so that a switch with short queues holds.
+constexpr Seconds kTargetDelay = 0.005;
+constexpr Seconds kSlowLinkDelay = 0.03;
+constexpr Seconds kHurriedDelay = 0.05;
+
+constexpr std::uint64_t kChunkWithoutWindow = 1 << 20;
+
+}  // namespace
+
+bool is_in_other_rack(const Context& context, NodeId node) {
+  const auto* member = context.view().member(node);
+  return member != nullptr && member->info().rack() != context.config().info.rack();
+}
+
+void Pacer::open(NodeId source, const wire::Pull& pull) {
+  transfers_[pull.transfer()] = {{source, pull.purpose()}, is_windowed(context_.settings(), pull)};
+}
+
+void Pacer::close(std::uint64_t transfer) {
+  const auto closed = transfers_.extract(transfer);
+  for (const Grant& grant : closed.mapped().grants) {
+    window_of(closed.mapped().flow).cancelled(grant.bytes);
+  }
+}
+
+void Pacer::view_changed() {
+  std::erase_if(windows_, [&](const auto& entry) {
+    return context_.view().member(entry.first.source) == nullptr;
+  });
+}
+
+Window& Pacer::window_of(const Flow& flow) {
+  using enum Window::Path;
+  const auto across_racks = flow.purpose == wire::SAVE ? kUplinkLeftovers : kUplink;
+  const auto path = is_in_other_rack(context_, flow.source) ? across_racks : kLinks;
+  return windows_.try_emplace(flow, path).first->second;
+}
+
+std::uint64_t Pacer::window_bytes() const {
+  std::uint64_t sum = 0;
+  for (const auto& [flow, window] : windows_) {
+    if (window.is_in_use(context_.now())) sum += window.bytes();
+  }
+  return sum;
+}
+
+// ---- Granting.
+
+std::uint64_t Pacer::grant(std::uint64_t transfer, std::uint64_t most_bytes) {
+  auto& [flow, is_windowed, grants] = transfers_.at(transfer);
+  auto& window = window_of(flow);
+  if (is_windowed && !context_.due(window.resting_until())) return 0;
+  const auto bytes =
+      std::min(most_bytes, is_windowed ? window.room(window_bytes()) : kChunkWithoutWindow);
+  if (bytes == 0 || (is_windowed && is_link_full())) return 0;
+  window.granted(bytes, context_.now());
+  grants.push_back({bytes, context_.now()});
+  return bytes;
+}
+
+/// A window never goes below one chunk, and on a thin link a dozen of those overflow the queue. So
+/// all flows together are held to what the link carries in a moment. A grant that is long overdue
+/// is held up elsewhere.
+bool Pacer::is_link_full() {
+  constexpr Seconds kMoment = 0.04;
+  constexpr Seconds kOverdue = 0.3;
+  constexpr double kLeast = 6 << 10;
+  const double rate = std::max(meter_.bytes_per_s(), context_.config().info.link_bytes_per_s());
+  if (rate == 0) return false;
+  const Seconds now = context_.now();
+  double coming = 0;
+  Seconds oldest = kNever;
+  for (const auto& [id, transfer] : transfers_) {
+    for (const auto& [bytes, at] : transfer.grants) {
+      if (now >= at + kOverdue) continue;
+      coming += static_cast<double>(bytes);
+      oldest = std::min(oldest, at);
+    }
+  }
+  const double limit = std::max(kLeast, rate * (kMoment + 2 * meter_.shortest_round_trip()));
+  return coming > limit && !context_.due(oldest + kOverdue);
+}
+
+// ---- Learning from what arrives.
+
+bool Pacer::arrived(std::uint64_t transfer, const wire::Chunk& chunk) {
+  auto& [flow, is_windowed, grants] = transfers_.at(transfer);
+  if (grants.empty() || grants.front().bytes != chunk.data().size()) return false;
+  const auto [bytes, granted_at] = grants.front();
+  grants.pop_front();
+  auto& window = window_of(flow);
+  if (window.is_new()) window.assume_queue(common_queue());
+  window.arrived({bytes, granted_at, chunk.sent_at(), context_.now()},
+                 target_delay(flow, transfer == transfers_.begin()->first));
+  meter_.arrived(bytes, granted_at, context_.now());
+  return true;
+}
+
+/// On a slow link a few small chunks are a longer queue than the target, and to stay below that it
+/// would have to stand idle. A slow flow over an uplink says nothing of how fast its queue moves.
+Seconds Pacer::usual_delay(NodeId source) const {
+  if (meter_.samples() == 0 || is_in_other_rack(context_, source)) return kTargetDelay;
+  return std::clamp(4 * Window::kMinChunk / meter_.bytes_per_s(), kTargetDelay, kSlowLinkDelay);
+}
+
+/// Of the flows that share a queue, those that tolerate the least delay give way. That is how a
+/// save yields to a resize on a rack's uplink, where neither end knows of the other.
+Seconds Pacer::target_delay(const Flow& flow, bool is_oldest) const {
+  const Seconds usual = usual_delay(flow.source);
+  if (flow.purpose == wire::SAVE && !context_.record().resizes().empty()) return usual / 4;
+  if (context_.order().hurry()) return kHurriedDelay;
+  // A flow that began behind a queue takes that for the empty path, and would starve older ones.
+  // On an uplink each receiver has an oldest, and their windows see to that.
+  const bool is_on_uplink = flow.purpose != wire::SAVE && is_in_other_rack(context_, flow.source);
+  return is_oldest || is_on_uplink ? 1.5 * usual : usual;
+}
+
+/// The delay that all running flows see, and so is most likely on this node's own link. If it is
+/// not, the new flow must still have some of its target left, or it would never grow.
+Seconds Pacer::common_queue() const {
+  Seconds least = kNever;
+  for (const auto& [flow, window] : windows_) {
+    if (window.is_new() || !window.is_in_use(context_.now())) continue;
+    least = std::min(least, window.queueing());
+  }
+  return least == kNever ? 0 : std::min(least, kTargetDelay / 2);
+}
+
+}  // namespace bellows::protocol

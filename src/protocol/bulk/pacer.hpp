@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <utility>
+
+#include "protocol/bulk/link_meter.hpp"
+#include "protocol/bulk/window.hpp"
+#include "protocol/core/context.hpp"
+
+namespace bellows::protocol {
+
+/// Says when a receiver may grant each transfer's next chunk, and how large. It keeps a window for
+/// each flow, chooses the delay that each may cause, and holds them all to what the link carries.
+class Pacer {
+ public:
+  explicit Pacer(Context& context) : context_(context) {}
+
+  /// From the pull until the tile is handed on or given up.
+  void open(NodeId source, const wire::Pull& pull);
+  void close(std::uint64_t transfer);
+  void view_changed();
+
+  /// The size of a chunk that is hereby granted, or zero if there is no room for one.
+  std::uint64_t grant(std::uint64_t transfer, std::uint64_t most_bytes);
+  /// False if it is not the chunk that was granted first.
+  bool arrived(std::uint64_t transfer, const wire::Chunk& chunk);
+
+  const LinkMeter& meter() const { return meter_; }
+  std::uint64_t window_bytes() const;
+
+ private:
+  /// One for each purpose, as a sender may sit on the grants of the less urgent.
+  struct Flow {
+    NodeId source = 0;
+    wire::Purpose purpose = wire::SAVE;
+    auto operator<=>(const Flow&) const = default;
+  };
+  struct Grant {
+    std::uint64_t bytes = 0;
+    Seconds at = 0;
+  };
+  struct Transfer {
+    Flow flow;
+    bool is_windowed = true;
+    std::deque<Grant> grants;
+  };
+
+  Window& window_of(const Flow& flow);
+  Seconds usual_delay(NodeId source) const;
+  Seconds target_delay(const Flow& flow, bool is_oldest) const;
+  Seconds common_queue() const;
+  bool is_link_full();
+
+  Context& context_;
+  LinkMeter meter_;
+  std::map<std::uint64_t, Transfer> transfers_;  ///< Oldest first.
+  std::map<Flow, Window> windows_;
+};
+
+/// Whether what comes from that member crosses a rack's uplink.
+bool is_in_other_rack(const Context& context, NodeId node);
+
+}  // namespace bellows::protocol
