@@ -12,6 +12,7 @@ ORDER = {
     "src": "base wire grid plan store hdf5 protocol net ledger node cli",
     "src/grid": "tiling user_code validate reduce engine tile check",
     "src/plan": "problem geometry planner owners",
+    "src/store": "disk shelf checkpoint history",
     "src/protocol": "world core bulk member work coordinator",
     "src/protocol/work": "tiles save move",
     "src/protocol/coordinator": "office save failure resize",
@@ -24,7 +25,7 @@ PURE = {"grid", "plan", "protocol"}
 IMPURE_HEADER = re.compile(
     r"(chrono|ctime|time\.h|thread|mutex|shared_mutex|condition_variable|future|semaphore|latch"
     r"|barrier|stop_token|pthread\.h|filesystem|fstream|iostream|cstdio|stdio\.h|unistd\.h|fcntl\.h"
-    r"|csignal|signal\.h|netdb\.h|poll\.h|asio\.hpp|hdf5\.h|store/posix_disk\.hpp"
+    r"|csignal|signal\.h|netdb\.h|poll\.h|asio\.hpp|hdf5\.h|store/disk/posix_disk\.hpp"
     r"|base/(environment|clock)\.hpp|(sys|netinet|arpa|asio|openssl|curl|spdlog|tbb|hdf5)/.*)"
 )
 

@@ -10,8 +10,8 @@
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
 #include "hdf5/xdmf.hpp"
-#include "store/files.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
 
 namespace bellows::hdf5 {
 namespace {

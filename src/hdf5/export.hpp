@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::hdf5 {
 

@@ -6,8 +6,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "store/files.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
 
 namespace bellows::ledger {
 

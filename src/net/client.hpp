@@ -6,6 +6,7 @@
 
 #include "base/types.hpp"
 #include "net/credentials.hpp"
+#include "net/transport.hpp"
 #include "wire/client.pb.h"
 #include "wire/job.pb.h"
 #include "wire/peer.hpp"
@@ -18,7 +19,6 @@ class Client {
  public:
   /// Throws Error if the credentials are damaged.
   Client(const Credentials& credentials, const wire::Settings& settings);
-  ~Client();
 
   /// The reply with the request's id. Gives nothing at once if the connection fails, or after
   /// `timeout`; the request may then have been acted on all the same. A peer id of zero means
@@ -27,11 +27,12 @@ class Client {
                                  Seconds timeout);
 
   /// Why the last call gave nothing.
-  const std::string& error() const;
+  const std::string& error() const { return error_; }
 
  private:
-  class Parts;
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<Transport> transport_;
+  wire::Peer last_asked_;
+  std::string error_;
 };
 
 }  // namespace bellows::net

@@ -44,7 +44,8 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   if (const auto options = take_variable(kNodeVariable)) {
     return run_node(std::move(definition), decode_options(*options));
   }
-  return run_solo(std::move(definition));
+  run_solo(std::move(definition));
+  return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "bellows: {}\n", error.what());
   return EXIT_FAILURE;

@@ -11,7 +11,7 @@
 #include "node/metrics.hpp"
 #include "node/options.hpp"
 #include "node/trace.hpp"
-#include "store/shelf.hpp"
+#include "store/shelf/shelf.hpp"
 
 namespace bellows::node {
 

@@ -39,7 +39,7 @@ std::uint64_t tile_budget(std::uint64_t memory_bytes) {
   return memory_bytes - std::min(kProcessBytes, memory_bytes / 2);
 }
 
-std::uint64_t memory_for(std::uint64_t budget_bytes) {
+std::uint64_t memory_for_budget(std::uint64_t budget_bytes) {
   return budget_bytes + std::min(kProcessBytes, budget_bytes);
 }
 

@@ -10,7 +10,7 @@ namespace bellows::node {
 std::uint64_t tile_budget(std::uint64_t memory_bytes);
 
 /// The --memory that gives such a budget.
-std::uint64_t memory_for(std::uint64_t budget_bytes);
+std::uint64_t memory_for_budget(std::uint64_t budget_bytes);
 
 /// Makes the process's size follow what it has allocated. While there is room to spare, malloc
 /// keeps what is freed for reuse, which saves faulting its pages in again. Near the

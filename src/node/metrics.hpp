@@ -5,7 +5,7 @@
 #include <string>
 
 #include "protocol/core/gauges.hpp"
-#include "store/shelf.hpp"
+#include "store/shelf/shelf.hpp"
 
 namespace prometheus {
 class Exposer;

@@ -18,7 +18,7 @@
 #include "node/process_world.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::node {

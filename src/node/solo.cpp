@@ -3,10 +3,7 @@
 #include <fmt/core.h>
 
 #include <cstdio>
-#include <cstdlib>
-#include <exception>
 #include <optional>
-#include <string_view>
 
 #include "base/environment.hpp"
 #include "grid/check/check_mode.hpp"
@@ -14,9 +11,8 @@
 #include "grid/serial_run.hpp"
 
 namespace bellows::node {
-namespace {
 
-void run_to_end(std::shared_ptr<const grid::Definition> definition) {
+void run_solo(std::shared_ptr<const grid::Definition> definition) {
   const std::string tile = variable("BELLOWS_TILE");
   const wire::Schema schema = grid::describe(
       *definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
@@ -29,18 +25,6 @@ void run_to_end(std::shared_ptr<const grid::Definition> definition) {
     std::fflush(stdout);
   }
   fmt::print("digest {}\n", run.digest());
-}
-
-}  // namespace
-
-int run_solo(std::shared_ptr<const grid::Definition> definition) {
-  try {
-    run_to_end(std::move(definition));
-    return EXIT_SUCCESS;
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "bellows: {}\n", error.what());
-    return EXIT_FAILURE;
-  }
 }
 
 }  // namespace bellows::node

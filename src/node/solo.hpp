@@ -7,8 +7,8 @@
 namespace bellows::node {
 
 /// Runs a whole job in this process and thread, as a debugger likes it. Prints the output and then
-/// `digest TEXT`, or one line of error, and returns the exit status. BELLOWS_TILE overrides the
-/// tiling, and BELLOWS_CHECK=1 turns on check mode.
-int run_solo(std::shared_ptr<const grid::Definition> definition);
+/// `digest TEXT`. BELLOWS_TILE overrides the tiling, and BELLOWS_CHECK=1 turns on check mode.
+/// Throws Error.
+void run_solo(std::shared_ptr<const grid::Definition> definition);
 
 }  // namespace bellows::node

@@ -8,7 +8,7 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "grid/schema.hpp"
-#include "store/files.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::store {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
 // JOB/settings.json. Every call throws Error, saying what is wrong, for settings that make no

@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "fuzz/target.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 
 /// Writes the seeds into the folder that BELLOWS_FUZZ_CORPUS names. They must all be accepted.
 extern "C" int LLVMFuzzerInitialize(int*, char***) {

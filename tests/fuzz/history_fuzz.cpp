@@ -4,9 +4,9 @@
 #include <algorithm>
 
 #include "fuzz/target.hpp"
-#include "store/files.hpp"
-#include "store/history_reader.hpp"
-#include "store/segment.hpp"
+#include "store/disk/files.hpp"
+#include "store/history/history_reader.hpp"
+#include "store/history/segment.hpp"
 #include "support/fake_disk.hpp"
 
 namespace bellows::fuzz {

@@ -2,8 +2,8 @@
 
 #include "fuzz/target.hpp"
 #include "grid/program.hpp"
-#include "store/checkpoints.hpp"
-#include "store/files.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "store/disk/files.hpp"
 #include "support/fake_disk.hpp"
 
 namespace bellows::fuzz {

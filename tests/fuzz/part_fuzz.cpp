@@ -2,8 +2,8 @@
 
 #include "base/hash.hpp"
 #include "fuzz/target.hpp"
-#include "store/files.hpp"
-#include "store/part.hpp"
+#include "store/checkpoint/part.hpp"
+#include "store/disk/files.hpp"
 #include "support/fake_disk.hpp"
 
 namespace bellows::fuzz {

@@ -69,7 +69,7 @@ BUGS = {
         ),
         ("grid/tile/live_tile.cpp", "|| fields[field].version > step", ""),
     ],
-    "a checkpoint published before fsync": [("store/files.cpp", "file_->sync();", "")],
+    "a checkpoint published before fsync": [("store/disk/files.cpp", "file_->sync();", "")],
 }
 
 

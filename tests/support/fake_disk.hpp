@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/check.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace bellows::testing {
 

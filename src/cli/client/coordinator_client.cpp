@@ -5,7 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "store/history.hpp"
+#include "store/history/history.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::cli {

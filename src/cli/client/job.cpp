@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "base/check.hpp"
-#include "store/history.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
+#include "store/history/history.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {

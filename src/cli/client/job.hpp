@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 #include "wire/client.pb.h"
 #include "wire/job.pb.h"
 

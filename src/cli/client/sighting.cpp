@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {

@@ -12,7 +12,7 @@
 #include "cli/show/text.hpp"
 #include "ledger/etcd.hpp"
 #include "net/credentials.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {

@@ -7,7 +7,7 @@
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/show/text.hpp"
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::cli {
 namespace {

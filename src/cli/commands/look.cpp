@@ -14,7 +14,7 @@
 #include "cli/show/json.hpp"
 #include "cli/show/screen.hpp"
 #include "cli/show/text.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {

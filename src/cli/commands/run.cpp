@@ -10,7 +10,7 @@
 #include "cli/show/screen.hpp"
 #include "cli/show/text.hpp"
 #include "node/machine.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 #include "store/settings.hpp"
 #include "wire/record_codec.hpp"
 

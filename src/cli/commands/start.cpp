@@ -28,7 +28,8 @@ void imitate_local_node(const wire::JobStatus& status, node::Options& node) {
                                       [](const auto& other) { return other.info().host(); });
   if (peer == status.nodes().end()) return;
   if (node.threads == 0) node.threads = peer->info().threads();
-  if (node.memory_bytes == 0) node.memory_bytes = node::memory_for(peer->info().memory_bytes());
+  if (node.memory_bytes == 0)
+    node.memory_bytes = node::memory_for_budget(peer->info().memory_bytes());
   if (node.link_mbit == 0) node.link_mbit = peer->info().link_bytes_per_s() * 8 / 1e6;
 }
 

@@ -14,7 +14,7 @@
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::cli {

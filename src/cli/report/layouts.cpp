@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/check.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::cli::report {
 namespace {

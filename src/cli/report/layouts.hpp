@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/show/json.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace bellows::cli::report {
 

@@ -8,7 +8,7 @@
 #include "cli/report/page.hpp"
 #include "cli/report/timeline.hpp"
 #include "cli/show/text.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::cli::report {
 namespace {

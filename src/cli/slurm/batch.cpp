@@ -11,7 +11,7 @@
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/extras.hpp"
 #include "cli/slurm/queue.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli::slurm {

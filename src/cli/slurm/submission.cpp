@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
-#include "store/files.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::cli::slurm {
 

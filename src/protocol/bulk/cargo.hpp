@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/types.hpp"
-#include "store/shelf.hpp"
+#include "store/shelf/shelf.hpp"
 #include "wire/message.pb.h"
 
 namespace bellows::protocol {

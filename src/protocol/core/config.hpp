@@ -5,8 +5,8 @@
 
 #include "grid/engine.hpp"
 #include "protocol/core/news_reader.hpp"
-#include "store/disk.hpp"
-#include "store/shelf.hpp"
+#include "store/disk/disk.hpp"
+#include "store/shelf/shelf.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::protocol {

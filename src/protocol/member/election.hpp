@@ -7,7 +7,7 @@
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
-#include "store/history.hpp"
+#include "store/history/history.hpp"
 
 namespace bellows::protocol {
 

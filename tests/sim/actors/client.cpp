@@ -1,6 +1,6 @@
 #include "sim/actors/client.hpp"
 
-#include "store/history.hpp"
+#include "store/history/history.hpp"
 
 namespace bellows::sim {
 namespace {

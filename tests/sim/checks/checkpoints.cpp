@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "sim/checks/checks.hpp"
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::sim {
 namespace {

@@ -15,7 +15,7 @@
 #include "sim/world/network.hpp"
 #include "sim/world/process.hpp"
 #include "sim/world/watcher.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::sim {
 

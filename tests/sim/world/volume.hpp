@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "sim/world/random.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace bellows::sim {
 

@@ -8,8 +8,8 @@
 
 #include "grid/program.hpp"
 #include "hdf5/handle.hpp"
-#include "store/files.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "support/temp_folder.hpp"
 
 namespace bellows::hdf5 {

@@ -9,7 +9,7 @@
 #include "base/check.hpp"
 #include "node/metrics.hpp"
 #include "node/trace.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "support/temp_folder.hpp"
 
 namespace bellows::node {

@@ -1,4 +1,4 @@
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 #include <gmock/gmock.h>
 

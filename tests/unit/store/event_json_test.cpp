@@ -1,4 +1,4 @@
-#include "store/event_json.hpp"
+#include "store/history/event_json.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

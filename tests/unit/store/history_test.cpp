@@ -1,11 +1,11 @@
-#include "store/history.hpp"
+#include "store/history/history.hpp"
 
 #include <gmock/gmock.h>
 
 #include <numeric>
 
-#include "store/history_reader.hpp"
-#include "store/segment.hpp"
+#include "store/history/history_reader.hpp"
+#include "store/history/segment.hpp"
 #include "support/fake_disk.hpp"
 
 namespace bellows::store {

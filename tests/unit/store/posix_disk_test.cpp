@@ -1,9 +1,9 @@
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/check.hpp"
-#include "store/files.hpp"
+#include "store/disk/files.hpp"
 #include "support/temp_folder.hpp"
 
 namespace bellows::store {

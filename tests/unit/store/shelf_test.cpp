@@ -1,4 +1,4 @@
-#include "store/shelf.hpp"
+#include "store/shelf/shelf.hpp"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/hash.hpp"
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "support/fake_disk.hpp"
 #include "support/temp_folder.hpp"
 

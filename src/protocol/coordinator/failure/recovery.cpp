@@ -6,7 +6,7 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 namespace {

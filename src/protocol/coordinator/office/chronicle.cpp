@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::protocol {
 namespace {

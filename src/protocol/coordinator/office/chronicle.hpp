@@ -9,8 +9,8 @@
 
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
-#include "store/history.hpp"
-#include "store/history_reader.hpp"
+#include "store/history/history.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::protocol {
 

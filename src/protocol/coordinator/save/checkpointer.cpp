@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 

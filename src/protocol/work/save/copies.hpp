@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "store/shelf.hpp"
+#include "store/shelf/shelf.hpp"
 #include "wire/message.pb.h"
 
 namespace bellows::protocol {

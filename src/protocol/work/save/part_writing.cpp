@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 

@@ -9,7 +9,7 @@
 #include "protocol/core/tasks.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/piece_size.hpp"
-#include "store/part.hpp"
+#include "store/checkpoint/part.hpp"
 
 namespace bellows::protocol {
 

@@ -4,7 +4,7 @@
 
 #include "base/check.hpp"
 #include "protocol/work/save/shelving.hpp"
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "grid/engine.hpp"
 #include "protocol/bulk/cargo.hpp"
-#include "store/shelf.hpp"
+#include "store/shelf/shelf.hpp"
 #include "wire/message.pb.h"
 
 // A saved tile's way onto the shelf and off it. A field that has not changed since `earlier` is

@@ -1,11 +1,11 @@
-#include "store/history_reader.hpp"
+#include "store/history/history_reader.hpp"
 
 #include <algorithm>
 #include <ranges>
 
 #include "base/check.hpp"
-#include "store/files.hpp"
-#include "store/segment.hpp"
+#include "store/disk/files.hpp"
+#include "store/history/segment.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::store {

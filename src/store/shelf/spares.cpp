@@ -1,4 +1,4 @@
-#include "store/spares.hpp"
+#include "store/shelf/spares.hpp"
 
 #include <algorithm>
 #include <utility>

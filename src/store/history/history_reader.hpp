@@ -8,9 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "store/disk.hpp"
-#include "store/event_json.hpp"
-#include "store/history.hpp"
+#include "store/disk/disk.hpp"
+#include "store/history/event_json.hpp"
+#include "store/history/history.hpp"
 #include "wire/record.pb.h"
 
 // Reading a job's history, while it runs or afterwards. Every call may block, and throws Error when

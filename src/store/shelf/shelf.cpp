@@ -1,4 +1,4 @@
-#include "store/shelf.hpp"
+#include "store/shelf/shelf.hpp"
 
 #include <algorithm>
 #include <map>
@@ -6,8 +6,8 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
-#include "store/files.hpp"
-#include "store/spares.hpp"
+#include "store/disk/files.hpp"
+#include "store/shelf/spares.hpp"
 
 namespace bellows::store {
 

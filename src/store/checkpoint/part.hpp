@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "grid/engine.hpp"
-#include "store/disk.hpp"
-#include "store/files.hpp"
-#include "store/shelf.hpp"
+#include "store/disk/disk.hpp"
+#include "store/disk/files.hpp"
+#include "store/shelf/shelf.hpp"
 #include "wire/part.pb.h"
 
 // One node's share of a checkpoint: its tiles' fields end to end, an index with a checksum for

@@ -1,12 +1,12 @@
-#include "store/history.hpp"
+#include "store/history/history.hpp"
 
 #include <algorithm>
 #include <ranges>
 
 #include "base/check.hpp"
-#include "store/event_json.hpp"
-#include "store/files.hpp"
-#include "store/segment.hpp"
+#include "store/disk/files.hpp"
+#include "store/history/event_json.hpp"
+#include "store/history/segment.hpp"
 #include "wire/record_codec.hpp"
 
 // Two rules let readers know what no seal can cut off. An opener creates its segment before it

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "store/disk.hpp"
-#include "store/history.hpp"
+#include "store/disk/disk.hpp"
+#include "store/history/history.hpp"
 
 // The files of the history. A segment is a series of batches. A batch is some JSON lines and a
 // closing line, which holds their length, a checksum, and the summary up to there. Bytes that

@@ -1,4 +1,4 @@
-#include "store/checkpoints.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 #include <algorithm>
 #include <map>
@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "store/files.hpp"
-#include "store/part.hpp"
+#include "store/checkpoint/part.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::store {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "base/types.hpp"
 #include "grid/engine.hpp"
-#include "store/disk.hpp"
-#include "store/part.hpp"
+#include "store/checkpoint/part.hpp"
+#include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::store {

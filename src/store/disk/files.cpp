@@ -1,4 +1,4 @@
-#include "store/files.hpp"
+#include "store/disk/files.hpp"
 
 #include <charconv>
 

@@ -1,8 +1,8 @@
-#include "store/part.hpp"
+#include "store/checkpoint/part.hpp"
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
-#include "store/files.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::store {
 namespace {

@@ -1,4 +1,4 @@
-#include "store/event_json.hpp"
+#include "store/history/event_json.hpp"
 
 #include <fmt/format.h>
 

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/types.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 #include "wire/client.pb.h"
 #include "wire/peer.hpp"
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/types.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 // What the store's kinds of file have in common.
 namespace bellows::store {

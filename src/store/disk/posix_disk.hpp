@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace bellows::store {
 

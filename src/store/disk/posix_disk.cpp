@@ -1,4 +1,4 @@
-#include "store/posix_disk.hpp"
+#include "store/disk/posix_disk.hpp"
 
 #include <fcntl.h>
 #include <linux/magic.h>

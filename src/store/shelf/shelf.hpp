@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/types.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace bellows::store {
 

@@ -1,4 +1,4 @@
-#include "store/segment.hpp"
+#include "store/history/segment.hpp"
 
 #include <fmt/format.h>
 
@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/hash.hpp"
-#include "store/event_json.hpp"
-#include "store/files.hpp"
+#include "store/disk/files.hpp"
+#include "store/history/event_json.hpp"
 
 namespace bellows::store {
 namespace {
