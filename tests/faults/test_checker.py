@@ -286,7 +286,8 @@ BREACHES = {
         lambda s: s.release.update(args=["--any", "2"]),
     ],
     "waiting_fails_only_for_a_loss": [
-        lambda s: s.release.update(args=["--names", "c", "--wait"], code=1, err="no answer\n")
+        lambda s: s.release.update(t=35, args=["--wait"], code=1),
+        lambda s: (s.release.update(t=35, args=["--wait"], code=1), s.outage.update(t=30, id=7)),
     ],
     "damage_that_is_met_is_named": [
         lambda s: (

@@ -2,7 +2,7 @@
 
 import json
 
-from .record import ENDINGS, SLACK_S
+from .record import ENDINGS, LEDGER, SLACK_S
 
 _STABLE_FIELDS = {
     "step": "step layout nodes",
@@ -97,15 +97,25 @@ def release_names_what_was_asked(record):
             yield f"release {' '.join(args)} gave {names} {record.when(command['t'])}"
 
 
+def _may_give_up(record, t):
+    """After three failure timeouts and 15 s without a coordinator, or 5 s without a ledger too."""
+    alone = record.faults(*LEDGER, after=t - SLACK_S, before=t)
+    since = t - (5 if alone else 3 * record.failure_timeout + 15) + SLACK_S
+    polls = (poll for poll in record.answers("status") if since < poll["began"] < t - SLACK_S)
+    return all(poll["answer"]["note"] for poll in polls)
+
+
 def waiting_fails_only_for_a_loss(record):
-    """Once it is granted, `release --wait` fails only if a leaver is lost or the job fails."""
+    """A granted `release --wait` fails only if a leaver is lost, or the job fails or is mute."""
     for command in record.commands("release"):
         if "--wait" not in command["args"] or not command["out"] or command["code"] == 0:
             continue
         span = {"after": command["began"] - SLACK_S, "before": command["t"] + SLACK_S}
         names = json.loads(command["out"].splitlines()[0])["names"]
         lost = {event["node"] for event in record.events("lost", **span)}
-        if lost.isdisjoint(names) and not record.events("failed", **span):
+        if lost.intersection(names) or record.events("failed", **span):
+            continue
+        if not _may_give_up(record, command["t"]):
             yield f"release --wait failed {record.when(command['t'])}: {command['err'].strip()}"
 
 
