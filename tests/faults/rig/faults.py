@@ -9,6 +9,8 @@ import signal
 import threading
 import time
 
+from .processes import is_stopped
+
 
 def flip_a_bit(path):
     with path.open("r+b") as file:
@@ -99,7 +101,11 @@ class Faults:
     def pause_ledger(self, member="first"):
         """etcd has a session of its own, so stopping the command that serves it would not do."""
         etcd = self._job.ledgers[member].child("etcd")
-        return self._stop("ledger_pause", functools.partial(os.kill, etcd), member=member)
+        heal = self._stop("ledger_pause", functools.partial(os.kill, etcd), member=member)
+        # A thread that waits for the disk can hold up the signal for all the others.
+        self._job.client.wait_until(lambda: is_stopped(etcd), "etcd to stop")
+        self._job.notes.add("stopped", member=member)
+        return heal
 
     def kill_ledger(self, member="first"):
         """The cure starts it again, from whatever data it then has."""

@@ -18,6 +18,11 @@ def spawn(command, **options):
     return _parent.submit(subprocess.Popen, tied, **options).result()
 
 
+def is_stopped(pid):
+    stats = Path(f"/proc/{pid}/task").glob("*/stat")
+    return all(stat.read_text().rpartition(")")[2].split()[0] == "T" for stat in stats)
+
+
 class Process:
     """A command in the background. Signals go to its whole process group."""
 
