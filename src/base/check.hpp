@@ -16,6 +16,12 @@ class Error : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
+/// A file was read, and is not what was written. Unlike a disk's failure, that does not pass.
+class Damage : public Error {
+ public:
+  using Error::Error;
+};
+
 [[noreturn]] void broken_invariant(const char* condition, const char* file, int line);
 
 }  // namespace bellows

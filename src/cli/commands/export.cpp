@@ -65,7 +65,8 @@ void checkpoint_if_running(const Job& job) {
 void export_job(const Job& job, const std::string& out) {
   checkpoint_if_running(job);
   const store::Checkpoints checkpoints(job.disk);
-  auto [manifests, damage] = checkpoints.list();
+  auto [manifests, damage, failures] = checkpoints.list();
+  for (const auto& [name, why] : failures) damage.push_back(why);
   for (const wire::Manifest& manifest : manifests) {
     if (const auto found = try_export(checkpoints, manifest.name(), out)) {
       damage.push_back(found->what);

@@ -8,6 +8,7 @@
 #include <utility>
 #include <variant>
 
+#include "base/check.hpp"
 #include "protocol/world.hpp"
 
 namespace bellows::protocol {
@@ -18,6 +19,7 @@ struct Result {
   std::optional<T> value;
   std::string error;
   Seconds took = 0;
+  bool is_damage = false;
 };
 
 /// Starts tasks on behalf of one object. Once that is gone its tasks are skipped and their
@@ -45,6 +47,7 @@ class Tasks {
         }
       } catch (const std::exception& error) {
         result->error = error.what();
+        result->is_damage = dynamic_cast<const Damage*>(&error) != nullptr;
       }
     };
     auto finish = [result, done = std::move(done)](Seconds took) mutable {

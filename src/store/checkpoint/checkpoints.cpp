@@ -63,7 +63,7 @@ wire::Manifest decode_manifest(const std::string& name, Bytes bytes) {
   };
   if (!manifest.ParseFromString(without_checksum(std::move(bytes), path)) ||
       manifest.name() != name || !std::ranges::all_of(manifest.writer_of_tile(), is_writer)) {
-    throw Error("{} is damaged", path);
+    throw Damage("{} is damaged", path);
   }
   return manifest;
 }
@@ -83,15 +83,12 @@ std::optional<std::string> find_gap(Disk& job, const wire::Manifest& manifest) {
 
 /// Throws Error only if the disk fails, which says nothing about the checkpoint.
 bool is_whole(Disk& job, const std::string& name) {
-  auto bytes = read_file(job, file_of(name, kManifest));
-  if (!bytes) return false;
-  wire::Manifest manifest;
   try {
-    manifest = decode_manifest(name, std::move(*bytes));
-  } catch (const Error&) {
+    auto bytes = read_file(job, file_of(name, kManifest));
+    return bytes && !find_gap(job, decode_manifest(name, std::move(*bytes)));
+  } catch (const Damage&) {
     return false;
   }
-  return !find_gap(job, manifest);
 }
 
 /// The manifest goes first, so that a crash cannot leave one without its parts.
@@ -112,7 +109,7 @@ class Reader final : public CheckpointReader {
 
   std::vector<grid::PackedField> read(TileId tile) override {
     if (tile >= static_cast<TileId>(manifest_.writer_of_tile_size())) {
-      throw Error("{} has no tile {}", file_of(manifest_.name(), kManifest), tile);
+      throw Damage("{} has no tile {}", file_of(manifest_.name(), kManifest), tile);
     }
     const auto index = static_cast<int>(manifest_.writer_of_tile(static_cast<int>(tile)));
     return part(manifest_.writers(index)).read(tile, manifest_.cursor().step());
@@ -226,12 +223,13 @@ void Checkpoints::condemn(const std::string& name) const {
 Checkpoints::Listing Checkpoints::list() const {
   Listing listing;
   for (const auto& [step, begun, name] : list_attempts(*job_)) {
-    auto bytes = read_file(*job_, file_of(name, kManifest));
-    if (!bytes) continue;
     try {
-      listing.manifests.push_back(decode_manifest(name, std::move(*bytes)));
+      auto bytes = read_file(*job_, file_of(name, kManifest));
+      if (bytes) listing.manifests.push_back(decode_manifest(name, std::move(*bytes)));
+    } catch (const Damage& damage) {
+      listing.damage.emplace_back(damage.what());
     } catch (const Error& error) {
-      listing.damage.emplace_back(error.what());
+      listing.failures.emplace(name, error.what());
     }
   }
   return listing;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,7 +22,7 @@ class CheckpointReader {
   virtual ~CheckpointReader() = default;
   virtual const wire::Manifest& manifest() const = 0;
 
-  /// Throws Error, naming the file, unless every byte is as it was written.
+  /// Throws Damage, naming the file, unless every byte is as it was written.
   virtual std::vector<grid::PackedField> read(TileId tile) = 0;
 };
 
@@ -30,8 +31,9 @@ class CheckpointReader {
 class Checkpoints {
  public:
   struct Listing {
-    std::vector<wire::Manifest> manifests;  ///< Newest first.
-    std::vector<std::string> damage;        ///< A line for each manifest that cannot be read.
+    std::vector<wire::Manifest> manifests;        ///< Newest first.
+    std::vector<std::string> damage;              ///< A line for each manifest that is damaged.
+    std::map<std::string, std::string> failures;  ///< Why the disk would not give one, by name.
   };
 
   explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}

@@ -69,16 +69,16 @@ void PartWriter::write_cells(std::uint64_t most) {
 
 PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(path)) {
   const auto size = job.size(path_);
-  if (!size) throw Error("{} is missing", path_);
+  if (!size) throw Damage("{} is missing", path_);
   const std::uint64_t index_end = *size - std::min(*size, kLengthDigits);
   const auto length = numbers_in(job.read(path_, index_end, kLengthDigits));
   if (length.size() != 1 || length[0] > std::min(index_end, kMaxIndexBytes)) {
-    throw Error("{} is truncated or damaged", path_);
+    throw Damage("{} is truncated or damaged", path_);
   }
   data_bytes_ = index_end - length[0];
   wire::PartIndex index;
   if (!index.ParseFromString(without_checksum(job.read(path_, data_bytes_, length[0]), path_))) {
-    throw Error("{} is damaged", path_);
+    throw Damage("{} is damaged", path_);
   }
   for (auto& tile : *index.mutable_tiles()) tiles_[tile.tile()].Swap(&tile);
 }
@@ -86,14 +86,14 @@ PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(pa
 std::vector<grid::PackedField> PartFile::read(TileId tile, Step step) const {
   const auto found = tiles_.find(tile);
   if (found == tiles_.end() || found->second.step() != step) {
-    throw Error("{} does not hold tile {} at superstep {}", path_, tile, step);
+    throw Damage("{} does not hold tile {} at superstep {}", path_, tile, step);
   }
   std::vector<grid::PackedField> fields;
   for (const auto& field : found->second.fields()) {
     const bool fits = field.offset() <= data_bytes_ && field.size() <= data_bytes_ - field.offset();
     Bytes bytes = fits ? job_->read(path_, field.offset(), field.size()) : Bytes();
     if (bytes.size() != field.size() || hash_bytes(bytes) != field.hash()) {
-      throw Error("{} is damaged: tile {} does not match its checksum", path_, tile);
+      throw Damage("{} is damaged: tile {} does not match its checksum", path_, tile);
     }
     fields.push_back({field.version(), share(std::move(bytes))});
   }

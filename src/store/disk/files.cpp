@@ -29,7 +29,7 @@ Bytes without_checksum(Bytes bytes, std::string_view path) {
       return bytes;
     }
   }
-  throw Error("{} is truncated or damaged", path);
+  throw Damage("{} is truncated or damaged", path);
 }
 
 std::optional<Bytes> read_file(Disk& disk, const std::string& path) {

@@ -109,8 +109,15 @@ void Volume::Mount::spend_call() {
   --calls_left_;
 }
 
+void Volume::Mount::check_readable(const std::string& path) const {
+  const auto& failing = volume_->failing_;
+  if (node_ != 0 && !failing.empty() && path.find(failing) != std::string::npos)
+    throw Error("cannot read {}: input/output error", path);
+}
+
 Volume::File* Volume::Mount::find(const std::string& path) {
   spend_call();
+  check_readable(path);
   const auto found = volume_->entries_.find(path);
   File* file = found == volume_->entries_.end() ? nullptr : found->second.get();
   if (file != nullptr && node_ != 0 && node_ != file->writer) file->on_server = file->bytes.size();
@@ -143,6 +150,7 @@ std::optional<std::uint64_t> Volume::Mount::size(const std::string& path) {
 
 std::vector<std::string> Volume::Mount::list(const std::string& folder) {
   spend_call();
+  check_readable(folder);
   const std::string prefix = plain_folder(folder).empty() ? "" : folder + '/';
   std::vector<std::string> names;
   auto next = volume_->entries_.lower_bound(prefix);

@@ -28,6 +28,9 @@ class Volume {
 
   void set_full(bool full) { full_ = full; }
 
+  /// Nodes get errors for whatever has this in its path, until it is set to nothing.
+  void set_failing(std::string text) { failing_ = std::move(text); }
+
   /// Flips a bit in, or truncates, one of the files under `folder`. Gives its path, if there is
   /// one.
   std::optional<std::string> damage(const std::string& folder, Random& random);
@@ -52,6 +55,7 @@ class Volume {
   Entries entries_;
   std::vector<FreshName> fresh_names_;
   bool full_ = false;
+  std::string failing_;
 };
 
 class Volume::Mount : public store::Disk {
@@ -75,6 +79,7 @@ class Volume::Mount : public store::Disk {
   class FileWriter;
 
   void spend_call();
+  void check_readable(const std::string& path) const;
   File* find(const std::string& path);
 
   std::shared_ptr<Volume> volume_;

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
-#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -203,27 +203,14 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
 }
 
 void Recovery::restore_from_disk() {
+  if (!fallback_.may_choose()) return;
   busy_ = true;
-  const auto work = [disk = office_.context.config().job_disk, condemned = condemned_] {
-    auto listing = store::Checkpoints(disk).list();
-    std::erase_if(listing.manifests, [&](const auto& m) { return condemned.contains(m.name()); });
-    return listing;
-  };
-  const auto listed = [this, era = office_.draft().era()](auto listing) {
+  fallback_.choose([this, era = office_.draft().era()](const Fallback::Choice& choice) {
     busy_ = false;
     office_.needs_review = true;
-    if (era != office_.draft().era() || has_ended(office_.draft())) return;
-    if (!listing.value) office_.chronicle.warn("cannot list the checkpoints: " + listing.error);
-    const auto found = listing.value.value_or(store::Checkpoints::Listing{});
-    for (const auto& damage : found.damage) office_.chronicle.warn(damage);
-    if (found.manifests.empty()) return restore_from_start();
-    wire::Restore restore;
-    restore.set_source(wire::Restore::CHECKPOINT);
-    restore.set_checkpoint(found.manifests.front().name());
-    *restore.mutable_cursor() = found.manifests.front().cursor();
-    lay_out_afresh(restore);
-  };
-  tasks_.run(Pool::kCheckpoint, "list checkpoints", {}, work, listed);
+    if (era != office_.draft().era() || has_ended(office_.draft()) || !choice.is_made) return;
+    choice.restore ? lay_out_afresh(*choice.restore) : restore_from_start();
+  });
 }
 
 void Recovery::restore_from_start() {
@@ -258,21 +245,22 @@ void Recovery::check_restore() {
   const auto& record = office_.draft();
   if (office_.is_running()) return;
   for (const NodeId node : record.layout().nodes()) {
-    const auto damage = office_.report_of(node).cannot_restore();
-    if (damage.empty()) continue;
-    office_.chronicle.warn("cannot restore from a damaged copy: " + damage);
-    if (const auto name = record.restore().checkpoint(); !name.empty()) {
-      condemned_.insert(name);
-      const auto work = [name, disk = office_.context.config().job_disk] {
-        store::Checkpoints(disk).condemn(name);
-      };
-      tasks_.run(Pool::kCheckpoint, "condemn checkpoint", {}, work, [](auto) {});
+    const auto& report = office_.report_of(node);
+    const auto why = report.cannot_restore();
+    if (why.empty()) continue;
+    const auto& checkpoint = record.restore().checkpoint();
+    if (checkpoint.empty() || report.found_damage()) {
+      office_.chronicle.warn("cannot restore from a damaged copy: " + why);
+      if (!checkpoint.empty()) fallback_.condemn(checkpoint);
+    } else {
+      fallback_.could_not_read(checkpoint, why);
     }
-    return begin(damage);
+    return begin(why);
   }
 }
 
 void Recovery::restored() {
+  fallback_.reset();
   const auto& record = office_.context.record();
   const auto& restore = record.restore();
   const Step step = restore.cursor().step();

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/fallback.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/core/tasks.hpp"
@@ -16,7 +16,7 @@ namespace bellows::protocol {
 class Recovery {
  public:
   Recovery(Office& office, Survey& survey)
-      : office_(office), survey_(survey), tasks_(office.context.world()) {}
+      : office_(office), survey_(survey), fallback_(office), tasks_(office.context.world()) {}
 
   /// Stops the job, and starts a new era.
   void begin(const std::string& why);
@@ -53,11 +53,11 @@ class Recovery {
 
   Office& office_;
   Survey& survey_;
+  Fallback fallback_;
   Tasks tasks_;
   bool busy_ = false;
   Seconds began_at_ = 0;
   std::uint64_t enlisted_in_ = 0;  ///< Once an era, or a trickle of newcomers would hold it up.
-  std::set<std::string> condemned_;
 };
 
 }  // namespace bellows::protocol

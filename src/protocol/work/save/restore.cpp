@@ -24,6 +24,13 @@ Make from_memory(const Context& context, const Copies& copies, TileId tile) {
   };
 }
 
+template <class T>
+void report_failure(Context& context, const Result<T>& result) {
+  if (context.report().found_damage()) return;
+  context.edit_report().set_cannot_restore(result.error);
+  context.edit_report().set_found_damage(result.is_damage);
+}
+
 void run(Context& context, Tasks& tasks, Copies& copies, TileId tile, Make make,
          const std::function<void(Restored)>& each) {
   const auto work = [tile, make = std::move(make)] {
@@ -37,7 +44,7 @@ void run(Context& context, Tasks& tasks, Copies& copies, TileId tile, Make make,
       return context.edit_report().set_failure(result.error);
     }
     if (restore.source() == wire::Restore::MEMORY) copies.remove(restore.cursor().step(), tile);
-    context.edit_report().set_cannot_restore(result.error);
+    report_failure(context, result);
   };
   tasks.run(Pool::kCompute, "restore", tile, work, done);
 }
@@ -50,7 +57,7 @@ void from_checkpoint(Context& context, Tasks& tasks, Copies& copies,
     return store::Checkpoints(disk).open(name);
   };
   const auto opened = [&context, &tasks, &copies, tiles, each](Result<Reader> reader) {
-    if (!reader.value) return context.edit_report().set_cannot_restore(reader.error);
+    if (!reader.value) return report_failure(context, reader);
     for (const TileId tile : tiles) {
       const auto make = [engine = context.config().engine, reader = *reader.value, tile] {
         return engine->unpack(tile, reader->manifest().cursor().step(), reader->read(tile), {});

@@ -1,0 +1,70 @@
+// A shared disk that fails just when the job needs a checkpoint.
+
+#include "script.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+
+namespace bellows::sim {
+namespace {
+
+struct FailingDisk : Script {
+  /// Gives two checkpoints, the newer first.
+  std::vector<wire::Manifest> begin_with_checkpoints() {
+    begin(4);
+    for (int taken = 0; taken < 2; ++taken) {
+      wire::Request request;
+      request.mutable_checkpoint();
+      client().ask(request);
+      run_until([&] { return !client().waiting(); });
+      run_for(3);
+    }
+    return on_disk();
+  }
+
+  std::vector<wire::Manifest> on_disk() {
+    const auto watcher = std::make_shared<Volume::Mount>(cluster().job_volume(), 0);
+    return store::Checkpoints(watcher).list().manifests;
+  }
+
+  /// Restarts every node while such paths fail. Gives the step that the job goes on from.
+  Step resume_while_failing(const std::string& path, Seconds lasts) {
+    cluster().job_volume()->set_failing(path);
+    cluster().timeline().after(lasts, [this] { cluster().job_volume()->set_failing(""); });
+    for (Process* process : cluster().alive()) process->crash();
+    for (int number = 0; number < 4; ++number) start(number);
+    run_until_event("rollback");
+    return cluster().record().restore().cursor().step();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FailingDisk, ::testing::Range(1, 4));
+
+TEST_P(FailingDisk, TheJobWaitsUntilItCanListItsCheckpoints) {
+  const auto written = begin_with_checkpoints();
+  EXPECT_EQ(resume_while_failing("checkpoints", 200), written.at(0).cursor().step());
+}
+
+TEST_P(FailingDisk, ManifestsThatFailForAWhileAreNotPassedOver) {
+  const auto written = begin_with_checkpoints();
+  EXPECT_EQ(resume_while_failing("/manifest", 40), written.at(0).cursor().step());
+}
+
+TEST_P(FailingDisk, PartsThatFailForAWhileCondemnNothing) {
+  const auto written = begin_with_checkpoints();
+  EXPECT_EQ(resume_while_failing("/part-", 40), written.at(0).cursor().step());
+  EXPECT_EQ(on_disk().size(), 2);
+}
+
+TEST_P(FailingDisk, PartsThatKeepFailingArePassedOverButKept) {
+  const auto written = begin_with_checkpoints();
+  EXPECT_EQ(resume_while_failing(written.at(0).name() + "/part-", 1000),
+            written.at(1).cursor().step());
+  EXPECT_EQ(on_disk().size(), 2);
+}
+
+TEST_P(FailingDisk, AManifestThatKeepsFailingIsPassedOver) {
+  const auto written = begin_with_checkpoints();
+  EXPECT_EQ(resume_while_failing(written.at(0).name() + "/manifest", 1000),
+            written.at(1).cursor().step());
+}
+
+}  // namespace
+}  // namespace bellows::sim
