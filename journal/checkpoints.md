@@ -12,6 +12,24 @@ The fear was groundless: a checkpoint that fails to verify is condemned, and the
 is now in `store::Checkpoints` alone. A publisher keeps its own as well, since it is about to report it, so
 there can be three for a while.
 
+## A disk that fails during a recovery
+
+Found by reading, after millions of seeds had not: the simulator's disks filled up and lost bits, but never
+refused a read. Any error while restoring counted as damage. So a hiccup of the shared disk condemned one good
+checkpoint, then the other, and within a second the job began again from step 0. A test with real processes
+confirmed it.
+
+Now only bytes that were read and are wrong condemn a checkpoint. For other errors there were three choices:
+
+| | A hiccup | A bad sector |
+|---|---|---|
+| Pass over it at once | loses work for nothing | goes on |
+| Wait for ever | loses nothing | needs an operator |
+| Try for a minute, then pass over it, and leave it on disk | loses nothing, if it is shorter | goes on after a minute |
+
+We took the last. If the folder cannot even be listed, the job waits with no limit, since it cannot know what
+it would give up.
+
 ## A deposed coordinator
 
 Its `publish` or `abandon` can run at any moment of its successor's. `abandon` leaves a mark and then

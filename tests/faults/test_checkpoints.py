@@ -33,6 +33,21 @@ def test_a_damaged_file_is_named_and_the_older_checkpoint_used(new_job, pattern,
     assert is_named(job, path)
 
 
+@pytest.mark.parametrize("pattern", ["part-*", "manifest"])
+def test_a_checkpoint_that_cannot_be_read_for_a_while_is_waited_for(new_job, tmp_path, pattern):
+    job = new_job("gauntlet", pace=0.3).start(3)
+    step = job.checkpoint()
+    kill_everything(job)
+    killed = time.time()
+    path = next(job.path.glob(f"checkpoints/{step:012}-*/{pattern}"))
+    path.rename(tmp_path / "aside")
+    path.symlink_to(path)  # Every call on it now fails, for root too.
+    job.grant(3)
+    job.client.wait_until(lambda: is_named(job, path), "a warning")
+    (tmp_path / "aside").rename(path)
+    assert job.resumed_from(killed) == ("checkpoint", step)
+
+
 def test_with_both_checkpoints_damaged_a_double_loss_starts_again(new_job):
     job = new_job(pace=0.5).start(3)
     for step in [job.checkpoint(), job.checkpoint()]:
