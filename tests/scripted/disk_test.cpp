@@ -28,7 +28,8 @@ struct FailingDisk : Script {
   /// Restarts every node while such paths fail. Gives the step that the job goes on from.
   Step resume_while_failing(const std::string& path, Seconds lasts) {
     cluster().job_volume()->set_failing(path);
-    cluster().timeline().after(lasts, [this] { cluster().job_volume()->set_failing(""); });
+    cluster().timeline().after(lasts,
+                               [this] { cluster().job_volume()->set_failing(std::nullopt); });
     for (Process* process : cluster().alive()) process->crash();
     for (int number = 0; number < 4; ++number) start(number);
     run_until_event("rollback");

@@ -30,8 +30,9 @@ inline const std::map<std::string, wire::MoveBy> kWaysToMove{{"shadows", wire::M
 struct Overrides {
   std::optional<int> nodes;  ///< How many machines there are.
   std::optional<Weather> weather;
-  bool followed = false;  ///< See Scenario.
-  double late_faces = 0;  ///< See Fabric.
+  bool followed = false;      ///< See Scenario.
+  bool failing_disk = false;  ///< See Scenario.
+  double late_faces = 0;      ///< See Fabric.
   wire::MoveBy move_by = wire::MOVE_BY_SHADOWS;
   std::optional<double> chunk_scale;  ///< See Fabric.
 };
@@ -61,6 +62,7 @@ struct Scenario {
   bool link_rate_known = false;
   /// A client follows the events. That flushes them, so power cuts are harsher without one.
   bool followed = false;
+  bool failing_disk = false;  ///< While the shared disk is full, it refuses reads too.
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.

@@ -126,7 +126,11 @@ bool harm_disk(Cluster& cluster, Fault& fault) {
   Volume& shared = *cluster.job_volume();
   if (fault.kind == kDiskFull) {
     shared.set_full(true);
-    cluster.timeline().after(fault.lasts, [&shared] { shared.set_full(false); });
+    if (cluster.scenario().failing_disk) shared.set_failing("");
+    cluster.timeline().after(fault.lasts, [&shared] {
+      shared.set_full(false);
+      shared.set_failing(std::nullopt);
+    });
     return true;
   }
   const auto file = fault.kind == kSpillDamage

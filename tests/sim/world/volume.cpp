@@ -111,7 +111,7 @@ void Volume::Mount::spend_call() {
 
 void Volume::Mount::check_readable(const std::string& path) const {
   const auto& failing = volume_->failing_;
-  if (node_ != 0 && !failing.empty() && path.find(failing) != std::string::npos)
+  if (node_ != 0 && failing && path.find(*failing) != std::string::npos)
     throw Error("cannot read {}: input/output error", path);
 }
 

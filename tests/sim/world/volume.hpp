@@ -28,8 +28,8 @@ class Volume {
 
   void set_full(bool full) { full_ = full; }
 
-  /// Nodes get errors for whatever has this in its path, until it is set to nothing.
-  void set_failing(std::string text) { failing_ = std::move(text); }
+  /// Nodes get errors for whatever has this in its path, until it is set to none.
+  void set_failing(std::optional<std::string> text) { failing_ = std::move(text); }
 
   /// Flips a bit in, or truncates, one of the files under `folder`. Gives its path, if there is
   /// one.
@@ -55,7 +55,7 @@ class Volume {
   Entries entries_;
   std::vector<FreshName> fresh_names_;
   bool full_ = false;
-  std::string failing_;
+  std::optional<std::string> failing_;
 };
 
 class Volume::Mount : public store::Disk {
