@@ -30,6 +30,11 @@ Now only bytes that were read and are wrong condemn a checkpoint. For other erro
 We took the last. If the folder cannot even be listed, the job waits with no limit, since it cannot know what
 it would give up.
 
+The simulator then got `--failing-disk`, and 1 of its first 12,000 storms found a second case. The coordinator died
+just as it reported a save, and its successor could not read the history, so it went back to the save before. Taking
+the newest complete save would not do, as its output may never have been written. The successor now waits for the
+history, for a minute at most, and only if some node has such a save. The next 25,000 storms passed.
+
 ## A deposed coordinator
 
 Its `publish` or `abandon` can run at any moment of its successor's. `abandon` leaves a mark and then

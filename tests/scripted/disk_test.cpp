@@ -1,4 +1,4 @@
-// A shared disk that fails just when the job needs a checkpoint.
+// A shared disk that fails just when a recovery needs it.
 
 #include "script.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -65,6 +65,17 @@ TEST_P(FailingDisk, AManifestThatKeepsFailingIsPassedOver) {
   const auto written = begin_with_checkpoints();
   EXPECT_EQ(resume_while_failing(written.at(0).name() + "/manifest", 1000),
             written.at(1).cursor().step());
+}
+
+// The check of saves fails this if the job goes back behind that save.
+TEST_P(FailingDisk, ASaveThatOnlyTheHistoryKnowsOfIsNotLost) {
+  begin(2);
+  run_until_event("saved");
+  cluster().job_volume()->set_failing("events");
+  node(0).crash();
+  run_for(5 * kTimeout);
+  cluster().job_volume()->set_failing(std::nullopt);
+  run_until_event("rollback");
 }
 
 }  // namespace

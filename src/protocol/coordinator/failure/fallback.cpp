@@ -6,7 +6,6 @@ namespace bellows::protocol {
 namespace {
 
 constexpr Seconds kRetryInterval = 2;
-constexpr Seconds kPatience = 60;
 
 }  // namespace
 
@@ -57,7 +56,7 @@ void Fallback::condemn(const std::string& checkpoint) {
 
 void Fallback::could_not_read(const std::string& checkpoint, const std::string& why) {
   const Seconds now = office_.context.now();
-  if (now > failing_since_.try_emplace(checkpoint, now).first->second + kPatience) {
+  if (now > failing_since_.try_emplace(checkpoint, now).first->second + kDiskPatience) {
     given_up_.insert(checkpoint);
     return office_.chronicle.warn("passing over a checkpoint: " + why);
   }

@@ -12,6 +12,9 @@
 
 namespace bellows::protocol {
 
+/// How long a recovery waits for a file that the shared disk will not give.
+constexpr Seconds kDiskPatience = 60;
+
 /// Chooses the checkpoint that a job goes back to when its save is gone.
 ///
 /// Only damage condemns a checkpoint. A disk that fails may be well again soon, and days of work

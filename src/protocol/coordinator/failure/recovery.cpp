@@ -71,7 +71,7 @@ void Recovery::review() {
   const bool has_stock = std::ranges::all_of(record.members(), [&](const wire::Member& member) {
     return !member.working() || office_.report_of(member.info().id()).has_inventory();
   });
-  if (!has_stock) return;
+  if (!has_stock || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
   office_.recovered_copies.clear();
   if (auto save = find_save(situation)) {
@@ -118,6 +118,25 @@ bool Recovery::enlist_everyone() {
     if (is_wanted(member)) member.set_working(true);
   }
   return true;
+}
+
+/// A predecessor may have reported a save, and died before any node heard of it. Only the history
+/// can tell, so while a node has a save that nobody knows to be kept, the disk is worth a wait.
+bool Recovery::knows_the_last_save() {
+  if (has_restored_) return true;
+  if (office_.chronicle.has_been_read()) {
+    office_.saved_step =
+        std::max(office_.saved_step, office_.chronicle.inherited().saved.value_or(0));
+    return true;
+  }
+  Step kept = office_.saved_step;
+  Step newest = 0;
+  for (const auto& member : office_.draft().members()) {
+    const auto& inventory = office_.report_of(member.info().id()).inventory();
+    kept = std::max(kept, inventory.kept_step());
+    for (const auto& save : inventory.saves()) newest = std::max(newest, save.step());
+  }
+  return newest <= kept || office_.context.due(began_at_ + kDiskPatience);
 }
 
 /// The last save, if every tile still has a copy of it. An older one that happens to be complete
@@ -260,6 +279,7 @@ void Recovery::check_restore() {
 }
 
 void Recovery::restored() {
+  has_restored_ = true;
   fallback_.reset();
   const auto& record = office_.context.record();
   const auto& restore = record.restore();

@@ -41,6 +41,7 @@ class Recovery {
   void start_when_enough_have_joined();
   bool enlist_everyone();
   void check_restore();
+  bool knows_the_last_save();
   std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();
   void restore_from_memory(Situation situation, Save save);
@@ -56,6 +57,7 @@ class Recovery {
   Fallback fallback_;
   Tasks tasks_;
   bool busy_ = false;
+  bool has_restored_ = false;  ///< In this term.
   Seconds began_at_ = 0;
   std::uint64_t enlisted_in_ = 0;  ///< Once an era, or a trickle of newcomers would hold it up.
 };

@@ -110,22 +110,23 @@ void Chronicle::open() {
   busy_ = true;
   const store::Head head{term_, {context_.self(), context_.config().info.address()}};
   // A full disk can still be read.
-  const auto past = std::make_shared<std::pair<store::Summary, store::LooseEnds>>();
+  const auto past = std::make_shared<std::optional<std::pair<store::Summary, store::LooseEnds>>>();
   const auto work = [head, past, version = last_decided_, disk = context_.config().job_disk] {
     const auto read = [&] {
-      past->first = store::summarise(*disk, store::Extent::kWritten);
-      if (past->first.version > version) past->second = store::loose_ends(*disk);
+      const auto summary = store::summarise(*disk, store::Extent::kWritten);
+      *past = {summary, summary.version > version ? store::loose_ends(*disk) : store::LooseEnds{}};
     };
     read();
     const std::shared_ptr writer = store::open_history(disk, head);
-    if (writer && writer->inherited().version != past->first.version)
+    if (writer && writer->inherited().version != (*past)->first.version)
       read();  // It was still writing.
     return writer;
   };
   tasks_.run(Pool::kHistory, "open history", {}, work, [this, past](auto writer) {
     busy_ = false;
     tried_ = true;
-    std::tie(inherited_, loose_ends_) = *past;
+    if (*past) std::tie(inherited_, loose_ends_) = **past;
+    read_ = read_ || past->has_value();
     if (!writer.value) return failed(writer.error);
     writer_ = std::move(*writer.value);
     deposed_ = writer_ == nullptr;

@@ -46,6 +46,8 @@ class Chronicle {
   bool is_output_at_risk() const;
 
   bool has_tried_to_open() const { return tried_; }
+  /// Until then, `inherited` is empty for want of knowing.
+  bool has_been_read() const { return read_; }
   bool is_deposed() const { return deposed_; }
   /// What earlier coordinators logged; nothing if their files could not be read.
   const store::Summary& inherited() const { return inherited_; }
@@ -89,6 +91,7 @@ class Chronicle {
   bool wants_sync_ = false;
   bool busy_ = false;
   bool tried_ = false;
+  bool read_ = false;
   bool failing_ = false;
   bool in_doubt_ = false;  ///< Something has gone wrong since the last sync.
   bool deposed_ = false;
