@@ -18,7 +18,9 @@ bool RollCall::advance(bool wanted) {
     last_asked_at_ = asked_at_;
     sample_.reset();
   }
-  if (!wanted || (sample_ && context.due(asked_at_ + kProbePatience))) {
+  const bool has_failed = sample_ && context.due(asked_at_ + kProbePatience);
+  if (has_failed) failed_at_ = context.now();
+  if (!wanted || has_failed) {
     first_answered_at_ = kNever;
     sample_.reset();
   }
@@ -31,7 +33,10 @@ bool RollCall::advance(bool wanted) {
 }
 
 Seconds RollCall::in_touch_for(Seconds since) const {
-  return last_asked_at_ - std::max({since, first_answered_at_, valid_since()});
+  // When a partition heals, connections come back one by one, each as its own back-off ends.
+  constexpr Seconds kLongestBackOff = 1;
+  return last_asked_at_ -
+         std::max({since, first_answered_at_, failed_at_ + kLongestBackOff, valid_since()});
 }
 
 Seconds RollCall::valid_since() const {

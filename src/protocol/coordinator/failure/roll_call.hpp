@@ -34,6 +34,7 @@ class RollCall {
   Seconds asked_at_ = -kNever;
   Seconds first_answered_at_ = kNever;  ///< Of an unbroken run of rounds,
   Seconds last_asked_at_ = -kNever;     ///< and the beginning of its last.
+  Seconds failed_at_ = -kNever;         ///< Of the last round that the larger side did not answer.
   std::ptrdiff_t working_ = 0;
   Seconds recounted_at_ = -kNever;
   Seconds upset_at_ = -kNever;
