@@ -10,6 +10,7 @@
 #include "protocol/member/broadcast.hpp"
 #include "protocol/member/election.hpp"
 #include "protocol/member/gather.hpp"
+#include "protocol/member/relay.hpp"
 #include "protocol/member/watch.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/work.hpp"
@@ -23,6 +24,7 @@ class Node::Parts {
         contacts_(context_),
         broadcast_(context_),
         gather_(context_),
+        relay_(context_),
         watch_(context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }) {}
 
   void receive(const wire::Peer& from, wire::Message message);
@@ -45,6 +47,7 @@ class Node::Parts {
   Contacts contacts_;
   Broadcast broadcast_;
   Gather gather_;
+  Relay relay_;
   Watch watch_;
   Copies copies_;
   std::optional<Work> work_;
@@ -70,13 +73,17 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
       broadcast_.receive(from, message.news());
       return follow_view();
     case Kind::kOrder:
-      return broadcast_.receive(from, std::move(*message.mutable_order()));
+      return broadcast_.receive(std::move(*message.mutable_order()));
     case Kind::kBehind:
       return broadcast_.tell(from);
+    case Kind::kDismissal:
+      if (!context_.has_view() || is_newer(message.dismissal(), context_.record()))
+        leave(message.dismissal());
+      return;
     case Kind::kTally:
       return gather_.receive(from.id, std::move(*message.mutable_tally()));
     case Kind::kReports:
-      return gather_.receive(std::move(*message.mutable_reports()));
+      return relay_.receive(std::move(*message.mutable_reports()));
     case Kind::kPing: {
       wire::Message pong;
       pong.mutable_pong()->set_coordinating(coordinator_.has_value());
@@ -105,9 +112,9 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
 /// A node that comes back after it was counted as lost learns so from the first that it talks to.
 bool Node::Parts::turn_away_if_departed(const wire::Peer& from) {
   if (!context_.has_view() || context_.view().member(from.id) != nullptr) return false;
-  if (!why_departed(context_.record(), from.id)) return false;
-  broadcast_.tell(from);
-  return true;
+  const auto why = why_departed(context_.record(), from.id);
+  if (why) broadcast_.dismiss(from, *why);
+  return why.has_value();
 }
 
 void Node::Parts::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
@@ -194,7 +201,7 @@ void Node::Parts::leave(const wire::Record& record) {
 
 void Node::Parts::take_office(wire::Record record, const wire::Succession* succession) {
   if (coordinator_ || (context_.has_view() && !is_newer(record, context_.record()))) return;
-  coordinator_.emplace(context_, Coordinator::Tree{contacts_, broadcast_, gather_},
+  coordinator_.emplace(context_, Coordinator::Tree{contacts_, broadcast_, gather_, relay_},
                        std::move(record), succession);
   context_.again();
 }
@@ -222,6 +229,7 @@ void Node::Parts::advance_parts() {
   if (context_.has_view()) {
     if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));
     gather_.advance();
+    relay_.advance();
     watch_.advance();
     broadcast_.advance();
   }

@@ -50,6 +50,22 @@ TEST(Scale, HundredsOfNodesInOneSecondMakeFewResizesAndNoStall) {
   EXPECT_LT(figures["acts"][1]["release_s"], 120);
 }
 
+TEST(Scale, NoSuperstepWaitsForANewTreeWhereConnectionsAndNewsAreSlow) {
+  for (const Seconds wait_s : {0.0, 1.0}) {
+    const auto figures =
+        play({.nodes = 125,
+              .tiles = 1000,
+              .state_bytes = 125.0 * (4 << 20),
+              .link_mbit = 4.5,
+              .handshake_s = 0.3,
+              .plan_s = 0.05,
+              .rest_steps = 3,
+              .acts = {{.grant = 125, .over_s = 1}, {.release = 100, .wait_s = wait_s}}});
+    ASSERT_EQ(figures["failure"], "");
+    for (const auto& act : figures["acts"]) EXPECT_LT(act["stall_s"], 0.5) << wait_s;
+  }
+}
+
 TEST(Scale, AStreamOfArrivalsDoesNotHoldUpPlanning) {
   const auto figures = play({.nodes = 100,
                              .tiles = 2000,

@@ -36,6 +36,7 @@ Fabric make_fabric(const Story& story, const grid::Engine& engine) {
 
   Fabric fabric;
   fabric.latency = story.latency_s;
+  fabric.handshake = story.handshake_s;
   fabric.link_bytes_per_s = story.link_mbit * 125'000 * kPayloadShare;
   if (story.oversubscription > 0) {
     fabric.uplink_bytes_per_s = fabric.link_bytes_per_s * story.rack_nodes / story.oversubscription;

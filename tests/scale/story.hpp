@@ -29,6 +29,7 @@ struct Story {
   int rack_nodes = 16;
   bool skew = false;  ///< Three regions cost 10, 20 and 40 times as much as the rest.
   Seconds latency_s = 5e-5;
+  Seconds handshake_s = 0;  ///< To open a connection.
   Seconds plan_s = 0.5;
   int rest_steps = 5;  ///< Before the first act, and after each.
   int save_every = 0;  ///< Zero: as the job sees fit.
@@ -41,8 +42,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, sigterm, wa
                                                 crash_after_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
                                                 link_mbit, oversubscription, rack_nodes, skew,
-                                                latency_s, plan_s, rest_steps, save_every, move_by,
-                                                acts, verbose)
+                                                latency_s, handshake_s, plan_s, rest_steps,
+                                                save_every, move_by, acts, verbose)
 
 /// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that
 /// docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was lost.

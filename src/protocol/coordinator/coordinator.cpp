@@ -22,10 +22,6 @@ wire::Order carried_over(const wire::Order& order) {
   return next;
 }
 
-bool has_new_tree(const wire::Record& draft, const wire::Record& published) {
-  return count_working(draft) != count_working(published);
-}
-
 }  // namespace
 
 Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
@@ -145,7 +141,7 @@ void Coordinator::suspect(NodeId accuser, const wire::Suspicion& suspicion) {
 }
 
 void Coordinator::read_reports() {
-  for (auto& [node, report] : tree_.gather.take_reports()) {
+  for (auto& [node, report] : tree_.relay.take_reports()) {
     if (context_.view().member(node) == nullptr) continue;
     if (report.has_costs()) survey_.observe(node, report.costs());
     report.clear_costs();
@@ -171,43 +167,20 @@ void Coordinator::advance() {
   if (stage_ == Stage::kOpening && office_.chronicle.has_tried_to_open()) take_office();
   if (is_over()) return;
   if (has_published_ && stage_ < Stage::kHandedOver) {
-    const auto* total = tree_.gather.total();
     const auto& record = context_.record();
-    const bool is_current =
-        total != nullptr && total->era() == record.era() && total->shape() == record.shape();
-    office_.total = is_current ? total : nullptr;
+    office_.total = tree_.gather.total();
+    if (office_.total != nullptr && office_.total->shape() != office_.order().shape()) {
+      office_.edit_order().set_shape(office_.total->shape());
+      office_.needs_review = true;
+    }
     read_reports();
     if (office_.draft().era() == record.era() && !has_ended(office_.draft())) step();
     if (stage_ == Stage::kInOffice && may_change_record()) review();
     if (auto order = office_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
     office_.total = nullptr;
   }
-  if (stage_ != Stage::kOpening && !should_put_off_writing()) office_.scribe.advance();
+  if (stage_ != Stage::kOpening) office_.scribe.advance();
   office_.chronicle.advance();
-}
-
-/// No superstep can end until news of the tree's shape has gone down, and tallies have come up it.
-/// So comings and goings wait while a barrier is overdue for that. If the links are so full that it
-/// takes long, they also wait for the next cursor, and travel with it.
-bool Coordinator::should_put_off_writing() {
-  constexpr Seconds kPatience = 2.5;
-  const auto& order = office_.order();
-  const auto& draft = office_.draft();
-  const Seconds now = context_.job_time();
-  const bool is_urgent = !has_published_ || !detector_.is_idle() || !office_.is_running() ||
-                         draft.term() != context_.record().term() ||
-                         draft.layout().number() != context_.record().layout().number();
-  const bool has_time = order.release_by() == 0 || now < order.release_by() - 2 * kPatience;
-  const auto* total = tree_.gather.total();
-  const Seconds elapsed = now - order.cursor().issued_at();
-  const bool is_forming = elapsed > order.step_s() && (!total || total->shape() != draft.shape());
-  const bool is_slow =
-      has_time && order.expected_s() < 2 && office_.barrier_s > survey_.busiest_s() + 0.3;
-  const bool waits =
-      !is_urgent && !office_.scribe.is_settled() && !office_.scribe.is_writing() &&
-      (is_forming || (is_slow && elapsed > 0.15 && has_new_tree(draft, context_.record())));
-  put_off_since_ = waits ? std::min(put_off_since_, context_.now()) : kNever;
-  return waits && !context_.due(put_off_since_ + (has_time ? kPatience : 1));
 }
 
 /// All that is on the path from one superstep to the next.

@@ -16,6 +16,7 @@
 #include "protocol/core/contacts.hpp"
 #include "protocol/member/broadcast.hpp"
 #include "protocol/member/gather.hpp"
+#include "protocol/member/relay.hpp"
 
 namespace bellows::protocol {
 
@@ -26,6 +27,7 @@ class Coordinator {
     Contacts& contacts;
     Broadcast& broadcast;
     Gather& gather;
+    Relay& relay;
   };
 
   /// `record` is in the ledger, and names this node. With the order of a predecessor that handed
@@ -51,7 +53,6 @@ class Coordinator {
   void publish(wire::Record record);
   void hand_over(wire::Record record);
   void read_reports();
-  bool should_put_off_writing();
   void step();
   void review();
   bool has_business() const;
@@ -73,7 +74,6 @@ class Coordinator {
   Desk desk_;
   Stage stage_ = Stage::kOpening;
   bool has_published_ = false;
-  Seconds put_off_since_ = kNever;
   Seconds reviewed_at_ = 0;
   Seconds next_review_ = 0;
 };

@@ -10,6 +10,8 @@ namespace bellows::protocol {
 bool Stepper::is_barrier_reached() {
   const auto* total = office_.total;
   const auto& record = office_.context.record();
+  if (std::exchange(committed_, record.layout().number()) != record.layout().number())
+    committed_at_ = office_.context.now();
   if (total == nullptr || !total->has_step() || office_.next_cursor || !record.has_restore()) {
     return false;
   }
@@ -25,6 +27,10 @@ bool Stepper::is_barrier_reached() {
   if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at()) {
     barrier_before_s_ = std::exchange(office_.barrier_s, elapsed);
   }
+  // News that is about to have arrived is worth waiting for, or the switch is a superstep later.
+  constexpr Seconds kQuickNews = 0.1;
+  const bool awaits_news = !office_.has_switched() && !office_.do_all_know_the_layouts();
+  if (awaits_news && !office_.context.due(committed_at_ + kQuickNews)) return false;
   return order.pace_s() == 0 ||
          office_.context.due(office_.context.now() + order.pace_s() - elapsed);
 }

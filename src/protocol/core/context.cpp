@@ -44,7 +44,10 @@ void Context::set_view(std::shared_ptr<const View> view) {
   post_.view_changed(*view, view_.get());
   // An era names no older layout, and a ledger that went back may give out their numbers again.
   if (has_view() && view->record().era() != record().era()) layouts_.clear();
+  const bool has_same_root = has_view() && view->record().term() == record().term();
   view_ = std::move(view);
+  places_.view_changed(*view_);
+  if (!has_same_root || !is_stepping()) places_.retire_before(record().shape());
   const auto share = [&](const wire::Layout& layout) {
     if (layout.number() == 0 || layouts_.contains(layout.number())) return;
     BELLOWS_CHECK(static_cast<TileId>(layout.owners_size()) == tile_count());
@@ -70,7 +73,10 @@ void Context::remember(const wire::Layout& layout) {
 
 void Context::set_order(wire::Order order) {
   order_ = std::move(order);
-  if (is_stepping()) forget_old_layouts();
+  if (is_stepping()) {
+    forget_old_layouts();
+    places_.retire_before(order_.shape());
+  }
   again();
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "protocol/core/config.hpp"
+#include "protocol/core/places.hpp"
 #include "protocol/core/post.hpp"
 #include "protocol/core/view.hpp"
 #include "protocol/world.hpp"
@@ -55,6 +56,7 @@ class Context {
   const std::shared_ptr<const View>& shared_view() const { return view_; }
   const wire::Record& record() const { return view_->record(); }
   const wire::Order& order() const { return order_; }
+  const Places& places() const { return places_; }
   void set_view(std::shared_ptr<const View> view);
   void set_order(wire::Order order);
 
@@ -100,6 +102,7 @@ class Context {
   Seconds alarm_ = kNever;
   std::shared_ptr<const View> view_;
   wire::Order order_;
+  Places places_{self()};
   std::map<std::uint64_t, std::shared_ptr<const wire::Layout>> layouts_;
   wire::Report report_;
   wire::Traffic sent_;

@@ -28,7 +28,9 @@ void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   if (message.has_order() || message.has_tally()) {
     for (auto& held : line.kept | std::views::reverse) {
       if (held.number() <= line.transmitted) break;
-      if (held.kind_case() != message.kind_case()) continue;
+      if (held.kind_case() != message.kind_case() ||
+          held.tally().shape() != message.tally().shape())
+        continue;
       message.set_number(held.number());
       held = std::move(message);
       return;

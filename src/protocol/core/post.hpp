@@ -21,8 +21,9 @@ class Post {
 
   Post(World& world, Seconds failure_timeout) : world_(world), failure_timeout_(failure_timeout) {}
 
-  /// Arrives once and in order, unless either end leaves the job. But of the orders or tallies that
-  /// are held back only the newest is sent, or they would pile up for as long as the trouble lasts.
+  /// Arrives once and in order, unless either end leaves the job. But of the orders, or tallies of
+  /// one shape, that are held back only the newest is sent, or they would pile up for as long as
+  /// the trouble lasts.
   void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
 
   /// Whether it has sent numbered messages, and so counts on the answers.

@@ -10,11 +10,15 @@ namespace bellows::protocol {
 namespace {
 
 /// Each level may meet two full queues on the way up and two on the way down, which costs far more
-/// than another child does. So a larger job has a wider tree. Its size is taken from its tiles,
-/// which never change, as a new width would give every node new connections in mid-resize.
-std::size_t fan_out_for(std::size_t tiles) {
+/// than another child does. So a larger job has a wider tree, of three levels at most. Its tiles
+/// never change, and are a better guide than its nodes: a new width gives each new connections.
+std::size_t fan_out_for(const wire::Record& record) {
   constexpr int kLeast = 8;
-  return std::max(kLeast, static_cast<int>(std::bit_width(tiles)) * 7 / 5 - 7);
+  const auto tiles = static_cast<unsigned>(record.layout().owners_size());
+  const auto working = std::ranges::count_if(record.members(), &wire::Member::working);
+  int width = std::max(kLeast, static_cast<int>(std::bit_width(tiles)) * 7 / 5 - 7);
+  while (1 + width * (1 + width * (1 + width)) < working) ++width;
+  return width;
 }
 
 }  // namespace
@@ -34,7 +38,7 @@ void View::index() {
   for (const auto& member : record_.members()) {
     positions_.emplace(member.info().id(), positions_.size());
   }
-  fan_out_ = fan_out_for(record_.layout().owners().size());
+  fan_out_ = fan_out_for(record_);
 }
 
 std::optional<std::size_t> View::position(NodeId node) const {

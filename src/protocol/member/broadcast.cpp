@@ -32,13 +32,15 @@ void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* receiv
   const auto previous = context_.shared_view();
   if (previous && !is_newer(view->record(), previous->record())) return;
   context_.set_view(std::move(view));
-  behind_since_ = kNever;
+  asked_ = 0;
   forward(previous.get(), received);
 }
 
 void Broadcast::forward(const View* previous, const wire::News* received) {
   const View& view = context_.view();
-  const auto former_children = std::exchange(children_, view.children(context_.self()));
+  const NodeId self = context_.self();
+  const auto former_children =
+      previous != nullptr ? previous->children(self) : std::vector<NodeId>();
   std::optional<wire::Message> delta;
   std::optional<wire::Message> whole;
   // Compressing it again at each level of the tree would cost more than all the rest.
@@ -50,7 +52,7 @@ void Broadcast::forward(const View* previous, const wire::News* received) {
     if (!news) news = news_of(view, has_previous ? previous : nullptr);
     return *news;
   };
-  for (const NodeId child : children_) {
+  for (const NodeId child : view.children(self)) {
     context_.send(child, kNewsLane, news_for(child));
     if (std::ranges::find(former_children, child) == former_children.end()) send_order(child);
   }
@@ -68,8 +70,7 @@ void Broadcast::adopt(wire::Order order) {
   if (std::pair(order.term(), order.serial()) <= std::pair(current.term(), current.serial()))
     return;
   context_.set_order(std::move(order));
-  for (const NodeId child : children_) send_order(child);
-  next_heartbeat_ = context_.after(context_.heartbeat_interval());
+  send_orders();
 }
 
 void Broadcast::receive(const wire::Peer& from, const wire::News& news) {
@@ -80,47 +81,54 @@ void Broadcast::receive(const wire::Peer& from, const wire::News& news) {
   }
   if (auto view = context_.config().news_reader->read(news, context_.shared_view().get())) {
     adopt(std::move(view), &news);
-  } else if (news.delta()) {
-    ask_for_record(from);
+  } else if (news.delta() && std::exchange(asked_, from.id) != from.id) {
+    // Once is enough: the answer will be newer than all that is on its way from there.
+    wire::Message message;
+    message.mutable_behind();
+    context_.send(from, wire::Lane::kControl, std::move(message));
   }
 }
 
-void Broadcast::receive(const wire::Peer& from, wire::Order order) {
+void Broadcast::receive(wire::Order order) {
   const bool has_view = context_.has_view();
   if (has_view && order.term() < context_.record().term()) return;
   if (!has_view || context_.record().coordinator() != context_.self()) {
     context_.hear_job_time(order.job_time());
   }
-  if (!has_view || order.version() > context_.record().version()) {
-    behind_since_ = std::min(behind_since_, context_.now());
-    if (context_.now() > behind_since_ + 2 * context_.heartbeat_interval()) ask_for_record(from);
-  }
   adopt(std::move(order));
-}
-
-void Broadcast::ask_for_record(const wire::Peer& from) {
-  wire::Message message;
-  message.mutable_behind();
-  context_.send(from, wire::Lane::kControl, std::move(message));
-  behind_since_ = kNever;
 }
 
 void Broadcast::tell(const wire::Peer& peer) {
   if (context_.has_view()) context_.send(peer, kNewsLane, news_of(context_.view(), nullptr));
 }
 
+/// Hundreds may leave at once, and speak again before their news has come. A whole record for each
+/// would fill the link for many seconds.
+void Broadcast::dismiss(const wire::Peer& peer, wire::Departure::Why why) {
+  wire::Message message;
+  auto& excerpt = *message.mutable_dismissal();
+  excerpt.set_term(context_.record().term());
+  excerpt.set_version(context_.record().version());
+  auto& departure = *excerpt.add_departures();
+  departure.set_id(peer.id);
+  departure.set_why(why);
+  context_.send(peer, kNewsLane, std::move(message));
+}
+
 void Broadcast::send_order(NodeId child) {
   wire::Message message;
   auto& order = *message.mutable_order() = context_.order();
   order.set_job_time(context_.job_time());
-  order.set_version(context_.record().version());
   context_.send(child, wire::Lane::kControl, std::move(message));
 }
 
-void Broadcast::advance() {
-  if (!context_.due(next_heartbeat_)) return;
-  for (const NodeId child : children_) send_order(child);
+void Broadcast::send_orders() {
+  for (const NodeId child : context_.places().children()) send_order(child);
   next_heartbeat_ = context_.after(context_.heartbeat_interval());
+}
+
+void Broadcast::advance() {
+  if (context_.due(next_heartbeat_)) send_orders();
 }
 
 }  // namespace bellows::protocol

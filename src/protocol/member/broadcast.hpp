@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "protocol/core/context.hpp"
 
@@ -17,10 +16,12 @@ class Broadcast {
   void adopt(wire::Order order);
 
   void receive(const wire::Peer& from, const wire::News& news);
-  void receive(const wire::Peer& from, wire::Order order);
+  void receive(wire::Order order);
 
-  /// Sends the whole record: to a child that is behind, or to a node that should know it is out.
+  /// Sends the whole record, to a child that could not read a delta.
   void tell(const wire::Peer& peer);
+  /// Tells a node that it is out.
+  void dismiss(const wire::Peer& peer, wire::Departure::Why why);
 
   void advance();
 
@@ -28,12 +29,11 @@ class Broadcast {
   void adopt(std::shared_ptr<const View> view, const wire::News* received);
   void forward(const View* previous, const wire::News* received);
   void send_order(NodeId child);
-  void ask_for_record(const wire::Peer& from);
+  void send_orders();
 
   Context& context_;
-  std::vector<NodeId> children_;
   Seconds next_heartbeat_ = 0;
-  Seconds behind_since_ = kNever;
+  NodeId asked_ = 0;  ///< For the whole record.
 };
 
 }  // namespace bellows::protocol

@@ -1,115 +1,84 @@
 #include "protocol/member/gather.hpp"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
+#include <vector>
 
 #include "protocol/core/tally.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// Reports that arrive within this time go up together.
-constexpr Seconds kReportBatch = 0.005;
-
-bool has_news(const wire::Report& report) {
-  return report.has_inventory() || report.has_seeding() || report.has_leave_by() || report.idle() ||
-         !report.failure().empty() || !report.cannot_restore().empty();
-}
-
-}  // namespace
 
 void Gather::view_changed() {
-  const View& view = context_.view();
-  const NodeId parent = view.parent(context_.self());
-  if (parent != std::exchange(parent_, parent)) next_heartbeat_ = next_repeat_ = 0;
-  working_children_ = view.children(context_.self());
-  std::erase_if(working_children_, [&](NodeId child) { return !view.is_working(child); });
-  std::erase_if(heard_,
-                [&](const auto& entry) { return entry.second.shape() < view.record().shape(); });
-  // A new coordinator, or a new path to it, has heard nothing yet.
-  if (own_.shape() != view.record().shape()) next_repeat_ = 0;
-  if (own_.era() != view.record().era()) own_.Clear();
+  const auto& places = context_.places().all();
+  std::erase_if(counts_, [&](const auto& entry) {
+    return entry.first < context_.record().shape() &&
+           std::ranges::find(places, entry.first, &Place::shape) == places.end();
+  });
+  if (own_.era() != context_.record().era()) own_.Clear();
   set_own(own_);
 }
 
 void Gather::set_own(wire::Tally own) {
   own_ = std::move(own);
   own_.set_era(context_.record().era());
-  own_.set_shape(context_.record().shape());
   own_.set_layout_known(context_.record().last_number());
-  stale_ = true;
+  for (auto& [shape, count] : counts_) count.is_stale = true;
 }
 
 void Gather::receive(NodeId from, wire::Tally tally) {
-  // Kept even if it is not from a child yet: the sender may have heard of a newer tree.
-  if (tally.shape() == 0) return;
-  auto& heard = heard_[from];
-  stale_ = stale_ || differs(tally, heard);
+  if (tally.shape() == 0) return;  // Only a heartbeat.
+  // Kept even if it is not from a child yet: the sender may have heard of a newer shape.
+  auto& count = counts_[tally.shape()];
+  auto& heard = count.heard[from];
+  count.is_stale = count.is_stale || differs(tally, heard);
   heard = std::move(tally);
 }
 
-std::optional<wire::Tally> Gather::combine() const {
+std::optional<wire::Tally> Gather::combine(const Place& place, const Count& count) const {
   std::vector<const wire::Tally*> parts{&own_};
-  for (const NodeId child : working_children_) {
-    const auto heard = heard_.find(child);
-    // Under another shape, a subtree could be missed or counted twice.
-    if (heard == heard_.end() || heard->second.shape() != own_.shape() ||
-        heard->second.era() != own_.era()) {
-      return std::nullopt;
-    }
+  for (const auto& child : place.children) {
+    if (!child.is_working) continue;
+    const auto heard = count.heard.find(child.id);
+    if (heard == count.heard.end() || heard->second.era() != own_.era()) return std::nullopt;
     parts.push_back(&heard->second);
   }
-  return combine_tallies(parts);
+  auto total = combine_tallies(parts);
+  total.set_shape(place.shape);
+  return total;
 }
 
 void Gather::advance() {
-  if (std::exchange(stale_, false)) {
-    const auto before = std::exchange(total_, combine());
-    const bool counts = context_.view().is_working(context_.self());
-    if (total_ && (!before || differs(*total_, *before))) {
-      if (parent_ == 0) context_.again();
-      if (counts) next_heartbeat_ = 0;
-    }
-  }
-  if (parent_ != 0 && context_.due(next_heartbeat_)) send_tally();
-
-  const auto& own = context_.report();
-  if (own.serial() != reported_serial_ || (has_news(own) && context_.due(next_repeat_))) {
-    reported_serial_ = own.serial();
-    next_repeat_ = context_.after(context_.heartbeat_interval());
-    queue(own);
-  }
-  if (parent_ != 0 && !reports_.empty() && context_.due(next_batch_)) send_reports();
+  for (const Place& place : context_.places().all()) advance(place, counts_[place.shape]);
 }
 
-void Gather::send_tally() {
+void Gather::advance(const Place& place, Count& count) {
+  bool has_news = false;
+  if (std::exchange(count.is_stale, false)) {
+    const auto before = std::exchange(count.total, combine(place, count));
+    has_news = count.total && (!before || differs(*count.total, *before));
+  }
+  if (place.parent == 0) {
+    if (has_news) context_.again();
+    return;
+  }
+  const bool is_new_parent = std::exchange(count.told, place.parent) != place.parent;
+  if (!is_new_parent && !(has_news && place.is_working) && !context_.due(count.next_heartbeat))
+    return;
   wire::Message message;
   auto& tally = *message.mutable_tally();
-  if (total_ && context_.view().is_working(context_.self())) tally = *total_;
-  context_.send(parent_, wire::Lane::kControl, std::move(message));
-  next_heartbeat_ = context_.after(context_.heartbeat_interval());
+  if (count.total && place.is_working) tally = *count.total;
+  context_.send(place.parent, wire::Lane::kControl, std::move(message));
+  count.next_heartbeat = context_.after(context_.heartbeat_interval());
 }
 
-void Gather::receive(wire::Reports reports) {
-  for (auto& report : *reports.mutable_reports()) queue(std::move(report));
-}
-
-void Gather::queue(wire::Report report) {
-  auto& queued = reports_[report.node()];
-  if (report.serial() >= queued.serial()) queued = std::move(report);
-  if (parent_ == 0) context_.again();
-}
-
-void Gather::send_reports() {
-  wire::Message message;
-  for (auto& [node, report] : take_reports()) {
-    *message.mutable_reports()->add_reports() = std::move(report);
+const wire::Tally* Gather::total() const {
+  for (const Place& place : context_.places().all() | std::views::reverse) {
+    const auto found = counts_.find(place.shape);
+    if (found == counts_.end() || !found->second.total) continue;
+    if (found->second.total->era() == context_.record().era()) return &*found->second.total;
   }
-  context_.send(parent_, wire::Lane::kControl, std::move(message));
-  next_batch_ = context_.now() + kReportBatch;
-}
-
-std::map<NodeId, wire::Report> Gather::take_reports() {
-  return std::exchange(reports_, {});
+  return nullptr;
 }
 
 }  // namespace bellows::protocol

@@ -1,51 +1,46 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "protocol/core/context.hpp"
 
 namespace bellows::protocol {
 
-/// Passes tallies and reports up the tree.
+/// Passes tallies up the tree, in each of its shapes that is in use.
 class Gather {
  public:
   explicit Gather(Context& context) : context_(context) {}
 
   void view_changed();
   void receive(NodeId from, wire::Tally tally);
-  void receive(wire::Reports reports);
 
   /// This node's own share. Era, shape and layout_known are filled in here.
   void set_own(wire::Tally own);
 
   void advance();
 
-  /// At the root: all working members combined, or null until each has sent one for this shape.
-  const wire::Tally* total() const { return total_ ? &*total_ : nullptr; }
-  /// At the root: those that have come since the last call.
-  std::map<NodeId, wire::Report> take_reports();
+  /// At the root: all working members combined, by the newest shape in which each has sent a
+  /// tally. Null if there is none.
+  const wire::Tally* total() const;
 
  private:
-  std::optional<wire::Tally> combine() const;
-  void send_tally();
-  void queue(wire::Report report);
-  void send_reports();
+  /// Of one shape. Mixing two could miss a subtree, or count it twice.
+  struct Count {
+    std::map<NodeId, wire::Tally> heard;
+    std::optional<wire::Tally> total;
+    bool is_stale = true;
+    NodeId told = 0;
+    Seconds next_heartbeat = 0;
+  };
+
+  std::optional<wire::Tally> combine(const Place& place, const Count& count) const;
+  void advance(const Place& place, Count& count);
 
   Context& context_;
-  NodeId parent_ = 0;
-  std::vector<NodeId> working_children_;
   wire::Tally own_;
-  std::map<NodeId, wire::Tally> heard_;
-  bool stale_ = true;
-  std::optional<wire::Tally> total_;
-  Seconds next_heartbeat_ = 0;
-
-  std::map<NodeId, wire::Report> reports_;
-  std::uint64_t reported_serial_ = 0;
-  Seconds next_repeat_ = 0;
-  Seconds next_batch_ = 0;
+  std::map<std::uint64_t, Count> counts_;
 };
 
 }  // namespace bellows::protocol

@@ -55,10 +55,12 @@ void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message messag
     byte = static_cast<char>(byte ^ (1 << random_.below(8)));
   }
   const double bytes = wire_bytes(message);
-  connection.open = true;
-  connection.queue.push_back(std::move(message));
+  open(connection);
   Socket& source = ports_[connection.from->port];
-  const Seconds start = cross(source.out, fabric_.link_bytes_per_s, bytes, lane, timeline_.now());
+  Seconds start = cross(source.out, fabric_.link_bytes_per_s, bytes, lane, timeline_.now());
+  if (message.has_news())
+    start = cross(source.news, fabric_.link_bytes_per_s, bytes, wire::Lane::kBulk, start);
+  connection.queue.push_back(std::move(message));
   if (lane != wire::Lane::kBulk) return enter(connection, bytes, start - timeline_.now());
   // A receiver's link is booked only when the bytes get there, or a backlog at one sender would
   // hold up all the others.
@@ -69,8 +71,13 @@ void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message messag
 
 void Network::connect(NodeId from, NodeId to, wire::Lane lane) {
   Connection& connection = this->connection(from, to, lane);
-  connection.open = true;
+  open(connection);
   deliver(connection);
+}
+
+void Network::open(Connection& connection) {
+  if (!std::exchange(connection.open, true) && fabric_.handshake > 0)
+    connection.last_arrival = timeline_.now() + fabric_.handshake;
 }
 
 void Network::disconnect(NodeId from, NodeId to) {

@@ -28,6 +28,7 @@ struct Fabric {
   double chunk_scale = 1;  ///< Each byte of a Chunk's data costs this many on the wire.
   double face_scale = 1;   ///< The same for the cells of a Face.
   double late_faces = 0;   ///< The chance that a message with faces has to be sent again.
+  Seconds handshake = 0;   ///< A new connection carries nothing for this long.
   Seconds timeout = 10;    ///< A connection that makes no headway for this long fails.
 };
 
@@ -81,6 +82,7 @@ class Network {
   struct Socket {
     std::uint32_t rack = 0;
     Link out, in;
+    Link news;  ///< It is not paced, so unlike bulk data it waits for all of its own kind.
   };
   using Key = std::tuple<NodeId, NodeId, wire::Lane>;
   struct Station {
@@ -105,6 +107,7 @@ class Network {
   };
 
   Connection& connection(NodeId from, NodeId to, wire::Lane lane);
+  void open(Connection& connection);
   double wire_bytes(const wire::Message& message) const;
   Seconds cross(Link& link, double bytes_per_s, double bytes, wire::Lane lane, Seconds start) const;
   void enter(Connection& connection, double bytes, Seconds waited_to_leave);

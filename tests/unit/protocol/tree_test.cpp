@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/core/places.hpp"
 #include "protocol/core/view.hpp"
 
 namespace bellows::protocol {
@@ -33,10 +34,12 @@ std::vector<NodeId> ids_of(const wire::Record& record) {
 
 RC_GTEST_PROP(View, ReachesEveryMemberOnceFromTheRoot, ()) {
   const View view(record_of(*rc::gen::inRange<NodeId>(1, 700)));
+  // The least width that three levels allow.
+  const std::size_t most_children = view.record().members_size() <= 585 ? 8 : 9;
   std::vector<NodeId> reached{1};
   for (std::size_t i = 0; i < reached.size(); ++i) {
     const auto children = view.children(reached[i]);
-    RC_ASSERT(children.size() <= 8U);
+    RC_ASSERT(children.size() <= most_children);
     for (const NodeId child : children) RC_ASSERT(view.parent(child) == reached[i]);
     reached.insert(reached.end(), children.begin(), children.end());
   }
@@ -45,9 +48,7 @@ RC_GTEST_PROP(View, ReachesEveryMemberOnceFromTheRoot, ()) {
 
 TEST(View, IsAtMostThreeLevelsDeepOnAWholeCluster) {
   for (const NodeId count : {256, 586, 1000, 2400}) {
-    auto record = record_of(count);
-    record.mutable_layout()->mutable_owners()->Resize(static_cast<int>(16 * count), 0);
-    const View view(record);
+    const View view(record_of(count));
     EXPECT_EQ(view.parent(view.parent(view.parent(view.parent(count)))), 0) << count;
   }
 }
@@ -88,8 +89,16 @@ TEST(ArrangeTree, PutsTheCoordinatorFirstThenStayersLeaversAndNewcomers) {
   find_member(record, 1)->set_working(false);
   find_member(record, 2)->set_deadline(120);
   arrange_tree(record, previous);
-  EXPECT_THAT(ids_of(record), ElementsAre(4, 3, 5, 6, 2, 1));
+  EXPECT_THAT(ids_of(record), ElementsAre(4, 5, 3, 6, 2, 1));
   EXPECT_EQ(record.shape(), 2);
+}
+
+TEST(ArrangeTree, FillsAGapWithOneMemberAndMovesNoOther) {
+  auto record = record_of(6);
+  const auto previous = record;
+  remove_member(record, 2, wire::Departure::LOST);
+  arrange_tree(record, previous);
+  EXPECT_THAT(ids_of(record), ElementsAre(1, 6, 3, 4, 5));
 }
 
 RC_GTEST_PROP(ArrangeTree, HangsNoWorkingMemberUnderANewcomer, (const std::vector<bool>& working)) {
@@ -113,10 +122,48 @@ TEST(ArrangeTree, CountsAShapeOnlyWhenOldTalliesWouldMislead) {
   };
   EXPECT_EQ(shape_after([](auto& r) { r.add_members()->mutable_info()->set_id(9); }), 1);
   EXPECT_EQ(shape_after([](auto& r) { find_member(r, 3)->set_deadline(120); }), 1);
-  EXPECT_EQ(shape_after([](auto& r) { find_member(r, 2)->set_deadline(120); }), 1);
+  EXPECT_EQ(shape_after([](auto& r) { find_member(r, 2)->set_deadline(120); }), 2);
   EXPECT_EQ(shape_after([](auto& r) { r.mutable_layout()->add_owners(0); }), 2);
   EXPECT_EQ(shape_after([](auto& r) { remove_member(r, 3, wire::Departure::LOST); }), 2);
   EXPECT_EQ(shape_after([](auto& r) { r.set_era(7); }), 2);
+}
+
+/// The view after `node` has been released.
+View without(wire::Record record, NodeId node) {
+  const auto previous = record;
+  remove_member(record, node, wire::Departure::RELEASED);
+  arrange_tree(record, previous);
+  return View(record);
+}
+
+TEST(Places, AnOldShapeGoesOnWithoutALeafButNotWithoutAParent) {
+  const auto record = record_of(12);
+  for (const auto& [gone, awaited] : {std::pair(3, 7), std::pair(2, 8)}) {
+    Places places(1);
+    places.view_changed(View(record));
+    places.view_changed(without(record, gone));
+    ASSERT_EQ(places.all().size(), 2);
+    EXPECT_EQ(places.all()[0].children.size(), awaited) << gone;
+  }
+}
+
+TEST(Places, KeepsTheShapeThatWorksUntilItIsRetired) {
+  const auto shapes_of = [](const Places& places) {
+    std::vector<std::uint64_t> shapes;
+    for (const auto& place : places.all()) shapes.push_back(place.shape);
+    return shapes;
+  };
+  auto record = record_of(3);
+  Places places(2);
+  for (std::uint64_t shape = 1; shape <= 9; ++shape) {
+    record.set_shape(shape);
+    places.view_changed(View(record));
+  }
+  EXPECT_THAT(shapes_of(places), ElementsAre(1, 8, 9));
+  places.retire_before(8);
+  EXPECT_THAT(shapes_of(places), ElementsAre(8, 9));
+  places.retire_before(10);
+  EXPECT_THAT(shapes_of(places), ElementsAre(9));
 }
 
 TEST(Roster, RemembersWhyEachLeftWhenAllLeaveAtOnce) {

@@ -65,8 +65,12 @@ bool Office::is_running() const {
   return order_.has_cursor() && order_.era() == draft().era() && !has_ended(draft());
 }
 
+bool Office::has_tree_formed() const {
+  return total != nullptr && total->shape() == context.record().shape();
+}
+
 bool Office::do_all_know_the_layouts() const {
-  return total != nullptr && total->layout_known() == context.record().last_number();
+  return has_tree_formed() && total->layout_known() == context.record().last_number();
 }
 
 bool Office::has_switched() const {

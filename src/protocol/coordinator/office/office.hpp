@@ -34,7 +34,8 @@ class Office {
   std::uint64_t next_id();
   std::uint64_t next_layout_number();
 
-  /// All working members' tallies combined; null while the tree is forming.
+  /// All working members' tallies combined; null while no shape of the tree is whole.
+  /// Until the tree has formed, it leaves out those who have just been put to work.
   const wire::Tally* total = nullptr;
 
   /// A member's latest report of this era; an empty one if there is none.
@@ -66,6 +67,8 @@ class Office {
 
   /// Tiles are live, and no recovery or end is on its way through the ledger.
   bool is_running() const;
+  /// The record's shape of the tree has brought a whole tally.
+  bool has_tree_formed() const;
   bool do_all_know_the_layouts() const;
   bool has_switched() const;
   bool are_saves_on() const;

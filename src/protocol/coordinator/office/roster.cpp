@@ -1,6 +1,7 @@
 #include "protocol/coordinator/office/roster.hpp"
 
 #include <algorithm>
+#include <unordered_map>
 #include <vector>
 
 namespace bellows::protocol {
@@ -54,10 +55,6 @@ void reinstate_member(wire::Record& record, const wire::Member& member) {
   *record.add_members() = member;
 }
 
-std::ptrdiff_t count_working(const wire::Record& record) {
-  return std::ranges::count_if(record.members(), &wire::Member::working);
-}
-
 bool was_given_back(const wire::Record& record, NodeId node) {
   return std::ranges::any_of(record.receipts(), [&](const wire::Receipt& receipt) {
     return std::ranges::count(receipt.ids(), node) > 0;
@@ -65,17 +62,37 @@ bool was_given_back(const wire::Record& record, NodeId node) {
 }
 
 void arrange_tree(wire::Record& record, const wire::Record& previous) {
-  // A member that goes gives all those after it a new parent, and the barrier waits for their
-  // connections. So when the first one goes, the other leavers are put last and then move nobody.
-  const bool has_shrunk = count_working(record) < count_working(previous);
-  const auto place = [&](const wire::Member* member) {
+  // Leavers come late, so that they are leaves, and the tree that is in use outlasts their going.
+  const auto rank = [&](const wire::Member* member) {
     if (member->info().id() == record.coordinator()) return 0;
     if (!member->working()) return 3;
-    return has_shrunk && member->has_deadline() ? 2 : 1;
+    return member->has_deadline() ? 2 : 1;
   };
   auto& members = *record.mutable_members();
-  std::stable_sort(members.pointer_begin(), members.pointer_end(),
-                   [&](const auto* a, const auto* b) { return place(a) < place(b); });
+  std::vector<wire::Member*> sorted(members.pointer_begin(), members.pointer_end());
+  std::ranges::stable_sort(sorted, {}, rank);
+
+  // Each move costs new connections, so only those who are among the wrong rank fill the gaps.
+  std::unordered_map<NodeId, std::size_t> positions;
+  for (const auto& member : previous.members())
+    positions.emplace(member.info().id(), positions.size());
+  std::vector<wire::Member*> placed(sorted.size());
+  std::vector<wire::Member*> moving;
+  for (auto* member : sorted) {
+    const auto was = positions.find(member->info().id());
+    if (was != positions.end() && was->second < sorted.size() &&
+        rank(sorted[was->second]) == rank(member)) {
+      placed[was->second] = member;
+    } else {
+      moving.push_back(member);
+    }
+  }
+  auto next = moving.begin();
+  for (auto& member : placed) {
+    if (member == nullptr) member = *next++;
+  }
+  std::ranges::copy(placed, members.pointer_begin());
+
   const bool has_new_fan_out = record.layout().owners_size() != previous.layout().owners_size();
   if (record.era() != previous.era() || has_new_fan_out ||
       working_tree(record) != working_tree(previous) || record.shape() == 0) {

@@ -179,8 +179,8 @@ void Resizer::warn_of_stall(const wire::Resize& resize, Seconds stall) {
 }
 
 void Resizer::commit_if_ready() {
-  // A commit changes the tree, and a barrier needs it to hold still for a moment.
-  if (office_.total == nullptr) return;
+  // A commit changes the tree, and a switch needs it to hold still for a moment.
+  if (!office_.has_tree_formed()) return;
   if (prepared_) return commit_prepared_wave();
   if (office_.context.settings().move_by() == wire::MOVE_BY_HANDOVER) return cut_slice();
   for (const auto& resize : office_.context.record().resizes()) {

@@ -107,13 +107,14 @@ void Saves::begin_part_if_pinned() {
 // ---- Getting the copies.
 
 /// First what makes the save safe. Then all keepers take the leavers in the same order, so that
-/// they become free one after another, and not all at the end.
+/// they become free one after another, and not all at the end. The last in the tree come first, as
+/// their going moves nobody.
 void Saves::pull_in_order(std::vector<TileId> tiles) {
   const auto& duty = *duty_;
   std::ranges::sort(tiles, {}, [&](TileId tile) {
     const auto level = duty.missing.at(tile);
-    const auto source = context_.view().position(owner_of(*duty.source, tile));
-    return std::tuple(level, level == wire::SAVE_WHOLE ? source : std::nullopt, tile);
+    const auto source = context_.view().position(owner_of(*duty.source, tile)).value_or(0);
+    return std::tuple(level, level == wire::SAVE_WHOLE ? -std::ptrdiff_t(source) : 0, tile);
   });
   for (const TileId tile : tiles) pull(tile);
 }

@@ -1,0 +1,53 @@
+#include "protocol/member/relay.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Reports that arrive within this time go up together.
+constexpr Seconds kBatch = 0.005;
+
+bool has_news(const wire::Report& report) {
+  return report.has_inventory() || report.has_seeding() || report.has_leave_by() || report.idle() ||
+         !report.failure().empty() || !report.cannot_restore().empty();
+}
+
+}  // namespace
+
+void Relay::advance() {
+  const Place& place = context_.places().newest();
+  // A new coordinator, or a new path to it, has heard nothing yet.
+  const std::pair path(place.shape, place.parent);
+  if (std::exchange(path_, path) != path) next_repeat_ = 0;
+  const auto& own = context_.report();
+  if (own.serial() != reported_serial_ || (has_news(own) && context_.due(next_repeat_))) {
+    reported_serial_ = own.serial();
+    next_repeat_ = context_.after(context_.heartbeat_interval());
+    queue(own);
+    if (place.parent == 0) context_.again();
+  }
+  if (place.parent != 0 && !reports_.empty() && context_.due(next_batch_)) send(place.parent);
+}
+
+void Relay::receive(wire::Reports reports) {
+  for (auto& report : *reports.mutable_reports()) queue(std::move(report));
+}
+
+void Relay::queue(wire::Report report) {
+  auto& queued = reports_[report.node()];
+  if (report.serial() >= queued.serial()) queued = std::move(report);
+}
+
+void Relay::send(NodeId parent) {
+  wire::Message message;
+  for (auto& [node, report] : take_reports()) {
+    *message.mutable_reports()->add_reports() = std::move(report);
+  }
+  context_.send(parent, wire::Lane::kControl, std::move(message));
+  next_batch_ = context_.now() + kBatch;
+}
+
+std::map<NodeId, wire::Report> Relay::take_reports() {
+  return std::exchange(reports_, {});
+}
+
+}  // namespace bellows::protocol
