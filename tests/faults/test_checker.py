@@ -209,6 +209,11 @@ BREACHES = {
     "one_kill_excuses_one_loss": [
         lambda s: s.event(28, "lost", node="b"),
         lambda s: (
+            s.note(27.01, "event", index=99, event=s.later_steps[5]),
+            s.note(28.05, "event", index=100, event=s.event(28, "lost", node="b")),
+            s.fault(28.02, "kill", nodes=["b"]),
+        ),
+        lambda s: (
             s.fault(22, "pause", nodes=["b"], id=2),
             s.note(22.5, "healed", fault=2),
             s.event(37, "lost", node="b"),

@@ -59,7 +59,8 @@ def one_kill_excuses_one_loss(record):
     unexplained = Counter()
     for lost in record.events("lost"):
         node, t = lost["node"], lost["t"]
-        kills = [fault for fault in record.faults(*FATAL, before=t) if node in fault.nodes]
+        dealt = record.faults(*FATAL, before=record.by_our_clock(t))
+        kills = [fault for fault in dealt if node in fault.nodes]
         if not kills or node in _silenced(record, t, t) or _was_cut_off_by_a_tie(record, node, t):
             continue
         unexplained[node] += 1

@@ -86,6 +86,12 @@ class Record:
         layouts = ("resize_commit", "rollback", "started")
         return not joined or not self.events(*layouts, after=joined["t"], before=t)
 
+    def by_our_clock(self, t):
+        """Job time can trail the recorder's, but by no more than the promptest event near it."""
+        near = (entry for entry in self.entries("event") if abs(entry["t"] - t) < 5)
+        lag = min((entry["t"] - entry["event"]["t"] for entry in near), default=0)
+        return t if self.job.get("clocks_differ") else t + lag
+
     def when(self, t):
         return f"at {t:.3f} (+{t - self.job['t']:.1f} s)"
 
