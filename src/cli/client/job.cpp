@@ -54,9 +54,12 @@ std::uint64_t Job::tile_count() const {
   return count;
 }
 
+bool is_over(const wire::JobStatus& status) {
+  return status.state() == wire::FINISHED || status.state() == wire::FAILED;
+}
+
 bool has_ended(const wire::JobStatus& status) {
-  return status.state() == wire::SUSPENDED || status.state() == wire::FINISHED ||
-         status.state() == wire::FAILED;
+  return is_over(status) || status.state() == wire::SUSPENDED;
 }
 
 }  // namespace bellows::cli

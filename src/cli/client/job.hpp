@@ -37,7 +37,10 @@ struct Job {
   wire::Settings settings;
 };
 
-/// Suspended counts too.
+/// Finished or failed: it can never run again.
+bool is_over(const wire::JobStatus& status);
+
+/// Over, or suspended.
 bool has_ended(const wire::JobStatus& status);
 
 }  // namespace bellows::cli

@@ -6,6 +6,7 @@
 
 #include "base/types.hpp"
 #include "cli/client/job.hpp"
+#include "cli/slurm/submission.hpp"
 #include "ledger/private_etcd.hpp"
 #include "node/options.hpp"
 #include "wire/job.pb.h"
@@ -26,12 +27,27 @@ struct ReleaseOptions {
   bool json = false;
 };
 
+struct EstimateOptions {
+  std::uint64_t state_bytes = 0;
+  std::uint32_t nodes = 0;
+  double link_mbit = 0;
+  double oversubscription = 1;
+  std::uint64_t memory_bytes = 0;
+  Seconds step_s = 0;
+  Seconds within_s = 120;
+  std::uint32_t release = 0;
+  bool json = false;
+};
+
 // Starting.
 Job create_job(const std::string& folder, JobOptions options);
 void run_job(const std::string& folder, JobOptions options, node::Options node);
 void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool json);
 void serve_ledger(const Job& job, ledger::MemberOptions options);
 [[noreturn]] void become_node(const Job& job, node::Options node);
+void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission);
+/// What the batch scripts run: "core", "extra" or "node".
+void play_slurm_role(const Job& job, const std::string& role);
 
 // Steering.
 void release_nodes(const Job& job, const ReleaseOptions& options);
@@ -45,5 +61,6 @@ void show_layout(const Job& job, bool json);
 void show_events(const Job& job, bool follow);
 void export_job(const Job& job, const std::string& out);
 void write_report(const Job& job, const std::string& out);
+void print_estimate(const EstimateOptions& options);
 
 }  // namespace bellows::cli

@@ -25,7 +25,7 @@ constexpr Seconds kFirstLayoutPatience = 5;
 
 void print_status_json(const Sighting& sighting) {
   Json json = status_json(sighting.status);
-  json["note"] = sighting.note.empty() ? Json() : Json(sighting.note);
+  json["note"] = text_or_null(sighting.note);
   print_json(json);
 }
 

@@ -40,10 +40,10 @@ wire::JobStatus status_for_joining(const Job& job) {
   while (true) {
     const Sighting sighting = look_at(job, coordinator);
     const wire::JobStatus& status = sighting.status;
-    const bool over = status.state() == wire::FINISHED || status.state() == wire::FAILED;
     const bool suspended = status.state() == wire::SUSPENDED;
     // The `run` of a suspended job is about to take its ledger away.
-    if (over || (suspended && (tether_is_held(job.path) || !coordinator.read_record()))) {
+    if (is_over(status) ||
+        (suspended && (tether_is_held(job.path) || !coordinator.read_record()))) {
       throw Error("{}", job.explain_end(status));
     }
     if (sighting.nodes_answer || !status.ledger_away() || tether_is_held(job.path)) return status;

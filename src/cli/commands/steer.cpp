@@ -54,7 +54,7 @@ void print_release(const wire::Reply& reply, bool json) {
   if (json) {
     print_json({{"names", names},
                 {"estimate_s", reply.estimate_s()},
-                {"warning", reply.warning().empty() ? Json() : Json(reply.warning())}});
+                {"warning", text_or_null(reply.warning())}});
     return;
   }
   print_line(
@@ -162,8 +162,7 @@ void cancel_job(const Job& job) {
   slurm::withdraw_waiting(job);
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
-  const wire::JobState state = sighting.status.state();
-  if (!sighting.nodes_answer && state != wire::FINISHED && state != wire::FAILED) {
+  if (!sighting.nodes_answer && !is_over(sighting.status)) {
     cancel_in_history(job, sighting.status);
   }
   wire::Request request;

@@ -6,10 +6,6 @@
 namespace bellows::cli {
 namespace {
 
-Json text_or_null(const std::string& text) {
-  return text.empty() ? Json() : Json(text);
-}
-
 Json resize_json(const wire::ResizeStatus& resize) {
   return {{"id", resize.id()},
           {"from", resize.from()},
@@ -46,6 +42,10 @@ Json names_of(const google::protobuf::RepeatedField<std::uint32_t>& indices,
 }
 
 }  // namespace
+
+Json text_or_null(const std::string& text) {
+  return text.empty() ? Json() : Json(text);
+}
 
 Json status_json(const wire::JobStatus& status) {
   Json resizes = Json::array();

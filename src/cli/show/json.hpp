@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <string>
 
 #include "wire/client.pb.h"
 
@@ -8,6 +9,8 @@
 namespace bellows::cli {
 
 using Json = nlohmann::ordered_json;
+
+Json text_or_null(const std::string& text);
 
 Json status_json(const wire::JobStatus& status);
 

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/commands/arguments.hpp"
+#include "cli/parse/arguments.hpp"
 
 namespace bellows::cli {
 

@@ -1,4 +1,4 @@
-#include "cli/commands/arguments.hpp"
+#include "cli/parse/arguments.hpp"
 
 #include <fmt/format.h>
 
@@ -131,21 +131,16 @@ void add_job_options(CLI::App& command, JobOptions& job) {
       ->check(between(1, 1e12))
       ->option_text("NX[,NY[,NZ]]")
       ->group(kJobOptions);
-  command
-      .add_flag_callback(
-          "--no-encryption", [&settings] { settings.set_no_encryption(true); },
-          "Authenticate connections, but send in the clear")
-      ->group(kJobOptions);
-  command
-      .add_flag_callback(
-          "--no-balancing", [&settings] { settings.set_no_balancing(true); },
-          "Never move tiles only to even out the load")
-      ->group(kJobOptions);
-  command
-      .add_flag_callback(
-          "--saves-within-rack", [&settings] { settings.set_saves_within_rack(true); },
-          "Keep saves off the uplinks; losing a rack then goes back to a checkpoint")
-      ->group(kJobOptions);
+  const auto add_flag = [&](const char* name, void (wire::Settings::*set)(bool), const char* help) {
+    const auto turn_on = [&settings, set] { (settings.*set)(true); };
+    command.add_flag_callback(name, turn_on, help)->group(kJobOptions);
+  };
+  add_flag("--no-encryption", &wire::Settings::set_no_encryption,
+           "Authenticate connections, but send in the clear");
+  add_flag("--no-balancing", &wire::Settings::set_no_balancing,
+           "Never move tiles only to even out the load");
+  add_flag("--saves-within-rack", &wire::Settings::set_saves_within_rack,
+           "Keep saves off the uplinks; losing a rack then goes back to a checkpoint");
   add_setting(command, "--max-waves", settings, &wire::Settings::set_max_waves,
               "How many grows may be under way at once")
       ->check(between(1, 1000))

@@ -1,12 +1,12 @@
-#include "cli/command_line.hpp"
+#include "cli/parse/command_line.hpp"
 
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "cli/commands/arguments.hpp"
-#include "cli/commands/estimate.hpp"
-#include "cli/commands/submit.hpp"
 #include "cli/os/process.hpp"
+#include "cli/parse/arguments.hpp"
+#include "cli/parse/estimate.hpp"
+#include "cli/parse/submit.hpp"
 #include "cli/show/text.hpp"
 
 namespace bellows::cli {

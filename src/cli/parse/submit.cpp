@@ -1,0 +1,78 @@
+#include "cli/parse/submit.hpp"
+
+#include <iterator>
+#include <sstream>
+
+namespace bellows::cli {
+namespace {
+
+constexpr const char* kFooter =
+    R"(Any other option goes to sbatch, for the core and the extras alike. Both get whole machines,
+unless --cpus-per-task is given. Extras that are preempted are asked for again. Without a
+program, it resumes a job that was suspended or killed.
+
+Example:
+  bellows submit quake --nodes 256 --extras 256 --time=3-0 --account=geo \
+    --extras-with=--partition=scavenge -- ./kestrel --state-mib 6000000)";
+
+/// What the parser reads beside Arguments.
+struct Wishes {
+  slurm::Submission submission;
+  std::string core_with;
+  std::string extras_with;
+};
+
+std::vector<std::string> followed_by(std::vector<std::string> words, const std::string& more) {
+  std::istringstream stream(more);
+  words.insert(words.end(), std::istream_iterator<std::string>(stream), {});
+  return words;
+}
+
+void add_submit_options(CLI::App& command, Wishes& wishes) {
+  const auto add = [&command](const char* name, auto& value, const char* text, const char* help) {
+    return command.add_option(name, value, help)->option_text(text);
+  };
+  slurm::Submission& submission = wishes.submission;
+  add("--nodes", submission.core, "N", "The core: what the job starts on, and keeps")
+      ->required()
+      ->check(between(1, 100'000));
+  add("--extras", submission.extras, "N", "Up to this many more, which Slurm may take back")
+      ->check(between(0, 100'000));
+  add("--core-with", wishes.core_with, "'OPTIONS'", "For sbatch, for the core alone");
+  add("--extras-with", wishes.extras_with, "'OPTIONS'", "For sbatch, for the extras alone");
+  add("--margin", submission.margin_s, "SECONDS",
+      "Leave so long before a time limit (default: 150)")
+      ->check(between(1, 65535));
+  command.add_flag_callback(
+      "--no-renewal", [&submission] { submission.renew = false; },
+      "Stay suspended at the core's time limit, and ask for no other core");
+}
+
+void add_submit_command(CLI::App& app, Arguments& args) {
+  CLI::App& command = add_command(app, args, "submit", "Start or resume a job on Slurm", kFooter);
+  const auto wishes = std::make_shared<Wishes>();
+  end_usage_with(command, "[SBATCH OPTIONS] [-- PROGRAM ARGS...]");
+  add_submit_options(command, *wishes);
+  add_job_options(command, args.job);
+  add_node_options(command, args.node);
+  command.allow_extras()->callback([&args, &command, wishes] {
+    if (args.job.settings.command().empty()) refuse_job_options_on_resume(command);
+    slurm::Submission submission = wishes->submission;
+    submission.core_options = followed_by(command.remaining(), wishes->core_with);
+    submission.extra_options = followed_by(command.remaining(), wishes->extras_with);
+    submission.node = args.node;
+    submit_job(args.folder, args.job, submission);
+  });
+}
+
+}  // namespace
+
+void add_slurm_commands(CLI::App& app, Arguments& args) {
+  add_submit_command(app, args);
+  CLI::App& inside = *add_command(app, args, "slurm", "What `submit` has Slurm run", "").group("");
+  const auto role = std::make_shared<std::string>();
+  inside.add_option("ROLE", *role)->required()->check(CLI::IsMember({"core", "extra", "node"}));
+  inside.callback([&args, role] { play_slurm_role(Job::open(args.folder), *role); });
+}
+
+}  // namespace bellows::cli
