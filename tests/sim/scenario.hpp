@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,11 +19,6 @@ enum class Weather : std::uint8_t {
   kRough,      ///< A few faults, mostly one at a time.
   kStorm,      ///< Many, on top of each other.
 };
-
-inline const std::map<std::string, wire::MoveBy> kWaysToMove{{"shadows", wire::MOVE_BY_SHADOWS},
-                                                             {"stopping", wire::MOVE_BY_STOPPING},
-                                                             {"storm", wire::MOVE_BY_STORM},
-                                                             {"handover", wire::MOVE_BY_HANDOVER}};
 
 /// What the command line fixes in place of the seed.
 struct Overrides {

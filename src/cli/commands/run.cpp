@@ -97,8 +97,7 @@ wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const nod
 }
 
 void Supervisor::tell_events() {
-  history_.read_new([this](std::string_view line) {
-    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+  history_.read_new_events([this](const wire::Event& event) {
     if (event.event() == "step") stepping_ = true;
     if (const auto text = event_line(event)) screen_.say(*text);
   });

@@ -67,15 +67,14 @@ void wait_for_leavers(const Job& job, CoordinatorClient& coordinator, store::His
   std::set<std::string> leavers(reply.names().begin(), reply.names().end());
   for (const std::string& name : reply.released()) leavers.erase(name);
   std::vector<std::string> lost;
-  const auto note = [&](std::string_view line) {
-    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+  const auto note = [&](const wire::Event& event) {
     if (event.event() == "released") leavers.erase(event.node());
     if (event.event() == "lost" && leavers.erase(event.node()) > 0) lost.push_back(event.node());
   };
   std::optional<wire::JobStatus> last;
   wait_until(coordinator, [&] {
     last = job.final_status();
-    history.read_new(note);
+    history.read_new_events(note);
     return leavers.empty() || last;
   });
   // A job that finishes or suspends lets go of all its nodes.

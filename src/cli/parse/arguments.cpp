@@ -3,19 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/check.hpp"
+#include "wire/ways_to_move.hpp"
 
 namespace bellows::cli {
 namespace {
 
 constexpr double kYear = 365 * 24 * 3600;
-
-const std::map<std::string, wire::MoveBy> kWaysToMove = {{"shadows", wire::MOVE_BY_SHADOWS},
-                                                         {"stopping", wire::MOVE_BY_STOPPING},
-                                                         {"storm", wire::MOVE_BY_STORM},
-                                                         {"handover", wire::MOVE_BY_HANDOVER}};
 
 class UsageEndingIn : public CLI::Formatter {
  public:
@@ -148,9 +143,9 @@ void add_job_options(CLI::App& command, JobOptions& job) {
   command
       .add_option_function<std::string>(
           "--move-by",
-          [&settings](const std::string& way) { settings.set_move_by(kWaysToMove.at(way)); },
+          [&settings](const std::string& way) { settings.set_move_by(wire::kWaysToMove.at(way)); },
           "shadows (default); or, to compare with: stopping, storm, handover")
-      ->check(CLI::IsMember(kWaysToMove))
+      ->check(CLI::IsMember(wire::kWaysToMove))
       ->option_text("WAY")
       ->group(kJobOptions);
 }

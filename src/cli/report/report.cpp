@@ -62,11 +62,9 @@ Json gather(const Job& job) {
   Json described = job_json(job);
   Accounts accounts;
   Timeline timeline;
-  store::HistoryReader(*job.disk).read_new([&](std::string_view line) {
-    const std::optional<wire::Event> event = store::parse_event(line);
-    if (!event) return;
-    accounts.add(*event);
-    timeline.add(*event, accounts.nodes_held());
+  store::HistoryReader(*job.disk).read_new_events([&](const wire::Event& event) {
+    accounts.add(event);
+    timeline.add(event, accounts.nodes_held());
   });
   return {{"job", std::move(described)},
           {"began", timeline.began()},

@@ -85,8 +85,7 @@ wire::JobStatus Core::run() {
 }
 
 void Core::follow_history() {
-  history_.read_new([this](std::string_view line) {
-    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+  history_.read_new_events([this](const wire::Event& event) {
     if (event.event() == "joined") ++joined_;
     if (event.event() == "released" || event.event() == "lost") extras_.node_left();
     if (const auto text = event_line(event)) print_line(*text);

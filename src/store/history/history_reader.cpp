@@ -91,6 +91,12 @@ void HistoryReader::read_new(const LineHandler& handle) {
   }
 }
 
+void HistoryReader::read_new_events(const std::function<void(const wire::Event&)>& handle) {
+  read_new([&](std::string_view line) {
+    if (const auto event = parse_event(line)) handle(*event);
+  });
+}
+
 void HistoryReader::skip_to_end() {
   const auto tip = find_tip(*job_, list_segments(*job_), extent_);
   if (!tip) return;

@@ -35,6 +35,9 @@ class HistoryReader {
   /// Gives the events that no earlier call gave. Call it again and again to follow a job.
   void read_new(const LineHandler& handle);
 
+  /// The same, parsed. A line that is no event is passed over.
+  void read_new_events(const std::function<void(const wire::Event&)>& handle);
+
   /// Passes over all that read_new() would give now. It reads only the history's end.
   void skip_to_end();
 

@@ -23,7 +23,6 @@ bool Timeline::step() {
   queue_.pop();
   now_ = due.time;
   fingerprint_ = (std::rotl(fingerprint_, 5) ^ std::bit_cast<std::uint64_t>(now_)) * 0x100000001b3;
-  ++actions_run_;
   const Action action = std::exchange(slots_[due.slot], nullptr);
   free_slots_.push_back(due.slot);
   action();

@@ -24,7 +24,6 @@ class Timeline {
 
   /// Differs between two runs unless every action in them came at the same time.
   std::uint64_t fingerprint() const { return fingerprint_; }
-  std::uint64_t actions_run() const { return actions_run_; }
 
  private:
   struct Due {
@@ -39,7 +38,6 @@ class Timeline {
   Seconds now_ = 0;
   std::uint64_t serial_ = 0;
   std::uint64_t fingerprint_ = 0;
-  std::uint64_t actions_run_ = 0;
   std::priority_queue<Due> queue_;
   std::vector<Action> slots_;  ///< Apart from the queue, which is faster with small entries.
   std::vector<std::size_t> free_slots_;
