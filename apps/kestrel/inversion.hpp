@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "load.hpp"
+#include "input/model_file.hpp"
 #include "misfit.hpp"
-#include "model_file.hpp"
-#include "noise.hpp"
+#include "testing/load.hpp"
+#include "testing/noise.hpp"
 
 namespace kestrel {
 

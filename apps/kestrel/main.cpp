@@ -9,8 +9,8 @@
 #include <memory>
 #include <stdexcept>
 
+#include "input/recorded.hpp"
 #include "inversion.hpp"
-#include "recorded.hpp"
 #include "text.hpp"
 
 namespace kestrel {

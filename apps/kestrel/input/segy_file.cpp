@@ -1,4 +1,4 @@
-#include "segy_file.hpp"
+#include "input/segy_file.hpp"
 
 #include <stdexcept>
 #include <utility>

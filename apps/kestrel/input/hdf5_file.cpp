@@ -1,4 +1,4 @@
-#include "hdf5_file.hpp"
+#include "input/hdf5_file.hpp"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "recorded.hpp"
+#include "input/recorded.hpp"
 
 #include <fmt/core.h>
 

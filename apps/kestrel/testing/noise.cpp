@@ -1,4 +1,4 @@
-#include "noise.hpp"
+#include "testing/noise.hpp"
 
 #include <bit>
 

@@ -1,4 +1,4 @@
-#include "load.hpp"
+#include "testing/load.hpp"
 
 #include <algorithm>
 

@@ -1,12 +1,12 @@
-#include "model_file.hpp"
+#include "input/model_file.hpp"
 
 #include <fmt/core.h>
 
 #include <stdexcept>
 #include <vector>
 
-#include "hdf5_file.hpp"
-#include "segy_file.hpp"
+#include "input/hdf5_file.hpp"
+#include "input/segy_file.hpp"
 
 namespace kestrel {
 namespace {

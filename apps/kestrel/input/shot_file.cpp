@@ -1,12 +1,12 @@
-#include "shot_file.hpp"
+#include "input/shot_file.hpp"
 
 #include <fmt/core.h>
 
 #include <cmath>
 #include <stdexcept>
 
-#include "hdf5_file.hpp"
-#include "segy_file.hpp"
+#include "input/hdf5_file.hpp"
+#include "input/segy_file.hpp"
 
 namespace kestrel {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "shot_file.hpp"
+#include "input/shot_file.hpp"
 #include "survey.hpp"
 
 namespace kestrel {
