@@ -1,6 +1,6 @@
 # Does a long job grow?
 
-`bench/soak.py` keeps three nodes for the whole job. In each round one to four visitors join and are released, and
+`tools/soak.py` keeps three nodes for the whole job. In each round one to four visitors join and are released, and
 then it samples each lasting process. Saves are on, and there is a checkpoint every 10 s. The grid is tiny, so that
 a leak is not lost beside the tiles. It fails if the last quarter's median exceeds the second's by 1 MiB, two
 descriptors or one thread, or if the digest differs from a fixed-size run's.

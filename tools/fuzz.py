@@ -14,9 +14,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 BUILD = ROOT / "build-fuzz"
 SOURCES = ROOT / "tests" / "fuzz"
-BATCH = (
-    250_000  # Inputs for one process. A target's batches share its corpus, and run side by side.
-)
+# Inputs for one process. A target's batches share its corpus, and run side by side.
+BATCH = 250_000
 
 
 @dataclass

@@ -49,21 +49,8 @@ class References:
         bellows = self._programs["bellows"]
         with tempfile.TemporaryDirectory(dir=self._folder) as scratch:
             job = f"{scratch}/job"
-            output_of(
-                [
-                    bellows,
-                    "run",
-                    job,
-                    "--nodes",
-                    "1",
-                    "--save-every",
-                    "0",
-                    *options,
-                    "--",
-                    self._programs["program"],
-                    *arguments,
-                ]
-            )
+            run = [bellows, "run", job, "--nodes", "1", "--save-every", "0", *options]
+            output_of([*run, "--", self._programs["program"], *arguments])
             events = [json.loads(line) for line in output_of([bellows, "events", job]).splitlines()]
         output = [event["text"] for event in events if event["event"] == "output"]
         return answer_in(events) | {"output": output}

@@ -17,7 +17,6 @@ class RunFailed(Exception):
 
 class Process:
     def __init__(self, command, log, environment=None):
-        self.started = time.time()
         self.ended = None
         self.exit_code = None
         self.usage = None

@@ -94,23 +94,16 @@ def _compare(ours, others):
         return None
 
     mpi, stopping, unsaved = (others.get(method) for method in ("mpi", "stopping", "unsaved"))
-    losses = worst(
-        [
-            {
-                "lost_over_mpi": ratio("lost_node_s", ours, mpi),
-                "lost_over_stopping": ratio("lost_node_s", ours, stopping),
-            }
-        ]
-    )
-    ours.gates |= dict.fromkeys(losses, 1)
-    ours.figures |= losses | worst(
-        [
-            {
-                "speed_over_mpi": ratio("superstep_s", mpi, unsaved),
-                "time_over_unsaved": ratio("superstep_s", ours, unsaved),
-            }
-        ]
-    )
+    losses = {
+        "lost_over_mpi": ratio("lost_node_s", ours, mpi),
+        "lost_over_stopping": ratio("lost_node_s", ours, stopping),
+    }
+    speeds = {
+        "speed_over_mpi": ratio("superstep_s", mpi, unsaved),
+        "time_over_unsaved": ratio("superstep_s", ours, unsaved),
+    }
+    ours.gates |= dict.fromkeys(worst([losses]), 1)
+    ours.figures |= worst([losses | speeds])
 
 
 def tabulate(records):

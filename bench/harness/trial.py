@@ -15,9 +15,8 @@ from .processes import RunFailed
 from .scenario import from_json
 from .testbed import Testbed
 
-GOLDEN_RATIO = (
-    0.618  # Its multiples spread evenly over a superstep, however many repeats there are.
-)
+# Its multiples spread evenly over a superstep, however many repeats there are.
+GOLDEN_RATIO = 0.618
 
 
 def sleep_until(moment):

@@ -105,7 +105,7 @@ def test_names_are_only_ever_text(job):
 
 
 def test_one_slow_superstep_shows_among_a_hundred_thousand(job):
-    """The history is made up, and put into a real page, since a real one takes bench/soak.py."""
+    """The history is made up, and put into a real page, since a real one takes tools/soak.py."""
     job.create(2, GAUNTLET.command())
     page = job.folder / "report.html"
     job.command("report", page)
