@@ -13,7 +13,7 @@ Options:
 - Each node inherits a socket connected to `run`, with `O_ASYNC` and `F_SETSIG` set to SIGKILL. When `run`
   goes, the kernel kills the node.
 
-I tried only the last, first in a ten-line script. It works across `exec`, and also before `run` has accepted
+We tried only the last, first in a ten-line script. It works across `exec`, and also before `run` has accepted
 the connection. It has two side gains: `run` learns who is alive, and the socket's name stops a second
 `run`. It is `src/cli/os/tether.cpp`.
 
@@ -34,7 +34,7 @@ the status once it has checked that nothing is running, and no other command has
   scratch folder and the binary first. It still returns in a fraction of a second.
 - A node that was still joining when the job was suspended took the suspension as its cue to resume the job.
   With `add` and `suspend` sent within 80 ms of each other, 19 of 24 jobs did not stay suspended. The command
-  now tells each node whether the job was suspended when it was started. I guessed that what was left of
+  now tells each node whether the job was suspended when it was started. We guessed that what was left of
   the race was tiny, but 13 of 24 still failed: a node read the ledger before the final status was on disk, then
   found the coordinator gone and took over. It now looks once more before it does.
   After that, 48 of 48 stayed suspended.
@@ -46,7 +46,7 @@ supersteps does both on a loaded machine. So jobs in tests are endless. When the
 job, rewrites the command to stop five supersteps later, resumes it, and compares with a one-node run of that
 command. The cost is that every such digest has also been through a checkpoint.
 
-I guessed that `--link-mbit 10` would make a move slow enough to watch. It is only a hint for estimates: 3 MB
+We guessed that `--link-mbit 10` would make a move slow enough to watch. It is only a hint for estimates: 3 MB
 crossed loopback within one 70 ms superstep. `tests/programs/ballast.cpp` replaced that. It has 256 MiB that no
 kernel touches, so a move takes many supersteps. It also has a gate that stops one node's kernels, which holds a
 resize open for as long as a test likes.

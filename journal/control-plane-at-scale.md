@@ -2,7 +2,7 @@
 
 **Problem.** The protocol was written on a dozen nodes. We played the target's stories in the
 simulator at up to 2,400 nodes and 250,000 tiles, and timed the real calls on the coordinator and on
-one node in a hundred. The machine was overloaded, so the times are rough. Results: `docs/scale.md`.
+one node in a hundred. The machine was overloaded, so the times are rough. [docs/scale.md](../docs/scale.md) has the results.
 
 **Fitting it in one process.** Each node parses the whole record, a few megabytes in memory. Nodes
 that share a `NewsReader` now parse each version once between them; the timed ones keep their own.

@@ -28,7 +28,7 @@ Paced jobs settled in one round from the start. Shared cores did not. The figure
 | the first time must have been 6-fold too; clip small outliers | 0.05 | 0.1 | 2.9 |
 
 With 4,096 tiles, a 2% outlier strikes the same tile twice in a row in most censuses. For the third
-row's 1.2, I blamed pairs of neighbouring outliers and fixed that, and nothing changed. Printing the
+row's 1.2, we blamed pairs of neighbouring outliers and fixed that, and nothing changed. Printing the
 costs showed single tiles: a small outlier followed by a large one had counted as a repeat.
 
 ## Where it stands

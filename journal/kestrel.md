@@ -23,7 +23,7 @@ misfit falls from 6.6e-3 to 1.4e-5 in eight iterations, with one model rejected.
 
 ## The sponge was too strong
 
-I guessed a strength of 5. On its own synthetic data the inversion looked perfect, because the
+We guessed a strength of 5. On its own synthetic data the inversion looked perfect, because the
 observed data had the same echoes. Analytic data showed the fault: at the true velocity the misfit
 was 0.036, hardly below the 0.044 of a velocity 5% off.
 
@@ -48,7 +48,7 @@ busy, and repeats differed by up to half.
 | 128^3, in tiles of 64^3 | 180-230 | 150-235 | 175 |
 | 128^3, in the automatic tiles of about 16^3 | 67-73 | 72-89 | 97 |
 
-I expected the fused loop to win. It did not, so the plain loops stay. The prefetches were within
+We expected the fused loop to win. It did not, so the plain loops stay. The prefetches were within
 the noise, and went. The tile size matters far more: small tiles that are not in cache run at a
 third of the speed. g++ 12 ignores `ivdep` when the loop's condition calls `operator[]`, and the
 stencil then ran three times slower on the large tiles.

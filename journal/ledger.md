@@ -32,4 +32,4 @@ starts and answers in about half a second.
 - With two members, one that loses its disk cannot be replaced. Use one or three.
 - etcd itself refuses to start from a disk that was rolled back. Delete `JOB/ledger/NAME/` and start
   the member again.
-- A record must stay under etcd's limit of about 1.5 MB. One of 1 MB is tested.
+- etcd takes about 1.5 MB in a request. A longer record is [written in pieces](hundreds-of-nodes.md#a-record-too-long-for-etcd).

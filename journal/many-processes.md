@@ -21,7 +21,7 @@ varied by 0.4 to 2.5 s. [Later runs](hundreds-of-nodes.md) had a quiet machine.
   when the queue was not on its path it never grew. It now assumes at most half. The run was not repeated.
 - **No wave began for 12 s,** while 500 nodes joined at 40 a second. A plan waits until the record is
   settled, and it never was. That makes few resizes, but a steady stream of arrivals delays all of them.
-  It was changed later.
+  It was [changed later](hundreds-of-nodes.md#streams-of-arrivals-and-signals).
 - **A save trails by 18 across a large grow,** since it gives way to the seeds and then starts afresh.
 - **The lean site passed `--memory`.** Saved copies left live tiles a quarter more than their size, and now
   leave half. The run was not repeated.

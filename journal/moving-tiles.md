@@ -118,7 +118,7 @@ for shadows in the deep shrink, and otherwise one run. The lines are in `bench/r
   in dribs took over 200 s even at half size. The storm's deep shrink starved a connection for the failure timeout,
   and the job went back to a save and began again. Why the storm's grow was slow is not known.
 - Between `eb60d3c` and `9f96e3d`, a newcomer in dribs went from 16.7 s to 24 s before it is in use. The
-  change that did it has not been found.
+  change that did it was not found, but [two older causes](catching-up.md) were.
 
 ## What was unfair at first
 

@@ -30,7 +30,7 @@ The first column is 4,096 tiles on 16 to 128 nodes, each resize to any size in t
 
 The curve takes 1 ms for 4,096 tiles, growing and annealing 15 to 25 ms. We chose the second.
 
-I expected that a donor should give up its islands first, and wrote that. It made no difference: new
+We expected that a donor should give up its islands first, and wrote that. It made no difference: new
 regions start from the most exposed tile, and that is an island anyway. It was removed.
 
 The annealer lets a node's load stray against a spring, so tiles can pass along a chain of nodes. Its

@@ -17,7 +17,7 @@ so a bystander is paused to hold it open. Checkpoints were first aimed at with `
 Two shots in three missed, because no periodic checkpoint began while a save was crossing. Asking for one, with
 saves far apart, works. A miss is judged like any other kill, and another shot follows.
 
-**Cutting links.** This kernel has no netem. Policy rules with `blackhole` in a router's namespace drop
+**Cutting links.** The kernel that we had was built without netem. Policy rules with `blackhole` in a router's namespace drop
 packets silently and one way, and need only iproute2.
 
 ## What it found
@@ -121,4 +121,4 @@ both supersteps of the move were of the test program's one pure phase. A resize 
 replay. The program is now impure in every phase, and the documents state that limit.
 
 **etcd found its port taken,** between our choosing it and its listening. Its start is now tried up to four times.
-That was tried by hand, with a stand-in that fails once, and has no test.
+`tests/e2e/test_ports.py` takes the port from under a real etcd.

@@ -51,10 +51,10 @@ At full size the worst of three was 10.2 s, which misses the aim of 10.
 ## Waves overlap
 
 A newcomer's share needs about three supersteps on its link. With one wave at a time, a node that arrives
-just after a wave began would wait for six, which is 24 s. So up to four waves run at once, on different
-tiles. `--max-waves 1` gives the other design; it was not measured. With dribs from 26 to 47 nodes, the
-slowest was in use after 13.1 to 16.5 s in four runs. At full size, on later code, it was 24 s; the
-cause of that is not known.
+just after a wave began would wait for six, which is 24 s. So several waves run at once, on different
+tiles: four at first. `--max-waves 1` gives the other design; it was not measured. With dribs from 26 to 47 nodes, the
+slowest was in use after 13.1 to 16.5 s in four runs. At full size, on later code, it was 24 s.
+[Catching up](catching-up.md) has the causes, and why there may now be 16 waves.
 
 ## Wrong guesses
 

@@ -43,7 +43,7 @@ The kernel repeats a lost SYN only after a second, which is more than a resize m
 that is not heard in 0.1 s is made afresh, with twice the patience each time. This is a precaution:
 no stall had been traced to it.
 
-## Turns
+## Serving sockets by priority
 
 Asio only says which sockets are ready. The reactor then serves control, halo, bulk and handshakes in
 that order, a bounded number of each. When 300 node processes dialled one at the same moment, all had

@@ -2,7 +2,7 @@
 
 `grow-racks` doubles a job from 64 nodes onto four new racks, behind 8:1 uplinks of which another job wants
 30%. An uplink has 46 MiB a superstep to spare, and must carry 512 MiB of seeds. Stopping the job lost about
-5,900 node-seconds when I began. Shadows lose 64 for each second that the newcomers wait, so I aimed at 90 s.
+5,900 node-seconds when we began. Shadows lose 64 for each second that the newcomers wait, so we aimed at 90 s.
 
 Unless it says otherwise, a figure is one run at full size on an 8-core virtual machine, paced by sleeps, with
 40 to 55% of the cores busy. The lines are in `bench/results/racks.txt`.
@@ -13,7 +13,7 @@ The first design let a rack's newcomers seed in turns, within one resize (added 
 `d8a755f`). It took 144 s on a larger machine, and lost 9,209. Bytes by lane showed what filled the old racks'
 uplinks:
 
-- The job's own halos, 11 MiB a superstep. I had forgotten these. The grid is periodic, so a rack has four
+- The job's own halos, 11 MiB a superstep. We had forgotten these. The grid is periodic, so a rack has four
   sides.
 - Following, which grew to about 24 MiB. Until the commit a shadow's faces come from its old owner, even those
   that it shares with the newcomer beside it.
@@ -24,7 +24,7 @@ Committing early ends the following, but only turns it into halos, unless the ne
 ## Choosing, with a model
 
 The simulator was no use here. Its tiles are smaller than a chunk, so windows do nothing, and stopping used
-19% of the uplink in it against 95% on the testbed. I wrote a throwaway model instead: the real planner, and
+19% of the uplink in it against 95% on the testbed. We wrote a throwaway model instead: the real planner, and
 links as fluids. It gave 161 s for the design above.
 
 | Design | In the model |
@@ -35,7 +35,7 @@ links as fluids. It gave 161 s for the design above.
 | The same, with faces between racks weighing twice as much in the planner | 130 s, 20 MiB. |
 | Those faces weighing five times as much, and annealed five times as hot | 13 MiB. With waves chosen by uplink, and saves at half the rate, 101 s. |
 
-A heavier face alone did next to nothing, which I had not expected: at the nodes' temperature, racks are
+A heavier face alone did next to nothing, which we had not expected: at the nodes' temperature, racks are
 frozen from the start. Hotter, they take shape first and nodes later. Weights of 2, 3 and 9 gave 14 to 15 MiB.
 By hand, the best is 8. The surface between nodes is no worse for it. The plan takes 170 ms instead of 25, and
 above 50,000 tiles there are too few sweeps for it to be tried.
@@ -59,7 +59,7 @@ Printing each newcomer's progress every three seconds showed most of these.
 - **Later waves starved earlier ones.** The first wave committed after 160 s. A flow that begins behind a
   queue takes it for the empty path. Across racks, a long first round trip is now taken for a queue.
 - **Fat flows starved thin ones,** some for 30 s. A window's step was a sixteenth of itself, so shares never
-  converged. I guess that they part in the first place because a thin flow has one noisy sample a round, where
+  converged. We guess that they part in the first place because a thin flow has one noisy sample a round, where
   a fat one takes the least of several.
 - **A rack that fell behind ended alone,** with 3 s supersteps whose halos left its seeds a third of the
   uplink.
@@ -98,7 +98,7 @@ All at half size, but `churn`.
 | 2:1, shrink | 0.24 | 17 | |
 | 2:1, deep | 0.23 | 73 | **Estimated at 116 s.** The link's rate is learned from saves, which the uplinks hold back. |
 | 2:1, deep with a kill | 0.15 | 101 | |
-| Skewed grow, alone | 0.15 | 9.1 to **11.5** | Beside another run, one in three stalled for **1.1 s**. I did not find out why. |
+| Skewed grow, alone | 0.15 | 9.1 to **11.5** | Beside another run, one in three stalled for **1.1 s**. We did not find out why. |
 | Skewed shrink | 0.3 | 17 | |
 | Skewed deep, one run | 0.14 | 74 | Estimated at 98 s, **a third too much.** |
 
