@@ -46,35 +46,30 @@ Seconds Baseline::with_crawlers(Seconds since) const {
       crawlers.insert(node);
       at_their_speed = std::max(at_their_speed, crawling);
     }
-    if (!crawlers.empty())
-      slowest = std::max(slowest, std::min(at_their_speed, without(holdings, crawlers)));
+    if (!crawlers.empty() && !can_do_without(holdings, crawlers))
+      slowest = std::max(slowest, at_their_speed);
   }
   return slowest;
 }
 
-/// Each of their tiles goes to the other node that would finish first, and has room.
-Seconds Baseline::without(const Holdings& holdings, const std::set<NodeId>& crawlers) const {
+/// Each of their tiles goes to the other node that has the most room.
+bool Baseline::can_do_without(const Holdings& holdings, const std::set<NodeId>& crawlers) const {
   const Scenario& scenario = cluster_.scenario();
-  const auto time_with = [&](const Holdings::value_type& held, TileId tile) {
-    auto tiles = held.second;
-    tiles.push_back(tile);
-    std::uint64_t bytes = 0;
-    for (const TileId one : tiles) bytes += scenario.workload.engine().live_bytes(one);
-    const bool fits = bytes <= protocol::capacity_of(scenario.memory_bytes);
-    return fits ? step_time(cluster_, held.first, tiles) : protocol::kNever;
-  };
-  Holdings others = holdings;
-  std::erase_if(others, [&](const auto& held) { return crawlers.contains(held.first); });
+  const auto bytes_of = [&](TileId tile) { return scenario.workload.engine().live_bytes(tile); };
+  std::vector<std::uint64_t> held;
+  for (const auto& [node, tiles] : holdings) {
+    if (crawlers.contains(node)) continue;
+    held.push_back(0);
+    for (const TileId tile : tiles) held.back() += bytes_of(tile);
+  }
   for (const NodeId crawler : crawlers) {
     for (const TileId tile : holdings.at(crawler)) {
-      const auto taker = std::ranges::min_element(
-          others, {}, [&](const auto& held) { return time_with(held, tile); });
-      if (taker == others.end() || time_with(*taker, tile) == protocol::kNever)
-        return protocol::kNever;
-      taker->second.push_back(tile);
+      const auto taker = std::ranges::min_element(held);
+      if (taker == held.end()) return false;
+      if ((*taker += bytes_of(tile)) > protocol::capacity_of(scenario.memory_bytes)) return false;
     }
   }
-  return step_time(cluster_, others);
+  return true;
 }
 
 }  // namespace bellows::sim

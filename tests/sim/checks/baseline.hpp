@@ -19,13 +19,13 @@ class Baseline {
   /// With every machine in good health.
   Seconds nominal() const;
 
-  /// A newcomer that crawls cannot be told from a slow machine. So one that has crawled `since` may
-  /// set the pace, but only up to what the job would take without it: as it did before a grow, or
-  /// with its tiles on the others in a drain.
+  /// One that has crawled `since` its resize began may keep the job as slow as it was before. It
+  /// may make it slower only in a drain whose other nodes cannot hold the tiles: the job must then
+  /// run on that machine as it is, or stop.
   Seconds with_crawlers(Seconds since) const;
 
  private:
-  Seconds without(const Holdings& holdings, const std::set<NodeId>& crawlers) const;
+  bool can_do_without(const Holdings& holdings, const std::set<NodeId>& crawlers) const;
 
   Cluster& cluster_;
   std::map<std::uint64_t, Holdings> layouts_;
