@@ -58,7 +58,7 @@ void Script::begin(int nodes, int spare_machines, int rack_size) {
     start(number);
     run_until_event("joined");
   }
-  run_until_event("saved");
+  run_until_event(nodes > 1 ? "saved" : "step");
 }
 
 void Script::TearDown() {
@@ -119,6 +119,14 @@ Names Script::events(const std::string& kind) const {
     if (event.event() == kind) nodes.push_back(event.node());
   }
   return nodes;
+}
+
+Names Script::warnings() const {
+  Names texts;
+  for (const auto& event : events_) {
+    if (event.event() == "warning") texts.push_back(event.why());
+  }
+  return texts;
 }
 
 void Script::on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) {

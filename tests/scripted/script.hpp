@@ -22,7 +22,7 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
  protected:
   static constexpr Seconds kTimeout = 4;
 
-  /// Starts a job on the first `nodes` machines, and runs it until it has a save. With a
+  /// Starts a job on the first `nodes` machines, and runs it until it has a save, if it can. With a
   /// `rack_size`, each rack has an uplink half as fast as a link.
   void begin(int nodes, int spare_machines = 0, int rack_size = 0);
   /// Ends the job, and expects the right answer and no broken promise.
@@ -45,6 +45,7 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
 
   /// The `node` of each such event so far.
   Names events(const std::string& kind) const;
+  Names warnings() const;
 
   // To be set before begin().
   std::function<void(Scenario&)> adjust_;

@@ -1,6 +1,6 @@
 // Stalls, deadlines and idle nodes. Besides what each expects, no superstep may stall for 2 s.
 
-#include "script.hpp"
+#include "timed_script.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -9,51 +9,7 @@ using ::testing::IsEmpty;
 using ::testing::Le;
 using ::testing::SizeIs;
 
-class Stalls : public Script {
- protected:
-  struct Site {
-    Seconds kernel_s = 0.05;
-    Seconds crossing_s = 0.05;  ///< For the cells of one tile.
-    std::uint32_t threads = 1;
-    std::function<void(Scenario&)> more;
-  };
-
-  void begin_at(const Site& site, int nodes, int spare_machines) {
-    is_timed_ = true;
-    adjust_ = [site](Scenario& scenario) {
-      std::ranges::fill(scenario.kernel_s, site.kernel_s);
-      scenario.fabric.chunk_scale *= site.crossing_s / 0.05;
-      for (MachineSpec& spec : scenario.machines) spec.threads = site.threads;
-      if (site.more) site.more(scenario);
-    };
-    begin(nodes, spare_machines);
-    // So that the seeds meet different moments of a superstep.
-    run_for(0.37 * GetParam());
-  }
-
-  void join(int number) {
-    start(number);
-    run_until_event("joined");
-  }
-
-  /// The machines from `first` up to, but not including, `last`.
-  void reclaim(int first, int last, Seconds within = 120) {
-    for (int number = first; number < last; ++number) node(number).demand_release(within);
-  }
-
-  Seconds time_until_gone(int first, int last) {
-    const Seconds began = cluster().now();
-    for (int number = first; number < last; ++number)
-      run_until([&] { return machine(number).process == nullptr; });
-    return cluster().now() - began;
-  }
-
-  void crawl(int number, double slowdown, Seconds lasts) {
-    machine(number).slowdown = slowdown;
-    cluster().tell(&sim::Watcher::on_fault, Fault{FaultKind::kCrawl, {&machine(number)}, lasts});
-    cluster().timeline().after(lasts, [this, number] { machine(number).slowdown = 1; });
-  }
-};
+class Stalls : public TimedScript {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Stalls, ::testing::Range(1, 9));
 
 // The newcomer will have no time to spare, so one superstep of debt would take it minutes to

@@ -58,7 +58,10 @@ void Stepper::end_step() {
   next.set_phase(decision.phase.value_or(0));
   next.set_finished(!decision.phase);
   next.set_globals(std::move(decision.globals));
-  office_.layout_handing_over = 0;
+  // The first superstep after a switch may have stalled, and the one before had another layout.
+  constexpr Seconds kOverhead = 0.5;
+  if (std::exchange(office_.layout_handing_over, 0) != 0)
+    barrier_before_s_ = std::min(barrier_before_s_, tally.busy_max_s() + kOverhead);
   office_.edit_order().set_step_s(office_.context.job_time() - cursor.issued_at());
 }
 

@@ -77,10 +77,6 @@ bool Work::may_start(const Replica& replica, const Run& run) {
     return context_.config().info.threads() == 1 || replica.step + 1 >= cursor_step_ ||
            share_.has_all_tiles();
   }
-  // A node that trades tiles in a drain may never have room. That cannot go on past the deadline.
-  const Seconds release_by = context_.order().release_by();
-  const bool is_overdue = release_by > 0 && context_.job_time() > release_by;
-  if (is_overdue && !shadows_.is_checked(replica.id)) return true;
   const auto guess = replica.samples > 0 ? Shadows::Guess::kLow : Shadows::Guess::kAsOnOwner;
   return agenda_.has_room_for(replica, owned_, cursor_step_, shadows_.longest_step(guess));
 }

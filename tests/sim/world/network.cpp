@@ -179,6 +179,8 @@ void Network::enter(Connection& connection, double bytes, Seconds waited_to_leav
     time += kRetransmission;
   }
   connection.last_arrival = std::max(connection.last_arrival, time);
+  if (lane == wire::Lane::kHalo)
+    connection.last_arrival += target.face_s * connection.queue.back().inputs().faces_size();
   timeline_.at(connection.last_arrival, [this, &connection, generation = connection.generation] {
     if (connection.generation != generation) return;
     ++connection.arrived;

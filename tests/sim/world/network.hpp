@@ -68,6 +68,9 @@ class Network {
   void cut(Port from, Port to) { cuts_.insert({from, to}); }
   void mend(Port from, Port to);
 
+  /// Each face then takes a connection to this port so long, as behind a thin link.
+  void throttle_faces(Port to, Seconds each) { ports_[to].face_s = each; }
+
   /// Breaks one of a node's connections, losing what is in it. Gives the other end, or zero.
   NodeId reset_one(NodeId node);
 
@@ -83,6 +86,7 @@ class Network {
     std::uint32_t rack = 0;
     Link out, in;
     Link news;  ///< It is not paced, so unlike bulk data it waits for all of its own kind.
+    Seconds face_s = 0;
   };
   using Key = std::tuple<NodeId, NodeId, wire::Lane>;
   struct Station {

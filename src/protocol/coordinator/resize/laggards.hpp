@@ -6,6 +6,7 @@
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/resize/pace.hpp"
 
 namespace bellows::protocol {
 
@@ -13,14 +14,11 @@ namespace bellows::protocol {
 /// can join.
 class Laggards {
  public:
-  Laggards(Office& office, Survey& survey) : office_(office), survey_(survey) {}
+  Laggards(Office& office, Survey& survey, const Pace& pace)
+      : office_(office), survey_(survey), pace_(pace) {}
 
   /// Gives the reason, if the resize should be planned again.
   std::optional<std::string> review(const wire::Resize& resize);
-
-  /// How long supersteps must take for the newcomers to keep up. They stay out of the barrier, so
-  /// that one which dies or crawls costs no more than this.
-  Seconds pace_for(const wire::Resize& resize);
 
   /// If the node has been found slow, sets it aside with a clean slate, as it may yet recover.
   bool try_again_later(NodeId node);
@@ -28,12 +26,6 @@ class Laggards {
   /// For longer each time.
   void set_aside(NodeId node, Seconds first_time);
   bool is_set_aside(NodeId node) const;
-
-  /// A newcomer that is much slower than the owners of its shadows, and so may be crawling.
-  bool is_suspect(NodeId node) const;
-
-  /// By how much a newcomer would make supersteps longer than the plan allows; usually zero.
-  Seconds slowness(const wire::Resize& resize, NodeId node) const;
 
   /// It has just been found slow, so what it measured before then cannot be trusted.
   bool is_on_trial(NodeId node) const;
@@ -50,29 +42,25 @@ class Laggards {
   struct Progress {
     std::map<NodeId, Follower> followers;
     std::optional<Seconds> most_ready_at;
-    std::size_t suspects = 0;
-    bool do_trusted_suffice = true;
-    Seconds trusted_s = kNever;
-    bool are_trusted_timed = false;
   };
   struct Aside {
     Seconds until = 0;
     int times = 0;
   };
 
-  Seconds usual_step(const wire::Resize& resize) const;
-  Seconds planned_for(const wire::Resize& resize, NodeId node) const;
-  Seconds usual_step(const wire::Resize& resize, NodeId node) const;
-  bool needs_its_suspects(const wire::Resize& resize) const;
-  void time_the_trusted(const wire::Resize& drain);
-  Seconds allowance(const wire::Resize& resize, NodeId node) const;
-  bool is_failing(const wire::Resize& resize, NodeId node, const Follower& follower) const;
+  bool is_crawling(const wire::Resize& resize, NodeId node) const;
+  bool cannot_keep_up(const wire::Resize& resize, NodeId node);
+  std::optional<std::string> find_stragglers(const wire::Resize& resize);
   bool must_make_do_with(const wire::Resize& resize, NodeId node) const;
   std::string blame(const wire::Resize& resize, NodeId node);
 
   Office& office_;
   Survey& survey_;
+  const Pace& pace_;
   std::map<std::uint64_t, Progress> progress_;
+  /// The longest that half of a resize's nodes have needed to be ready. It outlasts a plan, as
+  /// those who keep their shadows are ready at once in the next.
+  Seconds seeding_s_ = 0;
   std::map<NodeId, Aside> aside_;
   std::map<NodeId, Seconds> slow_at_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "plan/planner.hpp"
 
@@ -14,9 +15,9 @@ std::uint32_t owner_count(const plan::Assignment& owners) {
 }
 
 /// Until the switch a node computes what it gives away as well as what it gets. Leaves out the
-/// moves that would make a superstep much longer than `step_s` that way, and says if there were
-/// any.
-bool limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignment& owners) {
+/// moves that would make a superstep much longer than `step_s` that way. A later round of
+/// balancing can make them.
+void limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignment& owners) {
   constexpr Seconds kLongestStall = 0.7;
   std::vector<double> work(problem.nodes.size());
   std::vector<double> tiles(problem.nodes.size());
@@ -24,20 +25,17 @@ bool limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignmen
     work[problem.owners[tile]] += problem.work[tile];
     ++tiles[problem.owners[tile]];
   }
-  bool left_out = false;
   for (TileId tile = 0; tile < owners.size(); ++tile) {
     const auto to = owners[tile];
     if (to == problem.owners[tile]) continue;
     const auto more = work[to] + problem.work[tile];
     if (plan::time_in_rounds(problem.nodes[to], more, tiles[to] + 1) > step_s + kLongestStall) {
       owners[tile] = problem.owners[tile];
-      left_out = true;
     } else {
       work[to] = more;
       ++tiles[to];
     }
   }
-  return left_out;
 }
 
 /// For when no plan would shorten the superstep.
@@ -47,13 +45,23 @@ plan::Assignment only_employ(const plan::Problem& problem) {
   return owners;
 }
 
+/// After a loss a survivor may hold more than it should. It keeps that until the next balancing: if
+/// it traded tiles, a shadow might never fit into a superstep beside those that it gives away.
+std::optional<plan::Assignment> drain_beside_overfull(plan::Problem problem) {
+  const auto frozen = std::exchange(problem.frozen, {});
+  if (!plan::fits(problem)) return std::nullopt;
+  problem.frozen = frozen;
+  std::vector<std::uint64_t> held(problem.nodes.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    auto& capacity = problem.nodes[problem.owners[tile]].capacity_bytes;
+    capacity = std::max(capacity, held[problem.owners[tile]] += problem.live_bytes[tile]);
+  }
+  return plan::choose_owners(problem);
+}
+
 std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim) {
   auto owners = plan::choose_owners(problem);
-  if (!owners && aim == Aim::kDrain) {
-    auto any_way = problem;
-    any_way.frozen.clear();
-    return plan::choose_owners(any_way);
-  }
+  if (!owners && aim == Aim::kDrain) return drain_beside_overfull(problem);
   if (!owners && aim == Aim::kWave) {
     // After a loss nodes may hold more than they should, and any newcomer is a relief.
     auto overfull = problem;
@@ -67,15 +75,9 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   const Seconds before = plan::step_time(problem, problem.owners);
   const Seconds after = plan::step_time(problem, *owners);
   if (aim == Aim::kWave) return after <= 1.05 * before ? *owners : only_employ(problem);
-  auto limited = *owners;
-  const bool overlaps = limit_overlap(problem, std::max(before, after), limited);
-  // A later round of balancing can make the rest of the moves. A drain must make all of its own.
-  if (aim == Aim::kBalance)
-    return plan::step_time(problem, limited) < 0.95 * before ? limited : only_employ(problem);
-  if (!overlaps) return owners;
-  auto no_trades = problem;
-  forbid_trades(no_trades);
-  return plan::choose_owners(no_trades).value_or(*owners);
+  if (aim == Aim::kDrain) return owners;
+  limit_overlap(problem, std::max(before, after), *owners);
+  return plan::step_time(problem, *owners) < 0.95 * before ? *owners : only_employ(problem);
 }
 
 }  // namespace

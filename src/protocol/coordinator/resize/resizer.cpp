@@ -10,7 +10,7 @@
 namespace bellows::protocol {
 
 Resizer::Resizer(Office& office, Survey& survey)
-    : office_(office), survey_(survey), laggards_(office, survey), tasks_(office.context.world()) {}
+    : office_(office), survey_(survey), tasks_(office.context.world()) {}
 
 void Resizer::nodes_changed() {
   last_change_ = office_.context.now();
@@ -37,8 +37,8 @@ bool Resizer::is_available(NodeId node) const {
 }
 
 void Resizer::review() {
+  pace_.review();
   if (office_.order().cursor().finished() || office_.draft().suspending()) return;
-  set_pace();
   uplinks_.review();
   // From here on the view can stand for the draft.
   if (busy_ || !office_.scribe.is_settled() || abort_on_mismatch()) return;
@@ -73,22 +73,6 @@ bool Resizer::wants_job_stopped() const {
 }
 
 // ---- Resizes under way.
-
-/// Within a superstep it only rises, since a newcomer that says it is ready has counted on it;
-/// unless the resize that set it has been aborted.
-void Resizer::set_pace() {
-  const auto& resizes = office_.context.record().resizes();
-  const bool is_over = std::ranges::find(resizes, paced_for_, &wire::Resize::id) == resizes.end();
-  if (is_over && office_.has_switched() && office_.order().pace_s() > 0)
-    office_.edit_order().clear_pace_s();
-  const Seconds braked = brake_.pace();
-  for (const auto& resize : resizes) {
-    const Seconds pace = std::max(laggards_.pace_for(resize), braked);
-    if (pace <= 1.03 * office_.order().pace_s()) continue;
-    office_.edit_order().set_pace_s(pace);
-    paced_for_ = resize.id();
-  }
-}
 
 bool Resizer::abort_on_mismatch() {
   for (const auto& resize : office_.context.record().resizes()) {
@@ -125,12 +109,6 @@ void Resizer::find_flaw() {
         flaw_ = fmt::format("a link of node {} fails", member->info().name());
       }
     }
-    const bool needs_pace =
-        !resize.wave() &&
-        !std::ranges::all_of(resize.nodes(), [&](NodeId node) { return view.is_working(node); });
-    if (!flaw_ && needs_pace && resize.step_s() == 0 && survey_.censuses() > 0) {
-      flaw_ = "it was planned before any superstep had been timed";
-    }
     // There is no time left for another plan.
     if (!flaw_ && !is_last_chance(resize, stall_at_switch(resize).value_or(-kNever)))
       flaw_ = laggards_.review(resize);
@@ -150,24 +128,27 @@ std::optional<Seconds> Resizer::stall_at_switch(const wire::Resize& resize) cons
       return std::nullopt;
     }
     if (!seeding.ready() && (!seeding.seeded() || !seeding.checked())) return std::nullopt;
-    const Seconds slowness = resize.wave() ? 0 : laggards_.slowness(resize, node);
+    const Seconds slowness = resize.wave() ? 0 : pace_.slowness(resize, node);
     stall = std::max(stall, slowness + (seeding.ready() ? 0 : std::max(seeding.behind_s(), 0.1)));
   }
   return stall;
 }
 
-/// A leaver that misses its deadline is killed with its tiles, which is worse than any stall. There
-/// must be time left to end this superstep, to replay what was missed, and to begin the next.
+/// A leaver that misses its deadline is killed with its tiles, which is worse than any stall. If
+/// this boundary is let pass, there must be time left to reach the next and to replay what was
+/// missed.
 bool Resizer::is_last_chance(const wire::Resize& resize, Seconds stall) const {
   constexpr Seconds kMargin = 2;
   const auto& order = office_.order();
   if (resize.wave() || order.release_by() == 0) return false;
   // A node that crawls may yet recover, and would then be done much sooner.
   constexpr Seconds kMostForSuspect = 10;
-  const auto is_suspect = [this](NodeId node) { return laggards_.is_suspect(node); };
+  const auto is_suspect = [this](NodeId node) { return pace_.is_suspect(node); };
   if (std::ranges::any_of(resize.nodes(), is_suspect)) stall = std::min(stall, kMostForSuspect);
   const Seconds step_s = std::max(order.step_s(), order.pace_s());
-  return office_.context.job_time() + 2 * step_s + stall + kMargin > order.release_by();
+  const Seconds boundary =
+      std::max(office_.context.job_time(), order.cursor().issued_at() + step_s);
+  return boundary + step_s + stall + kMargin > order.release_by();
 }
 
 void Resizer::warn_of_stall(const wire::Resize& resize, Seconds stall) {

@@ -6,8 +6,8 @@
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
-#include "protocol/coordinator/resize/brake.hpp"
 #include "protocol/coordinator/resize/laggards.hpp"
+#include "protocol/coordinator/resize/pace.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
 #include "protocol/coordinator/resize/uplinks.hpp"
 #include "protocol/core/tasks.hpp"
@@ -26,7 +26,7 @@ class Resizer {
   /// An era has begun, so earlier plans are void.
   void recovered(bool is_uneven);
 
-  void step_ended(const wire::StepTally& tally) { brake_.step_ended(tally.traffic()); }
+  void step_ended(const wire::StepTally& tally) { pace_.step_ended(tally); }
 
   void review();
 
@@ -64,7 +64,6 @@ class Resizer {
   }
   bool has_stood_long() const;
   bool is_available(NodeId node) const;
-  void set_pace();
   bool abort_on_mismatch();
   void find_flaw();
   std::optional<Seconds> stall_at_switch(const wire::Resize& resize) const;
@@ -89,9 +88,9 @@ class Resizer {
 
   Office& office_;
   Survey& survey_;
-  Laggards laggards_;
+  Pace pace_{office_, survey_};
+  Laggards laggards_{office_, survey_, pace_};
   Uplinks uplinks_{office_};
-  Brake brake_{office_};
   Tasks tasks_;
   bool busy_ = false;  ///< The planner is.
   std::optional<Prepared> prepared_;
@@ -100,7 +99,6 @@ class Resizer {
   Seconds first_change_ = kNever;
   Seconds last_change_ = -kNever;
   Seconds not_before_ = 0;
-  std::uint64_t paced_for_ = 0;  ///< The resize that set the pace.
   int mismatches_ = 0;
   std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles, as things stood.
   std::optional<Standing> spares_standing_;

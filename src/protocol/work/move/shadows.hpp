@@ -89,39 +89,56 @@ class Shadows {
     std::uint64_t bytes_received = 0;
   };
 
+  // shadows.cpp
+  void compare(TileId tile, Step step);
+  void notice_pause();
+  void take_over();
+  void tell_owners();
+
+  // seeding.cpp
   std::map<TileId, NodeId> wanted();
   void add(const std::map<TileId, NodeId>& sources);
   void drop(const std::set<TileId>& tiles);
   void seed_again(const std::map<TileId, NodeId>& sources);
-  void renew_seeds();
-  std::map<TileId, NodeId> worth_renewing(Seconds step_s) const;
-  void forget_crawl(NodeId source, double slowdown);
-  void follow_speed(TileId tile, Seconds took, Seconds owner_took);
   Seconds seeds_ahead_s() const;
   void pull(TileId tile);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
   void set_supplied(TileId supplier, Step from);
   void expect_seeds();
+
+  // wishes.cpp
   Seconds longest_last_step() const;
   void forecast_seeds();
   Step step_after(Seconds time, Seconds step_s) const;
   Step last_step_of_drain(double bytes_left, Seconds step_s);
   void wish_for_seeds(const std::set<NodeId>& sources, Step seeds_at);
-  void compare(TileId tile, Step step);
-  void notice_pause();
-  void take_over();
-  void tell_owners();
-  void report();
+
+  // costs.cpp
   Seconds timed_cost(TileId tile, const Shadow& shadow) const;
   double slowdown() const;
-  Seconds feed_lag() const;
   StepTimes step_times(Guess guess = Guess::kLow) const;
+  void follow_speed(TileId tile, Seconds took, Seconds owner_took);
+  void forget_crawl(NodeId source, double slowdown);
+
+  // debt.cpp
   Seconds backlog() const;
+  Seconds feed_lag() const;
   Seconds expected_stall() const;
-  /// The stall that is worth paying to be done with the resize. It grows as that drags on.
+  Seconds debt_on_the_wire() const;
+  Seconds debt() const;
+  Seconds impatience() const;
+  Seconds instalment() const;
+  Seconds wanted_pace(Seconds timed_load, bool is_ready) const;
+
+  // renewal.cpp
+  void renew_seeds();
+  Seconds time_to_renew(const Shadow& shadow) const;
+  std::map<TileId, NodeId> worth_renewing(Seconds step_s, Seconds to_pay) const;
+
+  // readiness.cpp
   Seconds tolerance() const;
   Seconds least_tolerance() const;
-  Seconds time_to_catch_up() const;
+  void report();
 
   Context& context_;
   Replicas& replicas_;

@@ -1,0 +1,77 @@
+// Shadows that fall behind. Besides what each expects, no superstep may stall for 2 s.
+
+#include "timed_script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+class Debt : public TimedScript {
+ protected:
+  Seconds time_until(const std::function<bool()>& done) {
+    const Seconds began = cluster().now();
+    run_until(done);
+    return cluster().now() - began;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Debt, ::testing::Range(1, 5));
+
+// The kernels cost nothing, so only the faces can be behind.
+TEST_P(Debt, AGrowEndsThoughFacesCrossMoreSlowlyThanTheJobSteps) {
+  begin_at({.kernel_s = 1e-6, .more = [](Scenario& it) { it.fabric.latency = 0.05; }}, 2, 1);
+  cluster().network().throttle_faces(machine(2).port, 0.02);
+  join(2);
+  EXPECT_LT(time_until([&] { return !events("resize_commit").empty(); }), 60);
+  cluster().network().throttle_faces(machine(2).port, 0);
+}
+
+// At full speed the job would run 30 supersteps meanwhile, and they could not be replayed in time.
+TEST_P(Debt, TheJobSlowsDownWhileItsOneCostlySeedCrosses) {
+  begin_at({.kernel_s = 2, .crossing_s = 42, .tiles = 1}, 1, 1);
+  join(1);
+  reclaim(0, 1);
+  time_until_gone(0, 1);
+  for (const auto& why : warnings())
+    EXPECT_THAT(why, ::testing::Not(::testing::HasSubstr("stall")));
+}
+
+// All seeds share the owner's link and come late. Those with a costly tile have no time to spare.
+TEST_P(Debt, AWaveSeedsAgainWhatItWouldTakeLongToReplay) {
+  const auto more = [](Scenario& it) { it.kernel_s[0] = it.kernel_s[7] = 9; };
+  begin_at({.kernel_s = 1, .crossing_s = 10, .threads = 4, .tiles = 8, .more = more}, 1, 6);
+  for (int number = 1; number < 7; ++number) start(number);
+  run_until_event("resize_begin");
+  EXPECT_LT(time_until([&] { return cluster().record().resizes().empty(); }), 200);
+}
+
+// Two tiles at a fifth of the speed fit into the superstep, but what it got next would not.
+TEST_P(Debt, ACrawlIsNotHiddenByASmallShare) {
+  begin_at({.kernel_s = 0.15}, 4, 8);
+  crawl(11, 5, 60);
+  for (int number = 4; number < 12; ++number) start(number);
+  reclaim(3, 4);
+  time_until_gone(3, 4);
+  EXPECT_FALSE(works(11));
+  run_until([&] { return works(11); });
+}
+
+TEST_P(Debt, ThePaceFallsWhenACrawlEnds) {
+  begin_at({.kernel_s = 2, .tiles = 1}, 1, 1);
+  crawl(1, 15, 10);
+  join(1);
+  reclaim(0, 1);
+  EXPECT_LT(time_until_gone(0, 1), 45);
+}
+
+TEST_P(Debt, ADrainLeavesItsCrawlingReceiverForOneThatComesLater) {
+  begin_at({.kernel_s = 0.1}, 2, 2);
+  crawl(2, 2.2, 200);
+  join(2);
+  reclaim(0, 2);
+  run_for(12);
+  join(3);
+  time_until_gone(0, 2);
+  EXPECT_TRUE(works(3));
+}
+
+}  // namespace
+}  // namespace bellows::sim
