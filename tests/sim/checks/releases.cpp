@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <map>
 #include <set>
 
@@ -39,6 +41,8 @@ class ReleaseCheck : public Watcher {
     check_exposure(before, written);
     for (const wire::Receipt& receipt : written.receipts()) {
       leavers_.insert(receipt.ids().begin(), receipt.ids().end());
+      for (const auto& name : receipt.names())
+        named_at_.try_emplace({name, receipt.request()}, cluster_.now());
     }
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) {
       last_stop_ = cluster_.now();
@@ -51,6 +55,19 @@ class ReleaseCheck : public Watcher {
     }
   }
 
+  void on_event(const wire::Event& event) override {
+    const std::string& kind = event.event();
+    if (kind == "warning" && !event.has_layout()) warnings_.insert(event.t());
+    if (kind == "release_requested") asked_at_[event.node()] = event.t();
+    if (kind == "released") check_warning(event);
+    if (kind == "released" || kind == "lost") asked_at_.erase(event.node());
+  }
+
+  void on_superstep(Step /*ended*/) override {
+    longest_step_s_ =
+        std::max(longest_step_s_, cluster_.now() - std::exchange(stepped_at_, cluster_.now()));
+  }
+
   void on_exit(const Process& process, const protocol::Outcome& outcome) override {
     using enum protocol::Outcome::Kind;
     const std::string& name = process.machine().name;
@@ -59,12 +76,20 @@ class ReleaseCheck : public Watcher {
     if (process.gauges().tiles > 0 && cluster_.member(process.id()) != nullptr) {
       cluster_.fail("releases: {} left with tiles", name);
     }
-    if (!leavers_.contains(process.id()) && process.started_at() > last_stop_) {
+    if (!leavers_.contains(process.id()) && !was_named(process) &&
+        process.started_at() > last_stop_) {
       cluster_.fail("releases: {} left, and nobody had asked", name);
     }
   }
 
  private:
+  /// A request is for whichever process has that name, even one that is only just starting.
+  bool was_named(const Process& process) const {
+    return std::ranges::any_of(named_at_, [&](const auto& entry) {
+      return entry.first.first == process.machine().name && process.started_at() < entry.second + 1;
+    });
+  }
+
   /// Being exposed excuses the loss of a save, so the job may be only if it has no choice.
   void check_exposure(const wire::Record& before, const wire::Record& written) {
     constexpr Seconds kExitMargin = 1;
@@ -82,9 +107,45 @@ class ReleaseCheck : public Watcher {
     }
     for (const wire::Event& event : written.events()) {
       if (event.event() != "exposed" || event.version() != written.version()) continue;
-      if (std::exchange(may_be_exposed_, false)) continue;
-      cluster_.fail("releases: the job was exposed, with two nodes and no deadline due");
+      if (!std::exchange(may_be_exposed_, false))
+        cluster_.fail("releases: the job was exposed, with two nodes and no deadline due");
+      if (could_leavers_have_waited(before, written, event.t()))
+        cluster_.fail("releases: the job was exposed, though leavers could have kept their copies");
     }
+  }
+
+  /// For a second node that had joined, with time left for a save on one if it never worked.
+  bool could_leavers_have_waited(const wire::Record& before, const wire::Record& written,
+                                 Seconds at) const {
+    Seconds earliest = std::numeric_limits<Seconds>::infinity();
+    for (const wire::Record* record : {&before, &written}) {
+      int staying = 0;
+      for (const wire::Member& member : record->members()) {
+        if (member.queued()) return false;
+        if (!member.has_deadline() && member.joined_at() < at) ++staying;
+        if (member.has_deadline() && member.working())
+          earliest = std::min(earliest, member.deadline());
+      }
+      if (staying < 2) return false;
+    }
+    for (const wire::Event& event : written.events()) {
+      if (event.has_deadline() && event.version() == written.version())
+        earliest = std::min(earliest, event.deadline());
+    }
+    return std::isfinite(earliest) && earliest > at + 15 + 3 * longest_step_s_;
+  }
+
+  /// A node that is given back late was warned of by its deadline.
+  void check_warning(const wire::Event& released) {
+    constexpr Seconds kSlack = 2;
+    if (cluster_.scenario().weather != Weather::kCalm) return;
+    if (!released.has_deadline() || released.t() < released.deadline() + kSlack) return;
+    const auto asked = asked_at_.find(released.node());
+    if (asked == asked_at_.end()) return;
+    const auto warned = warnings_.lower_bound(asked->second - kSlack);
+    if (warned == warnings_.end() ||
+        *warned > std::max(released.deadline(), asked->second) + kSlack)
+      cluster_.fail("releases: {} was late without a warning", released.node());
   }
 
   void on_demand(NodeId id, Seconds asked_at, Seconds within) {
@@ -106,6 +167,11 @@ class ReleaseCheck : public Watcher {
   const DrainClock& drains_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
   std::set<NodeId> leavers_;
+  std::map<std::pair<std::string, std::uint64_t>, Seconds> named_at_;  ///< By name and request.
+  std::map<std::string, Seconds> asked_at_;  ///< In job time, like the warnings.
+  std::set<Seconds> warnings_;
+  Seconds stepped_at_ = 0;
+  Seconds longest_step_s_ = 0;
   bool may_be_exposed_ = false;
   Seconds last_stop_ = -1;  ///< Nodes from before the job last stood still may leave late.
 };
