@@ -56,7 +56,7 @@ struct Burden {
   int owners = 0;
   int survivors = 0;
   double slowdown = 1;   ///< Of a superstep.
-  double costliest = 0;  ///< Of the tiles that move, as a share of a superstep.
+  double costliest = 0;  ///< Of the tiles that move, as a share of an owner's work.
 };
 
 Burden burden_of(const Problem& problem) {
@@ -64,12 +64,10 @@ Burden burden_of(const Problem& problem) {
   Burden burden{.total = std::accumulate(owned.begin(), owned.end(), 0.0)};
   double speed_before = 0;
   double speed_after = 0;
-  double threads_before = 0;
   for (NodeIndex index = 0; index < owned.size(); ++index) {
     const Node& node = problem.nodes[index];
     if (owned[index] > 0) {
       speed_before += node.speed;
-      threads_before += node.threads;
       ++burden.owners;
     }
     if (node.leaving) {
@@ -83,7 +81,7 @@ Burden burden_of(const Problem& problem) {
   if (burden.survivors == 0) return burden;
   burden.slowdown = std::max(1.0, speed_before / speed_after);
   const double work = std::accumulate(problem.work.begin(), problem.work.end(), 0.0);
-  if (work > 0) burden.costliest = costliest_to_move(problem) * threads_before / work;
+  if (work > 0) burden.costliest = costliest_to_move(problem) * burden.owners / work;
 
   double wanted = 0;
   double most_wanted = 0;
