@@ -15,7 +15,7 @@ ORDER = {
     "src/store": "disk shelf checkpoint history",
     "src/protocol": "world core bulk member work coordinator",
     "src/protocol/work": "tiles save move",
-    "src/protocol/coordinator": "office save failure resize",
+    "src/protocol/coordinator": "office save failure resize release",
     "src/cli": "os show client local slurm report commands parse",
 }
 LAYERS = ORDER["src"].split()

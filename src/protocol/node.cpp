@@ -55,7 +55,6 @@ class Node::Parts {
   std::optional<Coordinator> coordinator_;
   std::shared_ptr<const View> followed_;
   Seconds leave_by_ = kNever;  ///< By this node's own clock.
-  Seconds demanded_at_ = kNever;
 };
 
 void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
@@ -135,20 +134,21 @@ void Node::Parts::accuse(const wire::Suspicion& suspicion) {
 }
 
 void Node::Parts::demand_release(Seconds within) {
-  demanded_at_ = std::min(demanded_at_, context_.now());
   leave_by_ = std::min(leave_by_, context_.now() + within);
 }
 
 void Node::Parts::ask_to_leave() {
   if (leave_by_ == kNever) return;
   if (!context_.has_view()) {
-    // It holds nothing, but if it is being admitted, it should not be counted as lost.
-    constexpr Seconds kAdmission = 3;
-    if (!election_ || !election_->is_awaited() || context_.due(demanded_at_ + kAdmission)) {
+    // It holds nothing. But a join cannot be taken back, and it should not be counted as lost.
+    constexpr Seconds kExitMargin = 1;
+    if (!election_ || !election_->is_awaited() || context_.due(leave_by_ - kExitMargin)) {
       if (!coordinator_) context_.stop(Outcome::Kind::kDone, "released before it had joined");
     }
     return;
   }
+  // Until then it would give the deadline by its own clock, which may be skewed.
+  if (!coordinator_ && !context_.has_heard_job_time()) return;
   const Seconds deadline = context_.job_time() + leave_by_ - context_.now();
   if (!context_.report().has_leave_by() || deadline < context_.report().leave_by() - 1) {
     context_.edit_report().set_leave_by(deadline);

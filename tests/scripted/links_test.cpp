@@ -95,6 +95,15 @@ TEST_P(Links, NewcomersVoteOnceTheLedgerHasPutThemToWork) {
   EXPECT_THAT(events("lost"), UnorderedElementsAre("n0", "n1"));
 }
 
+TEST_P(Links, ACutOffCoordinatorThatEvictsTheDeadLetsTheLivingWin) {
+  begin(7);
+  for (const int dead : {3, 4, 5, 6}) node(dead).cut_power();
+  run_for(1.5 + 0.25 * GetParam());
+  cut({0}, {1, 2}, 20 * kTimeout);
+  run_until_event("rollback");
+  EXPECT_THAT(events("lost"), Each(::testing::Not(AnyOf("n1", "n2"))));
+}
+
 TEST_P(Links, AMomentInTouchConvictsNobodyOnTheLargerSide) {
   begin(5);
   cut({0}, {1, 2, 3, 4}, kTimeout + 1);

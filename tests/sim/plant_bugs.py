@@ -17,7 +17,7 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 BUGS = {
     "early release": [
         (
-            "protocol/coordinator/resize/releaser.cpp",
+            "protocol/coordinator/release/releaser.cpp",
             "if (!office_.are_saves_on()) return true;",
             "return true;",
         )

@@ -39,10 +39,12 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       saver_(office_, checkpointer_),
       ending_(office_, checkpointer_, saver_),
       resizer_(office_, survey_),
-      releaser_(office_, survey_, resizer_, saver_, checkpointer_),
+      deadline_(office_, survey_),
+      demands_(office_, survey_, resizer_, deadline_),
+      releaser_(office_, saver_, checkpointer_),
       recovery_(office_, survey_),
       detector_(office_, tree.contacts, recovery_, checkpointer_),
-      desk_({office_, tree.contacts, survey_, detector_, resizer_, releaser_, checkpointer_}) {
+      desk_({office_, tree.contacts, survey_, detector_, resizer_, demands_, checkpointer_}) {
   office_.saved_step = office_.order().saved_step();
   if (succession != nullptr) inherit(office_, *succession);
   auto event = office_.chronicle.event("coordinator");
@@ -64,7 +66,7 @@ void Coordinator::take_office() {
   stage_ = Stage::kInOffice;
   const auto& history = office_.chronicle.inherited();
   office_.scribe.reconcile(history);
-  releaser_.recall(office_.chronicle.loose_ends().receipts);
+  demands_.recall(office_.chronicle.loose_ends().receipts);
   if (inherits_order_) {
     office_.saved_step = std::max(office_.saved_step, history.saved.value_or(0));
     return;
@@ -76,7 +78,7 @@ void Coordinator::take_office() {
   if (self.joined_at() == 0) {
     self.set_joined_at(context_.job_time());
     office_.announce("joined", self);
-    if (!self.has_deadline() && was_given_back(office_.draft(), context_.self()))
+    if (!self.has_deadline() && was_asked_for(office_.draft(), self.info()))
       self.set_deadline(self.joined_at());
   }
   recovery_.begin("the coordinator was lost");
@@ -88,6 +90,7 @@ void Coordinator::take_office() {
 // ---- The record's way from the ledger to the nodes.
 
 void Coordinator::committed(const wire::Record& record) {
+  office_.needs_review = true;  // A commit may be waiting for its turn.
   if (record.coordinator() != context_.self()) stage_ = Stage::kHandedOver;
   if (!has_ended(record)) return;
   auto status = describe_job(office_, survey_, View(record), true);
@@ -222,8 +225,12 @@ void Coordinator::review() {
   for (const NodeId node : recovery_.overdue()) detector_.probe(node);
   detector_.review();
   recovery_.review();
-  if (may_change_record()) releaser_.review();
-  if (may_change_record()) hand_over_if_leaving();
+  if (may_change_record()) {
+    demands_.review();
+    releaser_.review();
+    deadline_.review(!resizer_.has_settled());
+    hand_over_if_leaving();
+  }
   if (may_change_record() && office_.is_running()) {
     resizer_.review();
     ending_.review();
@@ -242,6 +249,19 @@ bool Coordinator::has_business() const {
          std::ranges::any_of(office_.draft().members(), is_in_transit);
 }
 
+/// No superstep can end during a handover, so it is made while the nodes have work. And demands
+/// come in bursts: a successor that is chosen at once may have to hand over in turn.
+bool Coordinator::is_good_time_to_hand_over() const {
+  constexpr Seconds kQuiet = 0.6;
+  constexpr Seconds kHandover = 1.5;
+  const auto& order = office_.order();
+  const Seconds now = context_.job_time();
+  if (!context_.due(demands_.last_made_at() + kQuiet)) return false;
+  const bool has_tiles = takes_part(office_.draft().layout(), context_.self());
+  const Seconds into_step = now - order.cursor().issued_at();
+  return !has_tiles || into_step < std::max({0.25, order.step_s() / 4, order.step_s() - kHandover});
+}
+
 /// This node goes on stepping the job until the ledger has the successor's name.
 void Coordinator::hand_over_if_leaving() {
   const auto& record = office_.draft();
@@ -251,7 +271,7 @@ void Coordinator::hand_over_if_leaving() {
                          !record.suspending() && !office_.next_cursor && office_.has_switched();
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.
   if ((self.working() || record.has_restore()) && !is_steady) return;
-  if (self.working() && !releaser_.is_good_time_to_hand_over()) return;
+  if (self.working() && !is_good_time_to_hand_over()) return;
   const auto* successor = choose_successor(office_);
   if (successor == nullptr) return;
   // It may have died unnoticed, and the job would then have to elect another.

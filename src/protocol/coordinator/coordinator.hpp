@@ -8,7 +8,9 @@
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
-#include "protocol/coordinator/resize/releaser.hpp"
+#include "protocol/coordinator/release/deadline.hpp"
+#include "protocol/coordinator/release/demands.hpp"
+#include "protocol/coordinator/release/releaser.hpp"
 #include "protocol/coordinator/resize/resizer.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/coordinator/save/saver.hpp"
@@ -56,6 +58,7 @@ class Coordinator {
   void step();
   void review();
   bool has_business() const;
+  bool is_good_time_to_hand_over() const;
   void hand_over_if_leaving();
 
   Context& context_;
@@ -68,6 +71,8 @@ class Coordinator {
   Saver saver_;
   Ending ending_;
   Resizer resizer_;
+  Deadline deadline_;
+  Demands demands_;
   Releaser releaser_;
   Recovery recovery_;
   Detector detector_;

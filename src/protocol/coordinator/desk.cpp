@@ -41,7 +41,8 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   auto& member = add_member(office_.scribe.edit_aside(), join.info());
   member.set_joined_at(office_.context.job_time());
   office_.announce("joined", member);
-  if (was_given_back(draft, from.id)) member.set_deadline(member.joined_at());
+  if (was_asked_for(draft, join.info(), member.joined_at() - join.age_s()))
+    member.set_deadline(member.joined_at());
   parts_.resizer.nodes_changed();
 }
 
@@ -73,7 +74,7 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
   }
   const auto id = request.id();
   if (request.has_release()) {
-    reply_when_published(from, id, parts_.releaser.request(id, request.release()));
+    reply_when_published(from, id, parts_.demands.request(id, request.release()));
   } else if (request.has_suspend()) {
     office_.suspend(wire::kSuspendedOnRequest);
     reply_when_published(from, id, {});

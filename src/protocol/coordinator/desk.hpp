@@ -5,7 +5,7 @@
 #include "protocol/coordinator/failure/detector.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
-#include "protocol/coordinator/resize/releaser.hpp"
+#include "protocol/coordinator/release/demands.hpp"
 #include "protocol/coordinator/resize/resizer.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
@@ -21,7 +21,7 @@ class Desk {
     Survey& survey;
     Detector& detector;
     Resizer& resizer;
-    Releaser& releaser;
+    Demands& demands;
     Checkpointer& checkpointer;
   };
 

@@ -32,9 +32,9 @@ Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
     const NodeId id = member.info().id();
     if (any_work && !member.working()) continue;
     if (id == context_.self()) {
-      ++sample.own_lead;
+      sample.has_own_vote = true;
     } else if (id == suspect) {
-      --sample.own_lead;
+      sample.has_suspect_a_vote = true;
     } else {
       others.push_back(&member);
     }
@@ -48,12 +48,17 @@ Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
   return sample;
 }
 
+std::uint32_t Contacts::support(const Sample& sample, Seconds since) const {
+  const auto has_answered = [&](NodeId node) {
+    return !is_gone(node) && answered_at(node) >= since;
+  };
+  return std::ranges::count_if(sample.nodes, has_answered) + (sample.has_own_vote ? 1 : 0);
+}
+
 bool Contacts::is_in_touch(const Sample& sample, Seconds since) const {
-  int lead = sample.own_lead;
-  for (const NodeId node : sample.nodes) {
-    if (!is_gone(node)) lead += answered_at(node) >= since ? 1 : -1;
-  }
-  return lead >= 0;
+  const auto is_silent = [&](NodeId node) { return !is_gone(node) && answered_at(node) < since; };
+  return support(sample, since) >=
+         std::ranges::count_if(sample.nodes, is_silent) + (sample.has_suspect_a_vote ? 1 : 0);
 }
 
 void Contacts::note_running() {

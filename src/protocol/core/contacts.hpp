@@ -16,7 +16,9 @@ inline constexpr Seconds kAccusationInterval = 0.25;
 /// Those who were asked whether it is this node or its suspect that is cut off.
 struct Sample {
   std::vector<NodeId> nodes;
-  int own_lead = 0;  ///< This node's vote less its suspect's. Only working members have one.
+  // Only working members have a vote.
+  bool has_own_vote = false;
+  bool has_suspect_a_vote = false;
 };
 
 /// When each peer was last heard from, and which are certainly dead.
@@ -40,7 +42,10 @@ class Contacts {
   /// tree.
   Sample ping_sample(const wire::Record& record, NodeId suspect);
 
-  /// Whether this node's side, by those who have answered since then, is no smaller than the other.
+  /// The votes on this node's side, by those who have answered since then.
+  std::uint32_t support(const Sample& sample, Seconds since) const;
+
+  /// Whether this node's side is no smaller than the other.
   /// If it is, the fault may well be this node's own.
   bool is_in_touch(const Sample& sample, Seconds since) const;
 

@@ -40,6 +40,7 @@ class Context {
   /// The coordinators' clock. It starts as Unix time, and never jumps.
   Seconds job_time() const { return now() + job_time_offset_; }
   void hear_job_time(Seconds job_time);
+  bool has_heard_job_time() const { return heard_job_time_; }
 
   /// Whether the time has come. If not, advance() will be called when it does.
   bool due(Seconds at);

@@ -163,6 +163,7 @@ void Election::ask() {
     wire::Message message;
     *message.mutable_join()->mutable_info() = context_.config().info;
     message.mutable_join()->set_binary_hash(context_.config().binary_hash);
+    message.mutable_join()->set_age_s(context_.now() - began_at_);
     context_.send(head_.coordinator, wire::Lane::kControl, std::move(message));
     asked_to_join_ = true;
   }
@@ -221,8 +222,10 @@ bool Election::is_sure() const {
   if (contacts_.is_gone(head_.coordinator.id)) return true;
   // By the ledger: the news that it has been put to work may be what was cut off.
   const auto* self = find_member(record_, context_.self());
-  return !is_joining() && self != nullptr && self->working() &&
-         contacts_.is_in_touch(*sample_, asked_at_);
+  if (is_joining() || self == nullptr || !self->working()) return false;
+  // If most are dead, neither side is in touch with a majority.
+  return contacts_.is_in_touch(*sample_, asked_at_) ||
+         (record_.has_support() && contacts_.support(*sample_, asked_at_) > record_.support());
 }
 
 /// Changes the ledger's stamp and nothing else. A live coordinator answers with a new version.
@@ -277,9 +280,12 @@ void Election::claim() {
     record.set_era(std::max(record.era() + 1000, floor));
     record.set_receipts_since(record.term());
   }
+  record.clear_support();
   record.clear_restore();  // The new term opens with a recovery, which chooses afresh.
   if (find_member(record, context_.self()) == nullptr) {
     *record.add_members()->mutable_info() = context_.config().info;
+    // The job's time is now by this node's clock.
+    for (auto& receipt : *record.mutable_receipts()) receipt.clear_at();
   }
   const LedgerEntry entry{stamp_of(record), wire::pack_record(record)};
   const auto swapped = [this, record](std::optional<LedgerEntry> now) {

@@ -63,6 +63,7 @@ class Election {
   Contacts& contacts_;
   Hooks hooks_;
   Tasks tasks_;
+  const Seconds began_at_ = context_.now();
   Stage stage_ = Stage::kWaiting;
   Seconds next_round_ = 0;
   std::optional<std::string> ledger_stamp_;  ///< None while the ledger does not answer.

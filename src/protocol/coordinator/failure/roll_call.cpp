@@ -20,6 +20,11 @@ bool RollCall::advance(bool wanted) {
   }
   const bool has_failed = sample_ && context.due(asked_at_ + kProbePatience);
   if (has_failed) failed_at_ = context.now();
+  if (!wanted || is_in_touch()) {
+    declare(std::nullopt);
+  } else if (has_failed && asked_at_ > valid_since()) {
+    declare(contacts_.support(*sample_, asked_at_));
+  }
   if (!wanted || has_failed) {
     first_answered_at_ = kNever;
     sample_.reset();
@@ -30,6 +35,14 @@ bool RollCall::advance(bool wanted) {
   asked_at_ = context.now();
   sample_ = contacts_.ping_sample(office_.draft(), 0);
   return true;
+}
+
+/// Where most have died no side has a majority, and the sides can compare only through the ledger.
+void RollCall::declare(std::optional<std::uint32_t> support) {
+  const auto& draft = office_.draft();
+  if (!support && draft.has_support()) office_.scribe.edit_aside().clear_support();
+  if (support && (!draft.has_support() || draft.support() != *support))
+    office_.scribe.edit_aside().set_support(*support);
 }
 
 Seconds RollCall::in_touch_for(Seconds since) const {

@@ -25,6 +25,7 @@ class RollCall {
   Seconds contested_since() const { return std::max(valid_since(), recounted_at_); }
 
  private:
+  void declare(std::optional<std::uint32_t> support);
   /// Before this the coordinator did not run, or the ledger was away, or some had no vote yet.
   Seconds valid_since() const;
 

@@ -12,6 +12,9 @@
 
 namespace bellows::protocol {
 
+/// With less than this left, a deadline comes before all else.
+inline constexpr Seconds kDeadlineIsNear = 15;
+
 /// What the coordinator's parts share.
 ///
 /// Whatever goes into the order rests on the published view. Whatever goes into the record rests on

@@ -55,9 +55,24 @@ void reinstate_member(wire::Record& record, const wire::Member& member) {
   *record.add_members() = member;
 }
 
-bool was_given_back(const wire::Record& record, NodeId node) {
-  return std::ranges::any_of(record.receipts(), [&](const wire::Receipt& receipt) {
-    return std::ranges::count(receipt.ids(), node) > 0;
+bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds started_at) {
+  // A process loads its program before it begins to count its age.
+  constexpr Seconds kLoading = 1;
+  for (const auto& receipt : record.receipts()) {
+    for (int i = 0; i < receipt.ids_size(); ++i) {
+      if (receipt.ids(i) == node.id()) return true;
+      const bool was_running =
+          receipt.names(i) == node.name() && started_at < receipt.at() + kLoading;
+      if (was_running && why_departed(record, receipt.ids(i)) == wire::Departure::RECLAIMED)
+        return true;
+    }
+  }
+  return false;
+}
+
+bool receives_in_drain(const wire::Record& record, NodeId node) {
+  return std::ranges::any_of(record.resizes(), [&](const wire::Resize& resize) {
+    return !resize.wave() && std::ranges::count(resize.nodes(), node) > 0;
   });
 }
 

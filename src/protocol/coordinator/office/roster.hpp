@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/types.hpp"
+#include "protocol/core/context.hpp"
 #include "wire/record.pb.h"
 
 // Edits to the record's list of members.
@@ -14,9 +15,13 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why);
 void reinstate_member(wire::Record& record, const wire::Member& member);
 void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why);
 
-/// A node may be released before it hears of its admission, and then join a job whose ledger has
-/// forgotten both.
-bool was_given_back(const wire::Record& record, NodeId node);
+/// Whether a request was meant for this node, which is joining. It may have been released before it
+/// heard of its admission, by a ledger that has forgotten both. Or it was named just after a
+/// restart, while the record still had its dead self.
+bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node,
+                   Seconds started_at = kNever);
+
+bool receives_in_drain(const wire::Record& record, NodeId node);
 
 /// Puts the members in the order of the tree: the coordinator, those who stay, leavers, newcomers.
 /// As many as can keep their position in `previous`. Counts a new shape if the working part has

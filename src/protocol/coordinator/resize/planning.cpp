@@ -88,7 +88,7 @@ std::optional<Aim> Resizer::choose_aim() {
 Situation Resizer::situation_for(Aim aim) const {
   auto situation = survey_.situation([&](const wire::Member& member) {
     if (member.working()) return true;
-    return aim != Aim::kBalance && !member.has_deadline() &&
+    return aim != Aim::kBalance && !is_draining(member) &&
            !laggards_.is_set_aside(member.info().id());
   });
   // A slow node is better than suspending the job.
@@ -98,7 +98,8 @@ Situation Resizer::situation_for(Aim aim) const {
   }
   auto& problem = situation.problem;
   for (const auto& member : office_.draft().members()) {
-    if (member.queued()) problem.nodes[situation.index_of(member.info().id())].leaving = false;
+    const auto node = situation.index_of(member.info().id());
+    if (member.queued() && node != plan::kNobody) problem.nodes[node].leaving = false;
   }
   if (aim == Aim::kDrain || flaw_) {
     replace_resizes(situation, office_.draft().resizes());

@@ -162,6 +162,8 @@ void Resizer::warn_of_stall(const wire::Resize& resize, Seconds stall) {
 void Resizer::commit_if_ready() {
   // A commit changes the tree, and a switch needs it to hold still for a moment.
   if (!office_.has_tree_formed()) return;
+  // A commit that waited behind a write would make a rollback of any loss in the meantime.
+  if (office_.scribe.is_writing()) return;
   if (prepared_) return commit_prepared_wave();
   if (office_.context.settings().move_by() == wire::MOVE_BY_HANDOVER) return cut_slice();
   for (const auto& resize : office_.context.record().resizes()) {

@@ -76,6 +76,7 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (save.cursor().finished()) final_digest_ = tally.digest();
   if (!save.replicate()) return drop();
   if (!is_kept(save)) {
+    if (would_expose_needlessly(save.layout())) return drop();
     if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) keep(tally.level());
   } else if (tally.level() == wire::SAVE_WHOLE) {
     if (office_.order().kept().level() < wire::SAVE_SAFE) report_saved(save);
@@ -106,13 +107,33 @@ void Saver::keep(wire::SaveLevel level) {
   exposes ? office_.scribe.when_published(secure_output) : secure_output();
 }
 
-bool Saver::is_on_two_nodes(const wire::SaveOrder& save) const {
-  const auto layout = office_.context.layout(save.layout());
-  return !layout || layout->nodes_size() > 1;
+bool Saver::is_on_two_nodes(std::uint64_t layout) const {
+  const auto known = office_.context.layout(layout);
+  return !known || known->nodes_size() > 1;
+}
+
+bool Saver::is_known_to_be_exposed() const {
+  const auto& order = office_.order();
+  return order.has_exposed_after() && order.exposed_after() == office_.saved_step;
+}
+
+bool Saver::would_expose_needlessly(std::uint64_t layout) const {
+  if (is_on_two_nodes(layout) || is_known_to_be_exposed()) return false;
+  Seconds earliest = kNever;
+  int staying = 0;
+  for (const auto& member : office_.draft().members()) {
+    if (member.queued()) return false;  // No grow begins until it has gone.
+    if (!member.has_deadline()) ++staying;
+    if (member.has_deadline() && member.working()) earliest = std::min(earliest, member.deadline());
+  }
+  // If the grow fails, a save on the one node must still be made in time.
+  constexpr double kStepsToSave = 3;
+  const Seconds needed = kDeadlineIsNear + kStepsToSave * office_.order().step_s();
+  return staying > 1 && earliest != kNever && office_.context.job_time() + needed < earliest;
 }
 
 void Saver::report_saved(const wire::SaveOrder& save) {
-  if (!is_on_two_nodes(save) || save.step() <= office_.saved_step) return;
+  if (!is_on_two_nodes(save.layout()) || save.step() <= office_.saved_step) return;
   office_.saved_step = save.step();
   auto event = office_.chronicle.event("saved");
   event.set_step(save.step());
@@ -132,9 +153,8 @@ void Saver::mark_exposed() {
 }
 
 bool Saver::report_if_exposed(const wire::SaveOrder& save) {
-  if (save.level() >= wire::SAVE_SAFE && is_on_two_nodes(save)) return false;
-  const auto& order = office_.order();
-  if (order.has_exposed_after() && order.exposed_after() == office_.saved_step) return false;
+  if (save.level() >= wire::SAVE_SAFE && is_on_two_nodes(save.layout())) return false;
+  if (is_known_to_be_exposed()) return false;
   office_.edit_order().set_exposed_after(office_.saved_step);
   auto event = office_.chronicle.event("exposed");
   event.set_step(save.step());
@@ -179,6 +199,7 @@ bool Saver::is_due() const {
   if (!order.has_kept() || kept.level() < wire::SAVE_WHOLE || has_leavers(kept.layout()))
     return true;
   if (flaw_.save() == kept.id()) return true;
+  if (!is_on_two_nodes(kept.layout()) && is_on_two_nodes(order.cursor().layout())) return true;
   const auto& settings = office_.context.settings();
   const Step since = order.cursor().step() + 1 - kept.step();
   // Supersteps wait for the tiles that are handed over, so a save stands aside for a while.
@@ -217,7 +238,8 @@ void Saver::review() {
   }
   if (office_.are_saves_on() && has_leavers(in_force)) {
     const auto target = layout_to_drain_into();
-    if (target && save.layout() != *target) return order(*target, true);
+    if (target && save.layout() != *target && !would_expose_needlessly(*target))
+      return order(*target, true);
     // Any other save would be out of date by the time that it was done, and the links are needed.
     const bool carries_checkpoint =
         !save.checkpoint().empty() && save.checkpoint() == current.checkpoint();
@@ -231,7 +253,8 @@ void Saver::review() {
                                 save.layout() != in_force &&
                                 save.layout() == save.source_layout() && has_leavers(save.layout());
   if (current.has_save() && !holds_up_leavers) return;
-  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due());
+  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due()) &&
+                         !would_expose_needlessly(in_force);
   if (replicate || checkpointer_.is_wanted()) order(in_force, replicate);
 }
 

@@ -29,6 +29,10 @@ class Saver {
   /// If a tile of this save has one copy only, says so, once for each save that was reported.
   bool report_if_exposed(const wire::SaveOrder& save);
 
+  /// Whether the layout has one node, and leavers have the time to keep their copies until another
+  /// that has joined can take them.
+  bool would_expose_needlessly(std::uint64_t layout) const;
+
   /// Of the final state, once the job has finished and that has been pinned.
   std::optional<std::uint64_t> final_digest() const { return final_digest_; }
   void reset();
@@ -42,7 +46,8 @@ class Saver {
   void progressed(const wire::SaveTally& tally);
   void keep(wire::SaveLevel level);
   void report_saved(const wire::SaveOrder& save);
-  bool is_on_two_nodes(const wire::SaveOrder& save) const;
+  bool is_on_two_nodes(std::uint64_t layout) const;
+  bool is_known_to_be_exposed() const;
   void drop();
 
   bool has_leavers(std::uint64_t layout) const;

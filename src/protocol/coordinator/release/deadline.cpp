@@ -1,0 +1,99 @@
+#include "protocol/coordinator/release/deadline.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/planner.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+const wire::Member* first_due(const wire::Record& record, const std::set<NodeId>& except = {}) {
+  const wire::Member* first = nullptr;
+  for (const auto& member : record.members()) {
+    if (!member.working() || !member.has_deadline() || except.contains(member.info().id()))
+      continue;
+    if (first == nullptr || member.deadline() < first->deadline()) first = &member;
+  }
+  return first;
+}
+
+}  // namespace
+
+std::optional<Seconds> Deadline::time_to_drain() const {
+  auto problem = survey_.situation().problem;
+  if (!plan::fits(problem)) return std::nullopt;
+  if (problem.owners.empty()) return 0;
+  // The tiles of lost nodes will be somewhere by then.
+  std::ranges::replace(problem.owners, plan::kNobody, 0);
+  return plan::estimate_release(problem, survey_.pulse()).released;
+}
+
+void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new) {
+  const auto is_working = [&](NodeId node) {
+    const auto* member = find_member(office_.draft(), node);
+    return member != nullptr && member->working();
+  };
+  if (std::ranges::none_of(reply.ids(), is_working)) return;
+  const auto drain = time_to_drain();
+  reply.set_estimate_s(drain.value_or(2 * office_.order().step_s()));
+  if (!drain) {
+    reply.set_warning("the job does not fit on what remains, so it will checkpoint and suspend");
+  } else if (!survey_.has_room_for_saves()) {
+    reply.set_warning(
+        "the nodes that remain have too little memory and --scratch for a save, so saves will "
+        "fail; release fewer, or suspend the job");
+  } else if (*drain > within) {
+    reply.set_warning(fmt::format(
+        "the deadline of {:g} s cannot be met safely: the estimate is {:.1f} s. The "
+        "job will hurry, and at the deadline let go of the nodes whose data has a copy elsewhere",
+        within, *drain));
+    warned_of_.insert(reply.ids().begin(), reply.ids().end());
+  }
+  if (is_new && !reply.warning().empty()) office_.chronicle.warn(reply.warning());
+}
+
+void Deadline::review(bool are_more_coming) {
+  const auto* leaver = first_due(office_.draft());
+  if (leaver == nullptr) {
+    expected_at_.reset();
+    warned_of_.clear();
+  } else if (!expected_at_ && !are_more_coming) {
+    expected_at_ = office_.context.job_time() + time_to_drain().value_or(0);
+  }
+  const auto* unwarned = first_due(office_.draft(), warned_of_);
+  if (unwarned != nullptr && is_at_risk(unwarned->deadline())) warn(*unwarned);
+  if (!office_.is_running()) return;
+  const bool hurry = leaver != nullptr && is_at_risk(leaver->deadline());
+  const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
+  if (release_by != office_.order().release_by()) office_.edit_order().set_release_by(release_by);
+  if (hurry != office_.order().hurry()) office_.edit_order().set_hurry(hurry);
+}
+
+/// An estimate that has passed says nothing more.
+bool Deadline::is_at_risk(Seconds deadline) const {
+  const Seconds now = office_.context.job_time();
+  return expected_at_ &&
+         (*expected_at_ > deadline || (now > *expected_at_ && now > deadline - kDeadlineIsNear));
+}
+
+/// Once for all who are in the same danger.
+void Deadline::warn(const wire::Member& leaver) {
+  for (const auto& member : office_.draft().members()) {
+    if (member.has_deadline() && member.deadline() < leaver.deadline() + kDeadlineIsNear)
+      warned_of_.insert(member.info().id());
+  }
+  auto event = office_.chronicle.event("warning");
+  event.set_node(leaver.info().name());
+  event.set_deadline(leaver.deadline());
+  event.set_why(fmt::format(
+      "node {} is due back in {:.0f} s, and may be late. The job will hurry, and at the deadline "
+      "let go of the nodes whose data has a copy elsewhere",
+      leaver.info().name(), std::max(0.0, leaver.deadline() - office_.context.job_time())));
+  office_.context.world().log(event.why());
+  office_.chronicle.log(std::move(event));
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+
+namespace bellows::protocol {
+
+/// Watches the earliest deadline. If that is at risk, it says so and has the job hurry.
+class Deadline {
+ public:
+  Deadline(Office& office, Survey& survey) : office_(office), survey_(survey) {}
+
+  /// For all leavers, from the beginning. Nothing if the job does not fit on those that stay.
+  std::optional<Seconds> time_to_drain() const;
+
+  /// Adds the estimate to a reply that names leavers, and a warning if there is cause.
+  void estimate(wire::Reply& reply, Seconds within, bool is_new);
+
+  void leavers_changed() { expected_at_.reset(); }
+
+  /// While `are_more_coming`, an estimate would only have to be made again.
+  void review(bool are_more_coming);
+
+ private:
+  bool is_at_risk(Seconds deadline) const;
+  void warn(const wire::Member& leaver);
+
+  Office& office_;
+  Survey& survey_;
+  std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
+  std::set<NodeId> warned_of_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,192 @@
+#include "protocol/coordinator/release/demands.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+#include <utility>
+
+#include "base/check.hpp"
+#include "plan/planner.hpp"
+#include "protocol/coordinator/office/roster.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// However little a leaver holds, it is not queued with less than this left: a fault may yet come.
+constexpr Seconds kLeastTimeToDrain = 70;
+
+constexpr int kMaxReceipts = 16;
+
+}  // namespace
+
+// ---- Requests.
+
+wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& release) {
+  wire::Reply reply;
+  const Seconds within = release.within_s();
+  const auto& receipts = office_.draft().receipts();
+  const auto earlier = std::ranges::find(receipts, id, &wire::Receipt::request);
+  const bool is_new = earlier == receipts.end();
+  wire::Receipt receipt;
+  try {
+    if (!std::isfinite(within) || within < 0) throw Error("the deadline must not be negative");
+    if (is_new && release.first_term() < office_.draft().receipts_since()) {
+      throw Error(
+          "the job lost its nodes or its ledger while this request was open, and may have "
+          "granted it already; see `bellows status`, and ask again if need be");
+    }
+    receipt = is_new ? choose(release) : *earlier;
+  } catch (const Error& error) {
+    reply.set_error(error.what());
+    return reply;
+  }
+  if (is_new) {
+    receipt.set_request(id);
+    receipt.set_at(office_.context.job_time());
+    grant(receipt, office_.context.job_time() + within);
+  }
+  *reply.mutable_names() = receipt.names();
+  *reply.mutable_ids() = receipt.ids();
+  for (int i = 0; i < receipt.ids_size(); ++i) {
+    if (why_departed(office_.draft(), receipt.ids(i)) == wire::Departure::RELEASED) {
+      reply.add_released(receipt.names(i));
+    }
+  }
+  deadline_.estimate(reply, within, is_new);
+  return reply;
+}
+
+void Demands::grant(wire::Receipt receipt, Seconds deadline) {
+  for (int i = 0; i < receipt.ids_size(); ++i) {
+    auto event = office_.chronicle.event("receipt");
+    event.set_request(receipt.request());
+    event.set_node(receipt.names(i));
+    event.set_id(receipt.ids(i));
+    event.set_deadline(deadline);
+    office_.scribe.announce(std::move(event));
+    mark(receipt.ids(i), deadline);
+  }
+  keep(std::move(receipt));
+}
+
+void Demands::keep(wire::Receipt receipt) {
+  auto& kept = *office_.scribe.edit().mutable_receipts();
+  const auto earlier =
+      std::ranges::find(std::as_const(kept), receipt.request(), &wire::Receipt::request);
+  if (earlier != kept.cend()) kept.erase(earlier);
+  if (kept.size() >= kMaxReceipts) kept.DeleteSubrange(0, 1);
+  *kept.Add() = std::move(receipt);
+}
+
+void Demands::recall(const std::vector<wire::Event>& events) {
+  wire::Receipt receipt;
+  for (const auto& granted : events) {
+    if (granted.request() != receipt.request()) receipt.Clear();
+    receipt.set_request(granted.request());
+    receipt.add_names(granted.node());
+    receipt.add_ids(granted.id());
+    keep(receipt);
+    mark(granted.id(), granted.deadline());
+  }
+}
+
+wire::Receipt Demands::choose(const wire::Request::Release& release) const {
+  const auto& record = office_.draft();
+  wire::Receipt receipt;
+  const auto add = [&](NodeId id, const std::string& name) {
+    receipt.add_ids(id);
+    receipt.add_names(name);
+  };
+  for (const auto& name : std::set(release.names().begin(), release.names().end())) {
+    const auto member = std::ranges::find_if(
+        record.members(), [&](const auto& other) { return other.info().name() == name; });
+    const auto released = std::ranges::find_if(record.departures(), [&](const auto& other) {
+      return other.name() == name && other.why() == wire::Departure::RELEASED;
+    });
+    if (member != record.members().end()) {
+      add(member->info().id(), name);
+    } else if (released != record.departures().end()) {
+      add(released->id(), name);
+    } else {
+      throw Error("the job has no node named '{}'; `bellows status` lists its nodes", name);
+    }
+  }
+  if (release.any() == 0) return receipt;
+
+  auto situation = survey_.situation();
+  auto& problem = situation.problem;
+  const auto staying = std::ranges::count(problem.nodes, false, &plan::Node::leaving);
+  if (release.any() > staying) {
+    throw Error("cannot release {} nodes: the job has {} that are not leaving already",
+                release.any(), staying);
+  }
+  // While a recovery is under way, the layout names nodes that are lost.
+  if (std::ranges::count(problem.owners, plan::kNobody) > 0) problem.owners.clear();
+  const auto spared = situation.index_of(office_.context.self());
+  for (const auto index : plan::choose_leavers(problem, release.any(), spared)) {
+    add(situation.ids[index], record.members(static_cast<int>(index)).info().name());
+  }
+  return receipt;
+}
+
+// ---- Leavers.
+
+void Demands::review() {
+  for (const auto& member : office_.context.record().members()) {
+    const auto& report = office_.report_of(member.info().id());
+    if (report.has_leave_by()) mark(member.info().id(), report.leave_by());
+  }
+  review_queue();
+}
+
+void Demands::mark(NodeId node, Seconds deadline) {
+  const auto* known = find_member(office_.draft(), node);
+  if (known == nullptr || (known->has_deadline() && known->deadline() <= deadline)) return;
+  const bool is_new = !known->has_deadline();
+  const bool was_draining = is_draining(*known);
+  const bool queues = is_new && can_queue(*known, deadline);
+  auto& member = *find_member(queues ? office_.scribe.edit_aside() : office_.scribe.edit(), node);
+  member.set_deadline(deadline);
+  member.set_queued(queues);
+  if (is_new) office_.announce("release_requested", member);
+  if (queues) return;
+  deadline_.leavers_changed();
+  if (was_draining) return;
+  last_made_at_ = office_.context.now();
+  resizer_.nodes_changed();
+}
+
+/// A new leaver that owns tiles, or is to receive some, replaces the drain under way. So in a
+/// trickle of them none would ever end.
+bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
+  constexpr Seconds kGathering = 10;
+  const auto is_well_ahead = [&](const wire::Member& member) {
+    return member.working() && is_draining(member) && member.deadline() < deadline - kGathering;
+  };
+  return (leaver.working() || receives_in_drain(office_.draft(), leaver.info().id())) &&
+         deadline > office_.context.job_time() + kLeastTimeToDrain &&
+         std::ranges::any_of(office_.draft().members(), is_well_ahead);
+}
+
+/// The whole queue is called up when those before it have gone, or when it can wait no longer.
+void Demands::review_queue() {
+  Seconds earliest = kNever;
+  bool is_anyone_ahead = false;
+  for (const auto& member : office_.draft().members()) {
+    if (member.queued()) earliest = std::min(earliest, member.deadline());
+    is_anyone_ahead = is_anyone_ahead || (member.working() && is_draining(member));
+  }
+  if (earliest == kNever) return;
+  if (is_anyone_ahead && office_.is_running()) {
+    if (!office_.context.due(next_queue_estimate_)) return;
+    next_queue_estimate_ = office_.context.after(1);
+    const Seconds needed =
+        std::max(kLeastTimeToDrain, 2 * deadline_.time_to_drain().value_or(kNever));
+    if (office_.context.job_time() + needed < earliest) return;
+  }
+  for (auto& member : *office_.scribe.edit().mutable_members()) member.clear_queued();
+  deadline_.leavers_changed();
+  resizer_.nodes_changed();
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/release/deadline.hpp"
+#include "protocol/coordinator/resize/resizer.hpp"
+
+namespace bellows::protocol {
+
+/// Turns clients' requests and nodes' signals into leavers, and says when each is to be drained.
+class Demands {
+ public:
+  Demands(Office& office, Survey& survey, Resizer& resizer, Deadline& deadline)
+      : office_(office), survey_(survey), resizer_(resizer), deadline_(deadline) {}
+
+  /// The reply holds only once the draft has been published.
+  wire::Reply request(std::uint64_t id, const wire::Request::Release& release);
+
+  /// Takes up the requests that the history knows of, in case the ledger has forgotten them.
+  void recall(const std::vector<wire::Event>& events);
+
+  void review();
+
+  /// When a node last began to be drained, by this node's clock.
+  Seconds last_made_at() const { return last_made_at_; }
+
+ private:
+  wire::Receipt choose(const wire::Request::Release& release) const;
+  void grant(wire::Receipt receipt, Seconds deadline);
+  void keep(wire::Receipt receipt);
+  void mark(NodeId node, Seconds deadline);
+  bool can_queue(const wire::Member& leaver, Seconds deadline) const;
+  void review_queue();
+
+  Office& office_;
+  Survey& survey_;
+  Resizer& resizer_;
+  Deadline& deadline_;
+  Seconds last_made_at_ = -kNever;
+  Seconds next_queue_estimate_ = 0;
+};
+
+}  // namespace bellows::protocol

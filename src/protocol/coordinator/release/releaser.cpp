@@ -1,0 +1,76 @@
+#include "protocol/coordinator/release/releaser.hpp"
+
+#include <tuple>
+#include <vector>
+
+#include "protocol/coordinator/office/roster.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// For the ledger, the tree and the process to do their parts before the deadline.
+constexpr Seconds kExitMargin = 1;
+
+}  // namespace
+
+void Releaser::review() {
+  std::vector<NodeId> free;
+  for (const auto& member : office_.draft().members()) {
+    if (member.has_deadline() && may_go(member)) free.push_back(member.info().id());
+  }
+  for (const NodeId node : free) {
+    const auto& member = *find_member(office_.draft(), node);
+    if (member.working() && office_.order().has_kept())
+      saver_.report_if_exposed(office_.order().kept());
+    office_.announce("released", member);
+    remove_member(office_.scribe.edit(), node, wire::Departure::RELEASED);
+  }
+}
+
+bool Releaser::may_go(const wire::Member& leaver) {
+  const NodeId node = leaver.info().id();
+  if (node == office_.context.self()) return false;
+  if (!leaver.working()) return !leaver.queued() || !receives_in_drain(office_.draft(), node);
+  const bool is_overdue = office_.context.job_time() >= leaver.deadline() - kExitMargin;
+  return is_safe_to_release(node) || (is_overdue && release_exposed(node));
+}
+
+bool Releaser::has_no_tiles(NodeId node) const {
+  if (!office_.is_running() || !office_.report_of(node).idle()) return false;
+  return !takes_part(office_.draft().layout(), node) &&
+         !office_.may_be_in(office_.order().cursor().layout(), node);
+}
+
+/// The kept save rests on it, or the next one will.
+bool Releaser::is_needed_for_saves(NodeId node) const {
+  const auto& [save, kept] = std::tie(office_.order().save(), office_.order().kept());
+  if (!office_.order().has_kept() || office_.may_be_in(kept.layout(), node)) return true;
+  return save.id() != kept.id() &&
+         (office_.may_be_in(save.layout(), node) || office_.may_be_in(save.source_layout(), node));
+}
+
+bool Releaser::is_safe_to_release(NodeId node) const {
+  if (!has_no_tiles(node)) return false;
+  if (!office_.are_saves_on()) return true;
+  const auto& kept = office_.order().kept();
+  // After a recovery onto one node, leavers may have the only other copies.
+  if (is_needed_for_saves(node) || saver_.would_expose_needlessly(kept.layout())) return false;
+  return kept.level() == wire::SAVE_WHOLE ||
+         (kept.level() == wire::SAVE_SAFE && office_.report_of(node).drained_of() == kept.id());
+}
+
+/// At the deadline one copy elsewhere is enough. The sole copy of anything never is.
+bool Releaser::release_exposed(NodeId node) {
+  if (!office_.is_running()) return false;
+  if (office_.may_be_in(office_.order().cursor().layout(), node)) return false;
+  if (checkpointer_.is_written_by(node) && !office_.draft().suspending()) checkpointer_.abandon();
+  if (!has_no_tiles(node) || !office_.are_saves_on()) return false;
+  if (is_needed_for_saves(node)) {
+    saver_.accept_one_copy();
+    return false;
+  }
+  if (office_.order().kept().level() == wire::SAVE_SAFE) saver_.mark_exposed();
+  return true;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,137 @@
+// Demands that race joins, losses and each other.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class Releases : public Script {
+ protected:
+  /// The cells of a tile take `crossing_s` over a link.
+  void begin_slowly(int nodes, int spare_machines, Seconds crossing_s) {
+    adjust_ = [=](Scenario& scenario) { scenario.fabric.chunk_scale *= crossing_s / 0.05; };
+    begin(nodes, spare_machines);
+    run_for(0.13 * GetParam());
+  }
+
+  bool is_gone(int number) { return machine(number).process == nullptr; }
+
+  void ask_for(int number) {
+    wire::Request request;
+    request.mutable_release()->add_names(machine(number).name);
+    request.mutable_release()->set_within_s(120);
+    client().ask(request);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Releases, ::testing::Range(1, 9));
+
+// Every four seconds the oldest newcomer is reclaimed, and another comes.
+TEST_P(Releases, ADrainOutlastsAStreamOfReclaimedReceivers) {
+  is_timed_ = true;
+  begin_slowly(4, 40, 0.2);
+  for (int number = 1; number < 4; ++number) node(number).demand_release(120);
+  start(4);
+  start(5);
+  const Seconds began = cluster().now();
+  for (int oldest = 4; oldest < 40 && !(is_gone(1) && is_gone(2) && is_gone(3)); ++oldest) {
+    run_for(4);
+    start(oldest + 2);
+    node(oldest).demand_release(120);
+  }
+  EXPECT_LT(cluster().now() - began, 60);
+  run_until([&] {
+    return std::ranges::none_of(cluster().record().members(), &wire::Member::has_deadline);
+  });
+}
+
+TEST_P(Releases, ADeadlineThatComesToBeAtRiskIsWarnedOfInTime) {
+  begin_slowly(4, 0, 0.1);
+  ask_for(3);
+  run_until_event("resize_begin");
+  take_ledger_away(130);
+  run_for(110);
+  EXPECT_EQ(releases_.at(0).warning(), "");
+  EXPECT_THAT(events("warning"), ElementsAre("n3"));
+  run_until([&] { return is_gone(3); });
+}
+
+// The rollback is to a save that only the coordinator and the leaver hold.
+TEST_P(Releases, ALeaverKeepsItsCopyThroughARecoveryUntilANewcomerHasOne) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };
+  begin(2, 3);
+  for (const int number : {2, 3, 4}) start(number);
+  run_until([&] { return works(2) && works(3) && works(4); });
+  node(1).demand_release(120);
+  run_until_event("release_requested");
+  node(2).crash();
+  run_until([&] { return is_gone(1); });
+  node(0).crash();
+  run_until_event("rollback");
+  EXPECT_THAT(events("exposed"), IsEmpty());
+}
+
+TEST_P(Releases, ADrainOntoOneNodeWaitsForASecondThatHasComeSince) {
+  begin_slowly(3, 1, 0.1);
+  node(1).demand_release(120);
+  node(2).demand_release(120);
+  run_until_event("resize_begin");
+  start(3);
+  run_until([&] { return is_gone(1) && is_gone(2); });
+  EXPECT_THAT(events("exposed"), IsEmpty());
+}
+
+TEST_P(Releases, ASecondNodeThatNeverWorksDoesNotCostTheDeadline) {
+  begin_slowly(2, 1, 0.1);
+  node(1).demand_release(120);
+  const Seconds began = cluster().now();
+  run_until_event("resize_begin");
+  machine(2).slowdown = 100;
+  start(2);
+  run_until([&] { return is_gone(1); });
+  EXPECT_LT(cluster().now() - began, 120);
+}
+
+TEST_P(Releases, ANodeThatWasRestartedJustBeforeItWasNamedIsGivenBack) {
+  begin(4);
+  node(3).cut_power();
+  start(3);
+  ask_for(3);
+  run_for(4 * kTimeout);
+  EXPECT_TRUE(is_gone(3));
+  EXPECT_THAT(events("released"), ElementsAre("n3"));
+  // Once that is known, the same name may be granted again.
+  start(3);
+  run_until([&] { return works(3); });
+}
+
+TEST_P(Releases, ANodeThatIsReclaimedWhileItsJoinIsHeldUpIsNotLost) {
+  begin(3, 1);
+  take_ledger_away(2.0 * GetParam());
+  start(3);
+  run_for(0.3);
+  node(3).demand_release(120);
+  run_for(30);
+  EXPECT_THAT(events("lost"), IsEmpty());
+  EXPECT_THAT(events("released"), ElementsAre("n3"));
+}
+
+// It is ready while the ledger is slow to take another's arrival, and dies before that is written.
+TEST_P(Releases, ACommitNeverWaitsBehindAnotherWrite) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_max_waves(1); };
+  begin(3, 2);
+  start(3);
+  run_until_event("resize_begin");
+  take_ledger_away(6);
+  start(4);
+  run_for(5 + 0.05 * GetParam());
+  node(3).crash();
+  run_until([&] { return works(4); });
+  EXPECT_THAT(events("lost"), ElementsAre("n3"));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace bellows::sim
