@@ -6,6 +6,21 @@ namespace bellows::net {
 namespace {
 
 constexpr long kMaxCertificateBytes = 4096;
+constexpr std::array<unsigned char, 7> kIdentity{'b', 'e', 'l', 'l', 'o', 'w', 's'};
+constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
+
+/// All of a job's nodes and commands hold the same private key, so they can derive a secret from
+/// it.
+bool derive_secret(const EVP_PKEY* key, std::span<unsigned char> secret) {
+  unsigned char* encoded = nullptr;
+  const int size = i2d_PrivateKey(key, &encoded);
+  if (size <= 0) return false;
+  const bool derived =
+      EVP_Q_mac(nullptr, "HMAC", nullptr, "SHA256", nullptr, encoded, size, kIdentity.data(),
+                kIdentity.size(), secret.data(), secret.size(), nullptr) != nullptr;
+  OPENSSL_clear_free(encoded, size);
+  return derived;
+}
 
 }  // namespace
 
@@ -19,17 +34,44 @@ TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TL
       SSL_CTX_use_certificate_file(context, credentials.certificate.c_str(), SSL_FILETYPE_PEM) ==
           1 &&
       SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) == 1 &&
-      SSL_CTX_check_private_key(context) == 1;
+      SSL_CTX_check_private_key(context) == 1 &&
+      derive_secret(SSL_CTX_get0_privatekey(context), secret_) &&
+      SSL_CTX_set_session_id_context(context, kIdentity.data(), kIdentity.size()) == 1 &&
+      SSL_CTX_set_app_data(context, this) == 1;
   if (!loaded) {
     throw Error("the credentials in {} are damaged: {}", credentials.key.parent_path().string(),
                 take_openssl_error());
   }
+  SSL_CTX_set_psk_use_session_callback(
+      context, [](SSL* ssl, const EVP_MD*, const unsigned char** identity, std::size_t* size,
+                  SSL_SESSION** session) {
+        *identity = kIdentity.data();
+        *size = kIdentity.size();
+        return make_session(ssl, session);
+      });
+  SSL_CTX_set_psk_find_session_callback(
+      context, [](SSL* ssl, const unsigned char*, std::size_t, SSL_SESSION** session) {
+        return make_session(ssl, session);
+      });
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxCertificateBytes);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
   // An idle connection keeps no buffers, and the peer has the authority's certificate already.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+}
+
+int TlsContext::make_session(SSL* ssl, SSL_SESSION** made) {
+  const auto& secret =
+      static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->secret_;
+  Owned<SSL_SESSION, SSL_SESSION_free> session(SSL_SESSION_new());
+  const bool is_made =
+      session && SSL_SESSION_set1_master_key(session.get(), secret.data(), secret.size()) == 1 &&
+      SSL_SESSION_set_cipher(session.get(), SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+      SSL_SESSION_set1_id_context(session.get(), kIdentity.data(), kIdentity.size()) == 1 &&
+      SSL_SESSION_set_protocol_version(session.get(), TLS1_3_VERSION) == 1;
+  *made = is_made ? session.release() : nullptr;
+  return is_made ? 1 : 0;
 }
 
 const BIO_METHOD* TlsSession::memory_method() {

@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -15,14 +16,21 @@ namespace bellows::net {
 
 enum class Role : bool { kDialler, kAcceptor };
 
-/// TLS 1.3, in which both ends must show a certificate from the job's own authority.
+/// TLS 1.3, in which both ends must hold the job's key. A resize opens thousands of connections at
+/// once, so nodes prove that by a pre-shared key, which is much cheaper than by their certificate.
 class TlsContext {
  public:
   /// Throws Error.
   explicit TlsContext(const Credentials& credentials);
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
 
  private:
   friend class TlsSession;
+  /// OpenSSL takes a pre-shared key in the form of a session.
+  static int make_session(SSL* ssl, SSL_SESSION** made);
+
+  std::array<unsigned char, 32> secret_{};
   Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 

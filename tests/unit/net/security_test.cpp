@@ -106,6 +106,11 @@ TEST_F(SecurityTest, TheWireShowsMessagesOnlyWithoutEncryption) {
   EXPECT_NE(overhear(false, message).find(message.chunk().data()), Bytes::npos);
 }
 
+TEST_F(SecurityTest, NodesOfOneJobExchangeNoCertificates) {
+  // With them, a dialler sends over 900 bytes.
+  EXPECT_LT(overhear(true, numbered(1)).size(), 600);
+}
+
 TEST_F(SecurityTest, GarbageIsDropped) {
   End victim(options());
   std::mt19937 random(1);
@@ -140,7 +145,8 @@ TEST_F(SecurityTest, AFloodIsBoundedAndLocksNoOneOut) {
 
   Bytes first_flight;
   std::vector<char> room(TlsSession::kCarriedBytes);
-  ASSERT_TRUE(TlsSession(TlsContext(credentials_), Role::kDialler).open({}, room, first_flight));
+  const TlsContext context(credentials_);
+  ASSERT_TRUE(TlsSession(context, Role::kDialler).open({}, room, first_flight));
 
   End victim(options());
   End peer(options());
