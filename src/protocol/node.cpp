@@ -83,11 +83,8 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
       return gather_.receive(from.id, std::move(*message.mutable_tally()));
     case Kind::kReports:
       return relay_.receive(std::move(*message.mutable_reports()));
-    case Kind::kPing: {
-      wire::Message pong;
-      pong.mutable_pong()->set_coordinating(coordinator_.has_value());
-      return context_.send_once(from, pong);
-    }
+    case Kind::kPing:
+      return contacts_.pong(from, coordinator_.has_value());
     case Kind::kPong:
       contacts_.heard_pong(from.id, message.pong());
       if (coordinator_) coordinator_->look_again();
@@ -101,6 +98,7 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
     case Kind::kSuspicion:
     case Kind::kRequest:
       if (coordinator_) return coordinator_->receive(from, message);
+      if (message.has_join()) contacts_.pong(from, false);
       if (message.has_request()) ask_to_retry(context_, from, message.request());
       return;
     default:

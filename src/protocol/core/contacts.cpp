@@ -22,6 +22,12 @@ void Contacts::ping(const wire::Peer& peer) {
   context_.send_once(peer, message);
 }
 
+void Contacts::pong(const wire::Peer& peer, bool is_coordinating) {
+  wire::Message message;
+  message.mutable_pong()->set_coordinating(is_coordinating);
+  context_.send_once(peer, message);
+}
+
 Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
   constexpr std::size_t kSampleSize = 32;
   // The side of a partition that should win is the one with the data.

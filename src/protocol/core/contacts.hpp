@@ -37,6 +37,7 @@ class Contacts {
   bool is_gone(NodeId node) const { return find(node).gone; }
 
   void ping(const wire::Peer& peer);
+  void pong(const wire::Peer& peer, bool is_coordinating);
 
   /// Pings working members other than `suspect`: all, or in a large job some from all over the
   /// tree.

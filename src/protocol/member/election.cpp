@@ -159,6 +159,8 @@ void Election::ask() {
   asked_at_ = context_.now();
   unanswered_since_ = std::min(unanswered_since_, asked_at_);
   sample_.reset();
+  // The news answers a join. A pong would need a second connection, and hundreds may join at once.
+  const bool pings = asked_to_join_ || !is_joining();
   if (is_joining()) {
     wire::Message message;
     *message.mutable_join()->mutable_info() = context_.config().info;
@@ -167,7 +169,7 @@ void Election::ask() {
     context_.send(head_.coordinator, wire::Lane::kControl, std::move(message));
     asked_to_join_ = true;
   }
-  contacts_.ping(head_.coordinator);
+  if (pings) contacts_.ping(head_.coordinator);
   if (context_.now() >= unanswered_since_ + context_.failure_timeout()) {
     sample_ = contacts_.ping_sample(record_, head_.coordinator.id);
   }
