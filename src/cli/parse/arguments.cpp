@@ -48,7 +48,7 @@ void add_durability_options(CLI::App& command, wire::Settings& settings) {
       ->option_text("URL,...")
       ->group(kJobOptions);
   add_setting(command, "--save-every", settings, &Settings::set_save_every,
-              "Between saves on two nodes; 0 for none (default: 4 to 7, at most twice a second)")
+              "Between saves on two nodes; 0 for none (default: 4 to 7, more if they are short)")
       ->check(between(0, 1e9))
       ->option_text("SUPERSTEPS");
   add_setting(command, "--checkpoint-every", settings, &Settings::set_checkpoint_every_s,

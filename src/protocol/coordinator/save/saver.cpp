@@ -212,7 +212,7 @@ bool Saver::is_due() const {
   // so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
   if (is_moving && since < kLongestWait) return false;
-  return since >= usual_interval() && office_.context.now() >= ordered_at_ + 0.5;
+  return since >= usual_interval() && office_.context.now() >= ordered_at_ + usual_rest();
 }
 
 /// Saves cost processor time, so they come as seldom as keeps the saved superstep within eight of
@@ -224,6 +224,19 @@ Step Saver::usual_interval() const {
   const double steps_taken = step_s > 0 ? std::floor(1.25 * took / step_s) : kNever;
   // A save is ordered as its own superstep begins, and that one adds nothing to the trail.
   return static_cast<Step>(std::clamp(kLongestTrail + 1 - steps_taken, 4.0, kLongestTrail - 1));
+}
+
+/// Short supersteps would have one save follow another. Copying, sealing and sending this much takes
+/// a twentieth of a thread, and to do that work again after a loss takes only seconds.
+Seconds Saver::usual_rest() const {
+  constexpr double kBytesPerThreadSecond = 14e6;
+  const auto& context = office_.context;
+  double threads = 0;
+  for (const auto& member : context.record().members()) {
+    if (member.working()) threads += member.info().threads();
+  }
+  const auto bytes = static_cast<double>(context.engine().packed_bytes(0) * context.tile_count());
+  return std::clamp(bytes / (std::max(threads, 1.0) * kBytesPerThreadSecond), 0.5, 10.0);
 }
 
 void Saver::review() {

@@ -54,6 +54,7 @@ class Saver {
   std::optional<std::uint64_t> layout_to_drain_into() const;
   bool is_due() const;
   Step usual_interval() const;
+  Seconds usual_rest() const;
   void order(std::uint64_t layout, bool replicate);
 
   Office& office_;
