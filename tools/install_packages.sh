@@ -24,6 +24,7 @@ fi
 missing=()
 for list in "$@"; do
   while read -r package; do
+    [[ $package == *:* && ${package#*:} != "$(dpkg --print-architecture)" ]] && continue
     [[ -z $package ]] || is_installed "$package" || missing+=("$package")
   done <"packages/$list.txt"
 done
