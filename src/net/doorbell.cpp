@@ -1,9 +1,11 @@
 #include "net/doorbell.hpp"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cmath>
 #include <cstring>
 
 #include "base/check.hpp"
@@ -20,6 +22,13 @@ Doorbell::~Doorbell() {
 
 void Doorbell::ring() const {
   eventfd_write(descriptor_, 1);
+}
+
+void Doorbell::wait(Seconds timeout) const {
+  pollfd rung{.fd = descriptor_, .events = POLLIN};
+  const timespec limit{.tv_sec = static_cast<time_t>(timeout),
+                       .tv_nsec = static_cast<long>(std::fmod(timeout, 1) * 1e9)};
+  ppoll(&rung, 1, &limit, nullptr);
 }
 
 void Doorbell::silence() const {

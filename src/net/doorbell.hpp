@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/types.hpp"
+
 namespace bellows::net {
 
 /// Wakes the thread that waits in Transport::poll().
@@ -12,6 +14,9 @@ class Doorbell {
 
   /// Safe from any thread, and from a signal handler.
   void ring() const;
+
+  /// Returns once it has rung since the last silence, or after `timeout`.
+  void wait(Seconds timeout) const;
 
   /// The descriptor is readable from a ring until the next silence.
   void silence() const;

@@ -55,12 +55,21 @@ void Reactor::wake_at(Clock::time_point deadline) {
   });
 }
 
-void Reactor::turn(Clock::time_point deadline) {
+void Reactor::wait(Clock::time_point deadline, Clock::time_point doze_until) {
+  const Clock::time_point now = Clock::now();
+  if (deadline <= now) return;
+  if (doorbell_ != nullptr && doze_until > now) {
+    const std::chrono::duration<Seconds> doze = std::min(deadline, doze_until) - now;
+    return doorbell_->wait(doze.count());
+  }
+  wake_at(deadline);
+  io_.run_one();
+}
+
+void Reactor::turn(Clock::time_point deadline, Clock::time_point doze_until) {
   io_.restart();
-  if (std::ranges::all_of(ready_, [](const auto& queue) { return queue.empty(); }) &&
-      deadline > Clock::now()) {
-    wake_at(deadline);
-    io_.run_one();
+  if (std::ranges::all_of(ready_, [](const auto& queue) { return queue.empty(); })) {
+    wait(deadline, doze_until);
   }
   io_.poll();
 

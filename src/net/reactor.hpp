@@ -47,13 +47,15 @@ class Reactor {
   void schedule(std::shared_ptr<Work> work, Priority priority);
 
   /// One round of serving. If there is nothing to do, it first waits, at most until `deadline`.
-  void turn(Clock::time_point deadline);
+  /// Until `doze_until`, only the doorbell ends that wait.
+  void turn(Clock::time_point deadline, Clock::time_point doze_until = {});
 
   /// Whether the doorbell has rung since the last call.
   bool take_ring();
 
  private:
   void await_ring();
+  void wait(Clock::time_point deadline, Clock::time_point doze_until);
   void wake_at(Clock::time_point deadline);
 
   asio::io_context io_{1};

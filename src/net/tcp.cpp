@@ -44,10 +44,11 @@ class TcpTransport final : public Transport {
                  links_.upper_bound({node, wire::Lane::kBulk}));
   }
 
-  std::vector<Event> poll(Seconds timeout) override {
+  std::vector<Event> poll(Seconds timeout, Seconds doze) override {
     const Clock::time_point deadline = from_now(station_.events.empty() ? timeout : 0);
+    const Clock::time_point doze_until = from_now(doze);
     do {
-      station_.reactor.turn(deadline);
+      station_.reactor.turn(deadline, doze_until);
     } while (!station_.reactor.take_ring() && station_.events.empty() && Clock::now() < deadline);
     return std::exchange(station_.events, {});
   }

@@ -45,8 +45,9 @@ class Transport {
   virtual void disconnect(NodeId node) = 0;
 
   /// Sends and receives until there are events, the doorbell rings, or `timeout` has passed. A
-  /// batch is bounded, and the control lane comes first in it.
-  virtual std::vector<Event> poll(Seconds timeout) = 0;
+  /// batch is bounded, and the control lane comes first in it. For the first `doze` seconds the
+  /// thread need not be woken for what arrives.
+  virtual std::vector<Event> poll(Seconds timeout, Seconds doze = 0) = 0;
 
   /// Sends what is queued, for at most `timeout`, and discards what arrives.
   virtual void drain(Seconds timeout) = 0;

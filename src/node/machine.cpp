@@ -21,12 +21,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::uint32_t usable_cores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return std::max(1U, std::thread::hardware_concurrency());
-}
-
 // A scheduler often limits a group above the process's own, so each ancestor counts.
 std::uint64_t least_limit(const fs::path& root, fs::path group, const char* file,
                           std::uint64_t least) {
@@ -57,6 +51,12 @@ std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
   return name.data();
+}
+
+std::uint32_t usable_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::max(1U, std::thread::hardware_concurrency());
 }
 
 Options with_defaults(Options options) {

@@ -11,6 +11,7 @@
 namespace bellows::node {
 
 std::string host_name();
+std::uint32_t usable_cores();
 
 /// Fills in the name, host, threads, memory and scratch, where they are not given.
 Options with_defaults(Options options);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "node/machine.hpp"
 
 namespace bellows::node {
 namespace {
@@ -19,6 +20,11 @@ constexpr Seconds kDrainTimeout = 1;
 // would send each face in a packet of its own. So their results are gathered for this long.
 constexpr Seconds kGathering = 0.002;
 
+// With no core to spare, each message that wakes the protocol's thread interrupts a kernel, and in
+// a save that costs more than the cipher. So a node of one thread looks for more only after this
+// long, which is within the delay that windows allow. More threads can afford more wake-ups.
+constexpr Seconds kDoze = 0.004;
+
 // A call that has queued for this long behind others that hang fails without being made.
 constexpr Seconds kStaleLedgerCall = 3;
 
@@ -28,6 +34,7 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
                            std::unique_ptr<ledger::Etcd> etcd)
     : process_(process),
       transport_(std::move(transport)),
+      doze_(process.threads >= usable_cores() ? kDoze / process.threads : 0),
       etcd_(std::move(etcd)),
       pools_{{{"compute", process.threads, kBackgroundNiceness},
               {"copy", std::min(1 + process.threads / kThreadsPerCopier, kMaxCopiers), 0},
@@ -40,7 +47,10 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
 // ---- The loop
 
 void ProcessWorld::deliver(protocol::Node& node, Seconds deadline) {
-  for (net::Event& event : transport_->poll(deadline - now())) {
+  const Seconds doze = pool(protocol::Pool::kCompute).has_backlog() ? heard_at_ + doze_ - now() : 0;
+  std::vector<net::Event> events = transport_->poll(deadline - now(), doze);
+  if (!events.empty()) heard_at_ = now();
+  for (net::Event& event : events) {
     if (!outcome_) tell(node, event);
   }
   std::vector<std::function<void()>> completions;
@@ -124,8 +134,8 @@ void ProcessWorld::disconnect(NodeId node) {
 }
 
 void ProcessWorld::run(protocol::Task task) {
-  ThreadPool& pool = pools_[static_cast<std::size_t>(task.pool)];
-  pool.post([this, &pool, task = std::move(task)](const std::string& thread) mutable {
+  ThreadPool& chosen = pool(task.pool);
+  chosen.post([this, &chosen, task = std::move(task)](const std::string& thread) mutable {
     const Seconds start = now();
     if (task.work) std::exchange(task.work, nullptr)();
     const Seconds end = now();
@@ -134,7 +144,7 @@ void ProcessWorld::run(protocol::Task task) {
       if (done) done(took);
     };
     const bool can_wait = task.pool == protocol::Pool::kCompute;
-    complete(std::move(completion), can_wait ? start + kGathering : end, pool);
+    complete(std::move(completion), can_wait ? start + kGathering : end, chosen);
   });
 }
 

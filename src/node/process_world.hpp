@@ -59,6 +59,7 @@ class ProcessWorld final : public protocol::World {
   void stop(protocol::Outcome outcome) override;
 
  private:
+  ThreadPool& pool(protocol::Pool which) { return pools_[static_cast<std::size_t>(which)]; }
   void tell(protocol::Node& node, net::Event& event);
   void call_ledger(std::function<std::optional<ledger::Entry>()> call,
                    protocol::LedgerCallback callback);
@@ -69,6 +70,8 @@ class ProcessWorld final : public protocol::World {
 
   const Process process_;
   std::unique_ptr<net::Transport> transport_;
+  const Seconds doze_;  ///< After a message, while kernels are queued.
+  Seconds heard_at_ = 0;
   std::optional<protocol::Outcome> outcome_;
   std::string last_link_failure_;
 

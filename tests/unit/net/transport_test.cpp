@@ -237,6 +237,28 @@ TEST_F(TransportTest, EachRingEndsAPoll) {
   EXPECT_LT(Clock::now(), limit);
 }
 
+TEST_F(TransportTest, ADozeEndsByARingOrInTimeAndLosesNothing) {
+  const Doorbell doorbell;
+  TcpOptions chosen = options();
+  chosen.doorbell = &doorbell;
+  End a(options());
+  End b(chosen);
+  a.transport->send(b.peer, wire::Lane::kBulk, numbered(0));
+  ASSERT_TRUE(run_until({&a, &b}, [&] { return b.arrivals.size() == 1; }));
+
+  const Clock::time_point limit = from_now(60);
+  {
+    const std::jthread ringer([&] { doorbell.ring(); });
+    EXPECT_TRUE(b.transport->poll(60, 60).empty());
+  }
+  a.transport->send(b.peer, wire::Lane::kBulk, numbered(1));
+  a.transport->drain(60);
+  const Clock::time_point not_before = from_now(0.05);
+  EXPECT_EQ(b.transport->poll(60, 0.05).size(), 1);
+  EXPECT_GE(Clock::now(), not_before);
+  EXPECT_LT(Clock::now(), limit);
+}
+
 TEST_F(TransportTest, ListensOnAnInterfaceOrSaysWhyNot) {
   TcpOptions chosen = options();
   chosen.listen = "lo";

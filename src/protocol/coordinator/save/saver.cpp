@@ -226,8 +226,8 @@ Step Saver::usual_interval() const {
   return static_cast<Step>(std::clamp(kLongestTrail + 1 - steps_taken, 4.0, kLongestTrail - 1));
 }
 
-/// Short supersteps would have one save follow another. Copying, sealing and sending this much takes
-/// a twentieth of a thread, and to do that work again after a loss takes only seconds.
+/// Short supersteps would have one save follow another. Copying, sealing and sending this much
+/// takes a twentieth of a thread, and to do that work again after a loss takes only seconds.
 Seconds Saver::usual_rest() const {
   constexpr double kBytesPerThreadSecond = 14e6;
   const auto& context = office_.context;
