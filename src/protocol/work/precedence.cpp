@@ -78,7 +78,8 @@ bool Work::may_start(const Replica& replica, const Run& run) {
            share_.has_all_tiles();
   }
   const auto guess = replica.samples > 0 ? Shadows::Guess::kLow : Shadows::Guess::kAsOnOwner;
-  return agenda_.has_room_for(replica, owned_, cursor_step_, shadows_.longest_step(guess));
+  return agenda_.has_room_for(replica, owned_, cursor_step_, shadows_.longest_step(guess),
+                              share_.tally().has_value());
 }
 
 Seconds Work::end_of_waiting() const {

@@ -26,7 +26,7 @@ void Pace::review() {
     }
   }
   // Every change goes down the whole tree.
-  if (pace > 1.03 * before || pace < 0.9 * before) office_.edit_order().set_pace_s(pace);
+  if (pace > 1.03 * before || pace < before - 0.2) office_.edit_order().set_pace_s(pace);
 }
 
 bool Pace::is_worth_waiting_for(const wire::Resize& resize, NodeId node) {
@@ -49,8 +49,8 @@ Seconds Pace::pace_for(const wire::Resize& resize, NodeId node) const {
   const Seconds believed =
       std::min(seeding.full_load_s(), is_working ? kNever : usual_step(resize, node));
   const Seconds most = believed < seeding.full_load_s() ? kMostHeld : kMostPaced;
-  const Seconds before = std::max(survey_.busiest_s(), resize.wave() ? 0 : resize.step_before_s());
-  return std::min(seeding.pace_s(), std::max(before, believed) + most);
+  constexpr double kLessNoise = 0.98;
+  return std::min(seeding.pace_s(), kLessNoise * std::max(survey_.busiest_s(), believed) + most);
 }
 
 // ---- What a newcomer may cost.
@@ -71,7 +71,10 @@ void Pace::time_the_trusted(const wire::Resize& drain) {
   const auto suspects = std::erase_if(nodes, [this](NodeId node) { return is_suspect(node); });
   if (std::exchange(trusted_.suspects, suspects) != suspects) {
     const auto counts = [&](const wire::Member& it) { return nodes.contains(it.info().id()); };
-    trusted_.suffice = plan::fits(survey_.situation(counts).problem);
+    auto problem = survey_.situation(counts).problem;
+    // A leaver that is queued has its part in this drain's layout.
+    for (auto& node : problem.nodes) node.leaving = false;
+    trusted_.suffice = plan::fits(problem);
   }
   trusted_.are_timed = true;
   trusted_.step_s =

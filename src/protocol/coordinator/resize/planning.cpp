@@ -10,6 +10,12 @@
 
 namespace bellows::protocol {
 
+bool Resizer::do_leavers_own_tiles() const {
+  return std::ranges::any_of(office_.draft().layout().nodes(), [&](NodeId node) {
+    return is_draining(*office_.context.view().member(node));
+  });
+}
+
 bool Resizer::are_leavers_left_with_tiles() const {
   const auto& record = office_.draft();
   const bool has_target = !record.resizes().empty() && !record.resizes(0).wave();
@@ -58,10 +64,7 @@ std::optional<Aim> Resizer::choose_aim() {
   if (!office_.context.due(not_before_) || !has_settled() || !survey_.is_informed()) return {};
   const auto& record = office_.draft();
   const auto& resizes = record.resizes();
-  const bool has_leavers = std::ranges::any_of(record.layout().nodes(), [&](NodeId node) {
-    return is_draining(*office_.context.view().member(node));
-  });
-  if (has_leavers) {
+  if (do_leavers_own_tiles()) {
     if (!flaw_ && !are_leavers_left_with_tiles()) return {};
     return office_.has_switched() ? std::optional(Aim::kDrain) : std::nullopt;
   }
@@ -77,8 +80,9 @@ std::optional<Aim> Resizer::choose_aim() {
   });
   const bool has_reason = is_uneven_ || workers > record.layout().nodes_size() ||
                           !office_.context.settings().no_balancing();
-  const bool may_balance =
-      has_reason && resizes.empty() && office_.has_switched() && survey_.is_current();
+  // Its seeds would take the links from a save that leavers are waiting for.
+  const bool may_balance = has_reason && office_.order().release_by() == 0 && resizes.empty() &&
+                           office_.has_switched() && survey_.is_current();
   if (may_balance && survey_.censuses() != balanced_census_ && office_.context.due(next_balance_)) {
     return Aim::kBalance;
   }

@@ -140,7 +140,7 @@ std::optional<Seconds> Resizer::stall_at_switch(const wire::Resize& resize) cons
 bool Resizer::is_last_chance(const wire::Resize& resize, Seconds stall) const {
   constexpr Seconds kMargin = 2;
   const auto& order = office_.order();
-  if (resize.wave() || order.release_by() == 0) return false;
+  if (resize.wave() || !do_leavers_own_tiles() || order.release_by() == 0) return false;
   // A node that crawls may yet recover, and would then be done much sooner.
   constexpr Seconds kMostForSuspect = 10;
   const auto is_suspect = [this](NodeId node) { return pace_.is_suspect(node); };

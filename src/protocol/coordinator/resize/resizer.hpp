@@ -77,6 +77,7 @@ class Resizer {
 
   std::optional<Aim> choose_aim();
   bool has_room_for_wave() const;
+  bool do_leavers_own_tiles() const;
   bool are_leavers_left_with_tiles() const;
   std::set<NodeId> waiting_newcomers() const;
   Situation situation_for(Aim aim) const;

@@ -47,6 +47,7 @@ Shadows::StepTimes Shadows::step_times(Guess guess) const {
   const auto& target = record.resizes().empty() || record.resizes(0).wave()
                            ? record.layout()
                            : record.resizes(0).target();
+  const bool is_working = context_.view().is_working(context_.self());
   Load both(context_.config().info.threads());
   Load before = both;
   Load after = both;
@@ -57,8 +58,11 @@ Shadows::StepTimes Shadows::step_times(Guess guess) const {
   };
   replicas_.for_each([&](const Replica& replica) {
     if (replica.samples > 0 || !contains(replica.id)) return count(replica.id, replica.cost);
-    const Seconds so_far = replica.is_running() ? context_.now() - replica.running_since : 0;
-    count(replica.id, std::max(so_far, cost_of(shadows_.at(replica.id))));
+    // A newcomer's long kernel may be a crawl, and so counts only once it shows in the slowdown.
+    const auto& shadow = shadows_.at(replica.id);
+    const Seconds so_far = is_working && replica.is_running() ? context_.now() - replica.running_since
+                                                              : timed_cost(replica.id, shadow);
+    count(replica.id, std::max(so_far, cost_of(shadow)));
   });
   for (const auto& [tile, shadow] : shadows_) {
     if (shadow.stage != Stage::kSeeded) count(tile, cost_of(shadow));

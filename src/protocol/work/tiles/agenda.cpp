@@ -64,9 +64,9 @@ bool Agenda::should_yield(const Replica& replica,
 }
 
 bool Agenda::has_room_for(const Replica& shadow, std::span<const TileId> owned, Step step,
-                          Seconds step_s) const {
+                          Seconds step_s, bool may_end_now) const {
   const Seconds now = context_.now();
-  const Seconds left = std::max(0.0, began_at_ + step_s - now);
+  const Seconds left = may_end_now ? 0 : std::max(0.0, began_at_ + step_s - now);
   Load this_step(threads_);
   Load next_step(threads_);
   Seconds last_to_end = 0;

@@ -29,9 +29,9 @@ class Agenda {
   bool should_yield(const Replica& replica, const std::function<bool(const Replica&)>& is_due);
 
   /// Whether the `owned` tiles can still finish this superstep, and then the next, each within
-  /// `step_s`, if `shadow` starts now.
-  bool has_room_for(const Replica& shadow, std::span<const TileId> owned, Step step,
-                    Seconds step_s) const;
+  /// `step_s`, if `shadow` starts now. One that `may_end_now` no longer waits for this node.
+  bool has_room_for(const Replica& shadow, std::span<const TileId> owned, Step step, Seconds step_s,
+                    bool may_end_now) const;
 
  private:
   Context& context_;

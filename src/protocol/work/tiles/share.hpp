@@ -18,7 +18,7 @@ class Share {
     step_ = step;
     tiles_ = tiles_left_ = tiles;
     partial_ = {};
-    cost_ = 0;
+    cost_ = longest_ = 0;
     tally_.reset();
   }
 
@@ -26,6 +26,7 @@ class Share {
     BELLOWS_CHECK(step == step_ && tiles_left_ > 0);
     partial_.merge(partial);
     cost_ += cost;
+    longest_ = std::max(longest_, cost);
     --tiles_left_;
   }
 
@@ -36,7 +37,7 @@ class Share {
 
   void close() {
     auto& tally = tally_.emplace();
-    const Seconds busy = cost_ / std::max(1U, context_.config().info.threads());
+    const Seconds busy = std::max(longest_, cost_ / std::max(1U, context_.config().info.threads()));
     tally.set_step(step_);
     tally.set_tiles(static_cast<std::uint32_t>(tiles_));
     tally.set_partial(partial_.encode());
@@ -60,6 +61,7 @@ class Share {
   std::size_t tiles_left_ = 0;
   grid::Partial partial_;
   Seconds cost_ = 0;
+  Seconds longest_ = 0;
   wire::Traffic counted_;
   std::optional<wire::StepTally> tally_;
 };
