@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -9,31 +8,31 @@
 
 namespace bellows::protocol {
 
-/// How long the rest of a node's seeds will take, going by how fast they have come of late.
+/// How long the rest of a node's seeds will take. Every count is of all that the node has ever
+/// received in bulk.
 class Forecast {
  public:
-  /// `received` counts all that the node has ever received in bulk. To be called at even intervals.
-  void observe(Seconds now, std::uint64_t received) {
-    // Making connections and opening windows says nothing of the rate.
-    if (samples_.size() == 1 && samples_[0].received == received) samples_.clear();
-    if (samples_.size() == kSamples) samples_.pop_front();
-    samples_.push_back({now, received});
-  }
+  /// More seeds are wanted, from now on.
+  void begin(Seconds now, std::uint64_t received) { began_ = {now, received}; }
+  /// To be called at even intervals, or else forget() first.
+  void observe(Seconds now, std::uint64_t received);
+  void forget() { samples_.clear(); }
 
-  std::optional<Seconds> time_left(double bytes_left) const {
-    if (samples_.size() < kFewestSamples) return std::nullopt;
-    const auto bytes = static_cast<double>(samples_.back().received - samples_.front().received);
-    return bytes_left * (samples_.back().time - samples_.front().time) / std::max(bytes, 1.0);
-  }
+  Seconds began_at() const { return began_.time; }
+  /// Going by how fast they have come of late.
+  std::optional<Seconds> time_left(double bytes_left) const;
+  /// Or since they began, if that is better. There must have been an observation.
+  Seconds least_time_left(double bytes_left) const;
 
  private:
-  static constexpr std::size_t kFewestSamples = 4;
-  static constexpr std::size_t kSamples = 12;
-
   struct Sample {
     Seconds time = 0;
     std::uint64_t received = 0;
   };
+
+  Seconds time_at_rate_since(const Sample& first, double bytes_left) const;
+
+  Sample began_;
   std::deque<Sample> samples_;
 };
 

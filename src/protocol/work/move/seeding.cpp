@@ -103,7 +103,8 @@ void Shadows::add(const std::map<TileId, NodeId>& sources) {
     pull(tile);
   }
   if (sources.empty()) return;
-  began_ = {latest_.step(), context_.now(), receiver_.meter().bytes()};
+  began_in_ = latest_.step();
+  forecast_.begin(context_.now(), receiver_.meter().bytes());
   next_forecast_ = 0;
   expect_seeds();
 }

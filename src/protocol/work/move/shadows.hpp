@@ -14,6 +14,9 @@
 namespace bellows::protocol {
 
 /// The future owner's half of a move: it pulls seeds, compares hashes, and says when it is ready.
+///
+/// A shadow that is behind the job has a *debt*. wishes.cpp avoids one where it can, debt.cpp has
+/// the job wait a little for it in each superstep, and renewal.cpp cancels a deep one.
 class Shadows {
  public:
   /// Told of each new replica, with the faces that it gives to its neighbours.
@@ -83,11 +86,6 @@ class Shadows {
     Seconds with_shadows = 0;
     Seconds undisturbed = 0;  ///< Before the resize or after it, whichever is longer.
   };
-  struct Moment {
-    Step step = 0;
-    Seconds time = 0;
-    std::uint64_t bytes_received = 0;
-  };
 
   // shadows.cpp
   void compare(TileId tile, Step step);
@@ -156,7 +154,7 @@ class Shadows {
   Seconds next_forecast_ = kNever;
   wire::Following wish_;  ///< The last that was sent.
   Step drains_last_step_ = kNoStep;
-  Moment began_;  ///< When seeds were last added.
+  Step began_in_ = 0;  ///< When seeds were last added.
   wire::Cursor latest_;
   Seconds previous_issued_at_ = 0;
   std::map<NodeId, Seconds> fed_until_;  ///< When the last cursor that each forwarded was issued.

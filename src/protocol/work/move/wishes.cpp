@@ -53,7 +53,7 @@ void Shadows::forecast_seeds() {
   constexpr Seconds kInterval = 0.1;
   const Seconds step_s = std::max(context_.order().step_s(), context_.order().pace_s());
   next_forecast_ = kNever;
-  if (sources.empty() || step_s < kInterval) return void(forecast_ = {});
+  if (sources.empty() || step_s < kInterval) return forecast_.forget();
   next_forecast_ = context_.after(kInterval);
 
   forecast_.observe(context_.now(), receiver_.meter().bytes());
@@ -76,13 +76,10 @@ Step Shadows::step_after(Seconds time, Seconds step_s) const {
 Step Shadows::last_step_of_drain(double bytes_left, Seconds step_s) {
   const Seconds warm_up = std::max(1.2, longest_last_step() / 6);
   // The owners have run some tiles already in the superstep in which the seeding began.
-  const Step earliest = began_.step + 1;
-  const Seconds elapsed = context_.now() - began_.time;
-  if (elapsed < warm_up) return earliest;
+  const Step earliest = began_in_ + 1;
+  if (context_.now() < forecast_.began_at() + warm_up) return earliest;
   if (drains_last_step_ == latest_.step()) return drains_last_step_;
-  const auto received = static_cast<double>(receiver_.meter().bytes() - began_.bytes_received);
-  const Seconds time_left = std::min(elapsed * bytes_left / std::max(received, 1.0),
-                                     forecast_.time_left(bytes_left).value_or(kNever));
+  const Seconds time_left = forecast_.least_time_left(bytes_left);
   const Seconds overrun = longest_last_step() - kCheckAndCommit - step_s;
   return drains_last_step_ = std::max(earliest, step_after(time_left - overrun, step_s));
 }
