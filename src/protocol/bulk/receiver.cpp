@@ -62,37 +62,41 @@ void Receiver::advance() {
 void Receiver::start_pulls() {
   next_start_ = kNever;
   for (auto& [purpose, queue] : queued_) {
-    const bool rationed = is_rationed(context_.settings(), purpose);
     // The queue is long and its sources are few, so each is found to be full only once.
     std::vector<NodeId> full;
     for (auto next = queue.begin(); next != queue.end();) {
-      if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return;
-      if (rationed && has_enough_coming(next->errand.ahead_s)) return;
-      if (std::ranges::find(full, next->source()) != full.end()) {
-        ++next;
-        continue;
-      }
-      // Those that free their sources come last, but for any that are being tried again.
-      const bool must_wait = rationed && next->errand.frees_source && !has_room_to_free_sources();
-      if (must_wait && next->attempts == 0) return;
-      for (std::size_t i = 0; i < next->errand.sources.size(); ++i) {
-        if (context_.view().member(next->source()) == nullptr) ++next->attempts;
-      }
-      if (!context_.due(next->not_before)) {
-        next_start_ = std::min(next_start_, next->not_before);
-        ++next;
-      } else if (must_wait) {
-        ++next;
-      } else if (is_uplink_taken(*next) || !has_room_at(next->source(), purpose)) {
-        full.push_back(next++->source());
-      } else {
-        pull(std::move(*next));
-        next = queue.erase(next);
-      }
+      const auto verdict = judge(*next, full);
+      if (verdict == Verdict::kAllWait) return;
+      if (verdict == Verdict::kSourceIsFull) full.push_back(next->source());
+      if (verdict == Verdict::kStarts) pull(std::move(*next));
+      next = verdict == Verdict::kStarts ? queue.erase(next) : std::next(next);
     }
     // Whatever is less urgent waits until these are all under way.
     if (!queue.empty()) return;
   }
+}
+
+/// Also moves the errand on from any source that has left.
+Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& full) {
+  const Errand& errand = queued.errand;
+  const bool rationed = is_rationed(context_.settings(), errand.pull.purpose());
+  if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return Verdict::kAllWait;
+  if (rationed && has_enough_coming(errand.ahead_s)) return Verdict::kAllWait;
+  if (std::ranges::find(full, queued.source()) != full.end()) return Verdict::kWaits;
+  // Those that free their sources come last, but for any that are being tried again.
+  const bool must_wait = rationed && errand.frees_source && !has_room_to_free_sources();
+  if (must_wait && queued.attempts == 0) return Verdict::kAllWait;
+  for (std::size_t i = 0; i < errand.sources.size(); ++i) {
+    if (context_.view().member(queued.source()) == nullptr) ++queued.attempts;
+  }
+  if (!context_.due(queued.not_before)) {
+    next_start_ = std::min(next_start_, queued.not_before);
+    return Verdict::kWaits;
+  }
+  if (must_wait) return Verdict::kWaits;
+  const bool has_room =
+      !is_uplink_taken(queued) && has_room_at(queued.source(), errand.pull.purpose());
+  return has_room ? Verdict::kStarts : Verdict::kSourceIsFull;
 }
 
 /// A seed's faces are forwarded from the moment that it is pulled, so a thin uplink gets few at

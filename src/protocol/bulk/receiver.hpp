@@ -64,7 +64,10 @@ class Receiver {
   };
   using Transfers = std::map<std::uint64_t, Transfer>;
 
+  enum class Verdict : std::uint8_t { kStarts, kWaits, kSourceIsFull, kAllWait };
+
   void start_pulls();
+  Verdict judge(Queued& queued, const std::vector<NodeId>& full);
   bool is_uplink_taken(const Queued& queued) const;
   bool has_enough_coming(Seconds ahead_s) const;
   bool has_room_to_free_sources() const;

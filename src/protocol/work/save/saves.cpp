@@ -119,6 +119,16 @@ void Saves::pull_in_order(std::vector<TileId> tiles) {
   for (const TileId tile : tiles) pull(tile);
 }
 
+/// The old owner comes first: if it is leaving, its link is idle. It may be a moment late in
+/// hearing of the save, and the new owner a superstep late with the tile.
+std::vector<NodeId> Saves::sources_of(TileId tile, bool frees_old_owner) const {
+  constexpr std::size_t kTriesToFree = 5;
+  std::vector<NodeId> sources(frees_old_owner ? kTriesToFree : 1, owner_of(*duty_->source, tile));
+  sources.push_back(owner_of(*duty_->target, tile));
+  std::erase(sources, context_.self());
+  return sources;
+}
+
 void Saves::pull(TileId tile) {
   const auto& duty = *duty_;
   Errand errand;
@@ -128,14 +138,7 @@ void Saves::pull(TileId tile) {
                           : duty.source != duty.target ? wire::RECLAIM
                                                        : wire::SAVE);
   errand.frees_source = duty.missing.at(tile) == wire::SAVE_WHOLE;
-  // The old owner comes first: if it is leaving, its link is idle.
-  errand.sources = {owner_of(*duty.source, tile), owner_of(*duty.target, tile)};
-  // It may be a moment late in hearing of the save, and the new owner a superstep late with the
-  // tile.
-  constexpr std::size_t kMoreTries = 4;
-  if (errand.frees_source)
-    errand.sources.insert(errand.sources.begin(), kMoreTries, owner_of(*duty.source, tile));
-  std::erase(errand.sources, context_.self());
+  errand.sources = sources_of(tile, errand.frees_source);
   if (errand.sources.empty()) {
     duty_->error = fmt::format("the only copy of tile {} is damaged", tile);
     return;

@@ -56,6 +56,7 @@ class Saves : public Supply {
   void begin(const wire::SaveOrder& order);
   std::optional<wire::SaveLevel> level_needing(TileId tile) const;
   void pull_in_order(std::vector<TileId> tiles);
+  std::vector<NodeId> sources_of(TileId tile, bool frees_old_owner) const;
   void pull(TileId tile);
   void pull_what_cannot_be_pinned();
   void hold(std::uint64_t save, Result<store::Copy> copy);
