@@ -269,7 +269,10 @@ BREACHES = {
     "a_term_has_one_coordinator": [
         lambda s: s.poll(34, "status", **s.status["answer"] | {"coordinator": "e"})
     ],
-    "nothing_is_decided_without_the_ledger": [lambda s: s.event(6, "joined", node="d")],
+    "nothing_is_decided_without_the_ledger": [
+        lambda s: s.event(6, "joined", node="d"),
+        lambda s: s.note(6.05, "event", index=99, event=s.event(6, "joined", node="d")),
+    ],
     "events_have_their_fields": [lambda s: s.abort.pop("why")],
     "only_members_leave": [
         lambda s: s.event(39, "lost", node="c"),

@@ -66,9 +66,12 @@ def a_term_has_one_coordinator(record):
 
 def nothing_is_decided_without_the_ledger(record):
     """Joins, commits, releases and verdicts wait for etcd. So this fails if an outage was none."""
+    # An event is stamped when it is drafted, and told once the ledger has it. The telling counts.
+    seen = {entry["event"]["t"]: entry["t"] for entry in record.entries("event")}
     for outage in record.faults(*LEDGER):
-        for event in record.events(*DECISIONS, after=outage.began + SLACK_S, before=outage.lifted):
-            yield f"{event['event']} {record.when(event['t'])}, during a {outage.what}"
+        for event in record.events(*DECISIONS):
+            if outage.began + SLACK_S <= (t := seen.get(event["t"], event["t"])) <= outage.lifted:
+                yield f"{event['event']} {record.when(t)}, during a {outage.what}"
 
 
 def status_answers_promptly(record):
