@@ -80,8 +80,21 @@ void Shadows::update_plan() {
   // A tile that is still here from an earlier layout has to be let go first.
   const auto is_here = [&](const auto& entry) { return replicas_.find(entry.first) != nullptr; };
   awaits_old_tiles_ = std::erase_if(sources, is_here) > 0;
+  if (!sources.empty()) sources.merge(withdraw_waiting_pulls());
   add(sources);
   changed_ = true;
+}
+
+/// So that they can be spread among those of a new plan. If that one's came last, all receivers
+/// would pull from the same owners, and leave the others' links idle.
+std::map<TileId, NodeId> Shadows::withdraw_waiting_pulls() {
+  std::map<TileId, NodeId> waiting;
+  for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.stage == Stage::kWanted) waiting[tile] = shadow.source;
+  }
+  receiver_.cancel_if(
+      [&](const wire::Pull& pull) { return !pull.has_step() && waiting.contains(pull.tile()); });
+  return waiting;
 }
 
 void Shadows::add(const std::map<TileId, NodeId>& sources) {

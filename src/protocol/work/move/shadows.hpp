@@ -95,6 +95,7 @@ class Shadows {
 
   // seeding.cpp
   std::map<TileId, NodeId> wanted();
+  std::map<TileId, NodeId> withdraw_waiting_pulls();
   void add(const std::map<TileId, NodeId>& sources);
   void drop(const std::set<TileId>& tiles);
   void seed_again(const std::map<TileId, NodeId>& sources);
