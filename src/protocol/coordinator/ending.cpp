@@ -1,6 +1,12 @@
 #include "protocol/coordinator/ending.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// A checkpoint that failed on a damaged copy is made from a fresh one the next time.
+constexpr int kMaxFailures = 3;
+
+}  // namespace
 
 void Ending::review() {
   const bool has_finished = office_.order().cursor().finished();
@@ -24,7 +30,6 @@ void Ending::review() {
 }
 
 void Ending::finished(const std::string& error) {
-  constexpr int kMaxFailures = 3;
   if (!saver_.final_digest() || (!error.empty() && ++failures_ < kMaxFailures)) return;
   if (!error.empty())
     office_.chronicle.warn("the final state is not on disk, so it cannot be exported");
@@ -34,6 +39,8 @@ void Ending::finished(const std::string& error) {
 
 void Ending::suspended(const std::string& error) {
   if (error.empty()) return office_.end_job(wire::SUSPENDED, office_.draft().outcome());
+  if (++failures_ < kMaxFailures) return;
+  failures_ = 0;
   office_.chronicle.warn("the job cannot be suspended without a checkpoint, so it goes on");
   office_.scribe.edit().set_suspending(false);
   office_.scribe.edit().clear_outcome();
