@@ -58,6 +58,45 @@ TEST_P(Releases, ADeadlineThatComesToBeAtRiskIsWarnedOfInTime) {
   run_until([&] { return is_gone(3); });
 }
 
+// The second drain begins before the first one's leavers have their save, and ends too late for
+// them.
+TEST_P(Releases, LeaversThatHaveBeenDrainedDoNotWaitForALaterDrain) {
+  begin_slowly(4, 0, 2.2);
+  const Seconds began = cluster().now();
+  node(2).demand_release(120);
+  node(3).demand_release(120);
+  run_until_event("switch");
+  node(1).demand_release(120);
+  run_until([&] { return is_gone(2) && is_gone(3); });
+  EXPECT_LT(cluster().now() - began, 120);
+}
+
+TEST_P(Releases, ADrainedCoordinatorHandsOverToALeaverIfThereIsNobodyElse) {
+  begin_slowly(2, 2, 0.1);
+  start(2);
+  node(0).demand_release(120);
+  node(1).demand_release(120);
+  run_until([&] { return cluster().record().layout().nodes_size() == 1; });
+  start(3);
+  node(2).demand_release(120);
+  run_until([&] { return cluster().record().coordinator() != node(0).id(); });
+  EXPECT_TRUE(works(2));
+  run_until([&] { return is_gone(0) && is_gone(1) && is_gone(2); });
+}
+
+// The second demand adds tiles to a drain that has begun. One owner after the other takes 80 s.
+TEST_P(Releases, ReceiversPullFromAllLeaversAtOnce) {
+  begin_slowly(2, 3, 1.5);
+  node(0).demand_release(120);
+  for (const int number : {2, 3, 4}) start(number);
+  run_until_event("resize_begin");
+  run_for(0.3);
+  node(1).demand_release(120);
+  const Seconds began = cluster().now();
+  run_until_event("resize_commit");
+  EXPECT_LT(cluster().now() - began, 65);
+}
+
 // The rollback is to a save that only the coordinator and the leaver hold.
 TEST_P(Releases, ALeaverKeepsItsCopyThroughARecoveryUntilANewcomerHasOne) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };

@@ -10,11 +10,19 @@ namespace bellows::protocol {
 const wire::Member* choose_successor(const Office& office) {
   // The oldest is the most likely to know every layout that a save still rests on.
   const auto merit = [](const wire::Member& member) {
-    return std::tuple(member.working(), !member.info().preemptible(), -member.joined_at());
+    return std::tuple(member.has_deadline() ? member.deadline() : kNever, member.working(),
+                      !member.info().preemptible(), -member.joined_at());
+  };
+  // A coordinator that has been drained must not wait for the drain of those who took its tiles.
+  const auto& layout = office.draft().layout();
+  const bool is_drained = office.is_running() && !takes_part(layout, office.context.self());
+  const auto is_fit = [&](const wire::Member& member) {
+    if (member.has_deadline()) return is_drained && takes_part(layout, member.info().id());
+    return member.working() || !office.is_running();
   };
   const wire::Member* successor = nullptr;
   for (const auto& member : office.draft().members()) {
-    if (member.has_deadline() || (office.is_running() && !member.working())) continue;
+    if (!is_fit(member)) continue;
     if (successor == nullptr || merit(member) > merit(*successor)) successor = &member;
   }
   return successor;

@@ -7,7 +7,7 @@
 
 namespace bellows::protocol {
 
-/// Null if nobody who stays is fit for it.
+/// Null if nobody is fit for it.
 const wire::Member* choose_successor(const Office& office);
 
 /// `record` is in the ledger, and names the successor.

@@ -50,7 +50,7 @@ void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new) {
         "the deadline of {:g} s cannot be met safely: the estimate is {:.1f} s. The "
         "job will hurry, and at the deadline let go of the nodes whose data has a copy elsewhere",
         within, *drain));
-    warned_of_.insert(reply.ids().begin(), reply.ids().end());
+    if (is_new) warned_of_.insert(reply.ids().begin(), reply.ids().end());
   }
   if (is_new && !reply.warning().empty()) office_.chronicle.warn(reply.warning());
 }

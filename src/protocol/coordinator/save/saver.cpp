@@ -127,9 +127,13 @@ bool Saver::would_expose_needlessly(std::uint64_t layout) const {
     if (member.has_deadline() && member.working()) earliest = std::min(earliest, member.deadline());
   }
   // If the grow fails, a save on the one node must still be made in time.
+  return staying > 1 && earliest != kNever && !is_last_chance_to_save(earliest);
+}
+
+bool Saver::is_last_chance_to_save(Seconds deadline) const {
   constexpr double kStepsToSave = 3;
   const Seconds needed = kDeadlineIsNear + kStepsToSave * office_.order().step_s();
-  return staying > 1 && earliest != kNever && office_.context.job_time() + needed < earliest;
+  return office_.context.job_time() + needed >= deadline;
 }
 
 void Saver::report_saved(const wire::SaveOrder& save) {
@@ -249,19 +253,7 @@ void Saver::review() {
     if (checkpointer_.is_wanted()) order(in_force, false);
     return;
   }
-  if (office_.are_saves_on() && has_leavers(in_force)) {
-    const auto target = layout_to_drain_into();
-    if (target && save.layout() != *target && !would_expose_needlessly(*target))
-      return order(*target, true);
-    // Any other save would be out of date by the time that it was done, and the links are needed.
-    const bool carries_checkpoint =
-        !save.checkpoint().empty() && save.checkpoint() == current.checkpoint();
-    const bool is_in_the_way =
-        current.has_save() && !is_kept(save) && save.layout() <= in_force && !carries_checkpoint;
-    if (is_in_the_way) drop();
-    if (!current.has_save() && checkpointer_.is_wanted()) order(in_force, false);
-    return;
-  }
+  if (office_.are_saves_on() && has_leavers(in_force)) return review_in_drain();
   const bool holds_up_leavers = current.has_save() && save.replicate() &&
                                 save.layout() != in_force &&
                                 save.layout() == save.source_layout() && has_leavers(save.layout());
@@ -269,6 +261,44 @@ void Saver::review() {
   const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due()) &&
                          !would_expose_needlessly(in_force);
   if (replicate || checkpointer_.is_wanted()) order(in_force, replicate);
+}
+
+void Saver::review_in_drain() {
+  const auto& current = office_.order();
+  const auto& save = current.save();
+  const auto in_force = current.cursor().layout();
+  if (are_earlier_leavers_due()) {
+    if (save.source_layout() != in_force || save.layout() != in_force || !save.replicate())
+      order(in_force, true);
+    return;
+  }
+  const auto target = layout_to_drain_into();
+  if (target && save.layout() != *target && !would_expose_needlessly(*target))
+    return order(*target, true);
+  // Any other save would be out of date by the time that it was done, and the links are needed.
+  const bool carries_checkpoint =
+      !save.checkpoint().empty() && save.checkpoint() == current.checkpoint();
+  const bool is_in_the_way =
+      current.has_save() && !is_kept(save) && save.layout() <= in_force && !carries_checkpoint;
+  if (is_in_the_way) drop();
+  if (!current.has_save() && checkpointer_.is_wanted()) order(in_force, false);
+}
+
+/// Those of an earlier drain, who wait only for a save, and cannot wait for this drain's.
+bool Saver::are_earlier_leavers_due() const {
+  const auto& order = office_.order();
+  Seconds drained = kNever;
+  Seconds draining = kNever;
+  for (const auto& member : office_.draft().members()) {
+    if (!member.working() || !member.has_deadline()) continue;
+    const NodeId node = member.info().id();
+    if (office_.may_be_in(order.cursor().layout(), node)) {
+      draining = std::min(draining, member.deadline());
+    } else if (!order.has_kept() || office_.may_be_in(order.kept().layout(), node)) {
+      drained = std::min(drained, member.deadline());
+    }
+  }
+  return drained + order.step_s() < draining && is_last_chance_to_save(drained);
 }
 
 void Saver::order(std::uint64_t layout, bool replicate) {

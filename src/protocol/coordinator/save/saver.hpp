@@ -48,6 +48,7 @@ class Saver {
   void report_saved(const wire::SaveOrder& save);
   bool is_on_two_nodes(std::uint64_t layout) const;
   bool is_known_to_be_exposed() const;
+  bool is_last_chance_to_save(Seconds deadline) const;
   void drop();
 
   bool has_leavers(std::uint64_t layout) const;
@@ -55,6 +56,8 @@ class Saver {
   bool is_due() const;
   Step usual_interval() const;
   Seconds usual_rest() const;
+  void review_in_drain();
+  bool are_earlier_leavers_due() const;
   void order(std::uint64_t layout, bool replicate);
 
   Office& office_;
