@@ -10,6 +10,7 @@ current ones are in the [README](../README.md).
 - [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
 - [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
 - [Thin uplinks](uplinks.md): a grow in many small waves, onto racks whose tiles adjoin.
+- [One rule for debt](debt.md): what the shadows that fell behind had in common, and what replaced the special cases.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
 - [Estimates](estimates.md): how long a release will take, the memory that it needs, and where that is wrong.

@@ -153,7 +153,8 @@ bool Resizer::is_last_chance(const wire::Resize& resize, Seconds stall) const {
 
 void Resizer::warn_of_stall(const wire::Resize& resize, Seconds stall) {
   auto event = office_.chronicle.event("warning");
-  event.set_layout(resize.target().number());
+  stalls_in_ = resize.target().number();
+  event.set_layout(stalls_in_);
   event.set_why(fmt::format(
       "a deadline cannot be met gently, so the next superstep may stall for {:.1f} s", stall));
   office_.scribe.announce(std::move(event));
@@ -164,6 +165,8 @@ void Resizer::commit_if_ready() {
   if (!office_.has_tree_formed()) return;
   // A commit that waited behind a write would make a rollback of any loss in the meantime.
   if (office_.scribe.is_writing()) return;
+  // A stall was announced for a layout, so that must be the one which comes into force.
+  if (!office_.has_switched() && office_.draft().layout().number() == stalls_in_) return;
   if (prepared_) return commit_prepared_wave();
   if (office_.context.settings().move_by() == wire::MOVE_BY_HANDOVER) return cut_slice();
   for (const auto& resize : office_.context.record().resizes()) {

@@ -100,6 +100,7 @@ class Resizer {
   Seconds first_change_ = kNever;
   Seconds last_change_ = -kNever;
   Seconds not_before_ = 0;
+  std::uint64_t stalls_in_ = 0;  ///< The last layout that was committed with a warning.
   int mismatches_ = 0;
   std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles, as things stood.
   std::optional<Standing> spares_standing_;

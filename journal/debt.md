@@ -1,0 +1,43 @@
+# One rule for debt
+
+**The problem.** Of a million seeds, 13 failed on a stall or a resize that would not end. With real processes, one grow
+on 2 Mbit/s links never committed. Drains, waves and balancing each had their own way to wait for shadows.
+
+Forcing the weather makes such failures five to ten times as common. At `661f7ec`, 15 of 200,000 seeds failed
+with faulty newcomers, and 3 of 100,000 calm ones. Reading them gave a few causes.
+
+| What we saw | Cause | Now |
+|---|---|---|
+| The grow that never ended stepped once a second, for minutes | The pace was a tenth of the debt. Faces needed 0.9 s a superstep, so the debt settled at 9 s | The instalment also grows with time |
+| Announced stalls in jobs of a few large tiles | The job ran at full speed while a seed crossed for 20 s. Then it paid 1.2 s a superstep, of the 2 allowed | A debt counts from the pull. The pace may use 1.7 s, and serves working nodes too |
+| A wave that replayed for 13 minutes | Six seeds shared their owner's link, and all came late. Only drains seeded again | Any resize does, if that takes half as long as paying |
+| A stall of 49 s | A drain that was planned before any census had no pace at all | The pace needs no plan |
+| Stalls after a crawl had ended | The pace could not fall within a superstep | It can. A node that is ready asks for what it counted on |
+| Stalls after a crawler's commit | Two tiles hid its crawl. The next drain gave it more, and the barrier waited | Below 0.4 of the owners' speed it is set aside, whatever its share |
+| A shadow that never ran | A survivor was overfull after a loss, so the planner had it trade tiles | It keeps what it has, and a drain has no trades |
+| Four plans in 12 s | Kept shadows are ready at once, which made the others look late | The patience outlasts a plan |
+
+`tests/scripted/debt_test.cpp` has six stories. Each fails on the code from before, the last but one in two of its four runs.
+The first needed a new knob in the simulator, whose faces never queued for long. It shows the same supersteps
+of exactly 1 s as the real record.
+
+## Why two limits
+
+A node that holds the barrier lets go the moment that its shadows are done, so it wastes nothing. But its tally has yet to
+climb the tree, so it may hold for only 1.2 s. The coordinator times a pace itself, and can go closer to the promise.
+
+## Wrong guesses
+
+- We took the grow that never ended for a regression, and then for readiness that flickered. The length of its
+  supersteps gave the debt away: they were a tenth of it.
+- Counting every seed on the wire as debt raised the simulated deep shrink's stall from 0.48 to 1.42 s. A seed that
+  crosses one boundary owes nothing, as its owner computes first.
+- With 1.7 s, small errors in the undisturbed superstep became stalls of 2.0 to 2.5 s. They came from a plan that was made
+  during a crawl, from a kernel that had just begun to crawl, and from 2% of noise on a superstep of 16 s.
+
+## What cannot be had
+
+A tile that takes X seconds to cross misses X / (T + s) supersteps, if each takes T and waits s. A receiver with no spare
+time makes up s in each. So the move takes X (T + s) / s, and with X = 30, T = 8 and s = 2 that is 150 s. We tried
+the check without its allowance for a full 120 s. Three of 20,000 calm seeds failed, and in each the last seed came after a minute or more.
+One of them lost its first seeds to a new plan, so there the job could have done better.
