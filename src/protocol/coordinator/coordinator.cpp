@@ -40,11 +40,12 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       ending_(office_, checkpointer_, saver_),
       resizer_(office_, survey_),
       deadline_(office_, survey_),
-      demands_(office_, survey_, resizer_, deadline_),
+      demands_(office_, survey_, resizer_.planning(), deadline_),
       releaser_(office_, saver_, checkpointer_),
       recovery_(office_, survey_),
       detector_(office_, tree.contacts, recovery_, checkpointer_),
-      desk_({office_, tree.contacts, survey_, detector_, resizer_, demands_, checkpointer_}) {
+      desk_({office_, tree.contacts, survey_, detector_, resizer_.planning(), demands_,
+             checkpointer_}) {
   office_.saved_step = office_.order().saved_step();
   if (succession != nullptr) inherit(office_, *succession);
   auto event = office_.chronicle.event("coordinator");
@@ -192,7 +193,7 @@ void Coordinator::step() {
   if (stepper_.is_barrier_reached()) {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
-      resizer_.recovered(context_.record().restore().source() == wire::Restore::MEMORY);
+      resizer_.planning().recovered(context_.record().restore().source() == wire::Restore::MEMORY);
       if (context_.record().restore().source() == wire::Restore::MEMORY) {
         saver_.repair(*office_.next_cursor);
       }
@@ -228,7 +229,7 @@ void Coordinator::review() {
   if (may_change_record()) {
     demands_.review();
     releaser_.review();
-    deadline_.review(!resizer_.has_settled());
+    deadline_.review(!resizer_.planning().has_settled());
     hand_over_if_leaving();
   }
   if (may_change_record() && office_.is_running()) {

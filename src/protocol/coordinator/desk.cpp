@@ -43,7 +43,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   office_.announce("joined", member);
   if (was_asked_for(draft, join.info(), member.joined_at() - join.age_s()))
     member.set_deadline(member.joined_at());
-  parts_.resizer.nodes_changed();
+  parts_.planning.nodes_changed();
 }
 
 /// A node that was restarted may be back before its old self has been missed.

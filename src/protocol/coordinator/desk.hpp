@@ -6,7 +6,7 @@
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/release/demands.hpp"
-#include "protocol/coordinator/resize/resizer.hpp"
+#include "protocol/coordinator/resize/planning.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 
@@ -20,7 +20,7 @@ class Desk {
     const Contacts& contacts;
     Survey& survey;
     Detector& detector;
-    Resizer& resizer;
+    Planning& planning;
     Demands& demands;
     Checkpointer& checkpointer;
   };

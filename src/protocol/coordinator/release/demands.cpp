@@ -153,7 +153,7 @@ void Demands::mark(NodeId node, Seconds deadline) {
   deadline_.leavers_changed();
   if (was_draining) return;
   last_made_at_ = office_.context.now();
-  resizer_.nodes_changed();
+  planning_.nodes_changed();
 }
 
 /// A new leaver that owns tiles, or is to receive some, replaces the drain under way. So in a
@@ -186,7 +186,7 @@ void Demands::review_queue() {
   }
   for (auto& member : *office_.scribe.edit().mutable_members()) member.clear_queued();
   deadline_.leavers_changed();
-  resizer_.nodes_changed();
+  planning_.nodes_changed();
 }
 
 }  // namespace bellows::protocol

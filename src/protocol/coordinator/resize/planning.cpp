@@ -1,4 +1,4 @@
-// The part of Resizer that chooses the next resize, has it planned, and begins it.
+#include "protocol/coordinator/resize/planning.hpp"
 
 #include <fmt/core.h>
 
@@ -6,27 +6,31 @@
 #include <utility>
 
 #include "plan/planner.hpp"
-#include "protocol/coordinator/resize/resizer.hpp"
 
 namespace bellows::protocol {
 
-bool Resizer::do_leavers_own_tiles() const {
-  return std::ranges::any_of(office_.draft().layout().nodes(), [&](NodeId node) {
-    return is_draining(*office_.context.view().member(node));
-  });
+void Planning::nodes_changed() {
+  last_change_ = office_.context.now();
+  first_change_ = std::min(first_change_, last_change_);
+  balancing_.start_afresh();
 }
 
-bool Resizer::are_leavers_left_with_tiles() const {
+void Planning::recovered(bool is_uneven) {
+  flaw_.reset();
+  balancing_.set_uneven(is_uneven);
+  balancing_.start_afresh();
+}
+
+// ---- What to plan next.
+
+bool Planning::are_leavers_left_with_tiles() const {
   const auto& record = office_.draft();
   const bool has_target = !record.resizes().empty() && !record.resizes(0).wave();
-  const auto& layout = has_target ? record.resizes(0).target() : record.layout();
-  return std::ranges::any_of(layout.nodes(), [&](NodeId node) {
-    const auto* member = office_.context.view().member(node);
-    return member != nullptr && is_draining(*member);
-  });
+  return has_tiles_on_leavers(office_.context.view(),
+                              has_target ? record.resizes(0).target() : record.layout());
 }
 
-std::set<NodeId> Resizer::waiting_newcomers() const {
+std::set<NodeId> Planning::waiting_newcomers() const {
   const auto& record = office_.draft();
   const bool are_spares_known = spares_standing_ == standing();
   std::set<NodeId> waiting;
@@ -41,7 +45,7 @@ std::set<NodeId> Resizer::waiting_newcomers() const {
   return waiting;
 }
 
-bool Resizer::has_settled() {
+bool Planning::has_settled() {
   constexpr Seconds kQuiet = 0.15;
   constexpr Seconds kLongestWait = 1.5;
   return office_.context.due(std::min(last_change_ + kQuiet, first_change_ + kLongestWait));
@@ -49,7 +53,7 @@ bool Resizer::has_settled() {
 
 /// The more waves are under way, the longer the next one gathers. A steady trickle of newcomers so
 /// waits a little each, where a bare limit would have some wait for a whole wave to end.
-bool Resizer::has_room_for_wave() const {
+bool Planning::has_room_for_wave() const {
   constexpr int kDefaultWaves = 16;
   constexpr Seconds kGatheringForEach = 0.2;
   const auto& resizes = office_.draft().resizes();
@@ -60,11 +64,10 @@ bool Resizer::has_room_for_wave() const {
              resizes.rbegin()->began_at() + kGatheringForEach * resizes.size();
 }
 
-std::optional<Aim> Resizer::choose_aim() {
+std::optional<Aim> Planning::choose_aim() {
   if (!office_.context.due(not_before_) || !has_settled() || !survey_.is_informed()) return {};
   const auto& record = office_.draft();
-  const auto& resizes = record.resizes();
-  if (do_leavers_own_tiles()) {
+  if (has_tiles_on_leavers(office_.context.view(), record.layout())) {
     if (!flaw_ && !are_leavers_left_with_tiles()) return {};
     return office_.has_switched() ? std::optional(Aim::kDrain) : std::nullopt;
   }
@@ -75,21 +78,12 @@ std::optional<Aim> Resizer::choose_aim() {
     return uplinks_.may_have_room() ? std::optional(Aim::kWave) : std::nullopt;
   }
 
-  const auto workers = std::ranges::count_if(record.members(), [](const auto& member) {
-    return member.working() && !member.has_deadline();
-  });
-  const bool has_reason = is_uneven_ || workers > record.layout().nodes_size() ||
-                          !office_.context.settings().no_balancing();
-  // Its seeds would take the links from a save that leavers are waiting for.
-  const bool may_balance = has_reason && office_.order().release_by() == 0 && resizes.empty() &&
-                           office_.has_switched() && survey_.is_current();
-  if (may_balance && survey_.censuses() != balanced_census_ && office_.context.due(next_balance_)) {
-    return Aim::kBalance;
-  }
-  return {};
+  return balancing_.is_due() ? std::optional(Aim::kBalance) : std::nullopt;
 }
 
-Situation Resizer::situation_for(Aim aim) const {
+// ---- From an aim to a resize.
+
+Situation Planning::situation_for(Aim aim) const {
   auto situation = survey_.situation([&](const wire::Member& member) {
     if (member.working()) return true;
     return aim != Aim::kBalance && !is_draining(member) &&
@@ -131,10 +125,10 @@ Situation Resizer::situation_for(Aim aim) const {
   return situation;
 }
 
-void Resizer::plan(Aim aim) {
+void Planning::plan(Aim aim) {
   busy_ = true;
   first_change_ = kNever;
-  if (aim == Aim::kBalance) balanced_census_ = survey_.censuses();
+  if (aim == Aim::kBalance) balancing_.planning();
   auto situation = situation_for(aim);
   auto ration = aim == Aim::kWave ? uplinks_.ration(situation) : std::nullopt;
   const auto work = [situation = std::move(situation), aim, ration = std::move(ration)] {
@@ -144,9 +138,8 @@ void Resizer::plan(Aim aim) {
     busy_ = false;
     office_.needs_review = true;
     auto& proposal = made.value.value();
-    if (made_for.premise != premise() || !office_.is_running()) return;
-    const auto available = [this](NodeId node) { return is_available(node); };
-    if (proposal && !std::ranges::all_of(proposal->resize.nodes(), available)) return;
+    if (made_for.premise != Premise(office_.draft()) || !office_.is_running()) return;
+    if (proposal && !are_receivers_staying(office_.draft(), proposal->resize)) return;
     const bool moves_nothing =
         !proposal || (proposal->resize.tiles().empty() && proposal->put_off.empty());
     uplinks_.planned(proposal ? std::move(proposal->put_off) : Moves{});
@@ -156,7 +149,7 @@ void Resizer::plan(Aim aim) {
   tasks_.run(Pool::kPlan, "plan", {}, work, done);
 }
 
-void Resizer::note_spares(std::set<NodeId> newcomers, Standing made_for) {
+void Planning::note_spares(std::set<NodeId> newcomers, Standing made_for) {
   std::erase_if(newcomers, [&](NodeId node) { return laggards_.try_again_later(node); });
   const bool are_new = !std::ranges::includes(spares_, newcomers);
   if (std::exchange(spares_standing_, made_for) != made_for) spares_.clear();
@@ -167,35 +160,21 @@ void Resizer::note_spares(std::set<NodeId> newcomers, Standing made_for) {
       spares_.size(), office_.context.tile_count()));
 }
 
-void Resizer::planned(Aim aim, std::optional<Proposal> proposal) {
+void Planning::planned(Aim aim, std::optional<Proposal> proposal) {
   if (aim == Aim::kDrain && !proposal) {
-    not_before_ = office_.context.now() + 5;
+    pause(5);
     return office_.suspend("it does not fit on the nodes that remain");
   }
   if (aim == Aim::kDrain || flaw_) {
     office_.abort_resizes(flaw_.value_or("a reclaim overrides it"));
     flaw_.reset();
-    next_balance_ = office_.context.now() + balance_pause_;
+    balancing_.put_off();
   }
   if (!proposal || proposal->resize.tiles().empty()) return;
-  if (aim != Aim::kBalance || is_worth_balancing(*proposal)) begin(std::move(*proposal));
+  if (aim != Aim::kBalance || balancing_.accept(*proposal)) begin(std::move(*proposal));
 }
 
-bool Resizer::is_worth_balancing(const Proposal& proposal) {
-  const double gain = 1 - proposal.step_after / proposal.step_before;
-  const bool is_noticeable = gain * office_.order().step_s() > 0.02;
-  // Whoever granted a node expects to see it used, and costs are only estimates.
-  const bool employs = proposal.resize.to_count() > proposal.resize.from_count();
-  if (!employs && (gain < 0.05 || (!std::exchange(is_uneven_, false) && !is_noticeable)))
-    return false;
-  // If the measurements are noise, each round brings the next; so each waits longer than the last.
-  constexpr Seconds kLongestPause = 600;
-  next_balance_ = office_.context.now() + balance_pause_;
-  balance_pause_ = std::clamp(3 * balance_pause_, 5.0, kLongestPause);
-  return true;
-}
-
-void Resizer::begin(Proposal proposal) {
+void Planning::begin(Proposal proposal) {
   auto& record = office_.scribe.edit();
   auto& resize = *record.add_resizes() = std::move(proposal.resize);
   record.set_last_resize(record.last_resize() + 1);

@@ -91,7 +91,9 @@ wire::Layout layout_after_slice(const Situation& situation, const std::vector<Mo
 void Resizer::cut_slice() {
   const auto& record = office_.draft();
   // A reclaim that no plan has answered yet needs the switch first.
-  if (record.resizes().empty() || !office_.has_switched() || are_leavers_left_with_tiles()) return;
+  if (record.resizes().empty() || !office_.has_switched() ||
+      planning_.are_leavers_left_with_tiles())
+    return;
   std::set<TileId> in_flight;
   if (office_.layout_handing_over != 0) {
     for (const auto& handed : record.layout().handed_over()) in_flight.insert(handed.tile());
@@ -105,18 +107,19 @@ void Resizer::cut_slice() {
                rate = survey_.link_bytes_per_s()] {
     return layout_after_slice(situation, moves, rate);
   };
-  tasks_.run(Pool::kPlan, "plan", {}, std::move(work), [this, made_for = premise()](auto layout) {
-    busy_ = false;
-    const auto may_receive = [this](const wire::Resize& resize) {
-      return std::ranges::all_of(resize.nodes(),
-                                 [this](NodeId node) { return is_available(node); });
-    };
-    if (made_for != premise() || !std::ranges::all_of(office_.draft().resizes(), may_receive)) {
-      return;
-    }
-    layout.value.value().set_number(office_.next_layout_number());
-    commit_slice(std::move(*layout.value));
-  });
+  tasks_.run(Pool::kPlan, "plan", {}, std::move(work),
+             [this, made_for = Premise(office_.draft())](auto layout) {
+               busy_ = false;
+               const auto may_receive = [this](const wire::Resize& resize) {
+                 return are_receivers_staying(office_.draft(), resize);
+               };
+               if (made_for != Premise(office_.draft()) ||
+                   !std::ranges::all_of(office_.draft().resizes(), may_receive)) {
+                 return;
+               }
+               layout.value.value().set_number(office_.next_layout_number());
+               commit_slice(std::move(*layout.value));
+             });
 }
 
 /// A resize counts as committed with its last slice.

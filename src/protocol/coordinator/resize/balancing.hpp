@@ -1,0 +1,34 @@
+#pragma once
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/resize/proposal.hpp"
+
+namespace bellows::protocol {
+
+/// Says when to even out the load among the working members, and keeps that from thrashing.
+class Balancing {
+ public:
+  Balancing(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
+
+  /// The nodes have changed, so what was learnt of noise no longer holds.
+  void start_afresh() { pause_ = next_ = 0; }
+  /// For a reason that is not noise.
+  void set_uneven(bool is_uneven) { is_uneven_ = is_uneven; }
+  void put_off() { next_ = office_.context.now() + pause_; }
+
+  bool is_due();
+  /// Each census is planned for once.
+  void planning() { census_ = survey_.censuses(); }
+  bool accept(const Proposal& proposal);
+
+ private:
+  Office& office_;
+  const Survey& survey_;
+  std::uint64_t census_ = 0;
+  bool is_uneven_ = false;
+  Seconds pause_ = 0;
+  Seconds next_ = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,56 @@
+#include "protocol/coordinator/resize/last_chance.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/resize/premise.hpp"
+
+namespace bellows::protocol {
+
+std::optional<Seconds> LastChance::stall_at_switch(const wire::Resize& resize) const {
+  Seconds stall = 0;
+  for (const NodeId node : resize.nodes()) {
+    const auto& seeding = office_.seeding_of(resize, node);
+    // A node that wakes from a pause repeats what it said before, until it has caught up on news.
+    const bool is_informed = seeding.as_of() > office_.order().cursor().issued_at() - 1;
+    if (!is_informed || !office_.has_just_reported(node) ||
+        (resize.wave() && laggards_.is_on_trial(node))) {
+      return std::nullopt;
+    }
+    if (!seeding.ready() && (!seeding.seeded() || !seeding.checked())) return std::nullopt;
+    const Seconds slowness = resize.wave() ? 0 : pace_.slowness(resize, node);
+    stall = std::max(stall, slowness + (seeding.ready() ? 0 : std::max(seeding.behind_s(), 0.1)));
+  }
+  return stall;
+}
+
+/// If this boundary is let pass, there must be time left to reach the next and to replay what was
+/// missed.
+bool LastChance::has_come(const wire::Resize& resize, Seconds stall) const {
+  constexpr Seconds kMargin = 2;
+  const auto& order = office_.order();
+  if (resize.wave() || !has_tiles_on_leavers(office_.context.view(), office_.draft().layout()) ||
+      order.release_by() == 0)
+    return false;
+  // A node that crawls may yet recover, and would then be done much sooner.
+  constexpr Seconds kMostForSuspect = 10;
+  const auto is_suspect = [this](NodeId node) { return pace_.is_suspect(node); };
+  if (std::ranges::any_of(resize.nodes(), is_suspect)) stall = std::min(stall, kMostForSuspect);
+  const Seconds step_s = std::max(order.step_s(), order.pace_s());
+  const Seconds boundary =
+      std::max(office_.context.job_time(), order.cursor().issued_at() + step_s);
+  return boundary + step_s + stall + kMargin > order.release_by();
+}
+
+void LastChance::warn_of_stall(const wire::Resize& resize, Seconds stall) {
+  auto event = office_.chronicle.event("warning");
+  stalls_in_ = resize.target().number();
+  event.set_layout(stalls_in_);
+  event.set_why(fmt::format(
+      "a deadline cannot be met gently, so the next superstep may stall for {:.1f} s", stall));
+  office_.scribe.announce(std::move(event));
+}
+
+}  // namespace bellows::protocol

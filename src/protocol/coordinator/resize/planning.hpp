@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/resize/balancing.hpp"
+#include "protocol/coordinator/resize/laggards.hpp"
+#include "protocol/coordinator/resize/premise.hpp"
+#include "protocol/coordinator/resize/proposal.hpp"
+#include "protocol/coordinator/resize/uplinks.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// Chooses the next resize, has it planned, and begins it.
+class Planning {
+ public:
+  Planning(Office& office, Survey& survey, Laggards& laggards, Uplinks& uplinks)
+      : office_(office),
+        survey_(survey),
+        laggards_(laggards),
+        uplinks_(uplinks),
+        tasks_(office.context.world()) {}
+
+  /// A node has come, or been asked to leave. Those that follow closely go into the same resize.
+  void nodes_changed();
+  bool has_settled();
+  /// An era has begun, so earlier plans are void.
+  void recovered(bool is_uneven);
+  /// Waves that overlap can each take only from what the others leave.
+  void waves_overlapped() { balancing_.set_uneven(true); }
+
+  /// The resizes under way go on until their replacement is ready, which keeps what shadows it can.
+  void replace_resizes_for(std::optional<std::string> flaw) { flaw_ = std::move(flaw); }
+  bool is_replacing() const { return flaw_.has_value(); }
+  void pause(Seconds time) { not_before_ = office_.context.now() + time; }
+
+  /// Even once the resizes under way are done.
+  bool are_leavers_left_with_tiles() const;
+
+  std::optional<Aim> choose_aim();
+  void plan(Aim aim);
+  bool is_busy() const { return busy_; }
+
+ private:
+  /// All that a node's being spare rests on. Tiles that are about to change owner cannot be given
+  /// away, and the next census may show a gain.
+  struct Standing {
+    Premise premise;
+    std::uint64_t in_force = 0;
+    std::uint64_t censuses = 0;
+    bool operator==(const Standing&) const = default;
+  };
+
+  Standing standing() const {
+    return {Premise(office_.draft()), office_.order().cursor().layout(), survey_.censuses()};
+  }
+  bool has_room_for_wave() const;
+  std::set<NodeId> waiting_newcomers() const;
+  Situation situation_for(Aim aim) const;
+  void note_spares(std::set<NodeId> newcomers, Standing made_for);
+  void planned(Aim aim, std::optional<Proposal> proposal);
+  void begin(Proposal proposal);
+
+  Office& office_;
+  Survey& survey_;
+  Laggards& laggards_;
+  Uplinks& uplinks_;
+  Balancing balancing_{office_, survey_};
+  Tasks tasks_;
+  bool busy_ = false;
+  std::optional<std::string> flaw_;
+  Seconds first_change_ = kNever;
+  Seconds last_change_ = -kNever;
+  Seconds not_before_ = 0;
+  std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles, as things stood.
+  std::optional<Standing> spares_standing_;
+};
+
+}  // namespace bellows::protocol

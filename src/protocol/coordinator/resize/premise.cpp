@@ -1,0 +1,25 @@
+#include "protocol/coordinator/resize/premise.hpp"
+
+#include <algorithm>
+
+namespace bellows::protocol {
+
+Premise::Premise(const wire::Record& record) : era(record.era()), layout(record.layout().number()) {
+  for (const auto& resize : record.resizes()) resizes.push_back(resize.id());
+}
+
+bool are_receivers_staying(const wire::Record& record, const wire::Resize& resize) {
+  return std::ranges::all_of(resize.nodes(), [&](NodeId node) {
+    const auto* member = find_member(record, node);
+    return member != nullptr && !is_draining(*member);
+  });
+}
+
+bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
+  return std::ranges::any_of(layout.nodes(), [&](NodeId node) {
+    const auto* member = view.member(node);
+    return member != nullptr && is_draining(*member);
+  });
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/core/view.hpp"
+
+// Plans are made off the protocol's thread, so the record may have moved on when one is ready.
+namespace bellows::protocol {
+
+/// What a plan was made for. If that has changed, it is thrown away.
+struct Premise {
+  explicit Premise(const wire::Record& record);
+  bool operator==(const Premise&) const = default;
+
+  std::uint64_t era = 0;
+  std::uint64_t layout = 0;
+  std::vector<std::uint64_t> resizes;
+};
+
+/// None of those who are to receive tiles has gone, or is being drained.
+bool are_receivers_staying(const wire::Record& record, const wire::Resize& resize);
+
+/// Whether the layout has tiles on a member that is being drained.
+bool has_tiles_on_leavers(const View& view, const wire::Layout& layout);
+
+}  // namespace bellows::protocol
