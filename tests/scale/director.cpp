@@ -29,7 +29,8 @@ Director::Director(Cluster& cluster, const Story& story)
 void Director::begin(const Act& act, const Superstep& before) {
   resting_ = false;
   const Seconds now = cluster_.now();
-  scene_ = Scene{.began_at = now + act.wait_s,
+  scene_ = Scene{.boundary = now,
+                 .began_at = now + act.wait_s,
                  .cues_end_at = now + std::max({act.wait_s, act.over_s, act.crash_after_s}) + 1,
                  .before = before};
   grant(act);
@@ -125,6 +126,7 @@ void Director::on_exit(const Process& process, const protocol::Outcome& outcome)
     cluster_.fail("story: {} stopped, as {}", process.machine().name, outcome.why);
   }
   if (resting_) return;
+  scene_->held_node_s += held_s(process);
   const auto signalled = scene_->signalled_at.find(&process);
   const bool was_signalled = signalled != scene_->signalled_at.end();
   scene_->releases.push_back(cluster_.now() -
@@ -159,11 +161,21 @@ bool Director::is_at_rest(const wire::Event& step) const {
          std::ranges::all_of(record.members(), is_settled);
 }
 
+Seconds Director::held_s(const Process& process) const {
+  return cluster_.now() - std::max(process.started_at(), scene_->boundary);
+}
+
 void Director::end_scene() {
   resting_ = true;
   auto& figures = scene_->figures;
   figures.update(meter_.take());
   figures["took_s"] = cluster_.now() - scene_->began_at;
+  if (scene_->crashed_at == 0) {
+    const double useful = scene_->before.took * scene_->before.nodes;
+    double lost = scene_->held_node_s - useful * static_cast<double>(scene_->steps.size());
+    for (const Process* process : cluster_.alive()) lost += held_s(*process);
+    figures["lost_node_s"] = lost;
+  }
   const auto& releases = scene_->releases;
   if (releases.empty()) return;
   figures["release_s"] = std::ranges::max(releases);

@@ -30,10 +30,12 @@ class Director : public Watcher {
   };
   /// The act under way, or the one before this rest.
   struct Scene {
+    Seconds boundary = 0;  ///< The last before the act.
     Seconds began_at = 0;
     Seconds cues_end_at = 0;
     Seconds crashed_at = 0;
-    Superstep before;  ///< The median at rest.
+    double held_node_s = 0;  ///< Since `boundary`, by those that have exited.
+    Superstep before;        ///< The median at rest.
     std::vector<Superstep> steps;
     std::map<const Process*, Seconds> signalled_at;
     std::vector<Seconds> releases;    ///< Each from when that node was asked for.
@@ -48,6 +50,7 @@ class Director : public Watcher {
   void step_ended(const wire::Event& event);
   void note_newcomers_in_use(std::uint64_t layout);
   bool is_at_rest(const wire::Event& step) const;
+  Seconds held_s(const Process& process) const;
   void end_scene();
   void end_rest();
   void judge_stalls(const Superstep& after);
