@@ -88,6 +88,7 @@ void Shadows::follow_speed(TileId tile, Seconds took, Seconds owner_took) {
 /// This node has just had this `slowdown` against `source`, so whatever was far slower was timed in
 /// a crawl. Other owners may be twice as fast.
 void Shadows::forget_crawl(NodeId source, double slowdown) {
+  Seconds forgotten = 0;
   for (auto& [tile, shadow] : shadows_) {
     const Replica* replica = replicas_.find(tile);
     const bool is_timed = replica != nullptr && replica->samples > 0;
@@ -96,7 +97,10 @@ void Shadows::forget_crawl(NodeId source, double slowdown) {
     if (shadow.owners_cost == 0 || cost < most * shadow.owners_cost) continue;
     shadow.cost_here = slowdown * shadow.owners_cost;
     if (is_timed) replicas_.restart_cost(tile, shadow.cost_here);
-    shadow.checked = false;
+    // The crawl may not be over, so it is tried again. But that takes another superstep, which is
+    // too much to pay for a kernel that lost its core for a moment.
+    forgotten += cost - shadow.cost_here;
+    if (forgotten > least_tolerance()) shadow.checked = false;
     shadow.renewals = 0;
   }
 }
