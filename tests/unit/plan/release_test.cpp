@@ -40,6 +40,9 @@ TEST(Release, TheEstimateCoversTheBusiestLinkOfTheRealPlan) {
         std::ranges::max(bytes_on(problem, choose_keepers(problem, owners))) / link;
     const Seconds step = 4.0 * 64 / size;
     const ReleaseEstimate estimate = estimate_release(problem, {link, 4, 2});
+    // The last superstep waits for the seeds, however long it is. So the switch comes a second of
+    // messages after them, and half of an ordinary superstep.
+    EXPECT_NEAR(estimate.switched, seeding + 1 + 4.0 / 2, 0.1 * estimate.switched);
     EXPECT_GE(estimate.switched, std::max(seeding, step));
     EXPECT_LE(estimate.switched, seeding + step);
     EXPECT_GE(estimate.released, seeding + saving);
