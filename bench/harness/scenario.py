@@ -58,7 +58,8 @@ class Scenario:
     pinned: bool = False  # Each node has a core for each of its threads, and no other.
     memory_shares: float = 0  # A node's memory, in shares of the state at the job's smallest.
     slowdown: float = 1  # Of every second node.
-    link_mbit: float = 72
+    link_mbit: float = 72  # For each node.
+    host_nodes: int = 1  # So many share a host, and one link that is as many times as fast.
     queue_s: float = 0.02  # What each port can hold.
     hint: bool = False
     file_server: bool = False  # Checkpoints cross the nodes' links.
@@ -85,6 +86,9 @@ class Scenario:
         if not self.memory_shares:
             return round(self.node_mib * MEMORY_PER_STATE + 64)
         return round(self.memory_shares * self.state_mib() / min(self.sizes()) + 64)
+
+    def host_mbit(self):
+        return self.host_nodes * self.link_mbit
 
     def uplink_mbit(self):
         return self.oversubscription and self.rack_nodes * self.link_mbit / self.oversubscription

@@ -40,7 +40,7 @@ class Testbed:
 
     def __init__(self, scenario):
         self._scenario = scenario
-        self._batch_bytes = _batch_bytes(scenario.link_mbit)
+        self._batch_bytes = _batch_bytes(scenario.host_mbit())
         self._core = Namespace.current()
         self._core.set("ipv4/ip_forward", 1)
         self._core.set(*ANSWER_FOR_ANY_ADDRESS)
@@ -94,8 +94,9 @@ class Testbed:
     def _add_rack(self, slots):
         rack = len(self._switches)
         switch = self._add_switch(rack)
-        nodes = [self._namespace() for _ in slots]
-        addresses = [f"10.{rack + 1}.{1 + i // 250}.{1 + i % 250}" for i in range(len(slots))]
+        sharing = self._scenario.host_nodes
+        nodes = [self._namespace() for _ in slots[::sharing]]
+        addresses = [f"10.{rack + 1}.{1 + i // 250}.{1 + i % 250}" for i in range(len(nodes))]
         switch.batch(
             "ip",
             [self._cable(f"port{i}", "eth0", node) for i, node in enumerate(nodes)]
@@ -103,14 +104,16 @@ class Testbed:
         )
         switch.batch(
             "tc",
-            [self._cap(f"port{i}", self._scenario.link_mbit) for i in range(len(slots))],
+            [self._cap(f"port{i}", self._scenario.host_mbit()) for i in range(len(nodes))],
         )
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(self._connect_node, nodes, addresses, [rack] * len(slots)))
+            list(pool.map(self._connect_node, nodes, addresses, [rack] * len(nodes)))
         name = f"rack{rack}" if self._scenario.oversubscription else None
-        for slot, node, address in zip(slots, nodes, addresses):
-            launcher = [*self._pinning(slot), "nsenter", f"--net={node.path}"]
-            self.hosts.append(Host(f"host{slot}", address, launcher, name))
+        for slot in slots:
+            index = (slot - slots[0]) // sharing
+            launcher = [*self._pinning(slot), "nsenter", f"--net={nodes[index].path}"]
+            host = f"host{slots[index * sharing]}"
+            self.hosts.append(Host(host, addresses[index], launcher, name))
 
     def _pinning(self, slot):
         if not self._scenario.pinned:
@@ -157,7 +160,7 @@ class Testbed:
                 self._route("default", _switch_address(rack), "eth0"),
             ],
         )
-        node.batch("tc", [self._cap("eth0", self._scenario.link_mbit)])
+        node.batch("tc", [self._cap("eth0", self._scenario.host_mbit())])
 
     def _sample_uplinks(self):
         while True:
