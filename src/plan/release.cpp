@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
 namespace bellows::plan {
@@ -12,8 +13,9 @@ namespace {
 /// For planning, writes to the ledger, and messages up and down the tree.
 constexpr Seconds kAllowance = 0.5;
 
-/// A save that is slower still is held up by uplinks, which most seeds do not cross.
-constexpr double kMostHindrance = 1.6;
+/// Of a bare save's time. A save that is slower still is held up by uplinks, or by nodes that send
+/// and receive at once, and a drain has less of both.
+constexpr double kMostHindrance = 0.3;
 
 std::vector<double> owned_bytes(const Problem& problem) {
   std::vector<double> bytes(problem.nodes.size());
@@ -97,6 +99,37 @@ Burden burden_of(const Problem& problem) {
   return burden;
 }
 
+/// The nodes of a host share its link, and none of them ever sees how fast that is. But the busiest
+/// host takes a save's time over what it owns.
+void allow_for_shared_links(const Problem& problem, Seconds save_s, Drain& drain) {
+  struct Host {
+    double owned = 0;
+    double sent = 0;
+    double speed_after = 0;
+    int owners = 0;
+  };
+  const std::vector<double> owned = owned_bytes(problem);
+  std::map<std::uint32_t, Host> hosts;
+  Host all;
+  for (NodeIndex index = 0; index < owned.size(); ++index) {
+    const Node& node = problem.nodes[index];
+    for (Host* host : {&hosts[node.host], &all}) {
+      host->owned += owned[index];
+      host->owners += owned[index] > 0;
+      host->sent += node.leaving ? owned[index] : 0;
+      host->speed_after += node.leaving ? 0 : node.speed;
+    }
+  }
+  const Host busiest = std::ranges::max(hosts | std::views::values, {}, &Host::owned);
+  if (busiest.owners < 2 || all.speed_after == 0) return;
+  const Seconds byte_s = save_s / busiest.owned;
+  for (const Host& host : hosts | std::views::values) {
+    const double share = host.speed_after / all.speed_after;
+    drain.seeding_s = std::max(drain.seeding_s, byte_s * std::max(host.sent, share * all.sent));
+    if (drain.saving_s > 0) drain.saving_s = std::max(drain.saving_s, byte_s * share * all.owned);
+  }
+}
+
 }  // namespace
 
 ReleaseEstimate estimate_release(const Drain& drain) {
@@ -115,10 +148,10 @@ ReleaseEstimate estimate_release(const Drain& drain) {
 ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
   const Burden burden = burden_of(problem);
   const double link = pulse.link_bytes_per_s;
-  // A leaver sends its seeds no faster than it sends a save.
+  // What a save loses to its start, its stragglers and the faces, so do both halves of a drain.
   const Seconds bare_save_s = burden.total / std::max(burden.owners, 1) / link;
-  const double hindrance = pulse.save_s > bare_save_s ? pulse.save_s / bare_save_s : 1;
-  const double leavers_link = link / std::min(hindrance, kMostHindrance);
+  const Seconds hindrance =
+      std::clamp(pulse.save_s - bare_save_s, 0.0, kMostHindrance * bare_save_s);
 
   Drain drain{.step_s = pulse.step_s,
               .new_step_s = pulse.step_s * burden.slowdown,
@@ -128,11 +161,12 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
     drain.new_step_s = pulse.step_s * (1 + burden.costliest);
     drain.debt_s = pulse.step_s * (1 + burden.costliest - burden.slowdown);
   }
-  drain.seeding_s = std::max(burden.most_sent / leavers_link, burden.most_received / link);
+  drain.seeding_s = std::max(burden.most_sent, burden.most_received) / link + hindrance;
   if (pulse.saves && burden.survivors > 1) {
     const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);
-    drain.saving_s = std::max(most_kept / link, pulse.save_s);
+    drain.saving_s = std::max(most_kept / link + hindrance, pulse.save_s);
   }
+  allow_for_shared_links(problem, pulse.save_s, drain);
   return estimate_release(drain);
 }
 

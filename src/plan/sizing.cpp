@@ -47,11 +47,13 @@ Reclaim size_reclaim(const JobShape& job, std::uint32_t leavers) {
 
   Drain drain{
       .step_s = job.step_s, .new_step_s = reclaim.new_step_s, .step_left_s = job.step_s / 2};
-  drain.seeding_s = crossing_s(job, job.state_bytes * leavers / job.nodes, leavers, survivors);
-  drain.seeding_s = std::max(
-      drain.seeding_s, kUneven * job.state_bytes / job.nodes / (job.link_bytes_per_s * kUsable));
+  const Seconds hindrance =
+      (kUneven - 1) * job.state_bytes / job.nodes / (job.link_bytes_per_s * kUsable);
+  drain.seeding_s =
+      crossing_s(job, job.state_bytes * leavers / job.nodes, leavers, survivors) + hindrance;
   if (survivors > 1) {
-    drain.saving_s = std::max(crossing_s(job, job.state_bytes, job.nodes, survivors), save_s(job));
+    drain.saving_s =
+        std::max(crossing_s(job, job.state_bytes, job.nodes, survivors) + hindrance, save_s(job));
   }
   reclaim.time = estimate_release(drain);
   return reclaim;

@@ -38,7 +38,9 @@ void Director::begin(const Act& act, const Superstep& before) {
   if (act.crash_after_s >= 0) cluster_.timeline().after(act.crash_after_s, [this] { crash(); });
   if (act.release > 0) {
     wire::Request request;
-    request.mutable_release()->set_any(act.release);
+    request.mutable_release()->set_any(act.whole_hosts ? 0 : act.release);
+    for (int i = 1; act.whole_hosts && i <= act.release; ++i)
+      request.mutable_release()->add_names(cluster_.machines()[next_machine_ - i].name);
     request.mutable_release()->set_within_s(kWithin);
     cluster_.timeline().after(act.wait_s, [this, request] { client_.ask(request); });
   }
@@ -79,7 +81,7 @@ void Director::crash() {
 
 void Director::on_event(const wire::Event& event) {
   const std::string& kind = event.event();
-  if (story_.verbose && !event.has_node()) {
+  if (story_.verbose && (!event.has_node() || kind == "released")) {
     fmt::print(stderr, "{:9.3f} {}\n", cluster_.now(), event.ShortDebugString());
   }
   if (kind == "started") figures_["start"]["stepping_s"] = cluster_.now();

@@ -35,7 +35,7 @@ TEST_P(Estimate, OfARunningJobIsGoodToAQuarter) {
   const std::pair<int, int> shrinks[] = {{4, 1},   {8, 6},   {32, 1},  {32, 8},
                                          {32, 16}, {32, 25}, {64, 25}, {64, 50}};
   for (const auto& [nodes, leavers] : shrinks) {
-    for (const Seconds wait_s : {0.2, 1.6, 3.0, 3.7}) {
+    for (const Seconds wait_s : {0.2, 1.6, 3.0, 3.8}) {
       const auto figures =
           play(story_at(GetParam(), nodes, {{.release = leavers, .wait_s = wait_s}}));
       ASSERT_EQ(figures["failure"], "");
@@ -66,6 +66,21 @@ TEST_P(Estimate, BeforeTheJobExistsIsGoodToAQuarter) {
     const Seconds took = play(story)["acts"][0]["release_s"];
     EXPECT_NEAR(plan::size_reclaim(job, leavers).time.released, took, kTolerance * took)
         << leavers << " of " << nodes;
+  }
+}
+
+TEST(SharedLinks, TheEstimateIsGoodToAQuarterWhoeverLeaves) {
+  for (const bool whole_hosts : {true, false}) {
+    for (const int leavers : {4, 16, 32, 48}) {
+      auto story = story_at({.node_bytes = 16 << 20, .link_mbit = 18}, 64,
+                            {{.release = leavers, .whole_hosts = whole_hosts, .wait_s = 1.6}});
+      story.host_nodes = 4;
+      const auto figures = play(story);
+      ASSERT_EQ(figures["failure"], "");
+      const Seconds took = figures["acts"][0]["release_s"];
+      EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, kTolerance * took)
+          << leavers << (whole_hosts ? ", host by host" : ", as the job chooses");
+    }
   }
 }
 

@@ -21,8 +21,10 @@ std::vector<MachineSpec> make_machines(const Story& story) {
   for (std::uint32_t index = 0; index < count; ++index) {
     const bool timed = index < 3 || index % kTimedEvery == 0;
     const std::uint32_t rack = story.oversubscription > 0 ? index / story.rack_nodes : 0;
-    machines.push_back(
-        {.host = index, .rack = rack, .news_reader = timed ? nullptr : reader, .timed = timed});
+    machines.push_back({.host = index / story.host_nodes,
+                        .rack = rack,
+                        .news_reader = timed ? nullptr : reader,
+                        .timed = timed});
   }
   return machines;
 }
@@ -41,6 +43,10 @@ Fabric make_fabric(const Story& story, const grid::Engine& engine) {
   fabric.link_bytes_per_s = story.link_mbit * 125'000 * kPayloadShare;
   if (story.oversubscription > 0) {
     fabric.uplink_bytes_per_s = fabric.link_bytes_per_s * story.rack_nodes / story.oversubscription;
+  }
+  if (story.host_nodes > 1) {
+    fabric.uplink_bytes_per_s = fabric.link_bytes_per_s *= story.host_nodes;
+    fabric.is_uplink_per_host = true;
   }
   fabric.queue = 0.005;  // What the bulk lane's window aims for.
   fabric.chunk_scale = tile_bytes / static_cast<double>(engine.packed_bytes(0));

@@ -12,6 +12,7 @@ namespace bellows::sim {
 struct Act {
   int grant = 0;
   int release = 0;             ///< The job chooses which.
+  bool whole_hosts = false;    ///< But with this, the last to have started are named.
   int sigterm = 0;             ///< Drawn at random.
   Seconds wait_s = 0;          ///< From the end of a superstep to the request for a release.
   Seconds over_s = 0;          ///< Grants and signals are spread over this long.
@@ -27,7 +28,8 @@ struct Story {
   double link_mbit = 25'000;
   double oversubscription = 0;  ///< Of each rack's uplink. Zero: a flat network.
   int rack_nodes = 16;
-  bool skew = false;  ///< Three regions cost 10, 20 and 40 times as much as the rest.
+  int host_nodes = 1;  ///< So many share a host, and one link that is as many times as fast.
+  bool skew = false;   ///< Three regions cost 10, 20 and 40 times as much as the rest.
   Seconds latency_s = 5e-5;
   Seconds handshake_s = 0;  ///< To open a connection.
   Seconds plan_s = 0.5;
@@ -38,11 +40,11 @@ struct Story {
   bool verbose = false;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, sigterm, wait_s, over_s,
-                                                crash_after_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts, sigterm, wait_s,
+                                                over_s, crash_after_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
-                                                link_mbit, oversubscription, rack_nodes, skew,
-                                                latency_s, handshake_s, plan_s, rest_steps,
+                                                link_mbit, oversubscription, rack_nodes, host_nodes,
+                                                skew, latency_s, handshake_s, plan_s, rest_steps,
                                                 save_every, move_by, acts, verbose)
 
 /// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that

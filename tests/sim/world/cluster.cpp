@@ -54,10 +54,11 @@ Cluster::Cluster(std::uint64_t seed, const std::function<Scenario(Random&)>& mak
       history_(*job_disk_) {
   if (verbosity_ != Verbosity::kQuiet) print(describe(scenario_));
   for (const MachineSpec& spec : scenario_.machines) {
-    machines_.push_back({.spec = spec,
-                         .name = "n" + std::to_string(machines_.size()),
-                         .port = network_.add_port(spec.rack),
-                         .clock_skew = random_.chance(0.3) ? random_.uniform(-300, 300) : 0});
+    machines_.push_back(
+        {.spec = spec,
+         .name = "n" + std::to_string(machines_.size()),
+         .port = network_.add_port(scenario_.fabric.is_uplink_per_host ? spec.host : spec.rack),
+         .clock_skew = random_.chance(0.3) ? random_.uniform(-300, 300) : 0});
   }
   scenario_.workload.watch_supersteps([this](Step step) { tell(&Watcher::on_superstep, step); });
 }

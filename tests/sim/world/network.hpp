@@ -24,6 +24,7 @@ struct Fabric {
   Seconds latency = 1e-4;
   double link_bytes_per_s = 9e6;
   double uplink_bytes_per_s = std::numeric_limits<double>::infinity();  ///< Of each rack.
+  bool is_uplink_per_host = false;  ///< Then it stands for the link that a host's nodes share.
   Seconds queue = 0.05;  ///< The longest that bulk traffic can hold up the other lanes at one link.
   double chunk_scale = 1;  ///< Each byte of a Chunk's data costs this many on the wire.
   double face_scale = 1;   ///< The same for the cells of a Face.

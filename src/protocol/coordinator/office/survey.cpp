@@ -172,13 +172,9 @@ void Survey::time_saves() {
 plan::Pulse Survey::pulse() const {
   const auto& order = office_.order();
   const Seconds into_step = office_.context.job_time() - order.cursor().issued_at();
-  // Behind uplinks most nodes have never had their link to themselves, as a few survivors will.
-  const auto& members = office_.draft().members();
-  const bool has_uplinks = std::ranges::any_of(members, [&](const wire::Member& member) {
-    return member.info().rack() != members[0].info().rack();
-  });
-  const double best = has_uplinks ? kSustained * best_link_bytes_per_s_ : 0;
-  return {.link_bytes_per_s = std::max(link_bytes_per_s(), best),
+  // In a save, nodes share uplinks, hosts and processors. Most have never had their link to
+  // themselves, as a few survivors will.
+  return {.link_bytes_per_s = std::max(link_bytes_per_s(), kSustained * best_link_bytes_per_s_),
           .step_s = order.step_s(),
           .step_left_s = std::clamp(order.step_s() - into_step, 0.0, order.step_s()),
           .saves = office_.are_saves_on(),
