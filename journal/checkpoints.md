@@ -35,6 +35,9 @@ just as it reported a save, and its successor could not read the history, so it 
 the newest complete save would not do, as its output may never have been written. The successor now waits for the
 history, for a minute at most, and only if some node has such a save. The next 25,000 storms passed.
 
+The end had the same flaw. After three failures, a second in all, a job finished without its final state: three days' work
+for a hiccup. Waiting for ever would hold hundreds of nodes for a full disk, so it now waits a tenth as long as it ran.
+
 ## A deposed coordinator
 
 Its `publish` or `abandon` can run at any moment of its successor's. `abandon` leaves a mark and then

@@ -1,4 +1,4 @@
-// A shared disk that fails just when a recovery needs it.
+// A shared disk that fails just when it is needed most.
 
 #include "script.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -65,6 +65,22 @@ TEST_P(FailingDisk, AManifestThatKeepsFailingIsPassedOver) {
   const auto written = begin_with_checkpoints();
   EXPECT_EQ(resume_while_failing(written.at(0).name() + "/manifest", 1000),
             written.at(1).cursor().step());
+}
+
+TEST_P(FailingDisk, ALongJobWaitsToWriteItsFinalState) {
+  begin(4);
+  run_for(250);
+  cluster().job_volume()->set_failing("checkpoints");
+  cluster().scenario().workload.end_soon();
+  run_for(20);
+  cluster().job_volume()->set_failing(std::nullopt);
+  run_until([&] { return cluster().finished(); });
+  EXPECT_EQ(on_disk().size(), 1);
+}
+
+TEST_P(FailingDisk, AJobFinishesEvenIfItsDiskStaysAway) {
+  begin(4);
+  cluster().job_volume()->set_failing("checkpoints");
 }
 
 // The check of saves fails this if the job goes back behind that save.

@@ -8,6 +8,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/show/text.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "store/history/history.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -75,6 +76,9 @@ void export_job(const Job& job, const std::string& out) {
     for (const std::string& line : damage) {
       fmt::print(stderr, "bellows: warning: passed over a damaged checkpoint: {}\n", line);
     }
+    const auto end = store::read_final_status(*job.disk);
+    if (end && end->state() == wire::FINISHED && !manifest.cursor().finished())
+      fmt::print(stderr, "bellows: warning: this is not the final state, which is not on disk\n");
     print_line(fmt::format("wrote step {} to {}", manifest.cursor().step(), out));
     return;
   }

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/ending.hpp"
 
+#include <algorithm>
+
 namespace bellows::protocol {
 namespace {
 
@@ -19,7 +21,6 @@ void Ending::review() {
     waiting_ = false;
     office_.needs_review = true;
     if (era != office_.draft().era() || !office_.is_running()) return;
-    if (!error.empty()) next_try_ = office_.context.after(0.5);
     const auto& cursor = office_.order().cursor();
     if (cursor.finished() && (!error.empty() || step == cursor.step())) {
       finished(error);
@@ -30,15 +31,33 @@ void Ending::review() {
 }
 
 void Ending::finished(const std::string& error) {
-  if (!saver_.final_digest() || (!error.empty() && ++failures_ < kMaxFailures)) return;
+  if (!error.empty() && will_try_again()) return;
+  if (!saver_.final_digest()) return;
   if (!error.empty())
     office_.chronicle.warn("the final state is not on disk, so it cannot be exported");
   office_.end_job(wire::FINISHED,
                   grid::digest_text(*saver_.final_digest(), office_.order().cursor().globals()));
 }
 
+/// The final state is what the job ran for, so it is worth a tenth of that time to wait for the
+/// disk, up to an hour. But leavers must not be kept past their deadline.
+bool Ending::will_try_again() {
+  const auto& order = office_.order();
+  const Seconds now = office_.context.job_time();
+  failing_since_ = std::min(failing_since_, now);
+  const Seconds ran = static_cast<double>(order.cursor().step()) * order.step_s();
+  Seconds until = failing_since_ + std::clamp(ran / 10, 1.0, 3600.0);
+  constexpr Seconds kLongestGap = 10;
+  for (const auto& member : office_.draft().members()) {
+    if (member.has_deadline()) until = std::min(until, member.deadline() - 2 * kLongestGap);
+  }
+  next_try_ = office_.context.after(std::clamp((now - failing_since_) / 4, 0.5, kLongestGap));
+  return ++failures_ < kMaxFailures || now < until;
+}
+
 void Ending::suspended(const std::string& error) {
   if (error.empty()) return office_.end_job(wire::SUSPENDED, office_.draft().outcome());
+  next_try_ = office_.context.after(0.5);
   if (++failures_ < kMaxFailures) return;
   failures_ = 0;
   office_.chronicle.warn("the job cannot be suspended without a checkpoint, so it goes on");

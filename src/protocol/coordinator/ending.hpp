@@ -16,6 +16,7 @@ class Ending {
 
  private:
   void finished(const std::string& error);
+  bool will_try_again();
   void suspended(const std::string& error);
 
   Office& office_;
@@ -23,6 +24,7 @@ class Ending {
   const Saver& saver_;
   bool waiting_ = false;
   int failures_ = 0;
+  Seconds failing_since_ = kNever;
   Seconds next_try_ = 0;
 };
 
