@@ -21,9 +21,10 @@ dead, or about to seal the predecessor at a length that it read long ago. The re
 | let the reader write the seal | readers would need write access, and a disk with room |
 
 We chose a rule for the writer: before each batch it lists the folder, and if a later segment exists it
-never writes again. So a batch with any byte after it was whole before any successor looked. The reader
-holds back only the very last batch, and only while a later segment has no header. The final status adds
-a blank line, so that `finished` is never the one held back.
+never writes again. So a batch with any byte after it was whole before any successor looked. At first the
+reader held back the very last batch only while a later segment had no header. The simulator showed the flaw: if that
+successor was paused, a new reader hid events that a follower had already printed. Now the writer looks once more after
+each batch and adds a blank line, and every reader gives only what has something after it. That costs one more listing a batch.
 
 **The summary is in every closing line,** not only in the header. A successor then reads the end of one
 file, where it would otherwise have read all of it.

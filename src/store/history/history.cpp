@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/event_json.hpp"
+#include "store/history/history_reader.hpp"
 #include "store/history/segment.hpp"
 #include "wire/record_codec.hpp"
 
@@ -56,6 +57,7 @@ class SegmentWriter final : public HistoryWriter {
       write.lines = std::move(lines);
       perform(std::move(write));
     }
+    if (!events.empty()) vouch();
     if (sync) file_->sync();
     unacknowledged_.clear();
   }
@@ -75,11 +77,9 @@ class SegmentWriter final : public HistoryWriter {
     write_whole(layout_path(record.layout().number()), wire::pack_record(kept));
   }
 
-  // No batch will follow to vouch for the last one, so a blank line does.
   void write_final_status(const wire::JobStatus& status) override {
     settle_failed_write();
     if (is_deposed()) return;
-    perform({.bytes = " \n", .lines = unacknowledged_, .summary = summary_});
     file_->sync();
     write_whole(final_status_path(segment_.term), status.SerializeAsString());
   }
@@ -91,6 +91,11 @@ class SegmentWriter final : public HistoryWriter {
     std::vector<std::string> lines;
     Summary summary;
   };
+
+  /// Readers give a batch only once something follows it.
+  void vouch() {
+    if (!is_deposed()) perform({.bytes = " \n", .lines = unacknowledged_, .summary = summary_});
+  }
 
   void perform(Write write) {
     in_doubt_ = std::move(write);
@@ -198,8 +203,7 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
     throw Error("{} is damaged", path);
   }
   // It is written ahead of the events that end the job, so that both take effect at one moment.
-  const auto last = last_batch(job, whole(job, segments.back().path()));
-  if (status.closing_version() > (last ? last->summary.version : 0)) return std::nullopt;
+  if (status.closing_version() > summarise(job).version) return std::nullopt;
   return status;
 }
 

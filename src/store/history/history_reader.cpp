@@ -23,11 +23,8 @@ std::optional<Tip> find_tip(Disk& job, const std::vector<Segment>& segments, Ext
   for (const Segment& segment : segments | std::views::reverse) {
     Span span = whole(job, segment.path());
     if (span.length == 0) continue;
-    // A successor that is not there after we took the length will see at least as much. One that is
-    // there may have missed the very last batch, but none that has a byte after it.
-    if (extent == Extent::kSettled &&
-        (segment != segments.back() || list_segments(job) != segments))
-      --span.length;
+    // A successor may miss the very last batch, but none that has a byte after it.
+    if (extent == Extent::kSettled) --span.length;
     if (const auto last = last_batch(job, span)) return Tip{{span.path, last->end}, last->summary};
   }
   return std::nullopt;

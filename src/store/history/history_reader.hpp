@@ -17,8 +17,8 @@
 // the disk fails.
 namespace bellows::store {
 
-/// A coordinator that has begun a segment, and not yet sealed the one before, may cut off that
-/// one's last batch. Only who is about to seal it may count on that batch.
+/// A successor may cut off a batch until its writer has vouched for it. Only who is about to seal
+/// the segment may count on such a batch.
 enum class Extent : std::uint8_t { kSettled, kWritten };
 
 /// Streams events, oldest first, holding one batch in memory at a time. It never gives an event

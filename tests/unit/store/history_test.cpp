@@ -165,9 +165,19 @@ TEST(History, ReadersHoldBackABatchThatASuccessorMayHaveMissed) {
   });
 }
 
-TEST(History, ASuccessorCountsOnTheBatchThatReadersHoldBack) {
+TEST(History, ASuccessorThatHasOnlyBegunHidesNothingThatWasShown) {
   const auto disk = std::make_shared<FakeDisk>();
   open(disk, 1)->append(supersteps({1}), true);
+  EXPECT_THAT(read(disk), ElementsAre(1));
+  disk->create(Segment{.term = 2, .coordinator = 8}.path());
+  EXPECT_THAT(read(disk), ElementsAre(1));
+}
+
+TEST(History, ASuccessorCountsOnTheBatchThatReadersHoldBack) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto died_before_vouching = disk->create(Segment{1, 0, 7}.path());
+  died_before_vouching->append(close_batch(header_line({}), {}));
+  died_before_vouching->append(close_batch(event_json(event("step", 1)) + '\n', {.last_step = 1}));
   disk->create(Segment{.term = 2, .coordinator = 8}.path());  // The disk took no header.
   EXPECT_EQ(summarise(*disk).last_step, std::nullopt);
   EXPECT_EQ(summarise(*disk, Extent::kWritten).last_step, 1);
