@@ -1,6 +1,7 @@
 #include <string>
 #include <vector>
 
+#include "base/check.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -24,7 +25,12 @@ class HistoryCheck : public Watcher {
 
  private:
   void follow() {
-    follower_.read_new([&](std::string_view line) { told_.emplace_back(line); });
+    try {
+      follower_.read_new([&](std::string_view line) { told_.emplace_back(line); });
+    } catch (const Error& error) {
+      if (!cluster_.scenario().failing_disk) throw;
+      cluster_.note("the follower: {}", error.what());
+    }
     cluster_.timeline().after(kPollGap, [this] { follow(); });
   }
 
