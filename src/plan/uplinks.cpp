@@ -13,27 +13,32 @@ struct Newcomer {
   NodeIndex node = 0;
   Crossing seeds;
   double rack_surface = 0;  ///< What it would add to the surface between racks, once at work.
-  double urgency = 0;       ///< How near its old owners are to being the slowest, from 0 to 1.
+  std::map<NodeIndex, Seconds> takes;  ///< Off the superstep of each old owner.
 };
 
-/// 1 for the slowest node, and much less for one that is a little quicker.
-std::vector<double> urgencies_in(const Problem& problem) {
-  std::vector<double> times(problem.nodes.size());
+std::vector<Seconds> times_in(const Problem& problem) {
+  std::vector<Seconds> times(problem.nodes.size());
   for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
     times[problem.owners[tile]] += problem.work[tile] / problem.nodes[problem.owners[tile]].speed;
   }
-  const double slowest = std::ranges::max(times);
-  for (double& time : times) time = slowest > 0 ? std::pow(time / slowest, 8) : 0;
   return times;
+}
+
+/// About how many of the slowest nodes would no longer be so. A little off each of several is worth
+/// more than much off one.
+double relief(const Newcomer& newcomer, const std::vector<Seconds>& times, Seconds slowest) {
+  const auto weight = [&](Seconds time) { return slowest > 0 ? std::pow(time / slowest, 16) : 0; };
+  double sum = 0;
+  for (const auto& [node, taken] : newcomer.takes) {
+    sum += weight(times[node]) - weight(times[node] - taken);
+  }
+  return sum;
 }
 
 std::vector<Newcomer> newcomers_in(const Problem& problem, const Assignment& target) {
   const Geometry geometry(problem.tiling);
   const auto rack = [&](NodeIndex node) { return problem.nodes[node].rack; };
-  const auto urgencies = urgencies_in(problem);
   std::map<NodeIndex, Newcomer> by_node;
-  std::vector<double> work(problem.nodes.size());
-  for (TileId tile = 0; tile < target.size(); ++tile) work[target[tile]] += problem.work[tile];
   for (TileId tile = 0; tile < target.size(); ++tile) {
     const NodeIndex from = problem.owners[tile];
     const NodeIndex to = target[tile];
@@ -41,7 +46,7 @@ std::vector<Newcomer> newcomers_in(const Problem& problem, const Assignment& tar
     auto& newcomer = by_node.try_emplace(to, Newcomer{to}).first->second;
     newcomer.seeds.add(problem.nodes[from], problem.nodes[to],
                        static_cast<double>(problem.bytes[tile]));
-    if (work[to] > 0) newcomer.urgency += urgencies[from] * problem.work[tile] / work[to];
+    newcomer.takes[from] += problem.work[tile] / problem.nodes[from].speed;
     for (const auto& face : geometry.faces(tile)) {
       if (target[face.other] == to) continue;
       const auto beside = rack(problem.owners[face.other]);
@@ -73,13 +78,12 @@ double bytes_ahead(const Crossing& seeds, const Crossing& waiting) {
 /// In tile faces; the least goes first. Relieving the slowest nodes shortens the superstep while
 /// the rest still wait. Uplinks that have most `left` to carry should not be the last to finish.
 /// And halos between racks take room from the seeds of all who follow.
-double rank(const Newcomer& newcomer, const Crossing& left, double share) {
-  constexpr double kForUrgency = 400;
+double rank(const Newcomer& newcomer, const Crossing& left, double share, double relief) {
+  constexpr double kForRelief = 100;
   constexpr double kForAShareLeft = 20;
   const double bytes_left =
       mean_over(newcomer.seeds.out, left.out) + mean_over(newcomer.seeds.in, left.in);
-  return newcomer.rack_surface - kForUrgency * newcomer.urgency -
-         kForAShareLeft * bytes_left / share;
+  return newcomer.rack_surface - kForRelief * relief - kForAShareLeft * bytes_left / share;
 }
 
 }  // namespace
@@ -114,16 +118,26 @@ Assignment next_wave(const Problem& problem, const Assignment& target, Ration ra
   // The last few would gain nothing by waiting.
   if (all.busiest() <= 2 * room + share / 4) return target;
 
-  std::ranges::stable_sort(newcomers, {}, [&](const Newcomer& it) { return rank(it, all, share); });
   double mean_left = 0;
   for (const auto& [rack, bytes] : all.in) mean_left += bytes / static_cast<double>(all.in.size());
-  for (const auto& newcomer : newcomers) {
+  const auto must_wait = [&](const Newcomer& newcomer) {
     // A rack that has fallen behind would end alone, on an uplink that its halos fill by then.
     const double lag = std::max(0.0, mean_over(newcomer.seeds.in, all.in) - mean_left);
-    const double limit = room - share / 4 + std::min(lag / 2, room);
-    if (bytes_ahead(newcomer.seeds, ration.waiting) > limit) continue;
-    ration.waiting.add(newcomer.seeds);
-    ration.seeding.insert(newcomer.node);
+    const double limit = room - share / 4 + std::min(lag / 2, share);
+    return ration.seeding.contains(newcomer.node) ||
+           bytes_ahead(newcomer.seeds, ration.waiting) > limit;
+  };
+  auto times = times_in(problem);
+  std::erase_if(newcomers, must_wait);
+  while (!newcomers.empty()) {
+    const Seconds slowest = std::ranges::max(times);
+    const auto& next = *std::ranges::min_element(newcomers, {}, [&](const Newcomer& it) {
+      return rank(it, all, share, relief(it, times, slowest));
+    });
+    for (const auto& [node, taken] : next.takes) times[node] -= taken;
+    ration.waiting.add(next.seeds);
+    ration.seeding.insert(next.node);
+    std::erase_if(newcomers, must_wait);
   }
   Assignment wave = target;
   for (TileId tile = 0; tile < wave.size(); ++tile) {

@@ -51,8 +51,7 @@ TEST(Uplinks, WavesOfWholeNewcomersKeepToTheirRationAndEndOnTheTarget) {
   int waves = 0;
   for (; problem.owners != target && waves < 20; ++waves) {
     const Assignment wave = next_wave(problem, target, {.shares = 2});
-    // Twice the ration for a rack that is behind, and the newcomer that tips it over.
-    EXPECT_LE(crossing(problem, wave).busiest(), (2 * 2 + 1) * shares[0]);
+    EXPECT_LE(crossing(problem, wave).busiest(), 4 * shares[0]);
     const auto held = bytes_on(problem, wave);
     for (NodeIndex node = 64; node < 128; ++node) {
       EXPECT_TRUE(held[node] == 0 || held[node] == shares[node]);
@@ -70,7 +69,7 @@ TEST(Uplinks, TheSuperstepShortensBeforeAllHaveJoined) {
   while (std::set(problem.owners.begin(), problem.owners.end()).size() < 104) {
     problem.owners = next_wave(problem, target, {.shares = 1});
   }
-  EXPECT_LT(step_time(problem, problem.owners), 0.95 * before);
+  EXPECT_LT(step_time(problem, problem.owners), 0.9 * before);
 }
 
 TEST(Uplinks, FullUplinksPutOffAllButThoseWhoHaveBegun) {
