@@ -2,6 +2,7 @@
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <numeric>
 #include <queue>
 #include <tuple>
 
@@ -29,6 +30,8 @@ class Dealer {
     }
     work_ /= tiles.size();
     live_bytes_ /= tiles.size();
+    const double mean = std::reduce(draft.work().begin(), draft.work().end()) / draft.work().size();
+    is_costly_ = work_ > 1.5 * mean;
     if (!is_wave_) ceiling_ = ceiling(tiles);
     for (NodeIndex node = 0; node < draft.node_count(); ++node) {
       offer(node);
@@ -41,7 +44,7 @@ class Dealer {
     while (!givers_.empty() && !takers_.empty()) {
       const auto [slowest, most_bytes, giver] = givers_.top();
       const auto [soonest, fewest_bytes, taker] = takers_.top();
-      const bool quicker = soonest + kLeastGain * work_ / node(taker).speed < slowest;
+      const bool quicker = soonest + least_gain(soonest) * work_ / node(taker).speed < slowest;
       const bool free = soonest == ceiling_;
       if (gained_[giver] > 0) {
         givers_.pop();
@@ -91,6 +94,12 @@ class Dealer {
     return is_wave_ && load(index) >= draft_.fair_time() * node(index).speed * (1 - 1e-9);
   }
 
+  /// A costly tile that a wave leaves behind sends many cheap ones down its owner's link instead.
+  /// So the odd one goes to the newcomer, as long as that is within its share.
+  double least_gain(Seconds soonest) const {
+    return is_wave_ && is_costly_ && soonest <= draft_.least_time() ? -0.5 : kLeastGain;
+  }
+
   // Rounded, so that ties between nodes are not broken by the order in which loads were summed.
   Seconds time(NodeIndex index, int more) const {
     const float exact = draft_.time(index, load(index) + more * work_, work_);
@@ -124,6 +133,7 @@ class Dealer {
   double work_ = 0;  ///< Of the average tile.
   double live_bytes_ = 0;
   Seconds ceiling_ = 0;
+  bool is_costly_ = false;
   int homeless_ = 0;
   std::vector<int> held_;
   std::vector<int> gained_;

@@ -122,6 +122,16 @@ TEST(Owners, CostlyRegionsAreSharedSoThatBytesStayEven) {
   }
 }
 
+TEST(Owners, ADoublingMovesTheOddCostlyTileRatherThanManyCheapOnes) {
+  Problem problem = even_problem(cubes(8, 8, 8), 8);
+  for (const TileId tile : {0, 100, 200, 300, 400, 500}) problem.work[tile] *= 30;
+  problem = grown(settled(problem), 16);
+  const Assignment owners = choose_owners(problem).value();
+  EXPECT_LE(step_time(problem, owners), 1.04 * greedy_step_time(problem));
+  // With the costly tiles left where they are, it is over half.
+  EXPECT_LT(moved_bytes(problem, owners), 0.35 * 512 * problem.bytes[0]);
+}
+
 TEST(Owners, BytesAreLevelledWhereTimeIsFree) {
   Problem problem = even_problem(cubes(10, 4, 1), 4);
   problem.work[0] *= 100;
