@@ -10,7 +10,7 @@ namespace {
 /// must still leave room on its uplink.
 Seconds longest_rest(Window::Path path) {
   if (path == Window::Path::kLinks) return 0.04;
-  return path == Window::Path::kUplink ? 0.2 : 1;
+  return path == Window::Path::kUplink ? 0.2 : 4;
 }
 
 }  // namespace

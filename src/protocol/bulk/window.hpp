@@ -50,7 +50,7 @@ class Window {
  private:
   static constexpr double kMaxChunk = 512 << 10;
   static constexpr double kInitial = kMinChunk;
-  static constexpr double kMin = kMinChunk / 64;
+  static constexpr double kMin = kMinChunk / 512;
   static constexpr double kMax = 16 << 20;
   static constexpr Seconds kIdle = 0.05;
   static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
