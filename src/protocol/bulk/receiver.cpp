@@ -95,7 +95,7 @@ Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& ful
   }
   if (must_wait) return Verdict::kWaits;
   const bool has_room =
-      !is_uplink_taken(queued) && has_room_at(queued.source(), errand.pull.purpose());
+      !is_uplink_taken(queued) && has_room_at(queued);
   return has_room ? Verdict::kStarts : Verdict::kSourceIsFull;
 }
 
@@ -150,15 +150,22 @@ bool Receiver::has_room_to_free_sources() const {
   return freeing < (any_other ? 1 : kMaxFreeing);
 }
 
-bool Receiver::has_room_at(NodeId source, wire::Purpose purpose) const {
+bool Receiver::has_room_at(const Queued& next) const {
+  const NodeId source = next.source();
+  const auto purpose = next.errand.pull.purpose();
   if (context_.view().member(source) == nullptr) return false;
   const auto count = std::ranges::count_if(transfers_, [&](const auto& entry) {
     const auto& queued = entry.second.queued;
     return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
            !entry.second.verifying;
   });
-  return !is_rationed(context_.settings(), purpose) ||
-         static_cast<std::size_t>(count) < kMaxFromOneSource;
+  if (!is_rationed(context_.settings(), purpose) || std::cmp_less(count, kMaxFromOneSource))
+    return true;
+  // A seed that need not be fresh is best taken early, before its owner runs the superstep again.
+  constexpr Seconds kEarly = 1.5;
+  const auto bytes = count * context_.engine().packed_bytes(next.errand.pull.tile());
+  return purpose == wire::GROW && next.errand.ahead_s == kNever &&
+         static_cast<double>(bytes) < kEarly * meter().bytes_per_s();
 }
 
 // ---- One transfer.

@@ -71,7 +71,7 @@ class Receiver {
   bool is_uplink_taken(const Queued& queued) const;
   bool has_enough_coming(Seconds ahead_s) const;
   bool has_room_to_free_sources() const;
-  bool has_room_at(NodeId source, wire::Purpose purpose) const;
+  bool has_room_at(const Queued& next) const;
 
   void pull(Queued queued);
   void grant(std::uint64_t id, Transfer& transfer);

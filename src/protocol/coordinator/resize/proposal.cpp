@@ -38,6 +38,16 @@ void limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignmen
   }
 }
 
+/// How long the slowest of the nodes that gain tiles will take over all that it then has.
+Seconds time_of_receivers(const plan::Problem& problem, plan::Assignment owners) {
+  std::vector<bool> receives(problem.nodes.size());
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    if (owners[tile] != problem.owners[tile]) receives[owners[tile]] = true;
+  }
+  std::ranges::replace_if(owners, [&](auto node) { return !receives[node]; }, plan::kNobody);
+  return plan::step_time(problem, owners);
+}
+
 /// For when no plan would shorten the superstep.
 plan::Assignment only_employ(const plan::Problem& problem) {
   auto owners = problem.owners;
@@ -145,6 +155,8 @@ std::optional<Proposal> propose(const Situation& situation, Aim aim,
   }
   resize.set_from_count(owner_count(problem.owners));
   resize.set_to_count(owner_count(owners));
+  resize.set_leaves_time_to_spare(resize.to_count() > resize.from_count() &&
+                                  time_of_receivers(problem, owners) < 0.7 * proposal.step_before);
   resize.set_wave(aim == Aim::kWave);
   if (!resize.wave()) *resize.mutable_target() = make_layout(situation, owners);
   return proposal;

@@ -1,6 +1,7 @@
 // The part of Shadows that decides which shadows there should be, and pulls their seeds.
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/work/move/seed.hpp"
@@ -46,7 +47,7 @@ std::map<TileId, NodeId> Shadows::wanted() {
     if (std::ranges::find(resize.nodes(), self) == resize.nodes().end()) continue;
     resize_ = resize.id();
     // It never falls, as neighbours' owners may be counting on what was expected.
-    has_time_to_spare_ = has_time_to_spare_ || 2 * resize.to_count() >= 3 * resize.from_count();
+    has_time_to_spare_ = has_time_to_spare_ || resize.leaves_time_to_spare();
     purpose_ = resize.wave() ? wire::GROW : wire::RECLAIM;
     for_each_move(resize, [&](TileId tile, NodeId to) {
       if (to == self) sources.try_emplace(tile, owner_of(record.layout(), tile));
@@ -191,6 +192,7 @@ void Shadows::pull(TileId tile) {
     shadow.pulled_at = latest_.step();
     shadow.pulled_since = context_.now();
     pull.mutable_supplied_from()->Assign(shadow.supplied_from.begin(), shadow.supplied_from.end());
+    if (has_pulled_all()) expect_seeds();
   };
   errand.deliver = [this, tile](Cargo cargo, auto done) {
     unpack(tile, std::move(cargo), std::move(done));
@@ -223,14 +225,19 @@ void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
   });
 }
 
+bool Shadows::has_pulled_all() const {
+  return std::ranges::count(shadows_ | std::views::values, Stage::kWanted, &Shadow::stage) == 0;
+}
+
 /// A face from a neighbour that is about to be seeded will be made here, and need not be sent. So
 /// it is asked for only once the superstep has ended without that seed. A working node has its own
 /// tiles to get on with while it comes. A newcomer lets the shadow fall a superstep behind instead,
-/// but only if it has the time to catch up.
+/// but only if it has the time to catch up. Nor does it wait for the last seeds, as each would
+/// leave all its neighbours still to be replayed.
 void Shadows::expect_seeds() {
   const bool is_working = context_.view().is_working(context_.self());
   if (!is_working && !has_time_to_spare_) return;
-  const Step from = latest_.step() + (is_working ? 1 : 0);
+  const Step from = latest_.step() + (is_working || has_pulled_all() ? 1 : 0);
   for (const auto& [tile, shadow] : shadows_) {
     if (shadow.stage != Stage::kSeeded) set_supplied(tile, from);
   }

@@ -174,8 +174,7 @@ Step Shadows::oldest_step() const {
 /// among a drain's last seeds would leave a debt that takes many supersteps to pay.
 bool Shadows::any_short_of(Step step) const {
   constexpr Seconds kCostly = 0.5;
-  const auto is_wanted = [](const auto& entry) { return entry.second.stage == Stage::kWanted; };
-  const bool are_last = purpose_ == wire::RECLAIM && std::ranges::none_of(shadows_, is_wanted);
+  const bool are_last = purpose_ == wire::RECLAIM && has_pulled_all();
   return std::ranges::any_of(shadows_, [&](const auto& entry) {
     const auto& [tile, shadow] = entry;
     if (shadow.stage == Stage::kSeeded) return replicas_.find(tile)->step < step;

@@ -102,6 +102,7 @@ class Shadows {
   Seconds seeds_ahead_s() const;
   void pull(TileId tile);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
+  bool has_pulled_all() const;
   void set_supplied(TileId supplier, Step from);
   void expect_seeds();
 
