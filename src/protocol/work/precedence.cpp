@@ -29,6 +29,10 @@ std::int64_t rank(Precedence precedence, std::int64_t within) {
 }  // namespace
 
 std::optional<Run> Work::next_run(const Replica& replica) const {
+  if (head_start_ && head_start_->step() == replica.step && is_owned(replica.id)) {
+    if (feeds_.is_to_move(replica.id)) return std::nullopt;
+    return Run{head_start_, rank(Precedence::kLong, agenda_.place(replica)), true};
+  }
   const auto found = cursors_.find(replica.step);
   if (found == cursors_.end() || found->second->finished()) return std::nullopt;
   const auto& cursor = found->second;

@@ -76,7 +76,9 @@ void Work::follow_record_and_order() {
   const bool new_step = order.cursor().step() != cursor_step_;
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
-  if (!new_view && !new_step) return;
+  if (!new_view && !new_step && order.has_head_start() == (head_start_ != nullptr)) return;
+  head_start_ =
+      order.has_head_start() ? std::make_shared<wire::Cursor>(order.head_start()) : nullptr;
   set_layout(context_.layout_in_force());
   if (new_step) start_step();
   feeds_.update_plan();
@@ -102,7 +104,7 @@ void Work::restore() {
   reserve_memory();
   restore_tiles(context_, tasks_, copies_, owned_, [this](Restored restored) {
     const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
-    share_.add(replica.step, {}, 0);
+    share_.add(replica.step, {}, 0, false);
     route(restored.faces, true);
   });
 }
@@ -127,6 +129,7 @@ void Work::start_step() {
   next_closing_review_ = 0;
   learn(cursor);
   feeds_.forward(cursor);
+  for (const auto& [tile, computed] : std::exchange(early_, {})) count(tile, computed);
   cursors_.erase(cursors_.begin(),
                  cursors_.lower_bound(std::min(cursor_step_, shadows_.oldest_step())));
   inbox_.prune([&](TileId tile) {
@@ -168,15 +171,25 @@ void Work::reserve_memory() {
 // ---- Computing.
 
 void Work::computed(const Replica& replica, Computed computed) {
-  if (computed.run.as_owner) {
-    share_.add(replica.step, computed.partial, computed.took);
-    if (computed.run.hashed) feeds_.forward_hash(replica.id, replica.step, computed);
-  } else {
+  saves_.pin_if_wanted(replica);
+  if (!computed.run.as_owner) {
     shadows_.replayed(replica, computed);
     if (replica.samples == 1) shadow_deadline_.reset();  // It rested on a guess at this one's cost.
+    route(computed.faces, false);
+  } else if (computed.run.cursor->step() == cursor_step_) {
+    count(replica.id, computed);
+  } else {
+    early_.emplace(replica.id, std::move(computed));
   }
-  saves_.pin_if_wanted(replica);
-  route(computed.faces, computed.run.as_owner);
+}
+
+/// Makes what an owned tile has computed a part of the superstep under way.
+void Work::count(TileId tile, const Computed& computed) {
+  BELLOWS_CHECK(is_owned(tile));
+  const Step step = computed.run.cursor->step() + 1;
+  share_.add(step, computed.partial, computed.took, computed.run.hashed);
+  if (computed.run.hashed) feeds_.forward_hash(tile, step, computed);
+  route(computed.faces, true);
 }
 
 void Work::threw(TileId tile, const Run& run, const std::string& error) {

@@ -51,6 +51,7 @@ class Work : private Replicas::Rules {
   void prepare_connections(const wire::Layout& layout);
   void reserve_memory();
 
+  void count(TileId tile, const Computed& computed);
   void receive(NodeId from, wire::Inputs& inputs);
   void learn(const wire::Cursor& cursor);
   void route(const std::vector<grid::Face>& faces, bool as_owner);
@@ -89,6 +90,9 @@ class Work : private Replicas::Rules {
   std::vector<TileId> owned_;
   Step cursor_step_ = kNoStep;  ///< Of the order.
   std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
+  std::shared_ptr<const wire::Cursor> head_start_;
+  /// What came of it. Where the faces go depends on the layout, which is not known yet.
+  std::map<TileId, Computed> early_;
   std::optional<Seconds> shadow_deadline_;
   static constexpr TileId kNoneClosing = ~TileId{0};
   TileId first_closing_ =

@@ -61,11 +61,14 @@ Seconds Shadows::expected_stall() const {
   const Seconds paced = std::min(context_.order().pace_s(), undisturbed + kMostPaced);
   const Seconds step_s =
       std::max({context_.order().expected_s(), holds_barrier_ ? held : 0, paced});
-  const Seconds elapsed = std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
+  const auto& order = context_.order();
+  const Seconds elapsed = order.has_head_start()
+                              ? step_s + context_.job_time() - order.head_start().issued_at()
+                              : std::clamp(context_.job_time() - latest_.issued_at(), 0.0, step_s);
   const Seconds late = std::max(0.0, elapsed + backlog() - step_s);
   // After a wave, time that the newcomer has to spare makes up for some of it.
   const Seconds spare = step_s - each_step.seconds();
-  const bool can_use_spare = purpose_ == wire::GROW && context_.order().pace_s() == 0;
+  const bool can_use_spare = purpose_ == wire::GROW && order.pace_s() <= order.expected_s();
   const Seconds lag = feed_lag();
   return lag > 0 ? std::max(lag, late) : can_use_spare ? late - spare : late;
 }
