@@ -34,6 +34,7 @@ class HeadStart : public Script {
   void double_at(Seconds into_superstep) {
     adjust_ = [](Scenario& scenario) {
       std::ranges::fill(scenario.kernel_s, 0.25);
+      scenario.settings.set_save_every(100);
       scenario.fabric.chunk_scale *= 10;
       for (MachineSpec& spec : scenario.machines) spec.threads = 1;
     };
@@ -45,7 +46,7 @@ class HeadStart : public Script {
   }
 
   void run_into_head_start() {
-    double_at(2.4);
+    double_at(3.5);
     run_until([&] { return watch_->has_seen_head_start; });
   }
 

@@ -97,7 +97,7 @@ class Dealer {
   /// A costly tile that a wave leaves behind sends many cheap ones down its owner's link instead.
   /// So the odd one goes to the newcomer, as long as that is within its share.
   double least_gain(Seconds soonest) const {
-    return is_wave_ && is_costly_ && soonest <= draft_.least_time() ? -0.5 : kLeastGain;
+    return is_wave_ && is_costly_ && soonest <= draft_.fair_time() ? -0.5 : kLeastGain;
   }
 
   // Rounded, so that ties between nodes are not broken by the order in which loads were summed.

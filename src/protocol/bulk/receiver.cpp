@@ -94,8 +94,7 @@ Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& ful
     return Verdict::kWaits;
   }
   if (must_wait) return Verdict::kWaits;
-  const bool has_room =
-      !is_uplink_taken(queued) && has_room_at(queued);
+  const bool has_room = !is_uplink_taken(queued) && has_room_at(queued);
   return has_room ? Verdict::kStarts : Verdict::kSourceIsFull;
 }
 

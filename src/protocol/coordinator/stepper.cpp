@@ -1,6 +1,7 @@
 #include "protocol/coordinator/stepper.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.hpp"
@@ -79,7 +80,16 @@ bool Stepper::can_switch() const {
 /// check its shadows; zero if there is none. A wave gets one chance.
 int Stepper::size_of_imminent_grow(const wire::StepTally& tally) {
   const auto& record = office_.context.record();
-  if (record.resizes().empty()) return record.layout().nodes_size();
+  if (record.resizes().empty()) {
+    if (office_.has_switched()) return 0;
+    const auto in_force = office_.context.layout(office_.order().cursor().layout());
+    const auto moves = [&](TileId tile) {
+      return owner_of(*in_force, tile) != owner_of(record.layout(), tile);
+    };
+    const auto tiles = std::views::iota(TileId{0}, office_.context.tile_count());
+    const bool is_followed = std::cmp_equal(tally.followed(), std::ranges::count_if(tiles, moves));
+    return is_followed ? record.layout().nodes_size() : 0;
+  }
   const auto& wave = record.resizes(0);
   const bool is_imminent = record.resizes_size() == 1 && wave.wave() && office_.has_switched() &&
                            std::cmp_equal(tally.followed(), wave.tiles_size());

@@ -38,14 +38,20 @@ void limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignmen
   }
 }
 
-/// How long the slowest of the nodes that gain tiles will take over all that it then has.
-Seconds time_of_receivers(const plan::Problem& problem, plan::Assignment owners) {
+/// How long the nodes that gain tiles will take, on average, over all that they then have.
+Seconds time_of_receivers(const plan::Problem& problem, const plan::Assignment& owners) {
   std::vector<bool> receives(problem.nodes.size());
+  double speed = 0;
   for (TileId tile = 0; tile < owners.size(); ++tile) {
-    if (owners[tile] != problem.owners[tile]) receives[owners[tile]] = true;
+    if (owners[tile] == problem.owners[tile] || receives[owners[tile]]) continue;
+    receives[owners[tile]] = true;
+    speed += problem.nodes[owners[tile]].speed;
   }
-  std::ranges::replace_if(owners, [&](auto node) { return !receives[node]; }, plan::kNobody);
-  return plan::step_time(problem, owners);
+  double work = 0;
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    if (receives[owners[tile]]) work += problem.work[tile];
+  }
+  return work / speed;
 }
 
 /// For when no plan would shorten the superstep.

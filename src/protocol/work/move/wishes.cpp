@@ -10,6 +10,8 @@ namespace bellows::protocol {
 namespace {
 
 constexpr Seconds kCheckAndCommit = 0.5;
+/// Until the windows have opened, the rate of the seeds says little.
+constexpr Seconds kWarmUp = 1.2;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ void Shadows::forecast_seeds() {
   if (longest_last_step() > 0)
     return wish_for_seeds(sources, last_step_of_drain(bytes_left, step_s));
   // With time to spare a debt is soon paid, so it is better to hope for the earlier boundary.
+  if (has_time_to_spare_ && context_.now() < forecast_.began_at() + kWarmUp) return;
   const auto time_left = forecast_.time_left((has_time_to_spare_ ? 0.6 : 1) * bytes_left);
   if (time_left) wish_for_seeds(sources, step_after(*time_left, step_s));
 }
@@ -74,7 +77,7 @@ Step Shadows::step_after(Seconds time, Seconds step_s) const {
 /// best until windows have opened, takes the better of two rates, and stands by a superstep that
 /// has begun.
 Step Shadows::last_step_of_drain(double bytes_left, Seconds step_s) {
-  const Seconds warm_up = std::max(1.2, longest_last_step() / 6);
+  const Seconds warm_up = std::max(kWarmUp, longest_last_step() / 6);
   // The owners have run some tiles already in the superstep in which the seeding began.
   const Step earliest = began_in_ + 1;
   if (context_.now() < forecast_.began_at() + warm_up) return earliest;

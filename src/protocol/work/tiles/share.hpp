@@ -39,10 +39,13 @@ class Share {
 
   void close() {
     auto& tally = tally_.emplace();
-    const Seconds busy = std::max(longest_, cost_ / std::max(1U, context_.config().info.threads()));
+    const auto threads = std::max(1U, context_.config().info.threads());
+    const Seconds busy = std::max(longest_, cost_ / threads);
     tally.set_step(step_);
     tally.set_tiles(static_cast<std::uint32_t>(tiles_));
-    tally.set_followed(followed_);
+    // A head start changes the order of the tiles, which may cost several threads a whole kernel.
+    constexpr Seconds kHarmless = 0.2;
+    if (threads == 1 || longest_ < kHarmless) tally.set_followed(followed_);
     tally.set_partial(partial_.encode());
     tally.set_busy_sum_s(busy);
     tally.set_busy_max_s(busy);
