@@ -17,9 +17,14 @@ Seconds Shadows::tolerance() const {
   return std::clamp(impatience(), least_tolerance(), most);
 }
 
-/// A drain that misses a boundary keeps its leavers for another superstep, which can be long.
+/// A drain that misses a boundary keeps its leavers for another superstep, which can be long. And
+/// with less than a kernel's time in hand, a shadow that is a moment late cannot run at all.
 Seconds Shadows::least_tolerance() const {
-  return std::clamp(0.02 * longest_last_step(), 0.1, 0.3);
+  Seconds wanted = 0.02 * longest_last_step();
+  if (purpose_ == wire::RECLAIM) {
+    for (const auto& [tile, shadow] : shadows_) wanted = std::max(wanted, shadow.owners_cost);
+  }
+  return std::clamp(wanted, 0.1, 0.3);
 }
 
 void Shadows::report() {
