@@ -138,7 +138,7 @@ def only_a_deadline_gives_up_a_copy(record):
 def _faults_of(record, node, t):
     """Those that a verdict on the node could rest on."""
     silences = record.faults(*SILENCING, after=silences_count_since(record, t), before=t)
-    faults = record.faults(*FATAL, before=t) + silences
+    faults = record.faults(*FATAL, before=record.by_our_clock(t)) + silences
     return [
         fault
         for fault in faults
