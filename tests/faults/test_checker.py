@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, judge, losses
+from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, agreement, judge, losses
 
 
 class Story:
@@ -105,6 +105,15 @@ def delay(events, seconds):
 def lose_both_copies(story, **rollback):
     story.kill["nodes"] = ["b", "a"]
     story.rollback.update(rollback)
+
+
+def decide_without(story, *members):
+    story.note(0, "ledger", members=3)
+    story.entries.remove(story.outage)
+    for number, member in enumerate(members, start=70):
+        story.fault(3, "ledger_kill", id=number, member=member)
+        story.note(9, "healed", fault=number)
+    story.event(6, "joined", node="d")
 
 
 def use_a_damaged_checkpoint(story):
@@ -271,6 +280,7 @@ BREACHES = {
     ],
     "nothing_is_decided_without_the_ledger": [
         lambda s: s.event(6, "joined", node="d"),
+        lambda s: decide_without(s, "first", "second"),
         lambda s: s.note(6.05, "event", index=99, event=s.event(6, "joined", node="d")),
     ],
     "events_have_their_fields": [lambda s: s.abort.pop("why")],
@@ -313,6 +323,12 @@ EVERY_PROMISE = PROMISES + TIMED_PROMISES + CAMPAIGN_PROMISES
 
 def test_a_good_record_keeps_every_promise():
     assert judge(Story().record(), EVERY_PROMISE) == []
+
+
+def test_two_members_of_three_may_decide():
+    story = Story()
+    decide_without(story, "first")
+    assert judge(story.record(), [agreement.nothing_is_decided_without_the_ledger]) == []
 
 
 def test_two_losses_may_fall_back_to_the_checkpoint():

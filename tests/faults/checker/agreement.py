@@ -68,10 +68,16 @@ def nothing_is_decided_without_the_ledger(record):
     """Joins, commits, releases and verdicts wait for etcd. So this fails if an outage was none."""
     # An event is stamped when it is drafted, and told once the ledger has it. The telling counts.
     seen = {entry["event"]["t"]: entry["t"] for entry in record.entries("event")}
+    members = max((entry["members"] for entry in record.entries("ledger")), default=1)
+    down = {}
     for outage in record.faults(*LEDGER):
-        for event in record.events(*DECISIONS):
-            if outage.began + SLACK_S <= (t := seen.get(event["t"], event["t"])) <= outage.lifted:
-                yield f"{event['event']} {record.when(t)}, during a {outage.what}"
+        runs = [run["t"] for run in record.entries("run") if run["t"] > outage.began]
+        until = min([outage.lifted, *runs]) if outage.what == "ledger_kill" else outage.lifted
+        for event in record.events(*DECISIONS, after=outage.began + SLACK_S, before=until):
+            away = down.setdefault(id(event), set())
+            away.add(outage.details.get("member"))
+            if 2 * len(away) > members:
+                yield f"{event['event']} {record.when(event['t'])}, during a {outage.what}"
 
 
 def status_answers_promptly(record):

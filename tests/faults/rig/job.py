@@ -59,6 +59,7 @@ class Job:
         options += ("--failure-timeout", self.failure_timeout)
         options += ("--tile", self.program.tile) if self.program.tile else ()
         self.must("create", "--nodes", nodes, *options, "--", *command)
+        self.notes.add("ledger", members=len(members))
         for member in members:
             self.start_ledger(member)
         self.client.watch()
@@ -110,7 +111,8 @@ class Job:
         node.process = Process(line, self.folder / f"{node.name}.log", note_exit)
 
     def run(self, nodes):
-        """Resumes the job with `bellows run`."""
+        """Resumes the job with `bellows run`, which starts a ledger if there is none."""
+        self.notes.add("run")
         line = self.client.line("run", "--nodes", nodes, "--threads", 1)
         self.runner = Process(line, self.folder / "run.log")
 
