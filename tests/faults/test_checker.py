@@ -331,6 +331,17 @@ def test_two_members_of_three_may_decide():
     assert judge(story.record(), [agreement.nothing_is_decided_without_the_ledger]) == []
 
 
+def test_a_node_that_was_released_since_is_no_holder():
+    story = Story()
+    story.again["holders"][0] = ["b", "e"]
+    story.event(19.5, "released", node="e")
+    lose_both_copies(story, source="checkpoint", step=2)
+    story.again["holders"][3] = ["c", "a"]
+    assert judge(story.record(), [losses.rollback_keeps_the_save]) == []
+    story.again["holders"][0] = ["b", "c"]
+    assert judge(story.record(), [losses.rollback_keeps_the_save])
+
+
 def test_two_losses_may_fall_back_to_the_checkpoint():
     story = Story()
     lose_both_copies(story, source="checkpoint", step=2)

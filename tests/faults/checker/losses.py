@@ -70,7 +70,10 @@ def rollback_keeps_the_save(record):
             continue
         gone = _gone(record, claim.t, rollback["t"])
         owed = len(record.hosts_of(gone)) <= 1 and not _was_alone(record, claim.t)
-        owed = owed or (claim.holders and all(set(names) - gone for names in claim.holders))
+        # A leaver hands its copies to somebody, who may be among those that are gone.
+        released = record.events("released", after=claim.t, before=rollback["t"])
+        useless = gone | {event["node"] for event in released}
+        owed = owed or (claim.holders and all(set(names) - useless for names in claim.holders))
         owed = owed and not record.events("exposed", after=claim.t - SLACK_S, before=rollback["t"])
         in_memory = rollback["source"] == "memory"
         if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):
