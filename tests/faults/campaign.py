@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, judge
+from checker import TIMED_PROMISES, Record, judge
 from checker.figures import describe, figures_of
 from rig.clocks import why_no_wrong_clocks
 from rig.job import Job
@@ -40,7 +40,7 @@ def play(seed, faults, program, options):
     finally:
         job.close()
     record = Record.load(job.notes.path)
-    breaches += judge(record, PROMISES + CAMPAIGN_PROMISES)
+    breaches += judge(record)
     late = judge(record, TIMED_PROMISES)
     breaches += late if options.timed else []
     lines = [f"{folder}: {'BROKEN' if breaches else 'kept every promise'}", *breaches[:8]]

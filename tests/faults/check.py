@@ -4,7 +4,7 @@
 import argparse
 import sys
 
-from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, judge
+from checker import PROMISES, TIMED_PROMISES, Record, judge
 from checker.figures import describe, figures_of
 
 
@@ -12,10 +12,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", nargs="+")
     parser.add_argument("--timed", action="store_true", help="also stalls and recovery times")
-    parser.add_argument("--campaign", action="store_true", help="also the checks of a campaign")
     options = parser.parse_args()
     promises = PROMISES + (TIMED_PROMISES if options.timed else ())
-    promises += CAMPAIGN_PROMISES if options.campaign else ()
     figures, broken = [], 0
     for path in options.records:
         record = Record.load(path)

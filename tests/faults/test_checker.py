@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from checker import CAMPAIGN_PROMISES, PROMISES, TIMED_PROMISES, Record, agreement, judge, losses
+from checker import PROMISES, TIMED_PROMISES, Record, agreement, judge, losses
 
 
 class Story:
@@ -318,7 +318,7 @@ BREACHES = {
     "resize_does_not_stall": [lambda s: delay(s.last_steps, 3)],
     "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],
 }
-EVERY_PROMISE = PROMISES + TIMED_PROMISES + CAMPAIGN_PROMISES
+EVERY_PROMISE = PROMISES + TIMED_PROMISES
 
 
 def test_a_good_record_keeps_every_promise():

@@ -23,18 +23,6 @@ PROMISES = (
     releases.release_is_in_time,
     releases.deadline_never_moves,
     releases.exit_codes_are_true,
-)
-
-# A busy machine can break these by itself, so they are judged only on request.
-TIMED_PROMISES = (
-    timing.resize_does_not_stall,
-    timing.recovery_is_prompt,
-    agreement.status_answers_promptly,
-)
-
-# These need a record with every fault and every node's exit, and a ledger of one
-# member, as a campaign's has.
-CAMPAIGN_PROMISES = (
     doubts.fallback_needs_two_faults,
     doubts.one_kill_excuses_one_loss,
     doubts.leavers_process_ends_in_time,
@@ -60,10 +48,17 @@ CAMPAIGN_PROMISES = (
     accounts.report_always_works,
 )
 
+# A busy machine can break these by itself, so they are judged only on request.
+TIMED_PROMISES = (
+    timing.resize_does_not_stall,
+    timing.recovery_is_prompt,
+    agreement.status_answers_promptly,
+)
+
 
 def judge(record, promises=PROMISES):
     """One line for each time that a promise was broken."""
     return [f"{promise.__name__}: {breach}" for promise in promises for breach in promise(record)]
 
 
-__all__ = ["CAMPAIGN_PROMISES", "PROMISES", "TIMED_PROMISES", "Record", "judge"]
+__all__ = ["PROMISES", "TIMED_PROMISES", "Record", "judge"]
