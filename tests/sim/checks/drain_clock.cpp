@@ -130,15 +130,15 @@ double DrainClock::seed_bytes(TileId tile) const {
   return static_cast<double>(bytes) * scenario.fabric.chunk_scale;
 }
 
-/// While a seed crosses, the job runs `crossing / step` supersteps that its shadow must replay.
 Seconds DrainClock::soonest() const {
-  const Seconds replay = step_before_s_ > 0 ? missed() / step_before_s_ : 0;
-  return seeded_at() + replay + kStepsToLeave * (step_s_ + kOverhead);
+  return seeded_at() + kStepsToLeave * (step_s_ + kOverhead);
 }
 
-/// Each `spare` of replay then takes a whole superstep.
+/// While a seed crosses, the job runs `crossing / step` supersteps that its shadow must replay.
+/// Each `spare` of that takes a whole superstep.
 Seconds DrainClock::soonest_with(Seconds spare) const {
-  return soonest() + missed() / spare;
+  const Seconds replay = step_before_s_ > 0 ? missed() / step_before_s_ : 0;
+  return soonest() + replay + missed() / spare;
 }
 
 }  // namespace bellows::sim

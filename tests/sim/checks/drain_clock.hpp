@@ -19,7 +19,7 @@ class DrainClock : public Watcher {
   void on_record(const wire::Record& before, const wire::Record& written) override;
   void on_fault(const Fault& fault) override;
 
-  /// If the job may stall for as long as it likes.
+  /// If the job stands still while the seeds cross, so that there is nothing to replay.
   Seconds soonest() const;
   /// If a superstep has only `spare` for replaying those that the shadows missed.
   Seconds soonest_with(Seconds spare) const;
