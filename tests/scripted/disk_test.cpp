@@ -43,6 +43,19 @@ TEST_P(FailingDisk, TheJobWaitsUntilItCanListItsCheckpoints) {
   EXPECT_EQ(resume_while_failing("checkpoints", 200), written.at(0).cursor().step());
 }
 
+TEST_P(FailingDisk, ASuspensionOutlastsOneFailedCheckpoint) {
+  begin(4);
+  cluster().job_volume()->set_full(true);
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until([&] { return !client().waiting(); });
+  run_for(0.8);
+  cluster().job_volume()->set_full(false);
+  run_until([&] { return cluster().alive().empty(); });
+  for (int number = 0; number < 4; ++number) start(number);
+}
+
 TEST_P(FailingDisk, ManifestsThatFailForAWhileAreNotPassedOver) {
   const auto written = begin_with_checkpoints();
   EXPECT_EQ(resume_while_failing("/manifest", 40), written.at(0).cursor().step());
