@@ -97,6 +97,17 @@ TEST_P(Releases, ReceiversPullFromAllLeaversAtOnce) {
   EXPECT_LT(cluster().now() - began, 65);
 }
 
+// The survivor's link alone would take 130 s.
+TEST_P(Releases, ADrainThatWillBeLateTakesOnThoseWhoComeMeanwhile) {
+  begin_slowly(4, 3, 2.5);
+  const Seconds began = cluster().now();
+  for (const int number : {1, 2, 3}) node(number).demand_release(120);
+  run_for(10);
+  for (const int number : {4, 5, 6}) start(number);
+  run_until([&] { return is_gone(1) && is_gone(2) && is_gone(3); });
+  EXPECT_LT(cluster().now() - began, 120);
+}
+
 // The rollback is to a save that only the coordinator and the leaver hold.
 TEST_P(Releases, ALeaverKeepsItsCopyThroughARecoveryUntilANewcomerHasOne) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };

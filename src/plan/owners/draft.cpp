@@ -60,7 +60,8 @@ void Draft::keep_shadows() {
     loads[owners_[tile]].work += work_[tile];
     loads[owners_[tile]].live_bytes += problem_.live_bytes[tile];
   }
-  for (TileId tile = 0; tile < owners_.size(); ++tile) {
+  // Seeds are pulled in order, so the last are the least likely to have crossed.
+  for (auto tile = static_cast<TileId>(owners_.size()); tile-- > 0;) {
     if (owners_[tile] == before[tile]) continue;
     const Node& node = problem_.nodes[owners_[tile]];
     Load& load = loads[owners_[tile]];

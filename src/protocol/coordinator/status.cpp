@@ -14,13 +14,9 @@ wire::ResizeStatus describe(const Office& office, const Survey& survey,
   status.set_from(resize.from_count());
   status.set_to(resize.to_count());
   status.set_bytes(resize.bytes());
-  bool seeded = true;
-  for (const NodeId node : resize.nodes()) {
-    const auto& seeding = office.seeding_of(resize, node);
-    status.set_bytes_done(status.bytes_done() + seeding.bytes_done());
-    seeded = seeded && seeding.seeded();
-  }
-  status.set_bytes_done(std::min(status.bytes_done(), resize.bytes()));
+  const bool seeded = std::ranges::all_of(
+      resize.nodes(), [&](NodeId node) { return office.seeding_of(resize, node).seeded(); });
+  status.set_bytes_done(std::min(office.bytes_done(resize), resize.bytes()));
   status.set_phase(seeded ? "following" : "seeding");
   const auto done = static_cast<double>(status.bytes_done());
   const Seconds elapsed = office.context.job_time() - resize.began_at();

@@ -46,6 +46,12 @@ const wire::Seeding& Office::seeding_of(const wire::Resize& resize, NodeId node)
   return seeding.resize() == resize.id() ? seeding : wire::Seeding::default_instance();
 }
 
+std::uint64_t Office::bytes_done(const wire::Resize& resize) const {
+  std::uint64_t bytes = 0;
+  for (const NodeId node : resize.nodes()) bytes += seeding_of(resize, node).bytes_done();
+  return bytes;
+}
+
 bool Office::has_just_reported(NodeId node) const {
   return reports_.contains(node) &&
          context.now() < reports_.at(node).at + 1.5 * context.heartbeat_interval();

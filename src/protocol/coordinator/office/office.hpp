@@ -45,6 +45,8 @@ class Office {
   const wire::Report& report_of(NodeId node) const;
   /// How a future owner is getting on with that resize; empty until it has said.
   const wire::Seeding& seeding_of(const wire::Resize& resize, NodeId node) const;
+  /// Of its seeds, as far as they have been reported.
+  std::uint64_t bytes_done(const wire::Resize& resize) const;
   /// Reports that matter are repeated, so one that is not may be from a node that has died since.
   bool has_just_reported(NodeId node) const;
   void file(wire::Report report);

@@ -36,10 +36,7 @@ Seconds Brake::pace_for_deadline() {
   const auto due = resizes.empty() ? std::nullopt : deadline(resizes[0]);
   if (!due || !office_.has_switched()) return pace_ = 0;
 
-  std::uint64_t bytes_done = 0;
-  for (const NodeId node : resizes[0].nodes()) {
-    bytes_done += office_.seeding_of(resizes[0], node).bytes_done();
-  }
+  const auto bytes_done = office_.bytes_done(resizes[0]);
   const bool is_new = resize_ != resizes[0].id();
   if (is_new || office_.context.due(looked_at_ + kLookInterval)) {
     if (!is_new) look_at(resizes[0], bytes_done, *due);

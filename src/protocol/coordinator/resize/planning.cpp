@@ -45,6 +45,18 @@ std::set<NodeId> Planning::waiting_newcomers() const {
   return waiting;
 }
 
+bool Planning::could_newcomers_hasten(const wire::Resize& resize) const {
+  if (resize.wave() || !office_.order().hurry() || 2 * office_.bytes_done(resize) > resize.bytes())
+    return false;
+  const auto& view = office_.context.view();
+  const auto is_sender = [&](NodeId node) { return is_draining(*view.member(node)); };
+  const auto is_new = [&](NodeId node) {
+    return find_member(office_.draft(), node)->joined_at() > resize.began_at();
+  };
+  return resize.nodes_size() < std::ranges::count_if(view.record().layout().nodes(), is_sender) &&
+         std::ranges::any_of(waiting_newcomers(), is_new);
+}
+
 bool Planning::has_settled() {
   constexpr Seconds kQuiet = 0.15;
   constexpr Seconds kLongestWait = 1.5;

@@ -41,6 +41,9 @@ class Planning {
   /// Even once the resizes under way are done.
   bool are_leavers_left_with_tiles() const;
 
+  /// A drain that is late for want of receivers, when more have come since it began.
+  bool could_newcomers_hasten(const wire::Resize& resize) const;
+
   std::optional<Aim> choose_aim();
   void plan(Aim aim);
   bool is_busy() const { return busy_; }

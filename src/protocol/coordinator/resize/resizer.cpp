@@ -87,6 +87,7 @@ std::optional<std::string> Resizer::find_flaw() {
     if (last_chance_.has_come(resize, last_chance_.stall_at_switch(resize).value_or(-kNever)))
       continue;
     if (auto flaw = laggards_.review(resize)) return flaw;
+    if (planning_.could_newcomers_hasten(resize)) return "it is late, and more nodes have come";
   }
   return std::nullopt;
 }
