@@ -121,18 +121,18 @@ class ReleaseCheck : public Watcher {
     for (const wire::Record* record : {&before, &written}) {
       int staying = 0;
       for (const wire::Member& member : record->members()) {
-        if (member.queued()) return false;
         if (!member.has_deadline() && member.joined_at() < at) ++staying;
         if (member.has_deadline() && member.working())
           earliest = std::min(earliest, member.deadline());
       }
       if (staying < 2) return false;
     }
+    if (!std::isfinite(earliest)) return false;  // No leaver had a copy.
     for (const wire::Event& event : written.events()) {
       if (event.has_deadline() && event.version() == written.version())
         earliest = std::min(earliest, event.deadline());
     }
-    return std::isfinite(earliest) && earliest > at + 15 + 3 * longest_step_s_;
+    return earliest > at + 15 + 3 * longest_step_s_;
   }
 
   /// A node that is given back late was warned of by its deadline.

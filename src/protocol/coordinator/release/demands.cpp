@@ -17,6 +17,14 @@ constexpr Seconds kLeastTimeToDrain = 70;
 
 constexpr int kMaxReceipts = 16;
 
+/// Whether it is worth queueing behind. One that has left a job on one node may be waiting for the
+/// next resize itself.
+bool is_ahead(const wire::Record& record, const wire::Member& member) {
+  const auto& layout = record.layout();
+  return member.working() && is_draining(member) &&
+         (layout.nodes_size() > 1 || takes_part(layout, member.info().id()));
+}
+
 }  // namespace
 
 // ---- Requests.
@@ -161,7 +169,7 @@ void Demands::mark(NodeId node, Seconds deadline) {
 bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
   constexpr Seconds kGathering = 10;
   const auto is_well_ahead = [&](const wire::Member& member) {
-    return member.working() && is_draining(member) && member.deadline() < deadline - kGathering;
+    return is_ahead(office_.draft(), member) && member.deadline() < deadline - kGathering;
   };
   return (leaver.working() || receives_in_drain(office_.draft(), leaver.info().id())) &&
          deadline > office_.context.job_time() + kLeastTimeToDrain &&
@@ -174,7 +182,7 @@ void Demands::review_queue() {
   bool is_anyone_ahead = false;
   for (const auto& member : office_.draft().members()) {
     if (member.queued()) earliest = std::min(earliest, member.deadline());
-    is_anyone_ahead = is_anyone_ahead || (member.working() && is_draining(member));
+    is_anyone_ahead = is_anyone_ahead || is_ahead(office_.draft(), member);
   }
   if (earliest == kNever) return;
   if (is_anyone_ahead && office_.is_running()) {

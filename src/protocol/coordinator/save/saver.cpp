@@ -122,7 +122,6 @@ bool Saver::would_expose_needlessly(std::uint64_t layout) const {
   Seconds earliest = kNever;
   int staying = 0;
   for (const auto& member : office_.draft().members()) {
-    if (member.queued()) return false;  // No grow begins until it has gone.
     if (!member.has_deadline()) ++staying;
     if (member.has_deadline() && member.working()) earliest = std::min(earliest, member.deadline());
   }
