@@ -70,7 +70,9 @@ def a_missing_copy_is_admitted(record):
 
     def shows_a_gap(poll):
         holders = poll["answer"]["holders"]
-        return holders and any(len(record.hosts_of(names)) < 2 for names in holders)
+        # Where all nodes share a host, as those of `bellows run` do, two of them must do.
+        places = record.hosts_of if len(record.hosts_of(poll["answer"]["owners"])) > 1 else set
+        return holders and any(len(places(names)) < 2 for names in holders)
 
     layouts = record.answers("layout")
     for before, after in zip(layouts, layouts[1:]):
