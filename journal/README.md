@@ -13,6 +13,7 @@ current ones are in the [README](../README.md).
 - [One rule for debt](debt.md): what the shadows that fell behind had in common, and what replaced the special cases.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
+- [Keeping deadlines](deadlines.md): streams of demands, copies that left too early, and what an exemption hid.
 - [Estimates](estimates.md): how long a release will take, the memory that it needs, and where that is wrong.
 - [Layouts](planner-layouts.md): moving few bytes while regions stay compact.
 - [The cost model](cost-model.md): telling costly tiles from slow nodes, through noise.

@@ -110,5 +110,4 @@ In two lone silences each, the job stepped again 0.8 s after a node's timeout, a
 Two changes were to the simulator itself. A sync by a file's own writer did not reach the file server (88297). And a
 swap that landed late on a restored ledger was taken for the job's newest decision (8006167 in a storm).
 
-**Still open.** A wave's commit may wait in the draft behind another write. If its newcomer dies just then, the commit
-and the loss go into one record, and the job rolls back (423250 at `992cb48`; about one seed in 400,000).
+A commit that waited behind another write (423250), and a partition after most nodes have died, are [closed](deadlines.md#smaller-things).
