@@ -53,7 +53,7 @@ the barrier. And a debt of 0.13 s, which the barrier was about to absorb, counte
 | holding back only once the survivor is busy | 25.5 | 40.2 | 38.2 | 33.2 |
 | now | 25.0 | 22.1 | 21.3 | 21.2 |
 
-Real processes still take 38 to 41 s: see [estimates.md](estimates.md).
+Real processes took 38 to 41 s even so, and now 19 to 22: see [estimates.md](estimates.md).
 
 ## After a crash in mid-move
 
@@ -68,7 +68,71 @@ drain needed, and the leavers went at the deadline, with one copy. Leaving those
 lag costs 14 s to make up. Handing tiles over a few at a time has no strict stall by definition, and loses
 about as much: see [moving-tiles.md](moving-tiles.md).
 
-**Checkpoint and relaunch loses fewer node-seconds,** given storage of unlimited speed. Its leavers write
-over 50 links at once and go after 12 s, while the job stands still for 48 s. Ours must leave two copies
-behind 14 links. Even with no other cost they would go after 32 s on average, which is more than the
-relaunch loses in all. Only releasing on the strength of a checkpoint could match it.
+**Checkpoint and relaunch loses fewer node-seconds:** 1,067 against our 2,900 or so, at full size. The rest of
+this page is a second look at why.
+
+## Is the relaunch modelled fairly?
+
+It is kind. Its storage takes all 64 links at full speed, which for the real job is 800 GB/s, and it never
+queues. It is harsh in one small way: survivors read back even the fifth of their data that they had. It is
+near its own floor, which is 64 nodes writing for 7.8 s and 14 reading for 36 s, or 1,000 node-seconds.
+
+All 64 are held while it writes. So each further 7.8 s of writing costs it 500, and it loses as much as we do
+when storage takes a fifth of what the links can send: 170 GB/s. That is arithmetic, and was not run. We left the
+baseline as it is. Some sites do have such storage, and a baseline should not be slowed until it loses.
+
+## Floors
+
+Take one node's state as the unit. It crosses a link in 7.8 s. The survivors' 14 links must take 50 units of
+tiles and 64 of second copies. Both copies must be of *one* superstep, and that is what binds.
+
+| Design | Leavers go after, on average | Least loss |
+|---|---|---|
+| One commit, and one save once the seeds have crossed (ours) | 28 + 8 + 14 s | 2,050 |
+| One save at the request. Each leaver sends both copies of it, and goes; survivors replay from there | 28 s | 1,420 |
+| Leavers work until they go, one by one, and the saves that this needs are free | 28 s | 650 |
+
+The first row is 2,490 for the leavers, less 440 for the three supersteps that they speed up. The second gives up the
+atomic commit, and nothing that leavers compute is of use to it. The third would win. We had argued that leavers
+which go after half a minute must lose, and had forgotten that they can work. But its saves are not free: each group
+that goes with newer state needs a whole save of its own, and the 80 s have room for less than half of one more on
+the survivors' links.
+
+We had also thought that releasing on the strength of a checkpoint could match the relaunch. It could not. Leavers
+would still wait for the switch, at 36 s, and that alone loses 1,360. These are the designs that we thought of, and no proof.
+
+## Draining in groups
+
+The later groups were queued, so they took tiles and second copies from the first. Each group had its own commit
+and save. These are 50 from 64 in the simulator, for three moments of a superstep. The code was thrown away.
+
+| Groups | Node-seconds lost | Last release, s | Strict stall, s |
+|---|---|---|---|
+| 50 (shipped) | 3,010 to 3,140 | 80 to 82 | 14.5 |
+| 32, then 18 | 1,970 to 2,050 | 108 to 110 | 10.3 |
+| the same, the second begun at the first's switch | 2,100 to 2,200 | 106 to 108 | 10.2 |
+| and with the first save kept on the 18, to spare the survivors' links | 2,620 to 2,760 | 102 to 103 | 10.1 |
+| the same with 24, then 26 | 2,420 to 2,460 | 94 to 98 | 12.1 |
+| the same with 24, 16, then 10 | 2,880 to 2,970 | 119 to 123 | 7.7 |
+
+Two groups lose a third less, and stall no more. But they still lose nearly twice what the relaunch does. They
+also miss the 80 s, and leave only 10 s of the 120 for a crash, which costs 20. So we did not keep them.
+
+## Keepers in step
+
+In the simulator the save was safe only 28 s after the seeds, since one keeper had most of the tiles that stay. Giving
+every keeper a part of those, and of each leaver's, cut that to 12 s, and the loss by 8%. Real processes gained
+nothing, so that was not kept either:
+
+| | Size | Node-seconds lost | First release, s | Last, s |
+|---|---|---|---|---|
+| Shipped | 32 to 7 | 1,379 and 1,388 | 52 and 53 | 74 |
+| Keepers in step | 32 to 7 | 1,361 and 1,398 | 48 | 78 |
+| Shipped | 64 to 14 | 2,879 and 2,903 | 53 and 55 | 74 and 75 |
+| In step, and pulling from six leavers at once, not three | 64 to 14 | 2,913 and 2,883 | 55 and 57 | 75 and 76 |
+
+The likely reason is that a leaver has one link. To fill 14, at least 14 leavers must be sending, so they cannot go
+strictly in turn. Ordering the leavers so that each owner's were spread evenly did nothing even in the simulator.
+
+Of the 850 node-seconds between us and the first floor, 250 are the faces that share the links with the seeds. The
+rest is the save: its leavers go 33 s after the seeds on average, where 22 s is the least.
