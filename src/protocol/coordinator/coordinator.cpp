@@ -207,9 +207,7 @@ void Coordinator::step() {
   if (office_.next_cursor) {
     const bool is_held = !is_restoring && !office_.next_cursor->finished() &&
                          (context_.record().suspending() || resizer_.wants_job_stopped());
-    // Once some tiles have had a head start, the job cannot stay at this boundary.
-    if (office_.order().has_head_start() ? !stepper_.waits_for_grow() : !is_held)
-      stepper_.start_step();
+    if (stepper_.may_start_step(is_held)) stepper_.start_step();
   }
   if (!office_.is_running()) return;
   const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());

@@ -1,7 +1,6 @@
 #include "protocol/coordinator/stepper.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/check.hpp"
@@ -64,64 +63,12 @@ void Stepper::end_step() {
   if (std::exchange(office_.layout_handing_over, 0) != 0)
     barrier_before_s_ = std::min(barrier_before_s_, tally.busy_max_s() + kOverhead);
   office_.edit_order().set_step_s(office_.context.job_time() - cursor.issued_at());
-  give_head_start(tally);
+  head_start_.consider(tally, usual_step());
 }
 
 /// One long superstep says little about the next.
 Seconds Stepper::usual_step() const {
   return barrier_before_s_ > 0 ? std::min(office_.barrier_s, barrier_before_s_) : office_.barrier_s;
-}
-
-bool Stepper::can_switch() const {
-  return !office_.has_switched() && office_.do_all_know_the_layouts();
-}
-
-/// How many nodes there will be after a grow that needs no further superstep of the old layout to
-/// check its shadows; zero if there is none. A wave gets one chance.
-int Stepper::size_of_imminent_grow(const wire::StepTally& tally) {
-  const auto& record = office_.context.record();
-  if (record.resizes().empty()) {
-    if (office_.has_switched()) return 0;
-    const auto in_force = office_.context.layout(office_.order().cursor().layout());
-    const auto moves = [&](TileId tile) {
-      return owner_of(*in_force, tile) != owner_of(record.layout(), tile);
-    };
-    const auto tiles = std::views::iota(TileId{0}, office_.context.tile_count());
-    const bool is_followed = std::cmp_equal(tally.followed(), std::ranges::count_if(tiles, moves));
-    return is_followed ? record.layout().nodes_size() : 0;
-  }
-  const auto& wave = record.resizes(0);
-  const bool is_imminent = record.resizes_size() == 1 && wave.wave() && office_.has_switched() &&
-                           std::cmp_equal(tally.followed(), wave.tiles_size());
-  if (!is_imminent || std::exchange(awaited_wave_, wave.id()) == wave.id()) return 0;
-  return static_cast<int>(wave.to_count());
-}
-
-/// A superstep that begins late on more nodes may still end sooner than it would have. The wait is
-/// held to what they will save, and to the work that the tiles which stay can do meanwhile.
-void Stepper::give_head_start(const wire::StepTally& tally) {
-  constexpr Seconds kShortest = 0.05;
-  constexpr Seconds kLongest = 1.8;  // Less than the promised stall, however wrong the rest may be.
-  const auto& context = office_.context;
-  if (context.settings().move_by() != wire::MOVE_BY_SHADOWS || office_.next_cursor->finished() ||
-      office_.draft().members(0).has_deadline() || office_.order().release_by() > 0) {
-    return;
-  }
-  const int after = size_of_imminent_grow(tally);
-  if (after == 0 || can_switch()) return;
-  const double before = context.layout(office_.order().cursor().layout())->nodes_size();
-  const Seconds wait = 0.9 * usual_step() * std::min(before / after, 1 - before / after);
-  if (wait < kShortest || context.record().suspending()) return;
-  waits_until_ = context.now() + std::min(wait, kLongest);
-  office_.next_cursor->set_issued_at(context.job_time());
-  *office_.edit_order().mutable_head_start() = *office_.next_cursor;
-}
-
-bool Stepper::waits_for_grow() {
-  const auto& resizes = office_.context.record().resizes();
-  const bool is_open = !resizes.empty() && resizes[0].id() == awaited_wave_;
-  return (is_open || !office_.has_switched()) && !can_switch() &&
-         !office_.context.due(waits_until_);
 }
 
 void Stepper::log_step(const wire::StepTally& tally, const std::vector<std::string>& output) {
@@ -147,9 +94,11 @@ void Stepper::start_step() {
   auto cursor = *std::exchange(office_.next_cursor, std::nullopt);
   const auto in_force = office_.order().cursor().layout();
   const auto committed = office_.context.record().layout().number();
-  const bool switches = !cursor.finished() && can_switch();
+  const bool switches = !cursor.finished() && office_.can_switch();
   cursor.set_layout(switches || in_force == 0 ? committed : in_force);
-  if (!office_.order().has_head_start()) cursor.set_issued_at(office_.context.job_time());
+  const auto& order = office_.order();
+  cursor.set_issued_at(order.has_head_start() ? order.head_start().issued_at()
+                                              : office_.context.job_time());
   const Seconds usual = usual_step();
   office_.edit_order().set_expected_s(usual);
   if (switches && in_force != 0) {

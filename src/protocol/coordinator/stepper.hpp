@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/head_start.hpp"
 #include "protocol/coordinator/office/office.hpp"
 
 namespace bellows::protocol {
@@ -18,27 +19,25 @@ class Stepper {
   /// Runs the program's decision, and leaves the result in Office::next_cursor.
   void end_step();
 
-  /// Whether Office::next_cursor should wait for a grow that is about to switch. Meanwhile the
-  /// tiles that stay have a head start, so nothing is lost if the grow comes to nothing.
-  bool waits_for_grow();
+  /// Whether Office::next_cursor is to be issued now. A job that `would_stop` at the boundary must
+  /// go on if some of its tiles have had a head start.
+  bool may_start_step(bool would_stop) {
+    return office_.order().has_head_start() ? !head_start_.is_waiting() : !would_stop;
+  }
 
   /// Issues Office::next_cursor, under the committed layout if all have heard of it.
   void start_step();
 
  private:
   void log_step(const wire::StepTally& tally, const std::vector<std::string>& output);
-  int size_of_imminent_grow(const wire::StepTally& tally);
-  void give_head_start(const wire::StepTally& tally);
   Seconds usual_step() const;
-  bool can_switch() const;
 
   Office& office_;
+  HeadStart head_start_{office_};
   Seconds barrier_before_s_ = 0;  ///< Of the superstep before the last.
   Seconds timed_ = 0;             ///< When the last superstep that was timed began.
   std::uint64_t committed_ = 0;
   Seconds committed_at_ = 0;  ///< When that layout was published.
-  std::uint64_t awaited_wave_ = 0;
-  Seconds waits_until_ = 0;
 };
 
 }  // namespace bellows::protocol

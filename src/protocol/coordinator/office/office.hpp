@@ -76,6 +76,7 @@ class Office {
   bool has_tree_formed() const;
   bool do_all_know_the_layouts() const;
   bool has_switched() const;
+  bool can_switch() const { return !has_switched() && do_all_know_the_layouts(); }
   bool are_saves_on() const;
 
   /// Whether the node owns tiles in that layout, or may: a successor need not know old layouts.
