@@ -9,6 +9,7 @@ current ones are in the [README](../README.md).
 - [The shape of the protocol](protocol-shape.md): messages that carry state, one record, and no leases.
 - [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
 - [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
+- [A doubling, second by second](doubling.md): where its 6 s go, the head start, and costly tiles.
 - [Thin uplinks](uplinks.md): a grow in many small waves, onto racks whose tiles adjoin.
 - [One rule for debt](debt.md): what the shadows that fell behind had in common, and what replaced the special cases.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.

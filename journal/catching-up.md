@@ -56,9 +56,4 @@ the last wave. The rest is spread over so many old nodes that it does not show.
   spare, a debt is cheap and a lost superstep is not, so the forecast now hopes.
 - A doubling commits 0.5 s after its last seed, because shadows wait for their neighbours' seeds before they
   replay. Asking for the missing faces near the end gave 5.9, 6.0 and 6.2 s against 6.2 and 6.3, for a fifth more
-  forwarded bytes. It was left out.
-
-## What is left
-
-A doubling is ready 6.2 s after the grant, where seeds and faces need 4.8 s on the wire. It is in use at the next
-boundary, so a grant that comes at the worst moment of a 4 s superstep waits 10.2 s.
+  forwarded bytes. It was left out, until [later](doubling.md).

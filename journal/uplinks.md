@@ -74,7 +74,7 @@ How many newcomers an uplink can serve is found by doubling, until each gets les
 The first version used the receiver's own rate, which leaves out its rests, and so let in too many. The second
 halved only once, and in two runs of three stayed at twice what was best, losing 5,320.
 
-## Where it stands
+## Where it stood
 
 | At `03b7304`, but for MPI | Stall, s | In use, s | Uplink | The other job keeps | Lost |
 |---|---|---|---|---|---|
@@ -86,6 +86,24 @@ The stall and the uplink meet their gates. **Against stopping it is a tie, and b
 Stopping has become faster meanwhile, and beats the wire's floor by pushing the other job aside. Shadows could
 do that too, with a higher target delay, but a neighbour would pay for it. With CUBIC they lost 5,064. At half
 size, where halos weigh more, the last run was of an early row above: 4,509 against stopping's 2,931.
+
+## Beating a stop
+
+Bytes by lane showed the old racks' uplinks to be full: of 46 MiB a superstep, seeds had 22, following 6, saves 2, and
+the job's own halos about 16. So only bytes that need not cross could help, or a superstep that shortens sooner.
+
+- **Newcomers did not know that they had time to spare.** They judged by the size of their wave, which here is one node.
+  So they were sent faces that they could have made themselves. The plan now tells them. Following fell by a fifth.
+- **Saves** now fall to a quarter of their former trickle. None ends during the grow in any case.
+- **The order of newcomers** is now chosen one by one, by how many of the slowest nodes each relieves. With 104 of 128 at
+  work the superstep is 16% shorter, not 9%. A rack that is behind may have one more share waiting, not twice the ration.
+
+All three went in together: 4,786 node-seconds in 84 s, against 5,069 in 93 s just before on the same machine.
+
+I had hoped for more from the order. If every old node were relieved evenly, the loss would fall by 30%. But a newcomer takes
+most of its tiles from two or three nodes, so the slowest waits long for its turn. And a shorter superstep sends its halos more often,
+which takes back most of the gain. In a model of both, 32 choices of weights gave 4,830 to 4,960. On the testbed a much
+greater weight on relief gave 4,760 in 88 s. Spreading each newcomer over more old nodes would cost halos for ever after, and was not built.
 
 ## Racks at 2:1, and uneven load
 
