@@ -73,6 +73,8 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
       return follow_view();
     case Kind::kOrder:
       return broadcast_.receive(std::move(*message.mutable_order()));
+    case Kind::kSignature:
+      return broadcast_.signed_by(from.id);
     case Kind::kBehind:
       return broadcast_.tell(from);
     case Kind::kDismissal:

@@ -1,6 +1,5 @@
 #include "protocol/member/broadcast.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/compress.hpp"
@@ -8,18 +7,20 @@
 namespace bellows::protocol {
 namespace {
 
-// A record can be large, and must never hold up a cursor.
-constexpr wire::Lane kNewsLane = wire::Lane::kHalo;
+std::shared_ptr<const wire::Message> wrap(wire::News news) {
+  auto message = std::make_shared<wire::Message>();
+  *message->mutable_news() = std::move(news);
+  return message;
+}
 
-wire::Message news_of(const View& view, const View* base) {
-  wire::Message message;
-  auto& news = *message.mutable_news();
+wire::News news_of(const View& view, const View* base) {
+  wire::News news;
   news.set_term(view.record().term());
   news.set_version(view.record().version());
   news.set_delta(base != nullptr);
   news.set_packed(base != nullptr ? compress(view.serialized(), base->serialized())
                                   : compress(view.serialized()));
-  return message;
+  return news;
 }
 
 }  // namespace
@@ -34,33 +35,32 @@ void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* receiv
   context_.set_view(std::move(view));
   asked_ = 0;
   forward(previous.get(), received);
+  if (previous) dismiss_released_below(context_.self(), *previous);
 }
 
 void Broadcast::forward(const View* previous, const wire::News* received) {
   const View& view = context_.view();
-  const NodeId self = context_.self();
-  const auto former_children =
-      previous != nullptr ? previous->children(self) : std::vector<NodeId>();
-  std::optional<wire::Message> delta;
-  std::optional<wire::Message> whole;
+  std::shared_ptr<const wire::Message> delta;
+  std::shared_ptr<const wire::Message> whole;
   // Compressing it again at each level of the tree would cost more than all the rest.
-  if (received != nullptr)
-    *(received->delta() ? delta : whole).emplace().mutable_news() = *received;
-  const auto news_for = [&](NodeId node) -> const wire::Message& {
-    const bool has_previous = previous != nullptr && previous->member(node) != nullptr;
-    auto& news = has_previous ? delta : whole;
-    if (!news) news = news_of(view, has_previous ? previous : nullptr);
-    return *news;
-  };
-  for (const NodeId child : view.children(self)) {
-    context_.send(child, kNewsLane, news_for(child));
-    if (std::ranges::find(former_children, child) == former_children.end()) send_order(child);
+  if (received != nullptr) (received->delta() ? delta : whole) = wrap(*received);
+  for (const NodeId child : view.children(context_.self())) {
+    const View* base =
+        previous != nullptr && previous->member(child) != nullptr ? previous : nullptr;
+    auto& news = base != nullptr ? delta : whole;
+    if (!news) news = wrap(news_of(view, base));
+    courier_.send(peer_of(*view.member(child)), news);
+    if (base == nullptr || base->parent(child) != context_.self()) send_order(child);
   }
-  // Those who have just left are in no tree, and are waiting to hear that they may go.
-  for (const NodeId child : former_children) {
-    if (view.member(child) != nullptr) continue;
-    if (why_departed(view.record(), child) != wire::Departure::RELEASED) continue;
-    context_.send(peer_of(*previous->member(child)), kNewsLane, news_for(child));
+}
+
+/// Those who have just left are in no tree, and are waiting to hear that they may go.
+void Broadcast::dismiss_released_below(NodeId node, const View& previous) {
+  for (const NodeId child : previous.children(node)) {
+    if (context_.view().member(child) != nullptr) continue;
+    if (why_departed(context_.record(), child) == wire::Departure::RELEASED)
+      dismiss(peer_of(*previous.member(child)), wire::Departure::RELEASED);
+    dismiss_released_below(child, previous);
   }
 }
 
@@ -74,6 +74,7 @@ void Broadcast::adopt(wire::Order order) {
 }
 
 void Broadcast::receive(const wire::Peer& from, const wire::News& news) {
+  courier_.sign_for(from, news);
   if (context_.has_view()) {
     const auto& record = context_.record();
     if (std::pair(news.term(), news.version()) <= std::pair(record.term(), record.version()))
@@ -99,11 +100,10 @@ void Broadcast::receive(wire::Order order) {
 }
 
 void Broadcast::tell(const wire::Peer& peer) {
-  if (context_.has_view()) context_.send(peer, kNewsLane, news_of(context_.view(), nullptr));
+  if (context_.has_view()) courier_.send(peer, wrap(news_of(context_.view(), nullptr)));
 }
 
-/// Hundreds may leave at once, and speak again before their news has come. A whole record for each
-/// would fill the link for many seconds.
+/// Hundreds may leave at once. A record for each would fill the link for many seconds.
 void Broadcast::dismiss(const wire::Peer& peer, wire::Departure::Why why) {
   wire::Message message;
   auto& excerpt = *message.mutable_dismissal();
@@ -129,6 +129,7 @@ void Broadcast::send_orders() {
 
 void Broadcast::advance() {
   if (context_.due(next_heartbeat_)) send_orders();
+  courier_.advance();
 }
 
 }  // namespace bellows::protocol

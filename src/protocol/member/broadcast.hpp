@@ -3,13 +3,14 @@
 #include <memory>
 
 #include "protocol/core/context.hpp"
+#include "protocol/member/courier.hpp"
 
 namespace bellows::protocol {
 
 /// Passes the record and the order down the tree.
 class Broadcast {
  public:
-  explicit Broadcast(Context& context) : context_(context) {}
+  explicit Broadcast(Context& context) : context_(context), courier_(context) {}
 
   /// Takes a record as this node's view, unless it has a newer one.
   void adopt(wire::Record record);
@@ -17,6 +18,7 @@ class Broadcast {
 
   void receive(const wire::Peer& from, const wire::News& news);
   void receive(wire::Order order);
+  void signed_by(NodeId node) { courier_.signed_by(node); }
 
   /// Sends the whole record, to a child that could not read a delta.
   void tell(const wire::Peer& peer);
@@ -28,10 +30,12 @@ class Broadcast {
  private:
   void adopt(std::shared_ptr<const View> view, const wire::News* received);
   void forward(const View* previous, const wire::News* received);
+  void dismiss_released_below(NodeId node, const View& previous);
   void send_order(NodeId child);
   void send_orders();
 
   Context& context_;
+  Courier courier_;
   Seconds next_heartbeat_ = 0;
   NodeId asked_ = 0;  ///< For the whole record.
 };

@@ -1,0 +1,59 @@
+#include "protocol/member/courier.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+namespace {
+
+constexpr std::size_t kWindowBytes = 16 << 10;
+constexpr std::size_t kMaxWaiting = 256;
+/// A child that is paused or dead holds up the others for this long.
+constexpr Seconds kPatience = 0.25;
+
+/// One packet weighs no more than its signature would.
+bool needs_signature(const wire::News& news) {
+  constexpr std::size_t kPacketBytes = 1400;
+  return news.packed().size() > kPacketBytes;
+}
+
+}  // namespace
+
+void Courier::send(const wire::Peer& to, std::shared_ptr<const wire::Message> news) {
+  waiting_.push_back({to, std::move(news)});
+  advance();
+}
+
+void Courier::sign_for(const wire::Peer& from, const wire::News& news) {
+  if (!needs_signature(news)) return;
+  wire::Message message;
+  message.mutable_signature();
+  context_.send_once(from, message);
+}
+
+void Courier::signed_by(NodeId node) {
+  const auto found = std::ranges::find(on_its_way_, node, &OnItsWay::to);
+  if (found != on_its_way_.end()) on_its_way_.erase(found);
+}
+
+bool Courier::has_room() {
+  while (!on_its_way_.empty() && context_.due(on_its_way_.front().give_up_at))
+    on_its_way_.pop_front();
+  std::size_t bytes = 0;
+  for (const auto& news : on_its_way_) bytes += news.bytes;
+  const bool may_hold_back =
+      context_.is_stepping() && !has_ended(context_.record()) && waiting_.size() < kMaxWaiting;
+  return bytes < kWindowBytes || !may_hold_back;
+}
+
+void Courier::advance() {
+  for (; !waiting_.empty() && has_room(); waiting_.pop_front()) {
+    const auto& [to, message] = waiting_.front();
+    if (context_.view().member(to.id) == nullptr) continue;
+    context_.send(to, kNewsLane, *message);
+    if (needs_signature(message->news()))
+      on_its_way_.push_back({to.id, message->news().packed().size(), context_.now() + kPatience});
+  }
+}
+
+}  // namespace bellows::protocol
