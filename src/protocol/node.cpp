@@ -9,6 +9,7 @@
 #include "protocol/core/context.hpp"
 #include "protocol/member/broadcast.hpp"
 #include "protocol/member/election.hpp"
+#include "protocol/member/exit.hpp"
 #include "protocol/member/gather.hpp"
 #include "protocol/member/relay.hpp"
 #include "protocol/member/watch.hpp"
@@ -19,54 +20,50 @@ namespace bellows::protocol {
 
 class Node::Parts {
  public:
-  Parts(World& world, NodeConfig config)
-      : context_(world, std::move(config)),
-        contacts_(context_),
-        broadcast_(context_),
-        gather_(context_),
-        relay_(context_),
-        watch_(context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }) {}
+  Parts(World& world, NodeConfig config) : context_(world, std::move(config)) {}
 
   void receive(const wire::Peer& from, wire::Message message);
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
-  void demand_release(Seconds within);
+  void demand_release(Seconds within) { exit_.demand_release(within); }
   Seconds advance();
   NodeGauges gauges();
 
  private:
+  void dispatch(const wire::Peer& from, wire::Message message);
   void advance_parts();
   void follow_view();
-  void leave(const wire::Record& record);
   void accuse(const wire::Suspicion& suspicion);
   void seek_coordinator();
   void take_office(wire::Record record, const wire::Succession* succession);
   bool turn_away_if_departed(const wire::Peer& from);
-  void ask_to_leave();
 
   Context context_;
-  Contacts contacts_;
-  Broadcast broadcast_;
-  Gather gather_;
-  Relay relay_;
-  Watch watch_;
+  Contacts contacts_{context_};
+  Broadcast broadcast_{context_};
+  Gather gather_{context_};
+  Relay relay_{context_};
+  Watch watch_{context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }};
+  Exit exit_{context_};
   Copies copies_;
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
   std::shared_ptr<const View> followed_;
-  Seconds leave_by_ = kNever;  ///< By this node's own clock.
 };
 
 void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
   if (context_.has_stopped() || from.id == context_.self()) return;
   contacts_.note_running();
   if (!from.address.empty()) contacts_.heard(from.id);
-  using Kind = wire::Message;
   const bool expects_answer = message.has_order() || message.has_tally() || message.has_join() ||
                               message.has_suspicion() || message.has_ack();
   // Its probes are answered even so: a ledger that went back may have made it the coordinator.
   const bool is_turned_away = expects_answer && turn_away_if_departed(from);
-  if (!context_.post().admit(from, message) || is_turned_away) return;
+  if (context_.post().admit(from, message) && !is_turned_away) dispatch(from, std::move(message));
+}
+
+void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
+  using Kind = wire::Message;
   switch (message.kind_case()) {
     case Kind::kNews:
       broadcast_.receive(from, message.news());
@@ -78,9 +75,7 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
     case Kind::kBehind:
       return broadcast_.tell(from);
     case Kind::kDismissal:
-      if (!context_.has_view() || is_newer(message.dismissal(), context_.record()))
-        leave(message.dismissal());
-      return;
+      return exit_.receive(message.dismissal());
     case Kind::kTally:
       return gather_.receive(from.id, std::move(*message.mutable_tally()));
     case Kind::kReports:
@@ -133,28 +128,6 @@ void Node::Parts::accuse(const wire::Suspicion& suspicion) {
   context_.send_once(peer_of(*context_.view().member(coordinator)), message);
 }
 
-void Node::Parts::demand_release(Seconds within) {
-  leave_by_ = std::min(leave_by_, context_.now() + within);
-}
-
-void Node::Parts::ask_to_leave() {
-  if (leave_by_ == kNever) return;
-  if (!context_.has_view()) {
-    // It holds nothing. But a join cannot be taken back, and it should not be counted as lost.
-    constexpr Seconds kExitMargin = 1;
-    if (!election_ || !election_->is_awaited() || context_.due(leave_by_ - kExitMargin)) {
-      if (!coordinator_) context_.stop(Outcome::Kind::kDone, "released before it had joined");
-    }
-    return;
-  }
-  // Until then it would give the deadline by its own clock, which may be skewed.
-  if (!coordinator_ && !context_.has_heard_job_time()) return;
-  const Seconds deadline = context_.job_time() + leave_by_ - context_.now();
-  if (!context_.report().has_leave_by() || deadline < context_.report().leave_by() - 1) {
-    context_.edit_report().set_leave_by(deadline);
-  }
-}
-
 void Node::Parts::follow_view() {
   if (followed_ == context_.shared_view()) return;
   const auto previous = std::exchange(followed_, context_.shared_view());
@@ -163,7 +136,7 @@ void Node::Parts::follow_view() {
     if (const auto* self = previous ? previous->member(context_.self()) : nullptr) {
       if (self->has_deadline()) demand_release(0);
     }
-    return leave(record);
+    return exit_.leave(record);
   }
   if (previous) {
     for (const auto& departure : record.departures()) {
@@ -177,26 +150,6 @@ void Node::Parts::follow_view() {
   contacts_.forget_strangers();
   gather_.view_changed();
   watch_.view_changed();
-}
-
-void Node::Parts::leave(const wire::Record& record) {
-  using Kind = Outcome::Kind;
-  const auto why = why_departed(record, context_.self());
-  if (why == wire::Departure::RELEASED) return context_.stop(Kind::kDone, "released");
-  if (record.state() == wire::FINISHED) return context_.stop(Kind::kDone, "the job has finished");
-  if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
-  if (record.state() == wire::SUSPENDED) return context_.stop(Kind::kDone, "the job is suspended");
-  if (why == wire::Departure::REFUSED) {
-    return context_.stop(Kind::kFailed,
-                         "this node's links to the others keep failing; check its network");
-  }
-  const auto* self = context_.has_view() ? context_.view().member(context_.self()) : nullptr;
-  if (why == wire::Departure::RECLAIMED || leave_by_ != kNever ||
-      (self != nullptr && self->has_deadline())) {
-    return context_.stop(Kind::kFailed,
-                         "this node was counted as lost before it could be released");
-  }
-  context_.stop(Kind::kFenced, "this node was counted as lost");
 }
 
 void Node::Parts::take_office(wire::Record record, const wire::Succession* succession) {
@@ -215,7 +168,7 @@ void Node::Parts::seek_coordinator() {
   }
   if (!election_) {
     election_.emplace(context_, contacts_,
-                      Election::Hooks{[this](const auto& record) { leave(record); },
+                      Election::Hooks{[this](const auto& record) { exit_.leave(record); },
                                       [this](auto record) { broadcast_.adopt(std::move(record)); },
                                       [this](auto record) { take_office(std::move(record), {}); }});
   }
@@ -224,7 +177,7 @@ void Node::Parts::seek_coordinator() {
 
 void Node::Parts::advance_parts() {
   follow_view();
-  ask_to_leave();
+  exit_.advance(coordinator_.has_value(), election_ && election_->is_awaited());
   if (context_.has_stopped()) return;
   if (context_.has_view()) {
     if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));

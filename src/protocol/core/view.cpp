@@ -73,10 +73,6 @@ std::vector<NodeId> View::children(NodeId node) const {
   return children;
 }
 
-bool is_newer(const wire::Record& a, const wire::Record& b) {
-  return std::pair(a.term(), a.version()) > std::pair(b.term(), b.version());
-}
-
 bool has_ended(const wire::Record& record) {
   return record.state() == wire::FINISHED || record.state() == wire::FAILED ||
          record.state() == wire::SUSPENDED;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "base/types.hpp"
@@ -38,7 +39,12 @@ class View {
   std::size_t fan_out_ = 0;
 };
 
-bool is_newer(const wire::Record& a, const wire::Record& b);
+/// For a record, or anything else that names one by its term and version.
+template <class Versioned>
+bool is_newer(const Versioned& a, const wire::Record& b) {
+  return std::pair(a.term(), a.version()) > std::pair(b.term(), b.version());
+}
+
 /// A leaver whose turn has come.
 inline bool is_draining(const wire::Member& member) {
   return member.has_deadline() && !member.queued();

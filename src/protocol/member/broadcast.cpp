@@ -75,11 +75,7 @@ void Broadcast::adopt(wire::Order order) {
 
 void Broadcast::receive(const wire::Peer& from, const wire::News& news) {
   courier_.sign_for(from, news);
-  if (context_.has_view()) {
-    const auto& record = context_.record();
-    if (std::pair(news.term(), news.version()) <= std::pair(record.term(), record.version()))
-      return;
-  }
+  if (context_.has_view() && !is_newer(news, context_.record())) return;
   if (auto view = context_.config().news_reader->read(news, context_.shared_view().get())) {
     adopt(std::move(view), &news);
   } else if (news.delta() && std::exchange(asked_, from.id) != from.id) {
@@ -106,12 +102,10 @@ void Broadcast::tell(const wire::Peer& peer) {
 /// Hundreds may leave at once. A record for each would fill the link for many seconds.
 void Broadcast::dismiss(const wire::Peer& peer, wire::Departure::Why why) {
   wire::Message message;
-  auto& excerpt = *message.mutable_dismissal();
-  excerpt.set_term(context_.record().term());
-  excerpt.set_version(context_.record().version());
-  auto& departure = *excerpt.add_departures();
-  departure.set_id(peer.id);
-  departure.set_why(why);
+  auto& dismissal = *message.mutable_dismissal();
+  dismissal.set_term(context_.record().term());
+  dismissal.set_version(context_.record().version());
+  dismissal.set_why(why);
   context_.send(peer, kNewsLane, std::move(message));
 }
 

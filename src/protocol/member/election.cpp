@@ -27,7 +27,7 @@ Election::Election(Context& context, Contacts& contacts, Hooks hooks)
   const NodeId coordinator = record.coordinator();
   const bool is_out_of_reach = std::ranges::count(context_.post().out_of_reach(), coordinator) > 0;
   if (is_out_of_reach || context_.view().parent(context_.self()) == coordinator) {
-    head_ = {record.term(), peer_of(record.members(0))};
+    hearsay_.assume_coordinator({record.term(), peer_of(record.members(0))});
     // To hear one that does not hear us is no comfort.
     unanswered_since_ = std::max(
         is_out_of_reach ? contacts_.answered_at(coordinator) : contacts_.heard_at(coordinator),
@@ -55,13 +55,13 @@ void Election::advance() {
 
 void Election::look_up() {
   stage_ = Stage::kBusy;
-  learn_view();
+  hearsay_.learn_from_view();
   const auto read_files = [disk = context_.config().job_disk] {
     return Files{store::read_head(*disk), store::read_final_status(*disk)};
   };
   tasks_.run(Pool::kHistory, "look up", {}, read_files, [this](Result<Files> files) {
     // Hundreds may join at once. The history names the coordinator, and is usually right.
-    const bool tries_without_ledger = is_joining() && highest_term_ == 0 && files.value &&
+    const bool tries_without_ledger = is_joining() && hearsay_.highest_term() == 0 && files.value &&
                                       files.value->head && !files.value->final_status;
     if (tries_without_ledger) return found(std::nullopt, *files.value);
     context_.world().read_ledger(tasks_.guard(
@@ -70,76 +70,38 @@ void Election::look_up() {
 }
 
 void Election::found(const std::optional<LedgerEntry>& entry, const Files& files) {
-  learn_record(entry);
-  learn_coordinator(files);
+  if (!entry) knocked_at_ = kNever;  // The coordinator may not have been able to answer.
+  const bool was_knock_answered = hearsay_.learn_from_ledger(entry) && knocked_at_ != kNever;
+  if (hearsay_.learn_coordinator(files.head) || was_knock_answered)
+    unanswered_since_ = knocked_at_ = kNever;
   decide(files);
 }
 
-void Election::learn_record(const std::optional<LedgerEntry>& entry) {
-  ledger_stamp_.reset();
-  if (!entry) knocked_at_ = kNever;  // The coordinator may not have been able to answer.
-  if (entry) ledger_stamp_ = entry->stamp;
-  const auto found =
-      (entry ? wire::unpack_record(entry->value) : std::nullopt).value_or(wire::Record());
-  if (is_newer(found, record_)) {
-    record_ = found;
-    if (std::exchange(knocked_at_, kNever) != kNever) unanswered_since_ = kNever;
-  }
-  // By what was known before the ledger was asked, as its answer may have been overtaken since.
-  is_ledger_behind_ = entry && is_newer(record_, found);
-  has_ledger_gone_back_ = has_ledger_gone_back_ || is_ledger_behind_;
-  learn_view();
-}
-
-/// A ledger that was restored from an old copy knows less than we do.
-void Election::learn_view() {
-  if (!is_joining() && is_newer(context_.record(), record_)) record_ = context_.record();
-}
-
-void Election::learn_coordinator(const Files& files) {
-  auto head = files.head.value_or(store::Head{});
-  const auto* coordinator = find_member(record_, record_.coordinator());
-  if (coordinator != nullptr && record_.term() >= head.term) {
-    head = {record_.term(), peer_of(*coordinator)};
-  }
-  // A term's file can exist before, or without, the name of its coordinator.
-  highest_term_ = std::max(highest_term_, head.term);
-  if (head.coordinator.address.empty() && coordinator != nullptr) {
-    head = {record_.term(), peer_of(*coordinator)};
-  }
-  // A ledger that went back can give a term to a second node, if the first left no trace on disk.
-  const bool is_another = head.term > head_.term ||
-                          (head.term == head_.term && head.coordinator.id != head_.coordinator.id);
-  if (is_another && !head.coordinator.address.empty()) {
-    head_ = head;
-    unanswered_since_ = knocked_at_ = kNever;
-  }
-}
-
 void Election::decide(const Files& files) {
+  const auto& record = hearsay_.record();
+  const auto& head = hearsay_.head();
   // A restored ledger may not know that the job was suspended, and its members let go.
-  if (files.final_status && files.final_status->term() == record_.term() &&
+  if (files.final_status && files.final_status->term() == record.term() &&
       files.final_status->state() == wire::SUSPENDED) {
-    record_.set_state(wire::SUSPENDED);
+    hearsay_.learn_end(*files.final_status);
   }
-  const bool is_member = find_member(record_, context_.self()) != nullptr;
+  const bool is_member = find_member(record, context_.self()) != nullptr;
   if (is_over(files)) {
-    record_.set_state(files.final_status->state());
-    record_.set_outcome(files.final_status->outcome());
-    hooks_.leave(record_);
-  } else if (why_departed(record_, context_.self()) || (!is_joining() && !is_member)) {
-    hooks_.leave(record_);
-  } else if (is_joining() && is_member && !has_ended(record_) &&
-             head_.coordinator.id != context_.self()) {
-    hooks_.admitted(record_);
-  } else if (head_.coordinator.id == context_.self() && !has_claimed_ &&
+    hearsay_.learn_end(*files.final_status);
+    hooks_.leave(record);
+  } else if (why_departed(record, context_.self()) || (!is_joining() && !is_member)) {
+    hooks_.leave(record);
+  } else if (is_joining() && is_member && !has_ended(record) &&
+             head.coordinator.id != context_.self()) {
+    hooks_.admitted(record);
+  } else if (head.coordinator.id == context_.self() && !has_claimed_ &&
              ++awaited_rounds_ < kSuccessionRounds) {
     wait(kRoundInterval);  // It has been named as successor, and the order is on its way.
-  } else if (head_.term == 0 && highest_term_ > 0 &&
+  } else if (head.term == 0 && hearsay_.highest_term() > 0 &&
              context_.now() < knocked_at_ + kKnockPatience) {
     knocked_at_ == kNever ? knock() : wait(kRoundInterval);  // There was one, and nothing names it.
-  } else if (head_.term == 0 || head_.coordinator.id == context_.self() ||
-             (files.final_status && files.final_status->term() == head_.term)) {
+  } else if (head.term == 0 || head.coordinator.id == context_.self() ||
+             (files.final_status && files.final_status->term() == head.term)) {
     claim();  // A new job, a claim of ours whose answer was lost, or a suspended job.
   } else {
     ask();
@@ -148,7 +110,7 @@ void Election::decide(const Files& files) {
 
 /// For a node that is joining, a suspended job is one to resume.
 bool Election::is_over(const Files& files) const {
-  if (!files.final_status || files.final_status->term() < record_.term()) return false;
+  if (!files.final_status || files.final_status->term() < hearsay_.record().term()) return false;
   if (!is_joining() || files.final_status->state() != wire::SUSPENDED) return true;
   return files.final_status->outcome() == wire::kSuspendedOnRequest &&
          !context_.config().may_resume;
@@ -166,18 +128,18 @@ void Election::ask() {
     *message.mutable_join()->mutable_info() = context_.config().info;
     message.mutable_join()->set_binary_hash(context_.config().binary_hash);
     message.mutable_join()->set_age_s(context_.now() - began_at_);
-    context_.send(head_.coordinator, wire::Lane::kControl, std::move(message));
+    context_.send(hearsay_.head().coordinator, wire::Lane::kControl, std::move(message));
     asked_to_join_ = true;
   }
-  if (pings) contacts_.ping(head_.coordinator);
+  if (pings) contacts_.ping(hearsay_.head().coordinator);
   if (context_.now() >= unanswered_since_ + context_.failure_timeout()) {
-    sample_ = contacts_.ping_sample(record_, head_.coordinator.id);
+    sample_ = contacts_.ping_sample(hearsay_.record(), hearsay_.head().coordinator.id);
   }
   context_.again();
 }
 
 void Election::judge() {
-  const NodeId coordinator = head_.coordinator.id;
+  const NodeId coordinator = hearsay_.head().coordinator.id;
   if (contacts_.coordinated_at(coordinator) >= asked_at_) {
     unanswered_since_ = knocked_at_ = kNever;
     wait(is_joining() ? 2 * kRoundInterval : 4 * kRoundInterval);
@@ -197,15 +159,15 @@ void Election::judge() {
 }
 
 bool Election::may_depose() {
-  const NodeId coordinator = head_.coordinator.id;
+  const NodeId coordinator = hearsay_.head().coordinator.id;
   const bool is_gone = contacts_.is_gone(coordinator);
   if (is_gone && !is_joining()) return true;
-  if (is_gone && !sample_) sample_ = contacts_.ping_sample(record_, coordinator);
+  if (is_gone && !sample_) sample_ = contacts_.ping_sample(hearsay_.record(), coordinator);
   if (!sample_) return false;
 
   const auto dead = [&](NodeId node) { return contacts_.is_gone(node); };
   // A ledger that has gone back may not list the members that there are.
-  const bool knows_members = record_.term() >= highest_term_;
+  const bool knows_members = hearsay_.record().term() >= hearsay_.highest_term();
   if (is_gone && knows_members && std::ranges::all_of(sample_->nodes, dead)) return true;
   if (!context_.due(asked_at_ + kProbePatience)) return false;
 
@@ -221,74 +183,46 @@ bool Election::may_depose() {
 
 /// Otherwise this node may be the one that is cut off. One that holds nothing can never tell.
 bool Election::is_sure() const {
-  if (contacts_.is_gone(head_.coordinator.id)) return true;
+  if (contacts_.is_gone(hearsay_.head().coordinator.id)) return true;
   // By the ledger: the news that it has been put to work may be what was cut off.
-  const auto* self = find_member(record_, context_.self());
+  const auto* self = find_member(hearsay_.record(), context_.self());
   if (is_joining() || self == nullptr || !self->working()) return false;
   // If most are dead, neither side is in touch with a majority.
   return contacts_.is_in_touch(*sample_, asked_at_) ||
-         (record_.has_support() && contacts_.support(*sample_, asked_at_) > record_.support());
+         (hearsay_.record().has_support() &&
+          contacts_.support(*sample_, asked_at_) > hearsay_.record().support());
 }
 
 /// Changes the ledger's stamp and nothing else. A live coordinator answers with a new version.
 void Election::knock() {
-  if (!ledger_stamp_) return wait(kRoundInterval);
+  if (!hearsay_.ledger_stamp()) return wait(kRoundInterval);
   // One knock serves all who are waiting, unless it comes from one who knows nothing of them.
-  if (is_knock(*ledger_stamp_) && !is_ledger_behind_) {
+  if (is_knock(*hearsay_.ledger_stamp()) && !hearsay_.is_ledger_behind()) {
     knocked_at_ = context_.now();
     return wait(kRoundInterval);
   }
   stage_ = Stage::kBusy;
   const LedgerEntry entry{fmt::format("knock.{:x}.{}", context_.self(), context_.unique_number()),
-                          wire::pack_record(record_)};
+                          wire::pack_record(hearsay_.record())};
   const auto swapped = [this](std::optional<LedgerEntry> now) {
     if (now && is_knock(now->stamp)) knocked_at_ = context_.now();
     wait(kRoundInterval);
   };
-  context_.world().swap_ledger(*ledger_stamp_, entry, tasks_.guard(swapped));
-}
-
-/// The history would tell of a ledger that went back, but not of what happened while its disk was
-/// full. And with no member left to ask, a ledger that looks sound may have gone back too.
-bool Election::may_have_forgotten() const {
-  if (has_ledger_gone_back_ || highest_term_ > record_.term()) return true;
-  return is_joining() && record_.term() > 0 && record_.state() != wire::SUSPENDED;
+  context_.world().swap_ledger(*hearsay_.ledger_stamp(), entry, tasks_.guard(swapped));
 }
 
 void Election::claim() {
   // The coordinator may have left its final status since we looked.
-  const bool is_suspended = record_.state() == wire::SUSPENDED && !context_.config().may_resume;
-  if (is_suspended && std::exchange(rechecked_term_, record_.term()) != record_.term())
+  const bool is_suspended =
+      hearsay_.record().state() == wire::SUSPENDED && !context_.config().may_resume;
+  if (is_suspended &&
+      std::exchange(rechecked_term_, hearsay_.record().term()) != hearsay_.record().term())
     return wait(0);
-  if (!ledger_stamp_) return wait(kRoundInterval);
+  if (!hearsay_.ledger_stamp()) return wait(kRoundInterval);
   stage_ = Stage::kBusy;
   claiming_ = true;
   has_claimed_ = true;
-  wire::Record record = record_;
-  // A job that ended, but whose coordinator did not live to say so, is only wound up.
-  if (record.state() == wire::SUSPENDED && is_joining()) {
-    record.clear_members();
-    record.set_state(wire::STARTING);
-    record.clear_outcome();
-  }
-  record.set_term(std::max(record.term(), highest_term_) + 1);
-  record.set_version(record.version() + 1);
-  record.set_claims(record.claims() + 1);
-  record.set_coordinator(context_.self());
-  if (may_have_forgotten()) {
-    // By the term, which the history's file names keep even on a full disk.
-    const std::uint64_t floor = 10'000 * record.term();
-    record.set_last_number(std::max(record.last_number() + 1000, floor));
-    record.set_era(std::max(record.era() + 1000, floor));
-    record.set_receipts_since(record.term());
-  }
-  record.clear_support();
-  record.clear_restore();  // The new term opens with a recovery, which chooses afresh.
-  if (find_member(record, context_.self()) == nullptr) {
-    *record.add_members()->mutable_info() = context_.config().info;
-    // The job's time is now by this node's clock.
-    for (auto& receipt : *record.mutable_receipts()) receipt.clear_at();
-  }
+  const wire::Record record = hearsay_.claim();
   const LedgerEntry entry{stamp_of(record), wire::pack_record(record)};
   const auto swapped = [this, record](std::optional<LedgerEntry> now) {
     claiming_ = false;
@@ -297,7 +231,7 @@ void Election::claim() {
     }
     wait(now ? 0.02 : kRoundInterval);
   };
-  context_.world().swap_ledger(*ledger_stamp_, entry, tasks_.guard(swapped));
+  context_.world().swap_ledger(*hearsay_.ledger_stamp(), entry, tasks_.guard(swapped));
 }
 
 }  // namespace bellows::protocol

@@ -7,6 +7,7 @@
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
+#include "protocol/member/hearsay.hpp"
 #include "store/history/history.hpp"
 
 namespace bellows::protocol {
@@ -45,9 +46,6 @@ class Election {
   Seconds stagger() const;
   void look_up();
   void found(const std::optional<LedgerEntry>& entry, const Files& files);
-  void learn_record(const std::optional<LedgerEntry>& entry);
-  void learn_view();
-  void learn_coordinator(const Files& files);
   void decide(const Files& files);
   bool is_over(const Files& files) const;
   void ask();
@@ -55,7 +53,6 @@ class Election {
   bool may_depose();
   bool is_sure() const;
   void knock();
-  bool may_have_forgotten() const;
   void claim();
   void wait(Seconds delay);
 
@@ -63,15 +60,10 @@ class Election {
   Contacts& contacts_;
   Hooks hooks_;
   Tasks tasks_;
+  Hearsay hearsay_{context_};
   const Seconds began_at_ = context_.now();
   Stage stage_ = Stage::kWaiting;
   Seconds next_round_ = 0;
-  std::optional<std::string> ledger_stamp_;  ///< None while the ledger does not answer.
-  bool is_ledger_behind_ = false;
-  bool has_ledger_gone_back_ = false;  ///< Though a knock may have brought it up to date since.
-  wire::Record record_;                ///< The newest known.
-  store::Head head_;                   ///< The newest coordinator known.
-  std::uint64_t highest_term_ = 0;
   Seconds unanswered_since_ = kNever;
   Seconds asked_at_ = 0;
   Seconds knocked_at_ = kNever;

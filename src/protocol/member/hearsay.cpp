@@ -1,0 +1,88 @@
+#include "protocol/member/hearsay.hpp"
+
+#include <algorithm>
+
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+
+bool Hearsay::learn_from_ledger(const std::optional<LedgerEntry>& entry) {
+  ledger_stamp_.reset();
+  if (entry) ledger_stamp_ = entry->stamp;
+  const auto found =
+      (entry ? wire::unpack_record(entry->value) : std::nullopt).value_or(wire::Record());
+  const bool is_news = is_newer(found, record_);
+  if (is_news) record_ = found;
+  // By what was known before the ledger was asked, as its answer may have been overtaken since.
+  is_ledger_behind_ = entry && is_newer(record_, found);
+  has_ledger_gone_back_ = has_ledger_gone_back_ || is_ledger_behind_;
+  learn_from_view();
+  return is_news;
+}
+
+/// A ledger that was restored from an old copy knows less than we do.
+void Hearsay::learn_from_view() {
+  if (context_.has_view() && is_newer(context_.record(), record_)) record_ = context_.record();
+}
+
+bool Hearsay::learn_coordinator(const std::optional<store::Head>& in_history) {
+  auto head = in_history.value_or(store::Head{});
+  const auto* coordinator = find_member(record_, record_.coordinator());
+  if (coordinator != nullptr && record_.term() >= head.term) {
+    head = {record_.term(), peer_of(*coordinator)};
+  }
+  // A term's file can exist before, or without, the name of its coordinator.
+  highest_term_ = std::max(highest_term_, head.term);
+  if (head.coordinator.address.empty() && coordinator != nullptr) {
+    head = {record_.term(), peer_of(*coordinator)};
+  }
+  // A ledger that went back can give a term to a second node, if the first left no trace on disk.
+  const bool is_another = head.term > head_.term ||
+                          (head.term == head_.term && head.coordinator.id != head_.coordinator.id);
+  if (!is_another || head.coordinator.address.empty()) return false;
+  head_ = head;
+  return true;
+}
+
+void Hearsay::learn_end(const wire::JobStatus& final_status) {
+  record_.set_state(final_status.state());
+  record_.set_outcome(final_status.outcome());
+}
+
+/// The history would tell of a ledger that went back, but not of what happened while its disk was
+/// full. And with no member left to ask, a ledger that looks sound may have gone back too.
+bool Hearsay::may_have_forgotten() const {
+  if (has_ledger_gone_back_ || highest_term_ > record_.term()) return true;
+  return !context_.has_view() && record_.term() > 0 && record_.state() != wire::SUSPENDED;
+}
+
+wire::Record Hearsay::claim() const {
+  wire::Record record = record_;
+  // A job that ended, but whose coordinator did not live to say so, is only wound up.
+  if (record.state() == wire::SUSPENDED && !context_.has_view()) {
+    record.clear_members();
+    record.set_state(wire::STARTING);
+    record.clear_outcome();
+  }
+  record.set_term(std::max(record.term(), highest_term_) + 1);
+  record.set_version(record.version() + 1);
+  record.set_claims(record.claims() + 1);
+  record.set_coordinator(context_.self());
+  if (may_have_forgotten()) {
+    // By the term, which the history's file names keep even on a full disk.
+    const std::uint64_t floor = 10'000 * record.term();
+    record.set_last_number(std::max(record.last_number() + 1000, floor));
+    record.set_era(std::max(record.era() + 1000, floor));
+    record.set_receipts_since(record.term());
+  }
+  record.clear_support();
+  record.clear_restore();  // The new term opens with a recovery, which chooses afresh.
+  if (find_member(record, context_.self()) == nullptr) {
+    *record.add_members()->mutable_info() = context_.config().info;
+    // The job's time is now by this node's clock.
+    for (auto& receipt : *record.mutable_receipts()) receipt.clear_at();
+  }
+  return record;
+}
+
+}  // namespace bellows::protocol
