@@ -73,11 +73,13 @@ def nothing_is_decided_without_the_ledger(record):
     for outage in record.faults(*LEDGER):
         runs = [run["t"] for run in record.entries("run") if run["t"] > outage.began]
         until = min([outage.lifted, *runs]) if outage.what == "ledger_kill" else outage.lifted
-        for event in record.events(*DECISIONS, after=outage.began + SLACK_S, before=until):
+        for event in record.events(*DECISIONS):
+            if not outage.began + SLACK_S <= (t := seen.get(event["t"], event["t"])) <= until:
+                continue
             away = down.setdefault(id(event), set())
             away.add(outage.details.get("member"))
             if 2 * len(away) > members:
-                yield f"{event['event']} {record.when(event['t'])}, during a {outage.what}"
+                yield f"{event['event']} {record.when(t)}, during a {outage.what}"
 
 
 def status_answers_promptly(record):
