@@ -18,7 +18,8 @@ constexpr double kShareOfTimeLeft = 0.15;
 
 /// Nothing waits for a newcomer, so a very fast job can queue faces for it without limit. It is
 /// held to forwarding in a second no more than the moves themselves come to.
-void Brake::step_ended(const wire::Traffic& traffic) {
+void Brake::step_ended(const wire::StepTally& tally) {
+  const auto& traffic = tally.traffic();
   face_bytes_ += static_cast<double>(traffic.halo_bytes() + traffic.follow_bytes());
   double moving = 0;
   for (const auto& resize : office_.context.record().resizes()) {
@@ -27,6 +28,22 @@ void Brake::step_ended(const wire::Traffic& traffic) {
   constexpr Seconds kImperceptible = 0.1;
   const Seconds pace = moving > 0 ? static_cast<double>(traffic.follow_bytes()) / moving : 0;
   follow_pace_ = std::min(pace, kImperceptible);
+  relieve_links(tally.busy_max_s());
+}
+
+/// Forwarded faces share their owner's link with halos. If they lag and the barrier is late too,
+/// that link is full, and it is not just a newcomer's that crawls. Packets are then being lost, and
+/// waiting for those would be the longer stall.
+void Brake::relieve_links(Seconds busiest_s) {
+  constexpr Seconds kLate = 0.1;
+  const auto& resizes = office_.context.record().resizes();
+  if (resizes.empty()) relief_pace_ = 0;
+  const auto lags = [&](const wire::Resize& resize) {
+    return std::ranges::any_of(
+        resize.nodes(), [&](NodeId node) { return office_.seeding_of(resize, node).faces_lag(); });
+  };
+  if (office_.barrier_s > busiest_s + kLate && std::ranges::any_of(resizes, lags))
+    relief_pace_ = std::min(relief_pace_ + kLate, kLongestPace);
 }
 
 Seconds Brake::pace_for_deadline() {

@@ -16,12 +16,13 @@ class Brake {
  public:
   explicit Brake(Office& office) : office_(office) {}
 
-  void step_ended(const wire::Traffic& traffic);
+  void step_ended(const wire::StepTally& tally);
 
   /// The least that a superstep should take for now; usually zero.
-  Seconds pace() { return std::max(pace_for_deadline(), follow_pace_); }
+  Seconds pace() { return std::max({pace_for_deadline(), follow_pace_, relief_pace_}); }
 
  private:
+  void relieve_links(Seconds busiest_s);
   Seconds pace_for_deadline();
   std::optional<Seconds> deadline(const wire::Resize& resize);
   void look_at(const wire::Resize& resize, std::uint64_t bytes_done, Seconds deadline);
@@ -33,6 +34,7 @@ class Brake {
   Seconds looked_at_ = 0;
   Seconds pace_ = 0;
   Seconds follow_pace_ = 0;
+  Seconds relief_pace_ = 0;
   std::optional<Seconds> alone_since_;
 };
 

@@ -17,7 +17,7 @@ class Pace {
  public:
   Pace(Office& office, Survey& survey) : office_(office), survey_(survey) {}
 
-  void step_ended(const wire::StepTally& tally) { brake_.step_ended(tally.traffic()); }
+  void step_ended(const wire::StepTally& tally) { brake_.step_ended(tally); }
   void review();
 
   /// A newcomer that is much slower than the owners of its shadows, and so may be crawling.

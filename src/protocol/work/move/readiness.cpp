@@ -73,6 +73,7 @@ void Shadows::report() {
   next_progress_ = context_.now() + 0.5;
   seeding.set_full_load_s(step_times().undisturbed);
   seeding.set_slowdown(slowdown());
+  seeding.set_faces_lag(feed_lag() > 0);
   if (!seeding.ready()) seeding.set_behind_s(expected_stall());
   seeding.set_pace_s(wanted_pace(load.seconds(), seeding.ready()));
   *context_.edit_report().mutable_seeding() = seeding;
