@@ -12,4 +12,7 @@ inline constexpr Seconds kMostHeld = 1.2;
 /// By the pace, which the coordinator times itself.
 inline constexpr Seconds kMostPaced = 1.7;
 
+/// A debt beyond this is worth a fresh seed.
+inline constexpr Seconds kDeepDebt = 2 * kMostHeld;
+
 }  // namespace bellows::protocol

@@ -22,6 +22,7 @@ class Feeds : public Supply {
 
   Stock stock(NodeId receiver, const wire::Pull& pull) const override;
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
+  bool has_grown_old(const wire::Pull& pull) override;
 
   void forward(const grid::Face& face);
   void forward(const wire::Cursor& cursor);
@@ -53,6 +54,7 @@ class Feeds : public Supply {
     NodeId to = 0;
     std::optional<Feed> feed;
     bool is_cost_told = false;
+    bool was_retaken = false;
     /// A layout. The record that moves the tile on again may overtake the order that switches it.
     std::uint64_t committed_in = 0;
     Step switched_at = kNoStep;

@@ -16,7 +16,7 @@ void Shadows::renew_seeds() {
   const auto is_seeded = [](const Shadow& shadow) { return shadow.stage == Stage::kSeeded; };
   if (!std::ranges::all_of(shadows_ | std::views::values, is_seeded)) return;
   // While a kernel is stuck, fresh seeds would only grow old behind it.
-  if (replicas_.has_orphans() || replicas_.is_overrunning() || debt() < 2 * kMostHeld) return;
+  if (replicas_.has_orphans() || replicas_.is_overrunning() || debt() < kDeepDebt) return;
   // Faces that lag are short of the link, and seeds would take more of it.
   if (feed_lag() > 0) return;
 
