@@ -16,10 +16,21 @@ with faulty newcomers, and 3 of 100,000 calm ones. Reading them gave a few cause
 | Stalls after a crawler's commit | Two tiles hid its crawl. The next drain gave it more, and the barrier waited | Below 0.4 of the owners' speed it is set aside, whatever its share |
 | A shadow that never ran | A survivor was overfull after a loss, so the planner had it trade tiles | It keeps what it has, and a drain has no trades |
 | Four plans in 12 s | Kept shadows are ready at once, which made the others look late | The patience outlasts a plan |
+| A seed that was 50 s old | Its first grant waited 30 s behind a save | If nothing has crossed yet, the owner takes it afresh |
 
 `tests/scripted/debt_test.cpp` has six stories. Each fails on the code from before, the last but one in two of its four runs.
 The first needed a new knob in the simulator, whose faces never queued for long. It shows the same supersteps
-of exactly 1 s as the real record.
+of exactly 1 s as the real record. The story of a wave's renewal is tight: with 40 seeds in place of its four, one takes
+234 s of the 200 allowed, as two costly renewals share the owner's link.
+
+## A full link
+
+Another real round stalled for 2.7 s. One node had 122 of 125 tiles, and forwarded 73 KB a superstep over 2 Mbit/s, five times
+a second. Its seeds stood still, and halos were lost. No pace came, as a wave has one only after its seeds.
+
+The brake now adds 0.1 s whenever forwarded faces lag and the barrier is late too. We rebuilt that grow with real processes on
+an 8-core virtual machine, nine times each way. It settled in 4.5 to 18 s, against 6 to 41 s, and the longest superstep
+was 0.9 s against 1.7. The 2.7 s did not come again either way. With the tiles spread evenly it made no difference.
 
 ## Why two limits
 

@@ -58,10 +58,12 @@ void Stepper::end_step() {
   next.set_phase(decision.phase.value_or(0));
   next.set_finished(!decision.phase);
   next.set_globals(std::move(decision.globals));
-  // The first superstep after a switch may have stalled, and the one before had another layout.
+  office_.layout_handing_over = 0;
+  // A layout's first superstep may have stalled, or run its tiles in a poor order. It has no other
+  // to be held against, but for the time that its kernels took.
   constexpr Seconds kOverhead = 0.5;
-  if (std::exchange(office_.layout_handing_over, 0) != 0)
-    barrier_before_s_ = std::min(barrier_before_s_, tally.busy_max_s() + kOverhead);
+  if (std::exchange(timed_layout_, cursor.layout()) != cursor.layout())
+    barrier_before_s_ = tally.busy_max_s() + kOverhead;
   office_.edit_order().set_step_s(office_.context.job_time() - cursor.issued_at());
   head_start_.consider(tally, usual_step());
 }

@@ -35,7 +35,8 @@ class Stepper {
   Office& office_;
   HeadStart head_start_{office_};
   Seconds barrier_before_s_ = 0;  ///< Of the superstep before the last.
-  Seconds timed_ = 0;             ///< When the last superstep that was timed began.
+  std::uint64_t timed_layout_ = 0;
+  Seconds timed_ = 0;  ///< When the last superstep that was timed began.
   std::uint64_t committed_ = 0;
   Seconds committed_at_ = 0;  ///< When that layout was published.
 };

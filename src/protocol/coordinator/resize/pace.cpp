@@ -13,7 +13,7 @@ namespace bellows::protocol {
 /// whose resize is committed says no more, and has counted on it until the switch.
 void Pace::review() {
   std::erase_if(seeded_at_, [&](const auto& entry) {
-    return !office_.report_of(entry.first).seeding().seeded();
+    return office_.report_of(entry.first).seeding().resize() != entry.second.wave;
   });
   const auto& resizes = office_.context.record().resizes();
   const Seconds before = office_.order().pace_s();
@@ -38,9 +38,11 @@ bool Pace::is_worth_waiting_for(const wire::Resize& resize, NodeId node) {
   // The job may as well slow down to the pace that it will have after a drain. In a wave newcomers
   // usually have time to spare, and catch up by themselves.
   if (!resize.wave()) return true;
-  if (!seeding.seeded() || slowness(resize, node) > 0) return false;
   const Seconds now = office_.context.job_time();
-  return now > seeded_at_.try_emplace(node, now).first->second + 2 * seeding.load_s() + 1;
+  if (seeding.seeded()) seeded_at_.try_emplace(node, Seeded{resize.id(), now});
+  if (!seeded_at_.contains(node) || slowness(resize, node) > 0) return false;
+  return seeding.behind_s() > kDeepDebt ||
+         now > seeded_at_.at(node).time + 2 * seeding.load_s() + 1;
 }
 
 Seconds Pace::pace_for(const wire::Resize& resize, NodeId node) const {
@@ -48,7 +50,7 @@ Seconds Pace::pace_for(const wire::Resize& resize, NodeId node) const {
   const bool is_working = office_.context.view().is_working(node);
   const Seconds believed =
       std::min(seeding.full_load_s(), is_working ? kNever : usual_step(resize, node));
-  const Seconds most = believed < seeding.full_load_s() ? kMostHeld : kMostPaced;
+  const Seconds most = 1.03 * believed < seeding.full_load_s() ? kMostHeld : kMostPaced;
   constexpr double kLessNoise = 0.98;
   return std::min(seeding.pace_s(), kLessNoise * std::max(survey_.busiest_s(), believed) + most);
 }

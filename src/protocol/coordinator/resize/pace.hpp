@@ -40,6 +40,12 @@ class Pace {
     Seconds step_s = kNever;
   };
 
+  /// When a newcomer first had all its seeds.
+  struct Seeded {
+    std::uint64_t wave = 0;
+    Seconds time = 0;
+  };
+
   void time_the_trusted(const wire::Resize& drain);
   Seconds planned_step(const wire::Resize& resize, NodeId node) const;
   Seconds usual_step(const wire::Resize& resize, NodeId node) const;
@@ -50,7 +56,7 @@ class Pace {
   Survey& survey_;
   Brake brake_{office_};
   Trusted trusted_;
-  std::map<NodeId, Seconds> seeded_at_;  ///< Of newcomers in waves.
+  std::map<NodeId, Seeded> seeded_at_;
 };
 
 }  // namespace bellows::protocol

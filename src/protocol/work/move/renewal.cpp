@@ -25,12 +25,12 @@ void Shadows::renew_seeds() {
   const Seconds given = std::max(context_.order().step_s(), context_.order().pace_s());
   if (!context_.view().is_working(context_.self()) && step_s > given + kMostHeld) return;
   const Seconds to_pay = given * debt() / std::max(given - step_s, kMostHeld);
-  if (const auto renewed = worth_renewing(step_s, to_pay); !renewed.empty()) seed_again(renewed);
+  if (const auto renewed = worth_renewing(std::max(step_s, given), to_pay); !renewed.empty())
+    seed_again(renewed);
 }
 
-/// A first seed shared its owner's link with those of the other receivers. A second should not.
+/// The last seed may have shared its owner's link with all the other receivers. This one need not.
 Seconds Shadows::time_to_renew(const Shadow& shadow) const {
-  if (shadow.renewals > 0) return shadow.wire_s;
   std::set<NodeId> receivers{context_.self()};
   for (const auto& resize : context_.record().resizes()) {
     for_each_move(resize, [&](TileId tile, NodeId to) {
