@@ -56,3 +56,4 @@ current ones are in the [README](../README.md).
 - [Stalls and deadlines](stalls.md): why drains stalled, and how the exemptions for it were closed.
 - [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
 - [Fuzzing the decoders](fuzzing.md): the long run, and what it found.
+- [The test suite](test-suite.md): where its time went, and runs in a bare root and on two cores.
