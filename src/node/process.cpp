@@ -20,13 +20,13 @@
 #include "node/signals.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::node {
 namespace {
 
 using protocol::Outcome;
 
-constexpr Seconds kReleaseWithin = 120;
 constexpr Seconds kMetricsEvery = 0.5;
 constexpr Seconds kWaitForTasksAtExit = 0.05;
 
@@ -132,7 +132,7 @@ class Process {
     while (!world.outcome()) {
       if (interrupted_twice()) return {Outcome::Kind::kFailed, kInterrupted};
       if (const auto at = release_demanded_at(); at && !std::exchange(demanded, true)) {
-        node.demand_release(std::max(Seconds{0}, *at + kReleaseWithin - world.now()));
+        node.demand_release(std::max(Seconds{0}, *at + wire::kReleaseWithin - world.now()));
         continue;
       }
       const Seconds deadline = node.advance();

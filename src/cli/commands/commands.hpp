@@ -10,6 +10,7 @@
 #include "ledger/private_etcd.hpp"
 #include "node/options.hpp"
 #include "wire/job.pb.h"
+#include "wire/record_codec.hpp"
 
 // What each command does, once its arguments are parsed. All throw Error when they fail.
 namespace bellows::cli {
@@ -22,7 +23,7 @@ struct JobOptions {
 struct ReleaseOptions {
   std::uint32_t any = 0;
   std::vector<std::string> names;
-  Seconds within_s = 120;
+  Seconds within_s = wire::kReleaseWithin;
   bool wait = false;
   bool json = false;
 };
@@ -34,7 +35,7 @@ struct EstimateOptions {
   double oversubscription = 1;
   std::uint64_t memory_bytes = 0;
   Seconds step_s = 0;
-  Seconds within_s = 120;
+  Seconds within_s = wire::kReleaseWithin;
   std::uint32_t release = 0;
   bool json = false;
 };

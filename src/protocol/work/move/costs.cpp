@@ -60,8 +60,9 @@ Shadows::StepTimes Shadows::step_times(Guess guess) const {
     if (replica.samples > 0 || !contains(replica.id)) return count(replica.id, replica.cost);
     // A newcomer's long kernel may be a crawl, and so counts only once it shows in the slowdown.
     const auto& shadow = shadows_.at(replica.id);
-    const Seconds so_far = is_working && replica.is_running() ? context_.now() - replica.running_since
-                                                              : timed_cost(replica.id, shadow);
+    const Seconds so_far = is_working && replica.is_running()
+                               ? context_.now() - replica.running_since
+                               : timed_cost(replica.id, shadow);
     count(replica.id, std::max(so_far, cost_of(shadow)));
   });
   for (const auto& [tile, shadow] : shadows_) {
