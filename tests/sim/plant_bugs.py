@@ -57,9 +57,9 @@ BUGS = {
     ],
     "a superstep applied twice after a resume": [
         (
-            "protocol/coordinator/failure/recovery.cpp",
-            "*restore.mutable_cursor() = found.manifests.front().cursor();",
-            "*restore.mutable_cursor() = found.manifests.front().cursor();"
+            "protocol/coordinator/failure/fallback.cpp",
+            "*restore.mutable_cursor() = manifest.cursor();",
+            "*restore.mutable_cursor() = manifest.cursor();"
             "restore.mutable_cursor()->set_step(restore.cursor().step() - 1);",
         ),
         (
@@ -73,14 +73,17 @@ BUGS = {
 }
 
 
+def edited(source, name, old, new):
+    pattern = r"\s+".join(map(re.escape, old.split()))
+    text, count = re.subn(pattern, new, (source / "src" / name).read_text())
+    if count != 1:
+        sys.exit(f"{name} has `{old}` {count} times; bring tests/sim/plant_bugs.py up to date")
+    return text
+
+
 def plant(source, edits):
     for name, old, new in edits:
-        path = source / "src" / name
-        pattern = r"\s+".join(map(re.escape, old.split()))
-        text, count = re.subn(pattern, new, path.read_text())
-        if count != 1:
-            sys.exit(f"{name} has `{old}` {count} times; bring the bug up to date")
-        path.write_text(text)
+        (source / "src" / name).write_text(edited(source, name, old, new))
 
 
 def broken_promises(source, options):
@@ -100,7 +103,13 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--only", default="", help="the bugs whose names contain this")
+    parser.add_argument("--dry-run", action="store_true", help="only see that each can be planted")
     options = parser.parse_args()
+    for edits in BUGS.values():
+        for edit in edits:
+            edited(ROOT, *edit)
+    if options.dry_run:
+        return 0
     with tempfile.TemporaryDirectory() as folder:
         source = pathlib.Path(folder) / "source"
         shutil.copytree(ROOT, source, ignore=shutil.ignore_patterns(".git", "build*", "out"))
