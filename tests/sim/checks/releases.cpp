@@ -117,13 +117,20 @@ class ReleaseCheck : public Watcher {
   /// For a second node that had joined, with time left for a save on one if it never worked.
   bool could_leavers_have_waited(const wire::Record& before, const wire::Record& written,
                                  Seconds at) const {
+    // While the ledger is away, much can happen between an event and its record.
+    const auto asked_since = [&](const wire::Member& member) {
+      return std::ranges::any_of(written.events(), [&](const wire::Event& event) {
+        return event.event() == "release_requested" && event.node() == member.info().name() &&
+               event.t() > at;
+      });
+    };
     Seconds earliest = std::numeric_limits<Seconds>::infinity();
     for (const wire::Record* record : {&before, &written}) {
       int staying = 0;
       for (const wire::Member& member : record->members()) {
-        if (!member.has_deadline() && member.joined_at() < at) ++staying;
-        if (member.has_deadline() && member.working())
-          earliest = std::min(earliest, member.deadline());
+        const bool was_leaving = member.has_deadline() && !asked_since(member);
+        if (!was_leaving && member.joined_at() < at) ++staying;
+        if (was_leaving && member.working()) earliest = std::min(earliest, member.deadline());
       }
       if (staying < 2) return false;
     }
