@@ -17,8 +17,9 @@ with faulty newcomers, and 3 of 100,000 calm ones. Reading them gave a few cause
 | A shadow that never ran | A survivor was overfull after a loss, so the planner had it trade tiles | It keeps what it has, and a drain has no trades |
 | Four plans in 12 s | Kept shadows are ready at once, which made the others look late | The patience outlasts a plan |
 | A seed that was 50 s old | Its first grant waited 30 s behind a save | If nothing has crossed yet, the owner takes it afresh |
+| A needless last chance after a crawl | It took the next superstep to be as long as the last, which had the crawler's pace | It goes by the barrier |
 
-`tests/scripted/debt_test.cpp` has six stories. Each fails on the code from before, the last but one in two of its four runs.
+`tests/scripted/debt_test.cpp` has seven stories. Each fails without its fix, two of them in only some of their four runs.
 The first needed a new knob in the simulator, whose faces never queued for long. It shows the same supersteps
 of exactly 1 s as the real record. The story of a wave's renewal is tight: with 40 seeds in place of its four, one takes
 234 s of the 200 allowed, as two costly renewals share the owner's link.

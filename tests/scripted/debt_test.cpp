@@ -73,5 +73,14 @@ TEST_P(Debt, ADrainLeavesItsCrawlingReceiverForOneThatComesLater) {
   EXPECT_TRUE(works(3));
 }
 
+// The job went at the crawler's pace for a while, which says nothing of the supersteps to come.
+TEST_P(Debt, ALongPacedSuperstepDoesNotBringOnTheLastChance) {
+  begin_at({.kernel_s = 0.5, .crossing_s = 0.01, .tiles = 8}, 1, 1);
+  crawl(1, 30, 50);
+  join(1);
+  reclaim(0, 1);
+  EXPECT_LT(time_until_gone(0, 1), 120);
+}
+
 }  // namespace
 }  // namespace bellows::sim

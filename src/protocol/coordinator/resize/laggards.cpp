@@ -57,7 +57,8 @@ bool Laggards::cannot_keep_up(const wire::Resize& resize, NodeId node) {
     return !pace_.needs_its_suspects(resize) || !is_set_aside(node) ||
            now > resize.began_at() + kPatience;
   }
-  if (!seeding.seeded()) return false;
+  // Nor need a wave, if those that have come are too much already.
+  if (!seeding.seeded()) return is_slow && office_.barrier_s > 0;
   auto& followers = progress_[resize.id()].followers;
   auto& follower = followers.try_emplace(node, Follower{now, now}).first->second;
   // How far behind it is becomes clear only once its shadows have been timed.

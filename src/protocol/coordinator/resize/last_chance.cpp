@@ -38,7 +38,8 @@ bool LastChance::has_come(const wire::Resize& resize, Seconds stall) const {
   constexpr Seconds kMostForSuspect = 10;
   const auto is_suspect = [this](NodeId node) { return pace_.is_suspect(node); };
   if (std::ranges::any_of(resize.nodes(), is_suspect)) stall = std::min(stall, kMostForSuspect);
-  const Seconds step_s = std::max(order.step_s(), order.pace_s());
+  // The last superstep's pace may have been for a crawl that is over.
+  const Seconds step_s = std::max(office_.barrier_s, order.pace_s());
   const Seconds boundary =
       std::max(office_.context.job_time(), order.cursor().issued_at() + step_s);
   return boundary + step_s + stall + kMargin > order.release_by();

@@ -25,8 +25,8 @@ void Shadows::renew_seeds() {
   const Seconds given = std::max(context_.order().step_s(), context_.order().pace_s());
   if (!context_.view().is_working(context_.self()) && step_s > given + kMostHeld) return;
   const Seconds to_pay = given * debt() / std::max(given - step_s, kMostHeld);
-  if (const auto renewed = worth_renewing(std::max(step_s, given), to_pay); !renewed.empty())
-    seed_again(renewed);
+  const auto renewed = worth_renewing(std::max(step_s, context_.order().expected_s()), to_pay);
+  if (!renewed.empty()) seed_again(renewed);
 }
 
 /// The last seed may have shared its owner's link with all the other receivers. This one need not.
