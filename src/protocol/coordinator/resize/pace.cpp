@@ -38,6 +38,8 @@ bool Pace::is_worth_waiting_for(const wire::Resize& resize, NodeId node) {
   // The job may as well slow down to the pace that it will have after a drain. In a wave newcomers
   // usually have time to spare, and catch up by themselves.
   if (!resize.wave()) return true;
+  // It has counted on the pace, and the commit may come at any moment.
+  if (seeding.ready() && seeding.pace_s() > seeding.load_s()) return true;
   const Seconds now = office_.context.job_time();
   if (seeding.seeded()) seeded_at_.try_emplace(node, Seeded{resize.id(), now});
   if (!seeded_at_.contains(node) || slowness(resize, node) > 0) return false;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <set>
-#include <utility>
 
 #include "protocol/core/stall.hpp"
 #include "protocol/work/move/seed.hpp"
@@ -145,14 +144,15 @@ void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
   replicas_.visit(pull.tile(), seed);
 }
 
-/// A seed that has waited long for the link is best taken afresh, as none of it has crossed. Only
-/// once, for the link may always be that slow to answer.
+/// A seed that has waited long for the link is best taken afresh, as none of it has crossed. Not for
+/// ever, since the link may always be that slow to answer.
 bool Feeds::has_grown_old(const wire::Pull& pull) {
+  constexpr int kMostRetakes = 3;
   const auto move = moves_.find(pull.tile());
   const Replica* replica = replicas_.find(pull.tile());
   if (move == moves_.end() || !move->second.feed || replica == nullptr) return false;
   const double missed = static_cast<double>(replica->step - move->second.feed->step) - 1;
-  return missed * replica->cost > kDeepDebt && !std::exchange(move->second.was_retaken, true);
+  return missed * replica->cost > kDeepDebt && move->second.retakes++ < kMostRetakes;
 }
 
 void Feeds::open(TileId tile, Move& move, const wire::Pull& pull, Step step) {

@@ -54,7 +54,7 @@ class Feeds : public Supply {
     NodeId to = 0;
     std::optional<Feed> feed;
     bool is_cost_told = false;
-    bool was_retaken = false;
+    int retakes = 0;
     /// A layout. The record that moves the tile on again may overtake the order that switches it.
     std::uint64_t committed_in = 0;
     Step switched_at = kNoStep;
