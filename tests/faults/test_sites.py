@@ -1,6 +1,7 @@
 """Racks, wrong clocks and lossy links."""
 
 import itertools
+import time
 
 import pytest
 from rig.clocks import why_no_wrong_clocks
@@ -73,4 +74,20 @@ def test_a_move_and_a_crash_on_links_that_lose_packets(new_job):
     job.settle()
     job.release(job.followers()[:2])
     job.faults.kill(job.followers()[-1])
+    job.settle()
+
+
+@needs_wrong_clocks
+@pytest.mark.parametrize("skew_s", [-3600, 3600])
+def test_a_newcomer_with_a_wrong_clock_asks_again(new_job, skew_s):
+    job = new_job("highway", pace=1, mbit=6, failure_timeout=4, clocks_differ=True).start(3)
+    coordinator = job.coordinator()
+    wake_ledger = job.faults.pause_ledger()
+    hear = job.faults.partition([coordinator], mute=False)
+    (name,) = job.grant(1, prepare=lambda name: setattr(job.nodes[name], "skew_s", skew_s))
+    time.sleep(2)
+    wake = job.faults.pause(name)
+    for seconds, heal in ((2, hear), (3, wake_ledger), (6, wake)):
+        time.sleep(seconds)
+        heal()
     job.settle()

@@ -10,3 +10,6 @@ foreach(program ballast glacier highway orchard)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()
+
+add_library(wrong_clock MODULE wrong_clock.cpp)
+set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

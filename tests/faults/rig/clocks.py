@@ -1,16 +1,11 @@
-"""Wrong clocks: libfaketime shifts the date, and a time namespace the time since booting."""
+"""Wrong clocks: a preloaded library shifts the date, and a time namespace the uptime."""
 
 import subprocess
-from pathlib import Path
 
-
-def _library():
-    return next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+from .programs import BIN
 
 
 def why_no_wrong_clocks():
-    if not _library():
-        return "needs libfaketime"
     if subprocess.run(["unshare", "--time", "true"], capture_output=True).returncode:
         return "needs root, for time namespaces"
     return None
@@ -19,11 +14,4 @@ def why_no_wrong_clocks():
 def launcher(seconds):
     """What to put before a command, so that its date is so far ahead, or behind."""
     uptime = ("unshare", "--time", "--monotonic", str(abs(seconds)))
-    settings = (f"FAKETIME={seconds:+}", "FAKETIME_DONT_FAKE_MONOTONIC=1")
-    return (*uptime, "env", f"LD_PRELOAD={_library()}", *settings)
-
-
-def tidy_up_after(pid):
-    """libfaketime leaves these behind when it is killed."""
-    for name in (f"faketime_shm_{pid}", f"sem.faketime_sem_{pid}"):
-        Path("/dev/shm", name).unlink(missing_ok=True)
+    return (*uptime, "env", f"LD_PRELOAD={BIN / 'libwrong_clock.so'}", f"CLOCK_SKEW_S={seconds}")

@@ -98,8 +98,6 @@ class Job:
     def launch(self, node):
         def note_exit(process):
             self.notes.add("node_exit", node=node.name, code=process.code, err=process.last_words())
-            if node.skew_s:
-                clocks.tidy_up_after(process.pid)
 
         node.scratch.mkdir(parents=True, exist_ok=True)
         line = [*node.place.launcher, *(clocks.launcher(node.skew_s) if node.skew_s else ())]
