@@ -82,7 +82,8 @@ class Record:
 
     def is_newcomer(self, node, t):
         """Whether no layout can have given the node a tile since it last joined."""
-        joined = self.last("joined", node=node, before=t)
+        # A restarted node can be lost and join again within one microsecond.
+        joined = self.last("joined", node=node, before=math.nextafter(t, 0))
         layouts = ("resize_commit", "rollback", "started")
         return not joined or not self.events(*layouts, after=joined["t"], before=t)
 
