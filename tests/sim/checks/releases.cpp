@@ -121,16 +121,16 @@ class ReleaseCheck : public Watcher {
     const auto asked_since = [&](const wire::Member& member) {
       return std::ranges::any_of(written.events(), [&](const wire::Event& event) {
         return event.event() == "release_requested" && event.node() == member.info().name() &&
-               event.t() > at;
+               event.version() == written.version() && event.t() > at;
       });
     };
     Seconds earliest = std::numeric_limits<Seconds>::infinity();
     for (const wire::Record* record : {&before, &written}) {
       int staying = 0;
       for (const wire::Member& member : record->members()) {
-        const bool was_leaving = member.has_deadline() && !asked_since(member);
-        if (!was_leaving && member.joined_at() < at) ++staying;
-        if (was_leaving && member.working()) earliest = std::min(earliest, member.deadline());
+        if (!member.has_deadline() && member.joined_at() < at) ++staying;
+        if (member.has_deadline() && member.working() && !asked_since(member))
+          earliest = std::min(earliest, member.deadline());
       }
       if (staying < 2) return false;
     }
