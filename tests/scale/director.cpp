@@ -35,7 +35,8 @@ void Director::begin(const Act& act, const Superstep& before) {
                  .before = before};
   grant(act);
   signal(act);
-  if (act.crash_after_s >= 0) cluster_.timeline().after(act.crash_after_s, [this] { crash(); });
+  if (act.crash_after_s >= 0)
+    cluster_.timeline().after(act.crash_after_s, [this, &act] { crash(act); });
   if (act.release > 0) {
     wire::Request request;
     request.mutable_release()->set_any(act.whole_hosts ? 0 : act.release);
@@ -71,9 +72,9 @@ void Director::signal(const Act& act) {
   }
 }
 
-void Director::crash() {
+void Director::crash(const Act& act) {
   // Those who stay come next after the coordinator.
-  cluster_.process(cluster_.record().members(1).info().id()).crash();
+  cluster_.process(cluster_.record().members(act.crash_coordinator ? 0 : 1).info().id()).crash();
   scene_->crashed_at = cluster_.now();
 }
 

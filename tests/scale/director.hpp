@@ -46,7 +46,7 @@ class Director : public Watcher {
   void begin(const Act& act, const Superstep& before);
   void grant(const Act& act);
   void signal(const Act& act);
-  void crash();
+  void crash(const Act& act);
   void step_ended(const wire::Event& event);
   void note_newcomers_in_use(std::uint64_t layout);
   bool is_at_rest(const wire::Event& step) const;

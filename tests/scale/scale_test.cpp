@@ -91,6 +91,21 @@ TEST(Scale, InATrickleOfSignalsEachNodeGoesInTime) {
   EXPECT_LT(figures["acts"][0]["stall_s"], 1);
 }
 
+TEST(Scale, ANewCoordinatorDoesNotDrainASkewedJobAsIfItWereEven) {
+  const auto figures =
+      play({.nodes = 16,
+            .tiles = 16 * 48,
+            .state_bytes = 16.0 * (64 << 20),
+            .link_mbit = 72,
+            .skew = true,
+            .plan_s = 0.05,
+            .rest_steps = 12,
+            .acts = {{.release = 10, .crash_after_s = 8, .crash_coordinator = true}}});
+  ASSERT_EQ(figures["failure"], "");
+  EXPECT_LT(figures["acts"][0]["release_s"], 120);
+  EXPECT_LT(figures["acts"][0]["stall_s"], 1);
+}
+
 TEST(Scale, NewcomersWithNoTimeToSpareAreInUseSoonAfterTheirSeeds) {
   const auto figures = play({.nodes = 32,
                              .tiles = 2048,

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/core/stall.hpp"
 
 namespace bellows::protocol {
 
@@ -55,6 +57,20 @@ bool Planning::could_newcomers_hasten(const wire::Resize& resize) const {
   };
   return resize.nodes_size() < std::ranges::count_if(view.record().layout().nodes(), is_sender) &&
          std::ranges::any_of(waiting_newcomers(), is_new);
+}
+
+/// A new coordinator learns the costs only after a superstep, and a drain cannot wait for that.
+bool Planning::was_misjudged(const wire::Resize& resize) {
+  if (resize.wave() || resize.step_s() > 0 || survey_.censuses() == 0) return false;
+  if (std::exchange(judged_, resize.id()) == resize.id()) return false;
+  const auto situation = survey_.situation();
+  const auto& problem = situation.problem;
+  auto owners = problem.owners;
+  for_each_move(resize, [&](TileId tile, NodeId to) { owners[tile] = situation.index_of(to); });
+  double speed = 0;
+  for (const auto node : std::set(owners.begin(), owners.end())) speed += problem.nodes[node].speed;
+  const Seconds even = std::reduce(problem.work.begin(), problem.work.end()) / speed;
+  return plan::step_time(problem, owners) > even + kMostHeld;
 }
 
 bool Planning::has_settled() {

@@ -44,6 +44,9 @@ class Planning {
   /// A drain that is late for want of receivers, when more have come since it began.
   bool could_newcomers_hasten(const wire::Resize& resize) const;
 
+  /// A drain that was planned before any costs were known, and that they now show to be uneven.
+  bool was_misjudged(const wire::Resize& resize);
+
   std::optional<Aim> choose_aim();
   void plan(Aim aim);
   bool is_busy() const { return busy_; }
@@ -79,7 +82,8 @@ class Planning {
   Seconds first_change_ = kNever;
   Seconds last_change_ = -kNever;
   Seconds not_before_ = 0;
-  std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles, as things stood.
+  std::uint64_t judged_ = 0;  ///< The last such drain that was looked at.
+  std::set<NodeId> spares_;   ///< Newcomers for whom there were no tiles, as things stood.
   std::optional<Standing> spares_standing_;
 };
 

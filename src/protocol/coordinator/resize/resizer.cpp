@@ -88,6 +88,7 @@ std::optional<std::string> Resizer::find_flaw() {
       continue;
     if (auto flaw = laggards_.review(resize)) return flaw;
     if (planning_.could_newcomers_hasten(resize)) return "it is late, and more nodes have come";
+    if (planning_.was_misjudged(resize)) return "it was planned before the tiles had been timed";
   }
   return std::nullopt;
 }
