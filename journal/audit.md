@@ -67,8 +67,8 @@ bare promises. The counts are of those 30,000.
 | Three false alarms mended: a stale swap (`00c76fb`), a delayed history (`b1c382b`), a choice of checkpoint judged twice (`000a405`) | the old forms pass too | as strict; the last now judges a changed choice again |
 | A script of a young successor (`ea2b4ff`), and a skewed case of the estimate (`6e20f1a`), were dropped | both pass | restored |
 | A script was dropped in which 4 of 7 die and the coordinator is cut off (`413655f`) | fails 8 of 8: it evicts both other survivors | weaker; a limit |
-| The estimate is asked for 3.7 s into a superstep, not 3.8 (`dd9ab0f`) | 1 case of 40 is 31% low at 3.8 | weaker; a limit |
-| The estimate's unit test takes a range, not 10% of a formula (`dd9ab0f`) | 3 cases are outside the 10% | weaker; the stories hold it to 25% |
+| The estimate is asked for 3.7 s into a superstep, not 3.8 (`dd9ab0f`) | 1 case of 40 is 31% low at 3.8 | restored, once the release was [fixed](estimates.md#two-tests-had-been-loosened) |
+| The estimate's unit test takes a range, not 10% of a formula (`dd9ab0f`) | 3 cases are outside the 10% | held to 10% again, of a formula that is true of today's drains |
 | A wave may put 5 shares on an uplink, not 4; 104 of 128 nodes save 5% of a superstep, not 10% (`a9b21a9`) | 5 shares, and 9.4% | weaker; since [restored](uplinks.md#beating-a-stop), by changing the planner |
 | The tree is three deep only with 16 tiles a node (`17f3d10`) | deeper from 586 nodes, in a record with no tiles | weaker; its width now follows the tiles |
 | The growth test saves every 4 supersteps (`8a1843a`) | its old workload; it passes with the new default too | as strict |

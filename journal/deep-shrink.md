@@ -61,6 +61,11 @@ The recovery first moved every second copy off the leavers. That sent 2 GiB over
 drain needed, and the leavers went at the deadline, with one copy. Leaving those copies where they are gives
 101 s, with two.
 
+When the dead node was the coordinator, its successor planned the drain before it knew any costs. With skew that left
+one survivor with supersteps of 29 s in place of 22, and the release took 135 s. That run was also short of memory,
+but the simulator showed the same stall of 7 s. Waiting for the costs would leave the links idle for a superstep. So
+the drain begins blind, and is planned again if the costs show it to be uneven. The simulated stall is then 0.1 s.
+
 ## What stays out of reach
 
 **Strict stall is 14.5 s.** Survivors compute their shadows before the commit, so the superstep grows from
