@@ -116,7 +116,9 @@ Seconds Pace::slowness(const wire::Resize& resize, NodeId node) const {
   const auto& seeding = office_.report_of(node).seeding();
   const bool can_tell = resize.wave() || resize.step_s() > 0 || seeding.slowdown() > 0;
   if (!can_tell || office_.context.view().is_working(node)) return 0;
-  return std::max(0.0, seeding.load_s() - allowance(resize, node));
+  // A suspect is not waited for, and so may never get as far as timing all its shadows.
+  const Seconds load = std::max(seeding.load_s(), is_suspect(node) ? seeding.full_load_s() : 0);
+  return std::max(0.0, load - allowance(resize, node));
 }
 
 }  // namespace bellows::protocol

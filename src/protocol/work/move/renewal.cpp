@@ -41,7 +41,8 @@ Seconds Shadows::time_to_renew(const Shadow& shadow) const {
 }
 
 /// Those that owe the most for their time on the wire, and no more than can cross before they would
-/// owe half as much again, or in half the time that it would take `to_pay`.
+/// owe half as much again. Even if they are as slow as before, they must not outlast the time
+/// `to_pay`.
 std::map<TileId, NodeId> Shadows::worth_renewing(Seconds step_s, Seconds to_pay) const {
   // Otherwise a node that cannot keep up might never be done with seeds.
   constexpr int kMostRenewals = 2;
@@ -61,12 +62,15 @@ std::map<TileId, NodeId> Shadows::worth_renewing(Seconds step_s, Seconds to_pay)
   const Seconds release_by = context_.order().release_by();
   const Seconds left = release_by > 0 ? release_by - context_.job_time() - 3 * step_s : kNever;
   std::map<TileId, NodeId> chosen;
-  Seconds wire_s = 0;
+  Seconds at_best = 0;
+  Seconds at_worst = 0;
   for (const auto& [gain, tile] : by_gain) {
     const auto& shadow = shadows_.at(tile);
-    const Seconds with_it = wire_s + time_to_renew(shadow);
-    if (2 * with_it > std::min({left, to_pay, behind_s(*replicas_.find(tile))})) continue;
-    wire_s = with_it;
+    const Seconds with_it = at_best + time_to_renew(shadow);
+    if (2 * with_it > std::min(left, behind_s(*replicas_.find(tile)))) continue;
+    if (at_worst + shadow.wire_s > to_pay) continue;
+    at_best = with_it;
+    at_worst += shadow.wire_s;
     chosen[tile] = shadow.source;
   }
   return chosen;
