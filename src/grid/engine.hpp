@@ -46,7 +46,7 @@ class Tile {
   virtual Step step() const = 0;
   virtual Step version(std::uint32_t field) const = 0;
 
-  /// Fills one side's halo from a face of this tile's step.
+  /// Takes a face of this tile's step, for the halo of the next compute().
   virtual void absorb(const Face& face) = 0;
 
   /// Runs superstep step() + 1. Every face of step() must have been absorbed. Throws Error, naming

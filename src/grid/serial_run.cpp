@@ -20,7 +20,6 @@ void SerialRun::advance() {
   BELLOWS_CHECK(!finished());
   Partial total;
   for (TileId id = 0; id < tiles_.size(); ++id) {
-    // Absorbing touches every row, so do it just before the kernel wants them in the cache anyway.
     std::vector<Face>& inbox = inboxes_[step_ % 2][id];
     for (const Face& face : inbox) tiles_[id]->absorb(face);
     inbox.clear();

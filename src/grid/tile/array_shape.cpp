@@ -75,6 +75,13 @@ const char* ArrayShape::scatter(std::byte* array, const Box& box, const char* pa
   return packed + bytes(box);
 }
 
+void ArrayShape::copy(const std::byte* array, const Box& box, std::byte* other) const {
+  const std::size_t length = ((box.size(1) - 1) * stride_j_ + box.size(0)) * element_bytes_;
+  Box first_rows = box;
+  first_rows.upper[1] = box.lower[1] + 1;
+  for_each_row(first_rows, [=](Index row) { std::memcpy(other + row, array + row, length); });
+}
+
 void ArrayShape::fill(std::byte* array, const Box& box, std::string_view element) const {
   Bytes values;
   values.reserve(box.size(0) * element_bytes_);

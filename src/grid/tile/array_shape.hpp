@@ -43,6 +43,9 @@ class ArrayShape {
   /// The reverse of gather().
   const char* scatter(std::byte* array, const Box& box, const char* packed) const;
 
+  /// Copies a box to another array, along with what lies between the rows of each plane.
+  void copy(const std::byte* array, const Box& box, std::byte* other) const;
+
   void fill(std::byte* array, const Box& box, std::string_view element) const;
 
   /// Calls `visit(offset)` with the place in the buffer of each row of a box.

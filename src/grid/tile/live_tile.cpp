@@ -62,6 +62,7 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
   run.tile = id_;
   run.step = step_ + 1;
   run.globals = globals;
+  fill_halos(run, blueprint_->phases[phase]);
   Partial partial = run_user_code(
       [&] {
         spec.kernel(run);
@@ -80,6 +81,23 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
     fill_outside(field);
   }
   return partial;
+}
+
+// A small tile's margin is as large as its cells, and to fetch it from memory and write it back
+// costs more than to copy the cells to a buffer that stays in the cache (journal/at-rest.md).
+void LiveTile::fill_halos(KernelRun& run, const Blueprint::PhasePlan& plan) {
+  constexpr std::size_t kFitsInCache = 512 << 10;
+  for (const std::uint32_t field : blueprint_->halo_fields) {
+    const bool margin_is_stale = versions_[field].step == step_;
+    if (plan.access[field] != Access::kOverwrite || !margin_is_stale) continue;
+    if (blueprint_->fields[field].shape.bytes() > kFitsInCache) continue;
+    run.read_from_spare(field);
+    fill_outside(field);
+  }
+  for (const Face& face : faces_) {
+    scatter_halos(fields_in(*face.cells), face.side, face.cells->data() + sizeof(FieldSet));
+  }
+  faces_.clear();
 }
 
 void LiveTile::fill_outside(std::uint32_t field) {
@@ -139,6 +157,12 @@ SharedBytes LiveTile::pack_face(FieldSet set, Side side) const {
   return share(std::move(face));
 }
 
+LiveTile::FieldSet LiveTile::fields_in(const Bytes& face) {
+  FieldSet set = 0;
+  std::memcpy(&set, face.data(), std::min(sizeof set, face.size()));
+  return set;
+}
+
 std::vector<Face> LiveTile::faces() const {
   const FieldSet set = has_computed_ ? changed_fields() : ~FieldSet{0};
   const auto sides = static_cast<Side>(blueprint_->sides.size());
@@ -162,13 +186,11 @@ void LiveTile::absorb(const Face& face) {
   }
   BELLOWS_CHECK(face.cells != nullptr);
   if (const Bytes& bytes = *face.cells; !bytes.empty()) {
-    FieldSet set = 0;
-    std::memcpy(&set, bytes.data(), std::min(sizeof set, bytes.size()));
-    if (bytes.size() != sizeof set + halo_bytes(set, face.side)) {
+    if (bytes.size() != sizeof(FieldSet) + halo_bytes(fields_in(bytes), face.side)) {
       throw Error("a face of {} bytes does not fit side {} of tile {}", bytes.size(), face.side,
                   id_);
     }
-    scatter_halos(set, face.side, bytes.data() + sizeof set);
+    faces_.push_back(face);
   }
   absorbed_ |= SideSet{1} << face.side;
 }

@@ -51,9 +51,11 @@ class LiveTile final : public Tile {
   template <class Visit>
   void for_each_halo(FieldSet set, Side side, Visit visit) const;
   std::size_t halo_bytes(FieldSet set, Side side) const;
+  static FieldSet fields_in(const Bytes& face);
   std::size_t rim_bytes() const;
   const char* scatter_halos(FieldSet set, Side side, const char* packed);
   SharedBytes pack_face(FieldSet set, Side side) const;
+  void fill_halos(KernelRun& run, const Blueprint::PhasePlan& plan);
   void fill_outside(std::uint32_t field);
   void unpack_field(std::uint32_t field, std::string_view packed);
   std::uint64_t hash_field(std::uint32_t field) const;
@@ -66,6 +68,7 @@ class LiveTile final : public Tile {
   bool has_computed_ = false;
   SideSet neighbours_ = 0;
   SideSet absorbed_ = 0;
+  std::vector<Face> faces_;  ///< Absorbed, and not yet in the margins.
   std::vector<FieldData> fields_;
   std::vector<Version> versions_;
 };
