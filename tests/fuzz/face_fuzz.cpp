@@ -1,5 +1,7 @@
 // A face from a neighbour: whatever it holds, it must change only the halo.
 
+#include <optional>
+
 #include "fuzz/small_job.hpp"
 #include "fuzz/target.hpp"
 
@@ -16,14 +18,24 @@ std::vector<Bytes> seeds() {
   return faces;
 }
 
-void decode(std::string_view input) {
+/// Tile 0 after a superstep. The real faces come last, and so mend whatever halo `first` filled.
+static std::uint64_t hash_after(const std::optional<grid::Face>& first) {
   static const SmallJob job;
-  static const auto tile = job.engine().start(0);
-  const grid::Side side = take_byte(input);
-  tile->absorb({.side = side, .cells = share(Bytes(input))});
-  for (std::uint32_t field = 0; field < job.engine().field_count(); ++field) {
-    BELLOWS_CHECK(tile->pack(field) == job.tile(0).pack(field));
+  const auto tile = job.engine().start(0);
+  if (first) tile->absorb(*first);
+  for (TileId other = 0; other < job.engine().tiling().tile_count(); ++other) {
+    for (const grid::Face& face : job.tile(other).faces()) {
+      if (face.tile == 0) tile->absorb(face);
+    }
   }
+  tile->compute(job.decision().phase.value(), job.decision().globals);
+  return tile->hash();
+}
+
+void decode(std::string_view input) {
+  static const std::uint64_t expected = hash_after(std::nullopt);
+  const grid::Side side = take_byte(input);
+  BELLOWS_CHECK(hash_after(grid::Face{.side = side, .cells = share(Bytes(input))}) == expected);
 }
 
 }  // namespace bellows::fuzz
