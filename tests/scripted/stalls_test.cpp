@@ -36,6 +36,14 @@ TEST_P(Stalls, ADeadlineThatCannotBeMetCostsAtMostOneStallThatIsAnnounced) {
   EXPECT_THAT(events("warning"), SizeIs(Le(1)));
 }
 
+// Its last seed is 48 s on the wire, and every superstep meanwhile would have to be replayed.
+TEST_P(Stalls, TheJobStandsStillForItsLastSeedsRatherThanMissADeadline) {
+  begin_at({.kernel_s = 2, .crossing_s = 48, .tiles = 2}, 1, 1);
+  join(1);
+  reclaim(0, 1);
+  EXPECT_LT(time_until_gone(0, 1), 120);
+}
+
 TEST_P(Stalls, ADrainGoesAroundANewcomerThatCrawls) {
   begin_at({.kernel_s = 0.1}, 4, 1);
   crawl(4, 20, 100);

@@ -1,5 +1,6 @@
 #include "protocol/coordinator/office/office.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
@@ -50,6 +51,17 @@ std::uint64_t Office::bytes_done(const wire::Resize& resize) const {
   std::uint64_t bytes = 0;
   for (const NodeId node : resize.nodes()) bytes += seeding_of(resize, node).bytes_done();
   return bytes;
+}
+
+std::optional<Seconds> Office::seeded_at(const wire::Resize& resize) const {
+  constexpr Seconds kLongEnough = 15;
+  const Seconds elapsed = context.job_time() - resize.began_at();
+  const auto done = static_cast<double>(bytes_done(resize));
+  if (elapsed < kLongEnough || done == 0) return std::nullopt;
+  // Each receiver has a seed on its way, which is not counted yet.
+  const auto bytes = static_cast<double>(resize.bytes());
+  const double on_the_wire = bytes * resize.nodes_size() / resize.tiles_size();
+  return resize.began_at() + elapsed * bytes / std::min(bytes, done + on_the_wire);
 }
 
 bool Office::has_just_reported(NodeId node) const {

@@ -47,6 +47,8 @@ class Office {
   const wire::Seeding& seeding_of(const wire::Resize& resize, NodeId node) const;
   /// Of its seeds, as far as they have been reported.
   std::uint64_t bytes_done(const wire::Resize& resize) const;
+  /// In job time, at its rate so far, once it has run for long enough to tell.
+  std::optional<Seconds> seeded_at(const wire::Resize& resize) const;
   /// Reports that matter are repeated, so one that is not may be from a node that has died since.
   bool has_just_reported(NodeId node) const;
   void file(wire::Report report);

@@ -72,24 +72,13 @@ void Deadline::review(bool are_more_coming) {
   if (hurry != office_.order().hurry()) office_.edit_order().set_hurry(hurry);
 }
 
-/// At the drain's rate so far, once it has run for long enough to tell. Otherwise zero.
-Seconds Deadline::seeded_at() const {
-  constexpr Seconds kLongEnough = 15;
-  const auto& resizes = office_.context.record().resizes();
-  if (resizes.empty() || resizes[0].wave()) return 0;
-  const Seconds elapsed = office_.context.job_time() - resizes[0].began_at();
-  const auto done = static_cast<double>(office_.bytes_done(resizes[0]));
-  if (elapsed < kLongEnough || done == 0) return 0;
-  // Each receiver has a seed on its way, which is not counted yet.
-  const auto bytes = static_cast<double>(resizes[0].bytes());
-  const double on_the_wire = bytes * resizes[0].nodes_size() / resizes[0].tiles_size();
-  return resizes[0].began_at() + elapsed * bytes / std::min(bytes, done + on_the_wire);
-}
-
 /// An estimate that has passed says nothing more.
 bool Deadline::is_at_risk(Seconds deadline) const {
   const Seconds now = office_.context.job_time();
-  if (seeded_at() > deadline) return true;
+  const auto& resizes = office_.context.record().resizes();
+  if (!resizes.empty() && !resizes[0].wave() &&
+      office_.seeded_at(resizes[0]).value_or(0) > deadline)
+    return true;
   return expected_at_ &&
          (*expected_at_ > deadline || (now > *expected_at_ && now > deadline - kDeadlineIsNear));
 }

@@ -26,7 +26,6 @@ class Deadline {
   void review(bool are_more_coming);
 
  private:
-  Seconds seeded_at() const;
   bool is_at_risk(Seconds deadline) const;
   void warn(const wire::Member& leaver);
 

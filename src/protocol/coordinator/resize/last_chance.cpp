@@ -6,11 +6,12 @@
 #include <utility>
 
 #include "protocol/coordinator/resize/premise.hpp"
+#include "protocol/core/stall.hpp"
 
 namespace bellows::protocol {
 
 std::optional<Seconds> LastChance::stall_at_switch(const wire::Resize& resize) const {
-  Seconds stall = 0;
+  Seconds stall = stopped_in_ ? kMostPaced : 0;
   for (const NodeId node : resize.nodes()) {
     const auto& seeding = office_.seeding_of(resize, node);
     // A node that wakes from a pause repeats what it said before, until it has caught up on news.
@@ -19,7 +20,9 @@ std::optional<Seconds> LastChance::stall_at_switch(const wire::Resize& resize) c
         (resize.wave() && laggards_.is_on_trial(node))) {
       return std::nullopt;
     }
-    if (!seeding.ready() && (!seeding.seeded() || !seeding.checked())) return std::nullopt;
+    // A seed that is taken while the job stands has nothing to replay, and so nothing to check.
+    const bool is_checked = seeding.checked() || (stopped_in_ && office_.next_cursor);
+    if (!seeding.ready() && (!seeding.seeded() || !is_checked)) return std::nullopt;
     const Seconds slowness = resize.wave() ? 0 : pace_.slowness(resize, node);
     stall = std::max(stall, slowness + (seeding.ready() ? 0 : std::max(seeding.behind_s(), 0.1)));
   }
@@ -34,6 +37,7 @@ bool LastChance::has_come(const wire::Resize& resize, Seconds stall) const {
   if (resize.wave() || !has_tiles_on_leavers(office_.context.view(), office_.draft().layout()) ||
       order.release_by() == 0)
     return false;
+  if (stopped_in_) return true;
   // A node that crawls may yet recover, and would then be done much sooner.
   constexpr Seconds kMostForSuspect = 10;
   const auto is_suspect = [this](NodeId node) { return pace_.is_suspect(node); };
@@ -43,6 +47,37 @@ bool LastChance::has_come(const wire::Resize& resize, Seconds stall) const {
   const Seconds boundary =
       std::max(office_.context.job_time(), order.cursor().issued_at() + step_s);
   return boundary + step_s + stall + kMargin > order.release_by();
+}
+
+void LastChance::review() {
+  const auto in_force = office_.order().cursor().layout();
+  if (stopped_in_ != in_force) stopped_in_.reset();
+  const auto& resizes = office_.context.record().resizes();
+  if (stopped_in_ || resizes.empty() || !is_worth_stopping_for(resizes[0])) return;
+  stopped_in_ = in_force;
+  office_.chronicle.warn(
+      "a deadline is near, so the job stands still until the last tiles have crossed");
+}
+
+bool LastChance::is_worth_stopping_for(const wire::Resize& resize) const {
+  if (office_.context.settings().move_by() != wire::MOVE_BY_SHADOWS) return false;
+  Seconds debt = 0;
+  for (const NodeId node : resize.nodes()) {
+    if (pace_.is_suspect(node) || !office_.has_just_reported(node)) return false;
+    debt = std::max(debt, office_.seeding_of(resize, node).debt_s());
+  }
+  constexpr double kUntilTheBoundary = 1.25;  // The debt grows on until then.
+  // The stop is to be about as long as the stall that it replaces.
+  return debt > 2 * kMostPaced && has_come(resize, kUntilTheBoundary * debt) &&
+         office_.seeded_at(resize).value_or(kNever) < office_.context.job_time() + debt;
+}
+
+bool LastChance::holds_the_job() const {
+  if (stopped_in_ != office_.order().cursor().layout()) return false;
+  // The plan may be replaced meanwhile, but a drain that has come to nothing must not hold it.
+  const bool is_on_its_way =
+      !office_.draft().resizes().empty() || office_.draft().layout().number() != *stopped_in_;
+  return office_.has_switched() ? is_on_its_way : !office_.do_all_know_the_layouts();
 }
 
 void LastChance::warn_of_stall(const wire::Resize& resize, Seconds stall) {

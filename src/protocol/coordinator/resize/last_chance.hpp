@@ -20,16 +20,26 @@ class LastChance {
 
   bool has_come(const wire::Resize& resize, Seconds stall) const;
   void warn_of_stall(const wire::Resize& resize, Seconds stall);
+
+  /// Stops the job at its next boundary, if each superstep only adds to a debt that there is no
+  /// time to pay.
+  void review();
+  /// Until the drain's layout can come into force.
+  bool holds_the_job() const;
+
   /// A stall was announced for a layout, so that must be the one which comes into force.
   bool awaits_its_switch() const {
     return !office_.has_switched() && office_.draft().layout().number() == stalls_in_;
   }
 
  private:
+  bool is_worth_stopping_for(const wire::Resize& resize) const;
+
   Office& office_;
   const Pace& pace_;
   const Laggards& laggards_;
   std::uint64_t stalls_in_ = 0;
+  std::optional<std::uint64_t> stopped_in_;  ///< The layout that was in force.
 };
 
 }  // namespace bellows::protocol

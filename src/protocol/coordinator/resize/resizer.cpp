@@ -19,6 +19,7 @@ void Resizer::review() {
   // From here on the view can stand for the draft.
   if (is_busy() || !office_.scribe.is_settled() || abort_on_mismatch()) return;
   laggards_.forget_old();
+  last_chance_.review();
   if (!planning_.is_replacing()) planning_.replace_resizes_for(find_flaw());
   if (!planning_.is_replacing()) commit_if_ready();
   if (is_busy() || !office_.scribe.is_settled()) return;
@@ -40,6 +41,7 @@ bool Resizer::has_stood_long() const {
 }
 
 bool Resizer::wants_job_stopped() const {
+  if (last_chance_.holds_the_job()) return true;
   // A plan that has gone wrong may have to wait for the switch before it can be replaced.
   if (planning_.is_replacing() && !office_.has_switched() && office_.do_all_know_the_layouts())
     return false;

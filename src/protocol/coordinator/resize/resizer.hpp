@@ -26,7 +26,7 @@ class Resizer {
 
   void review();
 
-  /// For the design that stops the job to move tiles: whether it should stand at the boundary.
+  /// For a deadline, or for the design that always stops the job to move tiles.
   bool wants_job_stopped() const;
 
  private:

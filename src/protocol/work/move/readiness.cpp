@@ -75,6 +75,7 @@ void Shadows::report() {
   seeding.set_slowdown(slowdown());
   seeding.set_faces_lag(feed_lag() > 0);
   if (!seeding.ready()) seeding.set_behind_s(expected_stall());
+  if (!seeded) seeding.set_debt_s(debt());
   seeding.set_pace_s(wanted_pace(load.seconds(), seeding.ready()));
   *context_.edit_report().mutable_seeding() = seeding;
 }

@@ -58,7 +58,8 @@ std::map<TileId, NodeId> Shadows::worth_renewing(Seconds step_s, Seconds to_pay)
     }
     by_gain.emplace(behind_s(replica) * replica.cost / std::max(shadow.wire_s, 1e-6), tile);
   }
-  // The last chance to commit needs every shadow seeded and checked.
+  // The last chance to commit needs every shadow seeded and checked, even if all receivers renew at
+  // once.
   const Seconds release_by = context_.order().release_by();
   const Seconds left = release_by > 0 ? release_by - context_.job_time() - 3 * step_s : kNever;
   std::map<TileId, NodeId> chosen;
@@ -67,8 +68,8 @@ std::map<TileId, NodeId> Shadows::worth_renewing(Seconds step_s, Seconds to_pay)
   for (const auto& [gain, tile] : by_gain) {
     const auto& shadow = shadows_.at(tile);
     const Seconds with_it = at_best + time_to_renew(shadow);
-    if (2 * with_it > std::min(left, behind_s(*replicas_.find(tile)))) continue;
-    if (at_worst + shadow.wire_s > to_pay) continue;
+    if (2 * with_it > behind_s(*replicas_.find(tile))) continue;
+    if (at_worst + shadow.wire_s > std::min(to_pay, left / 2)) continue;
     at_best = with_it;
     at_worst += shadow.wire_s;
     chosen[tile] = shadow.source;
