@@ -48,10 +48,19 @@ starts again at each demand:
 Seed 500123 had seemed to be a slow wire. But a second demand had added tiles to a drain, and they were pulled last. All receivers
 drew on one owner for 77 s while the other's link was idle. Waiting pulls are now spread again: 80 s became 50-56 s in the script.
 
-**Stopping the job** when shadows cannot make it was planned, and not built. By then debts were [paid from the first pull](debt.md).
-In 48 scripted drains of one node onto another, with 45 to 84 s of wire and supersteps of 1.5 to 12 s, three were late, by 6 s at
-most. So the allowance for replay was simply removed. Suspending at the deadline would pass every seed, but only because the
-simulator's disk is not behind its links.
+## No allowance for replay
+
+By now debts were [paid from the first pull](debt.md). In 48 scripted drains of one node onto another, with 45 to 84 s of wire, three
+were late, by 6 s at most. So we removed the allowance, and thought that stopping the job was not needed. That was wrong:
+9 of about 115,000 calm seeds then failed. All have a few tiles that each take many supersteps to cross.
+
+- **The job now stands still** when its last seeds are on the wire, their debt is deep, and the last chance has come. It is the
+  one announced stall, begun earlier. Scripted drains went from 158 to 142 s, and from 121 to 119. An earlier trigger, which also counts the time
+  that the seeds still need, was not built: by our arithmetic it would stop the deep shrink with a crash, which needs no stall.
+- Seeds were renewed just before the deadline by all receivers at once, each counting on the whole link. Others queued behind
+  the drain's save. Either cost the last chance to commit. Neither is done now.
+
+Suspending at the deadline would pass every seed, but only because the simulator's disk is not behind its links.
 
 ## Smaller things
 

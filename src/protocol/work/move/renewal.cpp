@@ -17,6 +17,9 @@ void Shadows::renew_seeds() {
   if (!std::ranges::all_of(shadows_ | std::views::values, is_seeded)) return;
   // While a kernel is stuck, fresh seeds would only grow old behind it.
   if (replicas_.has_orphans() || replicas_.is_overrunning() || debt() < kDeepDebt) return;
+  // They would queue behind the second copies of a drain's save, which are as urgent.
+  const auto& save = context_.order().save();
+  if (save.layout() != save.source_layout() && receiver_.transfers() > 0) return;
   // Faces that lag are short of the link, and seeds would take more of it.
   if (feed_lag() > 0) return;
 
