@@ -18,8 +18,9 @@ with faulty newcomers, and 3 of 100,000 calm ones. Reading them gave a few cause
 | Four plans in 12 s | Kept shadows are ready at once, which made the others look late | The patience outlasts a plan |
 | A seed that was 50 s old | Its first grant waited 30 s behind a save | If nothing has crossed yet, the owner takes it afresh |
 | A needless last chance after a crawl | It took the next superstep to be as long as the last, which had the crawler's pace | It goes by the barrier |
+| A crawler committed for a deadline that had passed | At the last chance nothing was planned again | It is, if that is quicker than the stall |
 
-`tests/scripted/debt_test.cpp` has seven stories. Each fails without its fix, two of them in only some of their four runs.
+`tests/scripted/debt_test.cpp` has eight stories. Each fails without its fix, three of them in only some of their four runs.
 The first needed a new knob in the simulator, whose faces never queued for long. It shows the same supersteps
 of exactly 1 s as the real record. The story of a wave's renewal is tight: with 40 seeds in place of its four, one takes
 234 s of the 200 allowed, as two costly renewals share the owner's link.
@@ -46,6 +47,10 @@ climb the tree, so it may hold for only 1.2 s. The coordinator times a pace itse
   crosses one boundary owes nothing, as its owner computes first.
 - With 1.7 s, small errors in the undisturbed superstep became stalls of 2.0 to 2.5 s. They came from a plan that was made
   during a crawl, from a kernel that had just begun to crawl, and from 2% of noise on a superstep of 16 s.
+- Pacing a wave's deep debt at once let the pace fall the moment that the newcomer was ready, just before its commit.
+  Five of 46,000 calm seeds stalled.
+- Pacing flat out while a late drain's seeds cross changed nothing: 101 against 104 missed deadlines, in 2,500 seeds with
+  links forced to be slow. It was left out.
 
 ## What cannot be had
 

@@ -126,7 +126,7 @@ its own within the stall limit, so the shadow never ran. Two were grows by way o
 their shadows were still gaining. We first blamed a baseline taken too early, and then phases of different cost.
 Printing the values at the moment of the verdict settled it.
 
-**These 15 still fail at `9377e33`,** and so are not in the lists that CI runs:
+**These 15 failed at `9377e33`.** The stalls and slow resizes led to [one rule for debt](debt.md), and are now in the lists that CI runs.
 
 | Seeds | What happens |
 |---|---|

@@ -82,5 +82,14 @@ TEST_P(Debt, ALongPacedSuperstepDoesNotBringOnTheLastChance) {
   EXPECT_LT(time_until_gone(0, 1), 120);
 }
 
+TEST_P(Debt, ACrawlerHasNoLastChanceIfStartingAgainIsQuicker) {
+  begin_at({.kernel_s = 0.6, .crossing_s = 1, .tiles = 8}, 8, 1);
+  crawl(8, 3, 60);
+  join(8);
+  reclaim(7, 8, 0.5);
+  time_until_gone(7, 8);
+  EXPECT_FALSE(works(8));
+}
+
 }  // namespace
 }  // namespace bellows::sim

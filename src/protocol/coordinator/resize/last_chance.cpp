@@ -41,7 +41,12 @@ bool LastChance::has_come(const wire::Resize& resize, Seconds stall) const {
   // A node that crawls may yet recover, and would then be done much sooner.
   constexpr Seconds kMostForSuspect = 10;
   const auto is_suspect = [this](NodeId node) { return pace_.is_suspect(node); };
-  if (std::ranges::any_of(resize.nodes(), is_suspect)) stall = std::min(stall, kMostForSuspect);
+  if (std::ranges::any_of(resize.nodes(), is_suspect)) {
+    // Seeding the others in its place should take no longer than this drain has so far.
+    const Seconds to_start_again = office_.context.job_time() - resize.began_at();
+    if (!pace_.needs_its_suspects(resize) && stall > to_start_again) return false;
+    stall = std::min(stall, kMostForSuspect);
+  }
   // The last superstep's pace may have been for a crawl that is over.
   const Seconds step_s = std::max(office_.barrier_s, order.pace_s());
   const Seconds boundary =
