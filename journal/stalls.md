@@ -72,7 +72,7 @@ Each is worked out from the scenario. The counts are of 30,000 seeds.
 |---|---|--:|
 | One announced stall, if the deadline could not be met with 2 s a superstep | Both promises cannot hold | 55 |
 | A release later than 120 s, by the wire, the replay and four supersteps | One link can need 250 s | 6 |
-| A drain goes at a crawler's speed, if the others cannot hold the tiles | The job must run there, or stop | under 9 |
+| A drain goes at a crawler's speed, if the others cannot hold the tiles | The job must run there, or stop | about 7 |
 | A node idle though there are tiles enough, if any of them would slow the job | It may be half as fast | 480 |
 
 The first two are models of this protocol, not proofs that none could do better. A job that stood still while its
