@@ -56,6 +56,17 @@ TEST_P(FailingDisk, ASuspensionOutlastsOneFailedCheckpoint) {
   for (int number = 0; number < 4; ++number) start(number);
 }
 
+TEST_P(FailingDisk, ADamagedManifestIsNamedBeforeItIsDeleted) {
+  const auto written = begin_with_checkpoints();
+  const auto path = cluster().job_volume()->damage(
+      "checkpoints/" + written.at(0).name() + "/manifest", cluster().random());
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_until_event("checkpoint");
+  EXPECT_THAT(warnings(), ::testing::ElementsAre(::testing::HasSubstr(path.value())));
+}
+
 TEST_P(FailingDisk, ManifestsThatFailForAWhileAreNotPassedOver) {
   const auto written = begin_with_checkpoints();
   EXPECT_EQ(resume_while_failing("/manifest", 40), written.at(0).cursor().step());

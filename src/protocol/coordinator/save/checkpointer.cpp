@@ -94,7 +94,19 @@ void Checkpointer::advance() {
   });
 }
 
+/// Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
+void Checkpointer::name_damage() {
+  const auto work = [disk = office_.context.config().job_disk] {
+    return store::Checkpoints(disk).list().damage;
+  };
+  tasks_.run(Pool::kCheckpoint, "list checkpoints", {}, work, [this](auto damage) {
+    for (const auto& what : damage.value.value_or(std::vector<std::string>{}))
+      office_.chronicle.warn(what);
+  });
+}
+
 void Checkpointer::publish() {
+  name_damage();
   const auto work = [disk = office_.context.config().job_disk, manifest = attempt_->manifest] {
     return store::Checkpoints(disk).publish(manifest);
   };

@@ -40,6 +40,7 @@ class Checkpointer {
     bool publishing = false;
   };
 
+  void name_damage();
   void publish();
   void report(Step step);
   void finish(const Result<std::vector<Step>>& others_kept);
