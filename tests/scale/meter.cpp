@@ -35,6 +35,7 @@ nlohmann::json Meter::take(double per) {
           {"connections", cluster_.network().most_open_connections()},
           {"member_connections",
            cluster_.network().most_open_connections(cluster_.record().coordinator())},
+          {"accusations", costs.accusations},
           {"record_bytes", costs.record_bytes},
           {"news_bytes", costs.news_bytes},
           {"reduction_s", median(costs.reductions)},
@@ -54,6 +55,7 @@ void Meter::on_delivery(NodeId from, const Process& to, const wire::Message& mes
     ++load.control_messages;
     load.control_bytes += static_cast<double>(message.ByteSizeLong());
   }
+  if (message.has_suspicion()) ++costs_.accusations;
   costs_.news_bytes = std::max(costs_.news_bytes, message.news().packed().size());
   if (!message.order().has_cursor()) return;
   const Step step = message.order().cursor().step();

@@ -43,6 +43,7 @@ class Meter : public Watcher {
 
     std::size_t record_bytes = 0;
     std::size_t news_bytes = 0;
+    int accusations = 0;
     std::vector<Seconds> reductions;
     std::vector<Seconds> barriers;
     Processor coordinator;

@@ -63,6 +63,8 @@ TEST(Scale, NoSuperstepWaitsForANewTreeWhereConnectionsAndNewsAreSlow) {
               .acts = {{.grant = 125, .over_s = 1}, {.release = 100, .wait_s = wait_s}}});
     ASSERT_EQ(figures["failure"], "");
     for (const auto& act : figures["acts"]) EXPECT_LT(act["stall_s"], 0.5) << wait_s;
+    // Each would open a connection to the coordinator, just because a leaver has left.
+    EXPECT_LT(figures["acts"][1]["accusations"], 10) << wait_s;
   }
 }
 

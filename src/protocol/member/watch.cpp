@@ -16,7 +16,7 @@ void Watch::view_changed() {
 }
 
 void Watch::found_gone(NodeId node) {
-  if (context_.has_view()) gone_.insert(node);
+  if (context_.has_view()) gone_since_.try_emplace(node, context_.now());
 }
 
 Watch::Suspects Watch::find_suspects() {
@@ -25,10 +25,17 @@ Watch::Suspects Watch::find_suspects() {
     const Seconds heard = std::max({since, contacts_.heard_at(node), contacts_.running_since()});
     if (context_.due(heard + context_.failure_timeout())) suspects[node] = wire::Suspicion::QUIET;
   }
-  std::erase_if(gone_, [&](NodeId node) {
-    return context_.view().member(node) == nullptr || !contacts_.is_gone(node);
+  std::erase_if(gone_since_, [&](const auto& entry) {
+    return context_.view().member(entry.first) == nullptr || !contacts_.is_gone(entry.first);
   });
-  for (const NodeId node : gone_) suspects[node] = wire::Suspicion::GONE;
+  for (const auto& [node, since] : gone_since_) {
+    // A leaver has most likely been released, and hundreds who have yet to hear so would all dial
+    // the coordinator. If it has died, its neighbours in the tree say so.
+    const bool can_wait =
+        context_.view().member(node)->has_deadline() && !neighbours_since_.contains(node);
+    if (!can_wait || context_.due(since + 2 * context_.heartbeat_interval()))
+      suspects[node] = wire::Suspicion::GONE;
+  }
   for (const NodeId node : context_.post().out_of_reach()) {
     if (context_.view().member(node) != nullptr) suspects[node] = wire::Suspicion::UNREACHABLE;
   }

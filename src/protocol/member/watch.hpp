@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
@@ -34,7 +33,7 @@ class Watch {
   Contacts& contacts_;
   Accuse accuse_;
   std::map<NodeId, Seconds> neighbours_since_;
-  std::set<NodeId> gone_;
+  std::map<NodeId, Seconds> gone_since_;
   Suspects suspects_;
   Seconds next_accusation_ = 0;
 };
