@@ -24,7 +24,9 @@ std::optional<Seconds> LastChance::stall_at_switch(const wire::Resize& resize) c
     const bool is_checked = seeding.checked() || (stopped_in_ && office_.next_cursor);
     if (!seeding.ready() && (!seeding.seeded() || !is_checked)) return std::nullopt;
     const Seconds slowness = resize.wave() ? 0 : pace_.slowness(resize, node);
-    stall = std::max(stall, slowness + (seeding.ready() ? 0 : std::max(seeding.behind_s(), 0.1)));
+    const Seconds behind =
+        seeding.ready() ? pace_.shortfall(resize, node) : std::max(seeding.behind_s(), 0.1);
+    stall = std::max(stall, slowness + behind);
   }
   return stall;
 }

@@ -8,6 +8,14 @@
 #include "protocol/core/stall.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// Its commit may then come at any moment.
+bool counts_on_the_pace(const wire::Seeding& seeding) {
+  return seeding.ready() && seeding.pace_s() > seeding.load_s();
+}
+
+}  // namespace
 
 /// It falls too, since what was asked for may have been timed in a crawl that is over. But a node
 /// whose resize is committed says no more, and has counted on it until the switch.
@@ -38,8 +46,7 @@ bool Pace::is_worth_waiting_for(const wire::Resize& resize, NodeId node) {
   // The job may as well slow down to the pace that it will have after a drain. In a wave newcomers
   // usually have time to spare, and catch up by themselves.
   if (!resize.wave()) return true;
-  // It has counted on the pace, and the commit may come at any moment.
-  if (seeding.ready() && seeding.pace_s() > seeding.load_s()) return true;
+  if (counts_on_the_pace(seeding)) return true;
   const Seconds now = office_.context.job_time();
   if (seeding.seeded()) seeded_at_.try_emplace(node, Seeded{resize.id(), now});
   if (!seeded_at_.contains(node) || slowness(resize, node) > 0) return false;
@@ -55,6 +62,13 @@ Seconds Pace::pace_for(const wire::Resize& resize, NodeId node) const {
   const Seconds most = 1.03 * believed < seeding.full_load_s() ? kMostHeld : kMostPaced;
   constexpr double kLessNoise = 0.98;
   return std::min(seeding.pace_s(), kLessNoise * std::max(survey_.busiest_s(), believed) + most);
+}
+
+Seconds Pace::shortfall(const wire::Resize& resize, NodeId node) const {
+  constexpr Seconds kHarmless = 0.6;
+  const auto& seeding = office_.seeding_of(resize, node);
+  const Seconds missing = seeding.pace_s() - office_.order().pace_s();
+  return counts_on_the_pace(seeding) && missing > kHarmless ? missing : 0;
 }
 
 // ---- What a newcomer may cost.

@@ -19,6 +19,8 @@ class Pace {
 
   void step_ended(const wire::StepTally& tally) { brake_.step_ended(tally); }
   void review();
+  /// What a node that is ready has counted on, and has not been granted; usually zero.
+  Seconds shortfall(const wire::Resize& resize, NodeId node) const;
 
   /// A newcomer that is much slower than the owners of its shadows, and so may be crawling.
   bool is_suspect(NodeId node) const;

@@ -126,11 +126,11 @@ void Resizer::commit_if_ready() {
 /// write would cost a rollback.
 void Resizer::commit_prepared_wave() {
   auto [resize, made_for, layout] = *std::exchange(prepared_, std::nullopt);
-  const auto is_ready = [this](NodeId node) {
+  const auto is_ready = [this, &wave = resize](NodeId node) {
     // Its readiness may flicker, but not by this much.
     constexpr Seconds kFarBehind = 1.2;
     const auto& seeding = office_.report_of(node).seeding();
-    return office_.has_just_reported(node) &&
+    return office_.has_just_reported(node) && pace_.shortfall(wave, node) == 0 &&
            (seeding.ready() || (seeding.checked() && seeding.behind_s() < kFarBehind));
   };
   if (made_for != Premise(office_.draft()) || !are_receivers_staying(office_.draft(), resize) ||
