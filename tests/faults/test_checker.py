@@ -28,7 +28,7 @@ class Story:
         self._lose_a_worker()
         self._release_a_worker()
         self.finished = self.event(300, "finished", step=40, digest="good")
-        self.note(301, "reference", digest="good", output=["hello"])
+        self.note(301, "reference", digest="good", output=["hello"], fields={"2": "good"})
 
     def _lose_a_newcomer(self):
         self.event(10.2, "joined", node="d")
@@ -136,6 +136,7 @@ BREACHES = {
         lambda s: s.event(22.1, "output", step=1, text="hello"),
         lambda s: s.entries[-1]["output"].append("goodbye"),
     ],
+    "export_is_exact": [lambda s: s.note(3, "export", step=2, fields="bad")],
     "supersteps_run_in_order": [
         lambda s: s.history.remove(s.last_steps[3]),
         lambda s: s.history.remove(s.rollback),

@@ -44,8 +44,8 @@ Word place(Index i, Index j, Index k) {
   return (k * kWidth + j) * kLength + i;
 }
 
-/// Takes the tile's share of `pace`, and measures the words that `visit` gives.
-void measure(const Glacier& glacier, Tile& tile, double pace, const auto& visit) {
+/// Takes the tile's share of the pace, and measures the words that `visit` gives.
+void measure(const Glacier& glacier, Tile& tile, const auto& visit) {
   const auto peaks = tile.partial(glacier.peaks);
   Index cost = 0;
   Word sum = 0;
@@ -59,14 +59,14 @@ void measure(const Glacier& glacier, Tile& tile, double pace, const auto& visit)
   tile.reduce(glacier.checksum, static_cast<std::int64_t>(sum));
   const Index whole = (kLength + (kBandCost - 1) * kBand) * kWidth * kDepth;
   const double share = static_cast<double>(cost) / whole;
-  std::this_thread::sleep_for(std::chrono::duration<double>(pace * share));
+  std::this_thread::sleep_for(std::chrono::duration<double>(glacier.pace * share));
 }
 
 void flow(const Glacier& glacier, Tile& tile) {
   const auto ice = tile.write(glacier.ice);
   const auto rock = tile.read(glacier.rock);
   std::vector<Word> next;
-  measure(glacier, tile, glacier.pace, [&](Index i, Index j, Index k) {
+  measure(glacier, tile, [&](Index i, Index j, Index k) {
     const Word around = ice(i - 1, j - 1, k - 1) + 3 * ice(i + 1, j, k + 1) + 5 * ice(i, j + 1, k);
     const Word snow = tile.globals().snow[(i + j) % kGauges];
     return next.emplace_back(stir(ice(i, j, k) + around + rock(i, j, k) + snow));
@@ -75,12 +75,12 @@ void flow(const Glacier& glacier, Tile& tile) {
   tile.for_each([&](Index i, Index j, Index k) { ice(i, j, k) = *word++; });
 }
 
-/// Rare, and twice as slow.
+/// Rare, so that most saves pass the rock on unread.
 void erode(const Glacier& glacier, Tile& tile) {
   const auto ice = tile.read(glacier.ice);
   const auto rock = tile.read(glacier.rock);
   const auto next = tile.write(glacier.rock);
-  measure(glacier, tile, 2 * glacier.pace, [&](Index i, Index j, Index k) {
+  measure(glacier, tile, [&](Index i, Index j, Index k) {
     const Word around = rock(i - 3, j, k) + 3 * rock(i, j + 3, k) + 5 * rock(i, j, k - 2);
     return next(i, j, k) = static_cast<std::uint16_t>(stir(around + ice(i, j, k)));
   });
@@ -93,7 +93,7 @@ int main(int argc, char** argv) {
   double pace = 0;
   CLI::App app("A thin slab whose cost wanders");
   app.add_option("--steps", steps, "Supersteps to run");
-  app.add_option("--pace", pace, "Node-seconds of sleep in most supersteps");
+  app.add_option("--pace", pace, "Node-seconds of sleep in each superstep");
   CLI11_PARSE(app, argc, argv);
 
   bellows::Program<Globals> program(

@@ -6,6 +6,7 @@ from .record import Record
 PROMISES = (
     answers.result_is_exact,
     answers.output_appears_once,
+    answers.export_is_exact,
     answers.supersteps_run_in_order,
     answers.history_is_never_rewritten,
     answers.commands_tell_the_truth,

@@ -29,6 +29,14 @@ def output_appears_once(record):
                 break
 
 
+def export_is_exact(record):
+    """An export holds every cell of the superstep that it names, whatever went on meanwhile."""
+    for reference in record.entries("reference"):
+        for export in record.entries("export"):
+            if export["step"] and export["fields"] != reference["fields"].get(str(export["step"])):
+                yield f"the export of superstep {export['step']} differs {record.when(export['t'])}"
+
+
 def supersteps_run_in_order(record):
     """No superstep is skipped, and none is run again but after a rollback."""
     done = 0

@@ -1,13 +1,17 @@
 """One job, run as a scheduler would run it, with everything written down."""
 
 import json
+import re
 import shutil
 import signal
+import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import clocks
+import h5py
+
+from . import clocks, oracles
 from .faults import Faults
 from .network import Loopback, Network, Place
 from .processes import Process
@@ -52,6 +56,7 @@ class Job:
         self.client = Recorder(self.path, self.notes, self.network.core.launcher, clocks_differ)
         self.faults = Faults(self)
         self.nodes, self.ledgers, self.runner = {}, {}, None
+        self._exported = set()
         self.client.on_event.append(self._wipe_if_released)
 
     def create(self, nodes, *options, members=("first",), **length):
@@ -130,6 +135,20 @@ class Job:
         """Returns its step."""
         return int(self.must("checkpoint").split()[-1])
 
+    def export(self):
+        """Returns the step whose fields were noted, if the program has an oracle to judge them."""
+        with tempfile.TemporaryDirectory(dir=self.folder) as folder:
+            done = self.client.command("export", f"{folder}/out.h5")
+            if done["code"] != 0 or not self.program.oracle:
+                return None
+            step = int(re.search(r"step (\d+)", done["out"])[1])
+            with h5py.File(f"{folder}/out.h5") as file:
+                _, wanted = next(self.program.oracle(1))
+                fields = {name: file[name][...] for name in wanted}
+        self._exported.add(step)
+        self.notes.add("export", step=step, fields=oracles.fingerprint(fields))
+        return step
+
     def alive(self):
         nodes = list(self.nodes.values())
         return [node.name for node in nodes if node.process and node.process.running]
@@ -198,7 +217,7 @@ class Job:
     def await_the_end(self):
         finished = self.client.wait("finished")
         self.wait_for_exits()
-        self.notes.add("reference", **self.program.reference(finished["step"]))
+        self.notes.add("reference", **self.program.reference(finished["step"], self._exported))
 
     def close(self):
         self.client.close()

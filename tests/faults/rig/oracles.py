@@ -1,4 +1,9 @@
-"""The output of two programs, from whole arrays: no tiles, no halos and no library."""
+"""What two programs compute, from whole arrays: no tiles, no halos and no library.
+
+Each yields, for every superstep, the line that it prints and the fields that it leaves.
+"""
+
+import hashlib
 
 import numpy as np
 
@@ -15,6 +20,11 @@ def _shifted(field, by, outside):
     edges = [(0, 0)] * (field.ndim - 1) + [(abs(by), abs(by))]
     padded = np.pad(field, edges, constant_values=outside)
     return padded[..., abs(by) + by :][..., : field.shape[-1]]
+
+
+def fingerprint(fields):
+    cells = b"".join(fields[name].tobytes() for name in sorted(fields))
+    return hashlib.sha256(cells).hexdigest()
 
 
 def highway(steps):
@@ -36,10 +46,9 @@ def highway(steps):
             potholes[:] = 0
         checksum = int(_stir(words + place).sum())
         signal = (int(_stir((signal + checksum) % _WRAP)[0]) + surveyed) % _WRAP
-        yield f"{step}: {signal}"
+        yield f"{step}: {signal}", {"cars": cars, "wear": (quarters / 4).astype(np.float32)}
         mend = phase == "survey" and signal % 4 == 1
         phase = "survey" if signal % 4 == 0 else "mend" if mend else "drive"
-    yield "the end"
 
 
 def glacier(steps):
@@ -62,6 +71,5 @@ def glacier(steps):
         peaks = np.pad(words >> 12, (0, -words.size % 512)).reshape(-1, 512).max(axis=0)
         snow = _stir(snow + peaks)
         total = (int(words.sum()) + int(snow.sum())) % _WRAP
-        yield f"{step}: {total}"
+        yield f"{step}: {total}", {"ice": ice, "rock": rock.astype(np.uint16)}
         erode = total % 8 == 0
-    yield "the end"

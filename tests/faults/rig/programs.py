@@ -18,7 +18,7 @@ class Program:
     line: str
     can_pace: bool = True
     tile: str = None
-    oracle: Callable = None  # Gives the output of so many supersteps, without the library.
+    oracle: Callable = None  # Works out each superstep without the library.
     tight_memory: str = "18M"  # A node with this much spills its saved copies.
 
     def command(self, steps=ENDLESS, pace=0):
@@ -26,14 +26,23 @@ class Program:
         name, *args = self.line.format(steps=steps).split()
         return [str(BIN / name), *args, *(["--pace", str(pace)] if pace and self.can_pace else [])]
 
-    def reference(self, steps):
-        """The digest and output of one process, with no nodes, network or ledger."""
+    def reference(self, steps, exported=()):
+        """The digest and output of one process, with no nodes, network or ledger.
+
+        An oracle gives the output instead, and the fields of the supersteps that were exported.
+        """
         env = os.environ | ({"BELLOWS_TILE": self.tile} if self.tile else {})
         *output, last = subprocess.check_output(
             self.command(steps), env=env, text=True
         ).splitlines()
-        output = list(self.oracle(steps)) if self.oracle else output
-        return {"digest": last.split()[-1], "output": output}
+        digest, prints = last.split()[-1], {}
+        if self.oracle:
+            output = []
+            for step, (line, fields) in enumerate(self.oracle(steps), 1):
+                output.append(line)
+                prints |= {str(step): oracles.fingerprint(fields)} if step in exported else {}
+            output.append("the end")
+        return {"digest": digest, "output": output, "fields": prints}
 
 
 PROGRAMS = {

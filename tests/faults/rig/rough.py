@@ -30,9 +30,10 @@ class RoughStorm(Storm):
             node.options += ("--memory", self._job.program.tight_memory)
 
     def _ask_for_output(self):
-        job = self._job
-        words = [["checkpoint"], ["report", job.folder / "report.html"]]
-        self._later(job.client.command, *self._scheduler_draw.choice(words))
+        job, command = self._job, self._job.client.command
+        report = job.folder / "report.html"
+        tasks = [(command, "checkpoint"), (command, "report", report), (job.export,)]
+        self._later(*self._scheduler_draw.choice(tasks))
 
     def _reclaim(self, names, by_signal):
         choice = self._scheduler_draw.random()
