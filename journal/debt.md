@@ -20,7 +20,8 @@ with faulty newcomers, and 3 of 100,000 calm ones. Reading them gave a few cause
 | A needless last chance after a crawl | It took the next superstep to be as long as the last, which had the crawler's pace | It goes by the barrier |
 | A crawler committed for a deadline that had passed | At the last chance nothing was planned again | It is, if that is quicker than the stall |
 
-`tests/scripted/debt_test.cpp` has eight stories. Each fails without its fix, three of them in only some of their four runs.
+`tests/scripted/debt_test.cpp` has nine stories. Each fails without its fix, four of them in only some of their four runs.
+The drain with no census and the four plans have only their seeds.
 The first needed a new knob in the simulator, whose faces never queued for long. It shows the same supersteps
 of exactly 1 s as the real record. The story of a wave's renewal is tight: with 40 seeds in place of its four, one takes
 234 s of the 200 allowed, as two costly renewals share the owner's link.
@@ -51,6 +52,17 @@ climb the tree, so it may hold for only 1.2 s. The coordinator times a pace itse
   Five of 46,000 calm seeds stalled.
 - Pacing flat out while a late drain's seeds cross changed nothing: 101 against 104 missed deadlines, in 2,500 seeds with
   links forced to be slow. It was left out.
+
+## What it costs
+
+One run each on the testbed at half size, on an 8-core virtual machine, with the other changes of that day. Every digest was exact.
+
+| | Stall s | Time s |
+|---|--:|--:|
+| 32 to 64 | 0.02 | 7.0 |
+| 32 to 58 in dribs | 0 | 12.1 |
+| 64 to 39 | 0.18 | 15.1 |
+| 32 to 7 | 0.02 | 74.6 |
 
 ## What cannot be had
 

@@ -91,5 +91,14 @@ TEST_P(Debt, ACrawlerHasNoLastChanceIfStartingAgainIsQuicker) {
   EXPECT_FALSE(works(8));
 }
 
+// A save has the links when the drain begins.
+TEST_P(Debt, ASeedThatHasWaitedForTheLinkIsTakenAfresh) {
+  begin_at({.kernel_s = 3, .crossing_s = 10, .tiles = 2}, 2, 1);
+  run_for(9);
+  start(2);
+  reclaim(1, 2);
+  EXPECT_LT(time_until_gone(1, 2), 55);
+}
+
 }  // namespace
 }  // namespace bellows::sim
