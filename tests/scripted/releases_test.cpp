@@ -108,6 +108,28 @@ TEST_P(Releases, ADrainThatWillBeLateTakesOnThoseWhoComeMeanwhile) {
   EXPECT_LT(cluster().now() - began, 120);
 }
 
+TEST_P(Releases, AJobThatStandsStillForADrainGoesOnIfTheLedgerIsAway) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload(2);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.kernel_s.assign(2, 2);
+    scenario.fabric.chunk_scale *= 48 / 0.05;
+  };
+  begin(1, 1);
+  start(1);
+  run_until_event("joined");
+  node(0).demand_release(120);
+  const auto is_the_stop = [](const std::string& why) {
+    return why.find("stands still") != why.npos;
+  };
+  run_until([&] { return std::ranges::any_of(warnings(), is_the_stop); });
+  take_ledger_away(60);
+  const auto steps = events("step").size();
+  run_for(60);
+  EXPECT_GT(events("step").size(), steps + 5);
+  run_until([&] { return is_gone(0); });
+}
+
 // The rollback is to a save that only the coordinator and the leaver hold.
 TEST_P(Releases, ALeaverKeepsItsCopyThroughARecoveryUntilANewcomerHasOne) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };

@@ -80,7 +80,8 @@ bool LastChance::is_worth_stopping_for(const wire::Resize& resize) const {
 }
 
 bool LastChance::holds_the_job() const {
-  if (stopped_in_ != office_.order().cursor().layout()) return false;
+  if (stopped_in_ != office_.order().cursor().layout() || office_.scribe.is_ledger_away())
+    return false;
   // The plan may be replaced meanwhile, but a drain that has come to nothing must not hold it.
   const bool is_on_its_way =
       !office_.draft().resizes().empty() || office_.draft().layout().number() != *stopped_in_;
