@@ -62,7 +62,7 @@ One run each on the testbed at half size, on an 8-core virtual machine, with the
 | 32 to 64 | 0.02 | 7.0 |
 | 32 to 58 in dribs | 0 | 12.1 |
 | 64 to 39 | 0.18 | 15.1 |
-| 32 to 7 | 0.02 | 74.6 |
+| 32 to 7 | 0.06 | 73.8 |
 
 ## What cannot be had
 
