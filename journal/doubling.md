@@ -18,7 +18,7 @@ newcomer. The nodes' traces account for the 6.2 s:
 | Every shadow is checked | 6.15 | The last seeds let all their neighbours replay, one after another. |
 | The commit | 6.16 | |
 
-I had expected slack in the windows. There is none: the floor leaves out 6 MiB of faces and halos, which are 0.75 s.
+We had expected slack in the windows. There is none: the floor leaves out 6 MiB of faces and halos, which are 0.75 s.
 Only the last 0.45 s and the wait of 0.15 s could be removed at all. The wait for the boundary is far larger than either.
 
 ## Options
@@ -55,12 +55,12 @@ last pull, about 4.7 s after the grant.
 - **A boundary that came while the windows were opening** met a gloomy forecast. A few owners computed before they seeded,
   31 tiles of 1,455 could not be checked, and the run took 9.2 s. Those with time to spare now forecast nothing for 1.2 s.
 - **With several threads and long kernels a head start is not free.** It changes the order of the tiles, which can cost a
-  whole kernel. A simulated job with 2 s kernels stalled 2.8 s, I think for that reason. Such a node now declines it, so a
+  whole kernel. A simulated job with 2 s kernels stalled 2.8 s, we think for that reason. Such a node now declines it, so a
   site whose nodes have about as many threads as tiles gains nothing.
 
 ## Skewed cost
 
-With three regions 10 to 40 times as costly, the doubling took 11.5 and 11.7 s. I suspected the checks of the costly
+With three regions 10 to 40 times as costly, the doubling took 11.5 and 11.7 s. We suspected the checks of the costly
 tiles. But the traces showed last seeds at 7.3 s, and newcomers' links half idle: a few old nodes had far more to send.
 
 Costly tiles are shared out first, and a move had to gain something. With fewer such tiles than nodes, none ever moved. An old

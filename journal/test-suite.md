@@ -33,6 +33,7 @@ All on a machine whose cores other work was using too, so the times are upper bo
 | A bare Debian 12 root, 8 cores | `661f7ec`, before these changes | `./run demo` as root, with the installing and the build | 174 s |
 | | | the same as another user, with a build of their own | 151 s |
 | | | `./run test`: all passed, none skipped | 47 min |
+| The same, anew | `c7b04a5` | both demos and `faults` passed. Lint failed for one line's format | |
 | 2 cores | `db5bf6b` | `unit`, `e2e` and `faults`: all passed | 6, 9 and 11 min |
 | 16 cores | `640938d` | every stage, with the overlap. Five simulated tests failed for a change to the protocol, and lint for one line | 18 min |
 

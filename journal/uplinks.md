@@ -100,7 +100,7 @@ the job's own halos about 16. So only bytes that need not cross could help, or a
 
 All three went in together: 4,786 node-seconds in 84 s, against 5,069 in 93 s just before on the same machine.
 
-I had hoped for more from the order. If every old node were relieved evenly, the loss would fall by 30%. But a newcomer takes
+We had hoped for more from the order. If every old node were relieved evenly, the loss would fall by 30%. But a newcomer takes
 most of its tiles from two or three nodes, so the slowest waits long for its turn. And a shorter superstep sends its halos more often,
 which takes back most of the gain. In a model of both, 32 choices of weights gave 4,830 to 4,960. On the testbed a much
 greater weight on relief gave 4,760 in 88 s. Spreading each newcomer over more old nodes would cost halos for ever after, and was not built.
