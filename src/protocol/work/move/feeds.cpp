@@ -144,8 +144,8 @@ void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
   replicas_.visit(pull.tile(), seed);
 }
 
-/// A seed that has waited long for the link is best taken afresh, as none of it has crossed. Not for
-/// ever, since the link may always be that slow to answer.
+/// A seed that has waited long for the link is best taken afresh, as none of it has crossed. Not
+/// for ever, since the link may always be that slow to answer.
 bool Feeds::has_grown_old(const wire::Pull& pull) {
   constexpr int kMostRetakes = 3;
   const auto move = moves_.find(pull.tile());
