@@ -54,7 +54,7 @@ bool Releaser::is_safe_to_release(NodeId node) const {
   if (!office_.are_saves_on()) return true;
   const auto& kept = office_.order().kept();
   // After a recovery onto one node, leavers may have the only other copies.
-  if (is_needed_for_saves(node) || saver_.would_expose_needlessly(kept.layout())) return false;
+  if (is_needed_for_saves(node) || saver_.awaits_second_node(kept.layout())) return false;
   return kept.level() == wire::SAVE_WHOLE ||
          (kept.level() == wire::SAVE_SAFE && office_.report_of(node).drained_of() == kept.id());
 }

@@ -93,6 +93,8 @@ std::optional<std::string> Laggards::find_stragglers(const wire::Resize& resize)
     set_aside(node, 5);
     why = fmt::format("node {} is far behind the others", view.member(node)->info().name());
   }
+  // Its share may just be the larger. The next to get it has longer, or a drain might never end.
+  if (why && !resize.wave()) seeding_s_ = now - resize.began_at();
   return why;
 }
 

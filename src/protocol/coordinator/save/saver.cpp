@@ -117,16 +117,20 @@ bool Saver::is_known_to_be_exposed() const {
   return order.has_exposed_after() && order.exposed_after() == office_.saved_step;
 }
 
+bool Saver::awaits_second_node(std::uint64_t layout) const {
+  const auto stays = [](const wire::Member& member) { return !member.has_deadline(); };
+  return !is_on_two_nodes(layout) && !is_known_to_be_exposed() &&
+         std::ranges::count_if(office_.draft().members(), stays) > 1;
+}
+
+/// If the grow fails, a save on the one node must still be made in time.
 bool Saver::would_expose_needlessly(std::uint64_t layout) const {
-  if (is_on_two_nodes(layout) || is_known_to_be_exposed()) return false;
+  if (!awaits_second_node(layout)) return false;
   Seconds earliest = kNever;
-  int staying = 0;
   for (const auto& member : office_.draft().members()) {
-    if (!member.has_deadline()) ++staying;
     if (member.has_deadline() && member.working()) earliest = std::min(earliest, member.deadline());
   }
-  // If the grow fails, a save on the one node must still be made in time.
-  return staying > 1 && earliest != kNever && !is_last_chance_to_save(earliest);
+  return earliest != kNever && !is_last_chance_to_save(earliest);
 }
 
 bool Saver::is_last_chance_to_save(Seconds deadline) const {

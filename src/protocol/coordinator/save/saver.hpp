@@ -29,9 +29,8 @@ class Saver {
   /// If a tile of this save has one copy only, says so, once for each save that was reported.
   bool report_if_exposed(const wire::SaveOrder& save);
 
-  /// Whether the layout has one node, and leavers have the time to keep their copies until another
-  /// that has joined can take them.
-  bool would_expose_needlessly(std::uint64_t layout) const;
+  /// The layout has one node, and another has joined that could take over the leavers' copies.
+  bool awaits_second_node(std::uint64_t layout) const;
 
   /// Of the final state, once the job has finished and that has been pinned.
   std::optional<std::uint64_t> final_digest() const { return final_digest_; }
@@ -48,6 +47,7 @@ class Saver {
   void report_saved(const wire::SaveOrder& save);
   bool is_on_two_nodes(std::uint64_t layout) const;
   bool is_known_to_be_exposed() const;
+  bool would_expose_needlessly(std::uint64_t layout) const;
   bool is_last_chance_to_save(Seconds deadline) const;
   void drop();
 
