@@ -35,6 +35,10 @@ Work::Work(Context& context, Copies& copies)
 std::optional<wire::Tally> Work::advance() {
   follow_record_and_order();
   feeds_.advance();
+  if (shadows_.has_an_old_tile_gone()) {
+    shadows_.update_plan();
+    reserve_memory();
+  }
   shadows_.set_holds_barrier(!share_.tally() && context_.view().is_working(context_.self()));
   shadows_.advance();
   arrivals_.advance();

@@ -62,6 +62,9 @@ void LastChance::review() {
   const auto& resizes = office_.context.record().resizes();
   if (stopped_in_ || resizes.empty() || !is_worth_stopping_for(resizes[0])) return;
   stopped_in_ = in_force;
+  // Seeds that never come must not end the job.
+  constexpr Seconds kLongestStop = 120;
+  stopped_until_ = office_.context.now() + kLongestStop;
   office_.chronicle.warn(
       "a deadline is near, so the job stands still until the last tiles have crossed");
 }
@@ -82,6 +85,7 @@ bool LastChance::is_worth_stopping_for(const wire::Resize& resize) const {
 bool LastChance::holds_the_job() const {
   if (stopped_in_ != office_.order().cursor().layout() || office_.scribe.is_ledger_away())
     return false;
+  if (office_.context.due(stopped_until_)) return false;
   // The plan may be replaced meanwhile, but a drain that has come to nothing must not hold it.
   const bool is_on_its_way =
       !office_.draft().resizes().empty() || office_.draft().layout().number() != *stopped_in_;

@@ -40,6 +40,7 @@ class LastChance {
   const Laggards& laggards_;
   std::uint64_t stalls_in_ = 0;
   std::optional<std::uint64_t> stopped_in_;  ///< The layout that was in force.
+  Seconds stopped_until_ = 0;
 };
 
 }  // namespace bellows::protocol

@@ -37,7 +37,7 @@ void Shadows::report() {
   seeding.set_mismatch(mismatch_);
   seeding.set_committed(!mismatch_.empty() &&
                         owner_of(context_.record().layout(), mismatched_tile_) == context_.self());
-  bool seeded = !awaits_old_tiles_;
+  bool seeded = old_tiles_.empty();
   bool checked = true;
   Load load(context_.config().info.threads());
   for (const auto& [tile, shadow] : shadows_) {

@@ -58,6 +58,12 @@ std::map<TileId, NodeId> Shadows::wanted() {
   return sources;
 }
 
+bool Shadows::has_an_old_tile_gone() const {
+  return context_.is_stepping() && std::ranges::any_of(old_tiles_, [&](TileId tile) {
+           return replicas_.find(tile) == nullptr;
+         });
+}
+
 void Shadows::update_plan() {
   if (!context_.is_stepping()) return;
   const auto in_force = context_.layout_in_force();
@@ -79,8 +85,11 @@ void Shadows::update_plan() {
   if (unwanted.contains(mismatched_tile_)) mismatch_.clear();
   std::erase_if(sources, [&](const auto& entry) { return contains(entry.first); });
   // A tile that is still here from an earlier layout has to be let go first.
-  const auto is_here = [&](const auto& entry) { return replicas_.find(entry.first) != nullptr; };
-  awaits_old_tiles_ = std::erase_if(sources, is_here) > 0;
+  old_tiles_.clear();
+  for (const auto& [tile, source] : sources) {
+    if (replicas_.find(tile) != nullptr) old_tiles_.push_back(tile);
+  }
+  for (const TileId tile : old_tiles_) sources.erase(tile);
   if (!sources.empty()) sources.merge(withdraw_waiting_pulls());
   add(sources);
   changed_ = true;

@@ -30,6 +30,8 @@ class Shadows {
 
   /// To be called when the record or the layout in force changes.
   void update_plan();
+  /// So that it can be pulled back. The job may be standing still until it has been.
+  bool has_an_old_tile_gone() const;
 
   void new_cursor(const wire::Cursor& cursor);
   void receive(NodeId from, const wire::Inputs& inputs);
@@ -149,6 +151,7 @@ class Shadows {
   std::map<TileId, Shadow> shadows_;
   std::set<TileId> to_tell_;
   std::vector<TileId> switched_;
+  std::vector<TileId> old_tiles_;  ///< Given away, and to come back, but not yet let go.
   std::uint64_t resize_ = 0;
   wire::Purpose purpose_ = wire::GROW;
   double bytes_per_s_ = 0;
@@ -172,7 +175,6 @@ class Shadows {
   bool changed_ = false;
   bool has_time_to_spare_ = false;
   bool holds_barrier_ = false;
-  bool awaits_old_tiles_ = false;
 };
 
 }  // namespace bellows::protocol
