@@ -122,16 +122,20 @@ def waiting_fails_only_for_a_loss(record):
 
 
 def damage_that_is_met_is_named(record):
-    """A job that passes over a damaged checkpoint says which file it was."""
+    """A job that passes over a damaged checkpoint names a damaged file of it, with its folder."""
+    damaged = {}
     for damage in record.faults("damage_checkpoint"):
-        step, file = damage.details["step"], damage.details["file"].rpartition("/")[2]
-        for event in record.events("rollback", "started", after=damage.began):
+        file = "/".join(damage.details["file"].split("/")[-2:])
+        damaged.setdefault(file.split("/")[0], (damage, []))[1].append(file)
+    for first, files in damaged.values():
+        step = first.details["step"]
+        for event in record.events("rollback", "started", after=first.began):
             t = event["t"]
             if event["source"] == "memory" or event["step"] >= step:
                 continue
-            warnings = record.events("warning", after=damage.began, before=t + SLACK_S)
-            if not any(file in warning["why"] for warning in warnings):
-                yield f"checkpoint {step} was passed over {record.when(t)} with no word of {file}"
+            warnings = record.events("warning", after=first.began, before=t + SLACK_S)
+            if not any(file in warning["why"] for warning in warnings for file in files):
+                yield f"checkpoint {step} was passed over {record.when(t)} with no word of {files}"
             break
 
 
