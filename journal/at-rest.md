@@ -91,13 +91,24 @@ in 125, with each node held to 12 GiB by `--memory`, and the six that remain spi
 |---|---|---|---|---|
 | `cf08d2c`, the first in a fresh machine | 1.19, 0.19, 0.13 | 0.53, 0.38, 0.44 | 27.6, 26.3, 24.3 | 36-86, and 97-123 |
 | `6bd082a`, memory written beforehand | 0.18, 0.19, 0.12 | 0.60, 1.14, 0.90 | 27.1, 24.9, 24.1 | 35-44, and 105-120 |
+| `661f7ec` | 0.23, 0.13, 0.41 | 0.45, 0.72, 0.64 | 28.0, 26.4, 27.8 | 29-39, and 111-126 |
+| `c506ad6`; the host took cores away in the first two | 1.23, 0.64, 0.15 | 3.36, 1.12, 0.80 | 62, 48, 28.0 | 40-103, and 118-232 |
+| the same with one thread a node, one run | 0.16 | 0.19 | 24.9 | 33, and 111 |
 | MPI, one run | 15.1 | 18.7 | 6.4 | 204, and 149 |
 
-The release is within its 30 s. **The shrink's stall misses 0.5 s**, and grew between the two commits. It falls in
-the drain's last one or two supersteps. Between those commits leavers began to wait there for their seeds to be taken,
-and survivors to allow their shadows more time. Both go by measured costs, and with 24 kernels and 12 saves on 32
-cores those are too high: a superstep on 12 nodes takes 2.9 s beside a save, and 2.3 s without. That is a guess that
-we have not tested. Stop, copy, resume has not been run at this size.
+**The shrink's stall misses 0.5 s.** It falls in the superstep in which the last seeds cross and the save is pinned. We had
+guessed that nodes waited too long, going by costs that were too high. Traces show no waiting: the survivors' threads
+compute throughout, but each kernel takes 7.8 ms in place of 6.8. The machine is full. In the drain, 24 kernels and the copying
+keep 26 to 29 of its 32 cores busy, and 31 at the peak. The superstep that they are compared with needs 13.
+
+With one thread a node and less `work`, the bytes and the supersteps are the same, and at most 23 cores are busy. The stall was
+then 0.19 s. That is one run, and not the scenario, so the miss stands. Nodes on separate machines should not have it.
+
+A smaller stall could be had by letting shadows fall behind in that superstep. But a node cannot tell a full machine from costly
+tiles, and the debt would be paid in the next one. We did not try it.
+
+In two runs the machine's own host kept its cores waiting, for 850 and 430 s in all, against at most 50 in the others. The seeds
+then came at half the rate. The first of those jobs ended before its release did. Stop, copy, resume has not been run at this size.
 
 **Memory that a virtual machine has never touched is slow.** The host must find it first. That took 2.5 to 4 s
 a GiB, against 0.45 s for an ordinary fault and 0.03 s to write the page again. Pinning 2 GiB into such memory

@@ -65,6 +65,7 @@ When the dead node was the coordinator, its successor planned the drain before i
 one survivor with supersteps of 29 s in place of 22, and the release took 135 s. That run was also short of memory,
 but the simulator showed the same stall of 7 s. Waiting for the costs would leave the links idle for a superstep. So
 the drain begins blind, and is planned again if the costs show it to be uneven. The simulated stall is then 0.1 s.
+The same variant with real processes then stalled 0.07 s, and took 108.
 
 ## What stays out of reach
 

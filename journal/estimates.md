@@ -29,6 +29,7 @@ before the last change to the order of tiles. The others ran with fewer superste
 | the same with skew | 1 | 75.2 | 82.1 | 89% |
 | `lean`, while it missed a boundary | 3 | **38 to 41** | **19 to 22** | 82% |
 | `lean` now | 3 | 21.9, 19.2, 20.7 | 21.9, 19.4, 21.0 | 80% |
+| the same at full size | 1 | 22.7 | 22.3 | 81% |
 
 From 16 nodes to 4, memory for 1.6 shares peaked at 87%. With 1.5 the job suspended itself, as it should.
 
