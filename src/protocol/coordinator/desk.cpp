@@ -41,7 +41,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   auto& member = add_member(office_.scribe.edit_aside(), join.info());
   member.set_joined_at(office_.context.job_time());
   office_.announce("joined", member);
-  if (was_asked_for(draft, join.info(), member.joined_at() - join.age_s()))
+  if (was_asked_for(draft, join.info(), member.joined_at(), join.age_s()))
     member.set_deadline(member.joined_at());
   parts_.planning.nodes_changed();
 }

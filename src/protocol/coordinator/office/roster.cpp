@@ -55,14 +55,16 @@ void reinstate_member(wire::Record& record, const wire::Member& member) {
   *record.add_members() = member;
 }
 
-bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds started_at) {
+bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now,
+                   Seconds age_s) {
   // A process loads its program before it begins to count its age.
   constexpr Seconds kLoading = 1;
   for (const auto& receipt : record.receipts()) {
     for (int i = 0; i < receipt.ids_size(); ++i) {
       if (receipt.ids(i) == node.id()) return true;
-      const bool was_running =
-          receipt.names(i) == node.name() && started_at < receipt.at() + kLoading;
+      // One from the future was timed by an earlier coordinator's clock.
+      const bool was_running = receipt.names(i) == node.name() && receipt.at() <= now &&
+                               now - age_s < receipt.at() + kLoading;
       if (was_running && why_departed(record, receipt.ids(i)) == wire::Departure::RECLAIMED)
         return true;
     }

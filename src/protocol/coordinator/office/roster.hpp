@@ -18,8 +18,8 @@ void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Depa
 /// Whether a request was meant for this node, which is joining. It may have been released before it
 /// heard of its admission, by a ledger that has forgotten both. Or it was named just after a
 /// restart, while the record still had its dead self.
-bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node,
-                   Seconds started_at = kNever);
+bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now = kNever,
+                   Seconds age_s = 0);
 
 bool receives_in_drain(const wire::Record& record, NodeId node);
 
