@@ -60,6 +60,13 @@ were late, by 6 s at most. So we removed the allowance, and thought that stoppin
 - Seeds were renewed just before the deadline by all receivers at once, each counting on the whole link. Others queued behind
   the drain's save. Either cost the last chance to commit. Neither is done now.
 
+The stop had two flaws of its own. It hung the job when a tile could be pulled only after the next superstep. And early in a drain
+the rate says little: for deadlines of a few seconds, a debt of 12 s became a stop of 65 s. It is now made only after 45 s, and for two minutes at most.
+It also commits seeds that were taken during the stop without a check, since they have replayed nothing.
+
+**Where it stands.** About 1 calm seed in 2,500 is late, and about 1 in 30,000 by more than the wire explains (17760, 74661, 88488, 117130).
+In three of those a second drain follows a first, while a save for the first is still crossing.
+
 Suspending at the deadline would pass every seed, but only because the simulator's disk is not behind its links.
 
 ## Smaller things
