@@ -45,6 +45,7 @@ current ones are in the [README](../README.md).
 - [The control plane at 2,400 nodes](control-plane-at-scale.md): what had to leave the coordinator's thread, and the SPIN model.
 - [A thousand processes](many-processes.md): the largest runs on one machine, and two jobs on one fabric.
 - [Hundreds of nodes on a quiet machine](hundreds-of-nodes.md): false timeouts, trickles of signals, and the width of the tree.
+- [Changing the tree](changing-the-tree.md): two trees at once, and what else held up a barrier on 1,000 nodes.
 - [Real machines](real-machines.md): the story on separate machines, with power cuts and partitions.
 - [The soak](soak.md): whether a long job's memory or descriptors grow.
 - [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.

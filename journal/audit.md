@@ -70,7 +70,7 @@ bare promises. The counts are of those 30,000.
 | The estimate is asked for 3.7 s into a superstep, not 3.8 (`dd9ab0f`) | 1 case of 40 is 31% low at 3.8 | restored, once the release was [fixed](estimates.md#two-tests-had-been-loosened) |
 | The estimate's unit test takes a range, not 10% of a formula (`dd9ab0f`) | 3 cases are outside the 10% | held to 10% again, of a formula that is true of today's drains |
 | A wave may put 5 shares on an uplink, not 4; 104 of 128 nodes save 5% of a superstep, not 10% (`a9b21a9`) | 5 shares, and 9.4% | weaker; since [restored](uplinks.md#beating-a-stop), by changing the planner |
-| The tree is three deep only with 16 tiles a node (`17f3d10`) | deeper from 586 nodes, in a record with no tiles | weaker; its width now follows the tiles |
+| The tree is three deep only with 16 tiles a node (`17f3d10`) | deeper from 586 nodes, in a record with no tiles | restored; the test of its width, tightened to 8 children then, allows 9 from 586 nodes |
 | The growth test saves every 4 supersteps (`8a1843a`) | its old workload; it passes with the new default too | as strict |
 | The far side of an even partition counts as hit (`7f3c7e6`, `24c796b`) | read only | as strict: either side may win a tie |
 | The largest scenarios have half the state and link rate (`3a5cbaf`) | the 7.5 s ratio and the tile count are kept | lighter on processors: 8 and 4 MiB a node |

@@ -82,7 +82,7 @@ nodes at 4.5 Mbit/s. The width now follows the number of tiles, which never chan
 That did not meet the gate. In two runs afterwards the request stalled nothing, but the superstep of the
 release stalled 0.6 s and **4.7 s**, where it had been 0.6 s in the one run before. So putting off the move
 may have made the worst case worse. The doubling still stalled 1.0 and 1.3 s. The cure would be to keep the
-old tree in use until the new one's connections are open. That is not built.
+old tree in use until the new one's connections are open. That was [built later](changing-the-tree.md).
 
 The news itself is slow too. A delta of 15 to 27 kB goes to 11 children on each of three levels, which
 is 1 to 1.6 s at 4.5 Mbit/s, and a commit late in a superstep makes it wait. The record does not scale down
