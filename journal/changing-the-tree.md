@@ -53,12 +53,13 @@ We thought of pacing news by the measured link rate, which needs no answers. But
 | And dismissals (one run) | 0.77 | 0.58 |
 | And keys and joins (three runs) | 0.18-0.66 | 0.26-0.58 |
 | And the courier (three runs) | 0.21-0.38 | 0.28-0.44 |
-| And fewer accusations (three runs, `c506ad6`) | @@ |
+| And fewer accusations (three runs, `c506ad6`) | 0.29-0.45 | 0.27-0.47 |
 
 All of these had the extra logging. The runs vary much, so no single change is proved by them alone.
 
 ## What is left
 
+- The last change has not run on 1,000 processes, so the release of 0.90 s stands as the worst there.
 - A drain's supersteps run 0.3 to 0.45 s long while shadows catch up. That is most of the gate of 0.5 s.
 - News is no smaller: 18 kB for a drain of 400, which takes 2 s to reach everyone, and 4 s while 500 join.
 - Arrivals over 4 s make several waves, of which the first takes too large a share. A rebalance follows.
