@@ -37,13 +37,31 @@ the last seed is *pulled*, not when it comes. A newcomer with time to spare ther
 
 ## What it gave
 
-| First boundary after the grant, s | 0.3 | 1.0 | 1.9 | 2.5 | 2.9 | 3.5 |
-|---|---|---|---|---|---|---|
-| In use before, s | 8.6 | | 10.1 | | 7.1 | |
-| In use now, s | 8.5 | 6.3 | 6.1 | 6.6 | 7.0 | 7.6 |
+| First boundary after the grant, s | 0.3 | 1.0 | 1.5 | 1.9 | 2.5 | 2.9 | 3.5 | 4.0 |
+|---|---|---|---|---|---|---|---|---|
+| In use before, at full size on a larger machine, s | 8.6 | | | 10.1 | | 7.1 | | |
+| In use at `35f412e`, s | 8.5 | 6.3 | 6.0 | 6.1 | 6.6 | 7.0 | 7.6 | 8.2 |
+| Node-seconds lost | 270 | 242 | 202 | 201 | 208 | 221 | 239 | 258 |
 
-The commit is no sooner than it was: 5.8 to 6.5 s. The worst moment is now the one whose second boundary comes just before the
-last pull, about 4.7 s after the grant.
+No stall was above 0.07 s. Without a working head start, the moments 1.0 and 1.9 had lost 291 and 327.
+
+The commit is no sooner than it was: 5.8 to 6.5 s. The worst moment lies between the first two columns, where the second
+boundary comes just before the last pull. It was not looked for, but should be at most 9.2 s.
+
+At `329cebf`, with three moments for each doubling:
+
+| | Stall, s | In use or released, s | Node-seconds lost |
+|---|---|---|---|
+| Doubling with CUBIC and a known link rate | 0.03 | 6.9, 8.5, 6.0 | 218, 271, 191 |
+| Doubling with skew | 0.11 | 7.1, 8.8, 6.1 | 229, 286, 197 |
+| Doubling behind 2:1 uplinks, one run; it was 15 or 19 s | 0.01 | 14.9 | 471 |
+| Dribs, and in brackets `661f7ec` | 0 (0) | 12.1 (12.1) | 298 (299) |
+| 25 back from 64 | 0.18 | 14.9 | 304 |
+| 25 back from 32 | 0 | 74.8 | 1,388 |
+
+Earlier runs had stalled 0.24 s with CUBIC and 0.6 to 0.75 s with skew. I could not repeat either on `661f7ec`, where three runs
+gave 0.10 to 0.16. The CUBIC runs had a jitter of 0.4 s at rest, so theirs was probably the machine. For skew I suspect the pace that
+late newcomers were given because they could not count on their spare time, but that is not shown.
 
 ## What went wrong on the way
 
@@ -73,3 +91,5 @@ node that kept one had to send cheap tiles in its place, up to 1.5 times a share
 
 The superstep is the same. The fullest node holds as much as before in three grids, and up to 12% more in the others.
 A tile that is longer than a fair share stays where it is, or its newcomer would have no time to catch up.
+With CUBIC too, three runs took 7.2, 8.9 and 6.4 s. One of the seven skewed runs since was followed by a round of balancing,
+which moved a sixth as much again and made two supersteps 0.7 s longer than those on the new nodes should be.
