@@ -59,8 +59,8 @@ At `329cebf`, with three moments for each doubling:
 | 25 back from 64 | 0.18 | 14.9 | 304 |
 | 25 back from 32 | 0 | 74.8 | 1,388 |
 
-Earlier runs had stalled 0.24 s with CUBIC and 0.6 to 0.75 s with skew. I could not repeat either on `661f7ec`, where three runs
-gave 0.10 to 0.16. The CUBIC runs had a jitter of 0.4 s at rest, so theirs was probably the machine. For skew I suspect the pace that
+Earlier runs had stalled 0.24 s with CUBIC and 0.6 to 0.75 s with skew. We could not repeat either on `661f7ec`, where three runs
+gave 0.10 to 0.16. The CUBIC runs had a jitter of 0.4 s at rest, so theirs was probably the machine. For skew we suspect the pace that
 late newcomers were given because they could not count on their spare time, but that is not shown.
 
 ## What went wrong on the way

@@ -89,16 +89,25 @@ size, where halos weigh more, the last run was of an early row above: 4,509 agai
 
 ## Beating a stop
 
-Bytes by lane showed the old racks' uplinks to be full: of 46 MiB a superstep, seeds had 22, following 6, saves 2, and
-the job's own halos about 16. So only bytes that need not cross could help, or a superstep that shortens sooner.
+The old racks' uplinks are full: of 46 MiB a superstep, seeds had 22, following 6, saves 2, and
+the job's own halos, going by the plan's surface, about 16. So only bytes that need not cross could help, or a superstep that shortens sooner.
 
 - **Newcomers did not know that they had time to spare.** They judged by the size of their wave, which here is one node.
   So they were sent faces that they could have made themselves. The plan now tells them. Following fell by a fifth.
 - **Saves** now fall to a quarter of their former trickle. None ends during the grow in any case.
 - **The order of newcomers** is now chosen one by one, by how many of the slowest nodes each relieves. With 104 of 128 at
-  work the superstep is 16% shorter, not 9%. A rack that is behind may have one more share waiting, not twice the ration.
+  work the superstep is over 10% shorter again, as the unit test first demanded. A rack that is behind may have one more share waiting, not twice the ration.
 
 All three went in together: 4,786 node-seconds in 84 s, against 5,069 in 93 s just before on the same machine.
+
+| At `329cebf`, but for skew | Stall, s | In use, s | Uplink | The other job keeps | Lost |
+|---|---|---|---|---|---|
+| Shadows, three runs | 0.03 | 83 to 87 | 79 to 81% | 96% | 4,626, 4,841, 4,653 |
+| Stopping, one run | 37 | 41 | 110% | 40% | 5,119 |
+| Shadows with skew, one run of `35f412e` | 0.03 | 73 | **69%** | 97% | 4,439 |
+
+With skew fewer bytes move, and the aim of 70% is just missed. It is measured into the new racks, while the old racks'
+uplinks are the narrow ones, and a skewed layout has an eighth more halo. Stopping was not run with skew.
 
 We had hoped for more from the order. If every old node were relieved evenly, the loss would fall by 30%. But a newcomer takes
 most of its tiles from two or three nodes, so the slowest waits long for its turn. And a shorter superstep sends its halos more often,
