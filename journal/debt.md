@@ -19,9 +19,11 @@ with faulty newcomers, and 3 of 100,000 calm ones. Reading them gave a few cause
 | A seed that was 50 s old | Its first grant waited 30 s behind a save | If nothing has crossed yet, the owner takes it afresh |
 | A needless last chance after a crawl | It took the next superstep to be as long as the last, which had the crawler's pace | It goes by the barrier |
 | A crawler committed for a deadline that had passed | At the last chance nothing was planned again | It is, if that is quicker than the stall |
+| A job that stood still for good | It had stopped for a drain's last seeds. Tiles that came straight back were pulled only at the next superstep | They are pulled once let go, and a stop ends after 120 s |
+| A shadow that stayed one superstep behind | It could start only if it fitted into its own node's short superstep | It may use the job's |
 
-`tests/scripted/debt_test.cpp` has nine stories. Each fails without its fix, four of them in only some of their four runs.
-The drain with no census and the four plans have only their seeds.
+`tests/scripted/debt_test.cpp` has ten stories. Each fails without its fix, five of them in only some of their four runs.
+The drain with no census, the four plans and the last row have only their seeds.
 The first needed a new knob in the simulator, whose faces never queued for long. It shows the same supersteps
 of exactly 1 s as the real record. The story of a wave's renewal is tight: with 40 seeds in place of its four, one takes
 234 s of the 200 allowed, as two costly renewals share the owner's link.

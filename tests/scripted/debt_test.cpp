@@ -100,5 +100,18 @@ TEST_P(Debt, ASeedThatHasWaitedForTheLinkIsTakenAfresh) {
   EXPECT_LT(time_until_gone(1, 2), 55);
 }
 
+// The drain begins in the first superstep after the grow, whose tiles are still on their old owner.
+TEST_P(Debt, TilesThatComeStraightBackArePulledWithoutAnotherSuperstep) {
+  begin_at({.kernel_s = 0.5, .crossing_s = 0.01, .tiles = 8}, 1, 1);
+  start(1);
+  run_until_event("resize_commit");
+  reclaim(1, 2);
+  machine(1).next_kernel_delay = 3;
+  run_until_event("switch");
+  const Step step = node(0).gauges().step;
+  run_until([&] { return node(0).gauges().shadows == 4; });
+  EXPECT_EQ(node(0).gauges().step, step);
+}
+
 }  // namespace
 }  // namespace bellows::sim
