@@ -82,8 +82,10 @@ bool Work::may_start(const Replica& replica, const Run& run) {
            share_.has_all_tiles();
   }
   const auto guess = replica.samples > 0 ? Shadows::Guess::kLow : Shadows::Guess::kAsOnOwner;
-  return agenda_.has_room_for(replica, owned_, cursor_step_, shadows_.longest_step(guess),
-                              share_.tally().has_value());
+  // One that is behind may also use the time that the job's supersteps take anyway.
+  const Seconds usual = replica.step < cursor_step_ ? context_.order().expected_s() : 0;
+  const Seconds step_s = std::max(shadows_.longest_step(guess), usual);
+  return agenda_.has_room_for(replica, owned_, cursor_step_, step_s, share_.tally().has_value());
 }
 
 Seconds Work::end_of_waiting() const {
