@@ -123,7 +123,10 @@ std::string Laggards::blame(const wire::Resize& resize, NodeId node) {
   // The measured slowdown is exact, where the plan's share is only what fitted.
   const bool explains_it = seeding.slowdown() * speed > 1.1;
   if (explains_it) factor = seeding.slowdown() * speed;
-  if (survey_.handicap(node, factor) < kLeastSpeed) {
+  // One that does not crawl is tried with smaller shares, until the planner finds one that suits.
+  constexpr double kLeastShare = 0.15;
+  const bool is_slow = kLeastSpeed * seeding.slowdown() > 1;
+  if (survey_.handicap(node, factor) < (is_slow || !resize.wave() ? kLeastSpeed : kLeastShare)) {
     if (!must_make_do_with(resize, node)) try_again_later(node);
   } else if (!resize.wave() && speed < 1 && pace_.is_suspect(node) &&
              !pace_.needs_its_suspects(resize)) {
