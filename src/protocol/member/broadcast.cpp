@@ -33,7 +33,7 @@ void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* receiv
   const auto previous = context_.shared_view();
   if (previous && !is_newer(view->record(), previous->record())) return;
   context_.set_view(std::move(view));
-  asked_ = 0;
+  asked_ = {};
   forward(previous.get(), received);
   if (previous) dismiss_released_below(context_.self(), *previous);
 }
@@ -78,12 +78,20 @@ void Broadcast::receive(const wire::Peer& from, const wire::News& news) {
   if (context_.has_view() && !is_newer(news, context_.record())) return;
   if (auto view = context_.config().news_reader->read(news, context_.shared_view().get())) {
     adopt(std::move(view), &news);
-  } else if (news.delta() && std::exchange(asked_, from.id) != from.id) {
+  } else if (news.delta() && asked_.id != from.id) {
     // Once is enough: the answer will be newer than all that is on its way from there.
-    wire::Message message;
-    message.mutable_behind();
-    context_.send(from, wire::Lane::kControl, std::move(message));
+    ask_for_record(from);
   }
+}
+
+/// That node may not be a member of the record that is known here, and then nothing sends the
+/// question again if a connection loses it.
+void Broadcast::ask_for_record(wire::Peer peer) {
+  wire::Message message;
+  message.mutable_behind();
+  context_.send(peer, wire::Lane::kControl, std::move(message));
+  asked_ = std::move(peer);
+  ask_again_at_ = context_.after(context_.failure_timeout());
 }
 
 void Broadcast::receive(wire::Order order) {
@@ -123,6 +131,7 @@ void Broadcast::send_orders() {
 
 void Broadcast::advance() {
   if (context_.due(next_heartbeat_)) send_orders();
+  if (asked_.id != 0 && context_.due(ask_again_at_)) ask_for_record(asked_);
   courier_.advance();
 }
 

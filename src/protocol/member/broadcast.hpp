@@ -33,11 +33,13 @@ class Broadcast {
   void dismiss_released_below(NodeId node, const View& previous);
   void send_order(NodeId child);
   void send_orders();
+  void ask_for_record(wire::Peer peer);
 
   Context& context_;
   Courier courier_;
   Seconds next_heartbeat_ = 0;
-  NodeId asked_ = 0;  ///< For the whole record.
+  wire::Peer asked_;  ///< For the whole record.
+  Seconds ask_again_at_ = 0;
 };
 
 }  // namespace bellows::protocol
