@@ -1,4 +1,4 @@
-"""A record, read back. docs/promises.md describes its entries."""
+"""A record, read back. tests/faults/README.md describes its entries."""
 
 import json
 import math
