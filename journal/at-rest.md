@@ -5,16 +5,18 @@ should cost at most 5% more at 4 s supersteps. The first figures, from a busy ma
 
 **Where it stands.** The lines are in [bench/results/compute.txt](../bench/results/compute.txt).
 
-| Three runs each | Saves off, of MPI's speed | Saves cost | Trail |
-|---|---|---|---|
-| `rest-4s`, 16 nodes (3.7 s) | 98, 98, 97% | 17, 11, 10% | 7 |
-| `rest-4s`, 8 nodes (3.3 s) | 87, 99, 97% | 3, 9, 6% | 7 |
-| the same for 42 supersteps of 4.3 s | | 7, 3, 7% | 8 |
-| `rest-50ms`, 8 nodes | 64, 54, 56% | 2.5 to 2.7 times | 10 |
-| the same with `--tile 128,64,64` | 67, 70, 71% | 2.2 to 2.6 times | 15 |
+| 8 nodes, three runs each, alternately | Saves off, of MPI's speed | Saves cost | Before (`661f7ec`) | Trail |
+|---|---|---|---|---|
+| `rest-4s`: 14 supersteps of 3.1 s | 100, 100% (two runs) | 7, 8, 8% | 10, 12, 14% | 8 |
+| the same for 35 supersteps of 4 s | | 1, 5, 5% | 7, 4, 5% | 7 |
+| `rest-50ms` | 66, 63, 62% | 10, 9, 6% | 55, 56, 58%; 2.4 to 2.6 times | 167 |
 
-So the first aim is met, but for one run that we put down to drift, and **the second is missed**. The 17% is a
-fresh machine's. The 14 supersteps of `rest-4s` hold two saves in the 11 that count, where a long job has one in 7.
+"Before" is set against the same runs of MPI, and at 4 s of saves off. Drift between runs is as large as the gain in the
+second row, and the 1% is drift. Within a run, a save lengthened its supersteps by about 1.3 s in all before, and by 1.0 s now.
+
+So the first aim is met. The second is met, narrowly, by a long job with 4 s supersteps, and **missed by `rest-4s`**.
+Its 11 supersteps that count hold two saves, where a long job has one in 7. One of them is the job's second, which first touches
+the memory for a second pair of copies: 1.2 s a node. On 16 nodes we have only the earlier 10 to 17%.
 
 **The machines** are virtual ones on AMD EPYC hosts that have other tenants: one with 32 cores, and two with 8.
 Nothing else ran in them. Still, one build's superstep drifts by 3% within minutes, and the bare stencil's,
@@ -43,9 +45,21 @@ fourth superstep. The profile was flat. What we changed, in the order of its eff
 - Smaller: the scan of queued pulls, a report on all shadows every 4 ms, a scrub of copies with nothing to
   scrub, an ack for each chunk beside its grant, and xxHash without its wide vectors. None was timed alone.
 
-A save now takes 0.9 to 1.5 s on the small machines, as the host's load varies, and 1.8 s on the large one.
-Of the processor time, about a third is TCP and the testbed's three hops, a quarter the cipher, and the rest
-copies, malloc and the protocol. To do better takes a faster cipher ([transport.md](transport.md)), or a spare core.
+That left 0.9 to 1.5 s a save. We then counted samples over whole periods of 12 supersteps and one save, for each node.
+About 0.4 s of each row is halos and the like. One run each:
+
+| Seconds | Kernel, in the compute thread's time | Kernel, otherwise | libcrypto | Copies and malloc | Our code | All |
+|---|---|---|---|---|---|---|
+| before | 0.45 | 0.33 | 0.19 | 0.30 | 0.15 | 1.49 |
+| with a wider cipher ([transport.md](transport.md)), which counts as our code | 0.49 | 0.33 | 0.02 | 0.31 | 0.21 | 1.43 |
+| and dozing | 0.22 | 0.26 | 0.02 | 0.30 | 0.20 | 1.08 |
+
+**The cost was waking, not passes over bytes.** A saved byte is copied ten times outside the kernel and hashed once at
+each end, but most copies are within the cache. In one period a node switched threads 32,000 times, as each chunk and each grant
+interrupted a kernel. Now a node with no core to spare **dozes** for 4 ms after a message while kernels are queued, divided by
+its threads, and switches 15,000 times. On 4 to 6 to 3 confined nodes, two runs each, newcomers were in use after 9.2 and 9.6 s
+(9.0 and 9.0 without dozing), and leavers gone after 19.1 and 19.5 s (19.3 and 18.8). The grow stalled 0.08 and 0.18 s (none),
+and the shrink 0.68 and 0.53 s (0.81 and 0.23). What is left is mostly TCP and the testbed's three hops.
 
 **A longer interval had a price elsewhere.** The second save moved from step 5 to step 7, which is where `grow`
 makes its request. It is the one that faults in a second pair of copies, and the stall at half size was 0.41 and 0.18 s. Now the
@@ -54,6 +68,9 @@ falls due in a resize waits for it, until it trails by 8. Over 20 simulated grow
 median time until all were in use from 13.8 to 12.1 s. The half-size `grow` then stalled for 0.07 to 0.11 s.
 
 **What did not help.**
+- Huge pages for the copies. Touching 256 MiB took 0.6 s with them and 0.14 s without: the machine had given its free huge
+  pages back to the host. `MADV_POPULATE_WRITE` took 0.13 s. Touching both pairs at the start would only move the cost out of the figure.
+- Chunks half as large again, with 12 ms of queue. A save cost 1.3 and 1.7 s, and the switches dropped packets.
 - Another malloc (mimalloc, preloaded), and, for the bare stencil, huge pages. Neither showed above the noise.
 - Waking for a frame only once the rest of it has come (`SO_RCVLOWAT`). We guessed that a chunk woke its receiver
   many times. There were 6 to 17% fewer reads, and no superstep was shorter.
@@ -71,15 +88,27 @@ On 8 nodes with saves off, of a superstep of 57 ms (one run; MPI took 35 ms, of 
 |---|---|---|---|---|---|
 | 22 | 11 | 5 | 3 | 6 | 10 |
 
-Larger tiles are the remedy that exists ([tiles.md](tiles.md)). The runtime cannot choose them by the number of
-nodes, since the answer depends on the tiling. With saves on, one follows another without a pause, and cannot
-keep within 8 supersteps. Such a job should set `--save-every` to some hundreds.
+**The bottleneck is the memory bus.** One process runs these tiles, with no network, in 21 ms. Eight at once take 33 ms, about MPI's
+time. So time saved in the protocol's thread, by the cipher or by dozing, reappeared in the kernel.
+
+A small tile's margin is as large as its cells, and was fetched and written back in every superstep. Now the cells of an
+overwritten field are copied to a buffer that stays in the cache, the halo is filled there, and the kernel writes into the tile's own
+buffer. That took 57.5, 58.7 and 59.9 ms to 52.9, 52.6 and 54.6. It is done for buffers of up to 512 KiB, and does nothing for fields
+that are swapped, as Kestrel's are. What is left over MPI is the protocol's thread, 10 ms, and 6 ms of waiting for the slowest node.
+
+Larger tiles are the other remedy ([tiles.md](tiles.md)): `--tile 128,64,64` reached 67 to 71% before these changes. The runtime
+cannot choose them by the number of nodes, since the answer depends on the tiling.
+
+**Saves rest.** One save used to follow another, and still trailed by 10. Now they are a second apart for each 14 MB that a thread computes,
+and 10 s at most. The price is that a crash costs this job 10 s and not 1.5. The size is a constant and not measured, since
+a superstep's time says little in a program with several phases. Jobs of under 7 MB a thread save as often as before.
 
 **Changed earlier: results are gathered.** The protocol's thread was woken after each tile, and sent each face by
 itself. Now a compute thread with a backlog wakes it only after 2 ms. All time over kernel time fell from 2.9 to 2.3.
 
 **What did not help:** 32 tiles queued ahead in place of 8 (58 and 62 ms, against 59 and 64), and prefetching
-a field before its halo is filled. The time moved into the prefetch.
+a field before its halo is filled. The time moved into the prefetch. Nor did 128 tiles ahead with results gathered for 8 ms
+(54 and 60 ms, against 59 and 59), or huge pages for all of malloc (54 and 60, against 58 and 55).
 
 ## Nodes of 2 GiB
 

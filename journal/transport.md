@@ -22,12 +22,27 @@ The choice was made first and measured afterwards. The gain is real but less tha
 runs, because the cipher is most of the cost. Batching matters as much: the same chunks sent one at a
 time cost 22 to 34 µs. An idle connection takes 38 KiB for both ends, and opening one 1.3 to 2.1 ms.
 
-One thread therefore carries about 7 Gbit/s each way at once. That is enough for our tests and not
+One thread therefore carried about 7 Gbit/s each way at once. That is enough for our tests and not
 for a 25 Gbit/s link. More threads for the bulk lane, kernel TLS, or UCX behind `Transport` would be
 the next step. None has been tried.
 
 The cipher is two thirds of that cost. OpenSSL 3.0 ran AES-GCM at 2.9 to 4.1 GB/s on these processors, and ChaCha20
 at 3.8 to 4.3, which was not worth a change. The kernel that we had was built without TLS.
+
+## A wider cipher
+
+These processors can run AES on 512-bit vectors, which OpenSSL 3.0's AES-GCM does not use. Intel's Multi-Buffer library ran it at 8.8 GB/s,
+where OpenSSL managed 2.0 on the same busy machine. OpenSSL's AES-OCB reached 4.3, but TLS 1.3 lacks it, and we would not write
+a record layer of our own. So `net/wide_cipher` gives OpenSSL that library's cipher as a provider. On a quiet machine, alternately:
+
+| 16 KiB, 16 at a time | µs |
+|---|---|
+| OpenSSL's cipher | 15.5, 14.9, 18.0 |
+| the wide one | 6.9, 7.6, 7.6 |
+
+One thread now carries 13 to 17 Gbit/s each way. The price is 4.5 MB in each program, 2 ms at its start, and six functions that the
+library exports but does not declare, since its own dispatcher would link 12 MB. A test compares the two ciphers byte for byte.
+It is left out with OpenSSL 3.1 or later, which should not need it. We have not tried that.
 
 ## A connection goes one way
 
