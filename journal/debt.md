@@ -72,3 +72,12 @@ A tile that takes X seconds to cross misses X / (T + s) supersteps, if each take
 time makes up s in each. So the move takes X (T + s) / s, and with X = 30, T = 8 and s = 2 that is 150 s. We tried
 the check without its allowance for a full 120 s. Three of 20,000 calm seeds failed, and in each the last seed came after a minute or more.
 One of them lost its first seeds to a new plan, so there the job could have done better.
+
+## What still fails
+
+About one seed in 100,000 with faulty newcomers still stalls. Those that we read and left:
+
+- 1478845: a crawl of under 2.5 times the owners' cost looks like a slow machine. It was committed, and then given more.
+- 1298354: a crawl that began in mid-move showed as a slowdown of only 1.34, and set the pace.
+- 1071934: a last chance with a stall of 2.03 s. The check counts on 2 s a superstep, and on 16 s the pace gives 1.4.
+- 1231480: a crawling kernel ran for 64 s, and the debt after it was only partly renewed.
