@@ -128,7 +128,9 @@ class ReleaseCheck : public Watcher {
     for (const wire::Record* record : {&before, &written}) {
       int staying = 0;
       for (const wire::Member& member : record->members()) {
-        if (!member.has_deadline() && member.joined_at() < at) ++staying;
+        // The record still lists one that is dead if its eviction lapsed with the ledger.
+        const bool is_alive = cluster_.process(member.info().id()).alive();
+        if (is_alive && !member.has_deadline() && member.joined_at() < at) ++staying;
         if (member.has_deadline() && member.working() && !asked_since(member))
           earliest = std::min(earliest, member.deadline());
       }
