@@ -118,6 +118,7 @@ Each began at seed 1. The checks grew stricter from one to the next, so the coun
 | `c031a58` | 70,000 | 1,160 | 3 |
 | `03b7304` | 1,000,000 | 17,108 | 11 |
 | `9377e33` | 1,000,000 | 17,107 | 15 |
+| `8aaa239` | 1,000,000 | 16,955 | 8 |
 
 A million seeds take about seven core-hours. None failed on the answer, a save, a layout, a checkpoint or an eviction.
 
@@ -136,27 +137,41 @@ Printing the values at the moment of the verdict settled it.
 | 500123 | A release misses 120 s, with its seeds still not across |
 | 423250 | A newcomer dies while its commit waits behind another write. Both go into one record, and the job rolls back |
 
+A run at `c506ad6` was stopped after some 800,000. It found a recovery that hung because a lost request for the record was never
+repeated (691556). That is mended.
+
+**These 8 still fail at `8aaa239`,** and so are not in the lists that CI runs. The check of releases had lost its allowance for
+replay, so it is stricter than in the earlier runs. All have slow links, on which a drain's seeds take most of the 120 s.
+
+| Seeds | What happens |
+|---|---|
+| 465306, 706636, 777574, 810430, 823301 | A leaver's drain begins only after an earlier one, and misses 120 s. In two, a save shares the link meanwhile |
+| 421311, 652225 | A drain onto one node misses 120 s |
+| 414212 | One tile takes 55 s to cross, and is corrupted twice, so the resize outlasts the check's patience |
+
+Each late release was warned of. Stopping for the last seeds, and pacing flat out, did not cure these; see [deadlines](deadlines.md).
+
 How often each fault met each phase, in that last run. Several phases can hold at once.
 
 | fault | steady | starting | seeding | following | committed | releasing | saving | checkpointing | recovering |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| crash | 47542 | 5483 | 118371 | 141986 | 57171 | 188934 | 233190 | 78053 | 41459 |
-| power cut | 23970 | 3263 | 75597 | 87056 | 31919 | 115310 | 132024 | 48774 | 32385 |
-| host power cut | 6312 | 787 | 15499 | 17925 | 7573 | 26956 | 31294 | 11167 | 9696 |
-| blackout | 6115 | 720 | 14299 | 16979 | 7306 | 24950 | 30407 | 9573 | 8120 |
-| pause | 6993 | 915 | 33383 | 37109 | 10904 | 38785 | 47811 | 16538 | 7211 |
-| crawl | 6720 | 846 | 34787 | 36619 | 11420 | 40345 | 48474 | 17458 | 5627 |
-| long kernel | 6506 | 798 | 17063 | 18863 | 8696 | 30187 | 33329 | 12849 | 5558 |
-| cut link | 4787 | 783 | 15760 | 18973 | 8269 | 28054 | 31818 | 11403 | 6426 |
-| isolation | 7148 | 978 | 15698 | 19055 | 8051 | 28382 | 32251 | 12110 | 7146 |
-| partition | 7031 | 1030 | 15692 | 18808 | 8265 | 28252 | 32011 | 12101 | 7129 |
-| reset | 5215 | 676 | 15551 | 19367 | 8856 | 28687 | 32828 | 11194 | 4944 |
-| bit flip | 7128 | 856 | 15642 | 19934 | 8797 | 28794 | 33864 | 11687 | 5380 |
-| ledger away | 6938 | 849 | 14369 | 20278 | 8111 | 28695 | 33221 | 11065 | 5451 |
-| ledger failing | 7111 | 1011 | 15358 | 19310 | 8902 | 28942 | 33627 | 11422 | 5496 |
-| ledger restored | 7048 | 886 | 15563 | 19298 | 8712 | 28460 | 33319 | 11660 | 5292 |
-| ledger wiped | 7129 | 843 | 15414 | 19589 | 8747 | 28665 | 33830 | 11434 | 5361 |
-| disk full | 7249 | 721 | 15319 | 19717 | 8624 | 29333 | 33201 | 11616 | 5243 |
-| checkpoint damage | 3938 | 637 | 5998 | 7680 | 3458 | 11485 | 13372 | 6694 | 1835 |
-| spill damage | 841 | 0 | 1601 | 1965 | 972 | 3553 | 4097 | 1405 | 501 |
-| clock jump | 7271 | 830 | 15603 | 19705 | 8770 | 29039 | 33903 | 11572 | 5360 |
+| crash | 48319 | 5476 | 116106 | 138763 | 58927 | 189939 | 230965 | 78244 | 42056 |
+| power cut | 24201 | 3137 | 74719 | 84853 | 32702 | 115762 | 130677 | 48780 | 32882 |
+| host power cut | 6467 | 846 | 15068 | 17698 | 7722 | 27150 | 30837 | 11386 | 9845 |
+| blackout | 6237 | 722 | 13873 | 16652 | 7679 | 24906 | 29909 | 9270 | 8329 |
+| pause | 7250 | 942 | 32948 | 36106 | 11004 | 39125 | 46829 | 16584 | 7036 |
+| crawl | 6878 | 771 | 34486 | 36736 | 11443 | 41556 | 47480 | 17701 | 5565 |
+| long kernel | 6585 | 831 | 16551 | 18468 | 8935 | 30127 | 33018 | 12824 | 5691 |
+| cut link | 4854 | 790 | 15401 | 18362 | 8638 | 28511 | 31751 | 11540 | 6221 |
+| isolation | 7143 | 977 | 15226 | 18330 | 8304 | 28360 | 31755 | 12105 | 7244 |
+| partition | 6928 | 981 | 15290 | 18016 | 8250 | 28010 | 31715 | 12037 | 7212 |
+| reset | 5201 | 617 | 15036 | 18992 | 8924 | 28417 | 32516 | 10962 | 4788 |
+| bit flip | 7256 | 785 | 15546 | 19259 | 8902 | 29095 | 33748 | 11461 | 5433 |
+| ledger away | 6879 | 820 | 14051 | 19627 | 8059 | 28524 | 32690 | 11135 | 5356 |
+| ledger failing | 7088 | 1023 | 15015 | 18928 | 8971 | 29360 | 33055 | 11608 | 5630 |
+| ledger restored | 7206 | 857 | 15215 | 19033 | 8947 | 28937 | 33559 | 11719 | 5412 |
+| ledger wiped | 7246 | 828 | 15158 | 18940 | 8991 | 29020 | 33810 | 11441 | 5419 |
+| disk full | 7506 | 708 | 15026 | 18744 | 8736 | 29064 | 32787 | 11321 | 5445 |
+| checkpoint damage | 3825 | 661 | 5712 | 7453 | 3557 | 11596 | 13028 | 6551 | 1846 |
+| spill damage | 870 | 1 | 1596 | 2025 | 1014 | 3676 | 4140 | 1465 | 543 |
+| clock jump | 7169 | 849 | 15086 | 19331 | 9021 | 28823 | 33649 | 11619 | 5545 |
