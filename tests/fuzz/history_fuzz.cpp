@@ -25,9 +25,11 @@ void write_segment(store::Disk::Writer& file, std::string_view text) {
   file.append(text);
 }
 
-std::vector<Bytes> read_lines(store::Disk& disk) {
+std::vector<Bytes> read_lines(store::Disk& disk, store::Extent extent = store::Extent::kSettled) {
   std::vector<Bytes> lines;
-  store::HistoryReader(disk).read_new([&](std::string_view line) { lines.emplace_back(line); });
+  store::HistoryReader(disk, extent).read_new([&](std::string_view line) {
+    lines.emplace_back(line);
+  });
   return lines;
 }
 
@@ -54,7 +56,8 @@ Settled settled(store::Disk& disk) {
   for (const store::Segment& segment : segments) {
     copy.create(segment.path())->append(*store::read_file(disk, segment.path()));
   }
-  return {read_lines(copy), store::summarise(copy),
+  return {read_lines(copy, store::Extent::kWritten),
+          store::summarise(copy, store::Extent::kWritten),
           batches.size() > 1 ? std::optional(batches.back()) : std::nullopt};
 }
 
@@ -81,21 +84,21 @@ void decode(std::string_view input) {
     const auto event = store::parse_event(line);
     BELLOWS_CHECK(!event || store::parse_event(store::event_json(*event)));
   }
-  const store::Summary summary = store::summarise(*disk);
-  const auto head = store::read_head(*disk);
-  const bool headless =
-      head &&
-      !store::last_batch(*disk, store::whole(*disk, store::Segment{head->term, 0, 1}.path()));
-  const Settled expected = headless ? settled(*disk) : Settled{lines, summary};
-  // While the newest segment has no header, readers hold back the batch before it. If that batch is
-  // a header, what they show instead may be something that no writer would have sealed off.
+  const Settled expected = settled(*disk);
+  // Readers hold back a batch that nothing follows. If that batch is a header, what they show
+  // instead may be something that no writer would have sealed off.
   if (expected.last_batch) {
     const auto [shown, held] = std::ranges::mismatch(lines, expected.lines);
     BELLOWS_CHECK(shown == lines.end());
     BELLOWS_CHECK(expected.lines.end() - held <= std::ranges::count(*expected.last_batch, '\n'));
   }
-  BELLOWS_CHECK(store::open_history(disk, {term, {1}})->inherited() == expected.summary);
-  BELLOWS_CHECK(store::summarise(*disk) == expected.summary && read_lines(*disk) == expected.lines);
+  const auto successor = store::open_history(disk, {term, {1}});
+  BELLOWS_CHECK(successor->inherited() == expected.summary);
+  const std::vector<wire::Event> first(1);
+  successor->append(first, false);
+  auto all = expected.lines;
+  all.push_back(store::event_json(first[0]));
+  BELLOWS_CHECK(store::summarise(*disk) == expected.summary && read_lines(*disk) == all);
 }
 
 }  // namespace bellows::fuzz
