@@ -35,10 +35,9 @@ just as it reported a save, and its successor could not read the history, so it 
 the newest complete save would not do, as its output may never have been written. The successor now waits for the
 history, for a minute at most, and only if some node has such a save. The next 25,000 storms passed.
 
-One case is left, from 40,000 more (seed 134269, when that option was new). Every node died, the ledger was restored from an
-old copy, and the history could not be read, all at once. Nothing was left to show that the ledger was old, so a resize's
-abort was logged twice. The answer was exact. Taking office only once the history has been read would mend it, but a failing
-disk would then hold up every change of coordinator.
+Four more, of 140,000, had a ledger that was wiped or restored while the history could not be read. A newcomer then believed the
+ledger and took over, in one case starting the job afresh beside its live members. We first left that as too unlikely, having seen only
+its mildest form. Now a node that is joining takes no term until it has read the history.
 
 The end had the same flaw. After three failures, a second in all, a job finished without its final state: three days' work
 for a hiccup. Waiting for ever would hold hundreds of nodes for a full disk, so it now waits a tenth as long as it ran.

@@ -107,6 +107,17 @@ TEST_P(FailingDisk, AJobFinishesEvenIfItsDiskStaysAway) {
   cluster().job_volume()->set_failing("checkpoints");
 }
 
+TEST_P(FailingDisk, ANewcomerThatCannotReadTheHistoryDoesNotBelieveAWipedLedger) {
+  begin(3, 1);
+  cluster().job_volume()->set_failing("events");
+  cluster().ledger().wipe();
+  start(3);
+  run_for(5 * kTimeout);
+  cluster().job_volume()->set_failing(std::nullopt);
+  run_until([&] { return works(3); });
+  EXPECT_THAT(events("rollback"), ::testing::IsEmpty());
+}
+
 // The check of saves fails this if the job goes back behind that save.
 TEST_P(FailingDisk, ASaveThatOnlyTheHistoryKnowsOfIsNotLost) {
   begin(2);

@@ -60,6 +60,8 @@ void Election::look_up() {
     return Files{store::read_head(*disk), store::read_final_status(*disk)};
   };
   tasks_.run(Pool::kHistory, "look up", {}, read_files, [this](Result<Files> files) {
+    // Only the history can tell a node that is joining that the ledger is old, or was wiped.
+    is_blind_ = is_joining() && !files.value && !files.is_damage;
     // Hundreds may join at once. The history names the coordinator, and is usually right.
     const bool tries_without_ledger = is_joining() && hearsay_.highest_term() == 0 && files.value &&
                                       files.value->head && !files.value->final_status;
@@ -195,7 +197,7 @@ bool Election::is_sure() const {
 
 /// Changes the ledger's stamp and nothing else. A live coordinator answers with a new version.
 void Election::knock() {
-  if (!hearsay_.ledger_stamp()) return wait(kRoundInterval);
+  if (!hearsay_.ledger_stamp() || is_blind_) return wait(kRoundInterval);
   // One knock serves all who are waiting, unless it comes from one who knows nothing of them.
   if (is_knock(*hearsay_.ledger_stamp()) && !hearsay_.is_ledger_behind()) {
     knocked_at_ = context_.now();
@@ -218,7 +220,7 @@ void Election::claim() {
   if (is_suspended &&
       std::exchange(rechecked_term_, hearsay_.record().term()) != hearsay_.record().term())
     return wait(0);
-  if (!hearsay_.ledger_stamp()) return wait(kRoundInterval);
+  if (!hearsay_.ledger_stamp() || is_blind_) return wait(kRoundInterval);
   stage_ = Stage::kBusy;
   claiming_ = true;
   has_claimed_ = true;

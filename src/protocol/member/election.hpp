@@ -73,6 +73,7 @@ class Election {
   bool asked_to_join_ = false;
   std::uint64_t rechecked_term_ = 0;
   bool claiming_ = false;
+  bool is_blind_ = false;  ///< It may ask to join, but must leave the ledger alone.
 };
 
 }  // namespace bellows::protocol
