@@ -18,6 +18,9 @@ So the first aim is met. The second is met, narrowly, by a long job with 4 s sup
 Its 11 supersteps that count hold two saves, where a long job has one in 7. One of them is the job's second, which first touches
 the memory for a second pair of copies: 1.2 s a node. On 16 nodes we have only the earlier 10 to 17%.
 
+Three more runs of each, at `8aaa239`, gave 98, 94 and 99% of MPI's speed, and 12, 11 and 10% for saves in `rest-4s`. In the longer
+job saves cost 3, 1 and 0%. `rest-50ms` had 64, 60 and 62%, and -1, 7 and 11%. So by the worst run, the first aim is just missed too.
+
 **The machines** are virtual ones on AMD EPYC hosts that have other tenants: one with 32 cores, and two with 8.
 Nothing else ran in them. Still, one build's superstep drifts by 3% within minutes, and the bare stencil's,
 which is bound by memory, by 30%. Each node and each MPI rank is confined to one core, so all that the
