@@ -59,14 +59,14 @@ bare promises. The counts are of those 30,000.
 | Change | Evidence | Outcome |
 |---|---|---|
 | One announced stall for a deadline | 55 runs, up to 24 s; 2 had the full 120 s | a limit |
-| A late release, by the drain's clock | 6 runs, up to 182 s | a limit |
-| The clock allows for replay (`042697d`) | calm seed 91246 fails without it | weaker, and left |
-| A crawling newcomer may set the pace (`48b76d3`) | 6 runs, up to 26 s | a limit |
+| A late release, by the drain's clock | 6 runs, up to 182 s | a limit; narrower since `9bd80a3` |
+| The clock allows for replay (`042697d`) | calm seed 91246 fails without it | weaker; since [removed](deadlines.md#no-allowance-for-replay) (`9bd80a3`) |
+| A crawling newcomer may set the pace (`48b76d3`) | 6 runs, up to 26 s | a limit; since `a226b88`, only if the others cannot hold the tiles |
 | An idle node that any tile would make the slowest (`a0cca70`) | 424 runs, where the old exemption saved 18% | a limit |
 | A crawling receiver that already works may cost anything; a seed may wait for a saved tile (`042697d`); a superstep spares only 1 s | no run needs them | removed |
 | Three false alarms mended: a stale swap (`00c76fb`), a delayed history (`b1c382b`), a choice of checkpoint judged twice (`000a405`) | the old forms pass too | as strict; the last now judges a changed choice again |
 | A script of a young successor (`ea2b4ff`), and a skewed case of the estimate (`6e20f1a`), were dropped | both pass | restored |
-| A script was dropped in which 4 of 7 die and the coordinator is cut off (`413655f`) | fails 8 of 8: it evicts both other survivors | weaker; a limit |
+| A script was dropped in which 4 of 7 die and the coordinator is cut off (`413655f`) | fails 8 of 8: it evicts both other survivors | weaker; since restored, and the system mended (`2911b19`) |
 | The estimate is asked for 3.7 s into a superstep, not 3.8 (`dd9ab0f`) | 1 case of 40 is 31% low at 3.8 | restored, once the release was [fixed](estimates.md#two-tests-had-been-loosened) |
 | The estimate's unit test takes a range, not 10% of a formula (`dd9ab0f`) | 3 cases are outside the 10% | held to 10% again, of a formula that is true of today's drains |
 | A wave may put 5 shares on an uplink, not 4; 104 of 128 nodes save 5% of a superstep, not 10% (`a9b21a9`) | 5 shares, and 9.4% | weaker; since [restored](uplinks.md#beating-a-stop), by changing the planner |
@@ -77,3 +77,25 @@ bare promises. The counts are of those 30,000.
 
 The Slurm test has its backfill again, and a pause of the ledger now reaches etcd. Both are stricter. The longer
 failure timeout for `stopping` and `storm` favours those designs. All nine planted bugs apply, and are caught.
+
+## The third audit
+
+Someone who wrote none of them read the changes to `tests/`, `bench/` and `run` from `661f7ec` to `8aaa239`, and each later
+edit of the scripts that were new in that span. No seed was dropped, no test disabled, and no benchmark's gate moved.
+
+| Change | Evidence | Outcome |
+|---|---|---|
+| A simulated process may leave unasked if it was running, or started within 1 s, when a request named it (`282e1ca`) | read only | **wider,** to fit a new rule: a request is for whichever process has the name |
+| A node of the tree may have 9 children, not 8, above 585 members (`c009f5f`) | three levels of 8 hold only 585 | **wider** by one. In return the test of depth has its old form back |
+| The new scripts of the head start save every 100 supersteps, and grant 3.5 s into one, not 2.4 (`35f412e`) | with either old setting, 24 of 24 runs never reach a head start | **an easier workload,** changed along with the system. No script aims a fault at a head start amid saves |
+| The new check that leavers keep their copies was corrected after seeds failed (`0124f34`, `50608b2`, `8aaa239`). It spares a demand that came after the exposure, and counts no dead member | read only | narrower than first written, where nobody could have waited. The older check of exposure is untouched |
+| `rest-50ms` runs 700 supersteps, not 200 (`29a75bc`) | the default now saves far less often there: the save trails by 167 supersteps, where it was 9 | as strict. But its cost of saves cannot be compared with the old figure |
+| The face fuzzer computes a superstep, and the real faces follow the fuzzed one (`f98ae75`) | with its memory protected, the first face is still read | as strict |
+| A test of the history asserted a flaw, and was rewritten (`d9f7f9b`) | its case is kept, with a writer that dies before it vouches; the other half is a new test | as strict |
+| The simulator's follower outlasts a failed read (`1ca78e3`) | only under the new `--failing-disk` | as strict |
+| A released node is no longer counted as a holder that a rollback could have used (`b4bc259`) | one loss is still owed a rollback from memory | as strict as the promise; the old form was unsound |
+| The checks of campaigns judge every fault test (`1a989be`), and so know of three members of the ledger (`f590f97`) and of jobs on one host (`baef482`) | for a campaign's record nothing changes | stricter |
+| No allowance for replay (`9bd80a3`); a crawler is excused less (`a226b88`); the estimate at 3.8 s; the bounds on waves; the dropped script | | stricter |
+
+The auditor also changed checks in `tests/faults/checker/` after false alarms.
+[They are listed](promise-check.md#the-fourth-check), and this audit does not vouch for them.

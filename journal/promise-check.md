@@ -98,8 +98,18 @@ Six are in `checker/agreement.py`: until then, nothing compared `status` with `l
 | `03b7304` | 124 between 31000 and 31565 | 2,480 | 124 of 124 | 2 gave up a second copy early, 1 forgot a demand |
 | `9377e33` | 60 between 31600 and 31864 | 1,200 | 59 of 59 that ended | 1 released a node after 130 s, 1 never finished a grow and was given up, 1 logged an exit as a loss |
 
-No seed was run twice. `docs/promises.md` has the figures and each breach. `only_a_deadline_gives_up_a_copy` was written
+No seed was run twice. The worst stall was 1.55 s. `only_a_deadline_gives_up_a_copy` was written
 after reading a record that had passed, and the records were judged again.
+
+| Seed | What the record showed | Since |
+|---|---|---|
+| 31760 | A release took 130 s, with no warning. Its drain was aborted 24 times, mostly because a newcomer that was to receive tiles was itself reclaimed | [mended](deadlines.md) |
+| 31864 | Two healthy newcomers were not put to work in 150 s, on 2 Mbit/s links | not seen since [debts](debt.md) were reworked |
+| 31103, 31525 | After a recovery onto one node, a leaver went at once with the second copy, and about 100 s left | mended |
+| 31443 | `release` named a node just after its restart. The demand was lost with the dead process | mended |
+| 31701 | A node got SIGTERM while it was asking to join. It exited with 0, and was then logged as joined and lost | mended |
+
+An older alarm, on seed 9012, was the check's: it counted two released nodes as holders.
 
 **Two wrong checks** raised false alarms in three more rounds, and each was replaced.
 
@@ -113,6 +123,48 @@ Seeds 31000 to 31003 were recorded before the rig noted when a cure began, so th
 **Seen, but not checked.** In 34 of 694 recoveries from one loss, one survivor took all the lost tiles. Those that were read had gone
 back to a save from before a grow. Two messages mislead. A job with only leavers left says that it does not fit in memory (seed 31001).
 `status` says that nothing is running when the coordinator and etcd are down, though other nodes wait (seed 31142).
+
+## The fourth check
+
+The list was drawn up once more, without reading `src/`. Ten promises that a record can test had no check. Nine are in
+`checker/accounts.py`, and the tenth compares exports with an independent answer.
+
+**Independent answers.** Until now the reference used the same library as the job. `highway` and `glacier` are written so that
+no result depends on the tiling, and `rig/oracles.py` computes them on whole arrays with NumPy. `glacier` was never
+run as a job before the last check.
+
+**A rougher site.** `campaign.py --rough` adds racks that die whole, late and lost packets, wrong clocks, little memory,
+and damaged checkpoints and spills. With no netem, packets go through a TUN device to a small relay.
+
+While the breaches above were being mended, 804 rounds of 20 faults ran on ten commits, from `661f7ec` to `5b914b4`. Every
+round that ended was exact. The six old seeds were run once more at `640938d`, and passed. That shows little, since a seed does
+not fix the races.
+
+| Seeds | What the record showed | Since |
+|---|---|---|
+| 41401; 41211; 41906, 42551 | The flaws of 31443, 31701 and 31103 again, before their fixes | mended |
+| 43657 | After its fix, a leaver still took the second copy with 111 s left, when the one owner was leaving too | mended |
+| 41606 | Stalls of 2.7, 2.2 and 3.3 s, on 2 Mbit/s links, while two waves were open | not seen since the brake was extended |
+| 41100 | A spoilt spill file failed a checkpoint, and so `suspend` failed | it now tries again |
+| 44705, 46757 | A damaged manifest was passed over, and never named | mended |
+| 41101 | `checkpoint` succeeded with an old checkpoint, as the job suspended | open |
+
+**A wrong guess.** On seed 42756 a newcomer never joined. It repeated 10 times of 10, and only with a clock that was ahead, so we
+blamed job time. It was libfaketime, which refuses a monotonic timer that has already expired. `tests/programs/wrong_clock.cpp`
+took its place, and the case is a test.
+
+**Wrong checks** raised false alarms. Each was changed in a commit of its own, and the records were judged again.
+
+| Seeds | The check | Now |
+|---|---|---|
+| 41600, 43001, 43050 | compared a loss with its kill by two clocks, up to 0.12 s apart | allows the lag that the nearby events show (`e234a81`, `eda7c9e`) |
+| 40209 | timed a decision in an outage by its stamp, which is from before the ledger has it | goes by when a client was told (`6bafed0`) |
+| 44051 | took a working node for a newcomer, because it rejoined in the microsecond of its loss | does not (`6c14fce`) |
+| 41100 | was new, and did not let `release --wait` give up when the reference says that it does | does (`76f4dd1`) |
+| 47750, 47756 | was new, and wanted both damaged files of one checkpoint named | wants one, with its folder (`6f018ee`) |
+
+`only_leavers_are_released` also had to learn that `release --any` may have been acted on without an answer.
+[docs/promises.md](../docs/promises.md#the-last-check) has the last check.
 
 ## Two failures of the end-to-end tests
 
