@@ -80,7 +80,7 @@ failure timeout for `stopping` and `storm` favours those designs. All nine plant
 
 ## The third audit
 
-Someone who wrote none of them read the changes to `tests/`, `bench/` and `run` from `661f7ec` to `8aaa239`, and each later
+Someone who wrote none of them read the changes to `tests/`, `bench/` and `run` from `661f7ec` to `491a858`, and each later
 edit of the scripts that were new in that span. No seed was dropped, no test disabled, and no benchmark's gate moved.
 
 | Change | Evidence | Outcome |
@@ -89,6 +89,7 @@ edit of the scripts that were new in that span. No seed was dropped, no test dis
 | A node of the tree may have 9 children, not 8, above 585 members (`c009f5f`) | three levels of 8 hold only 585 | **wider** by one. In return the test of depth has its old form back |
 | The new scripts of the head start save every 100 supersteps, and grant 3.5 s into one, not 2.4 (`35f412e`) | with either old setting, 24 of 24 runs never reach a head start | **an easier workload,** changed along with the system. No script aims a fault at a head start amid saves |
 | The new check that leavers keep their copies was corrected after seeds failed (`0124f34`, `50608b2`, `8aaa239`). It spares a demand that came after the exposure, and counts no dead member | read only | narrower than first written, where nobody could have waited. The older check of exposure is untouched |
+| The history's fuzzer failed once readers held back every batch that nothing vouches for, and now expects that (`39d63b3`) | read only | it follows the design, and also checks a successor's first batch. **Weaker in one case:** if the last batch is a header, what readers showed before is no longer compared |
 | `rest-50ms` runs 700 supersteps, not 200 (`29a75bc`) | the default now saves far less often there: the save trails by 167 supersteps, where it was 9 | as strict. But its cost of saves cannot be compared with the old figure |
 | The face fuzzer computes a superstep, and the real faces follow the fuzzed one (`f98ae75`) | with its memory protected, the first face is still read | as strict |
 | A test of the history asserted a flaw, and was rewritten (`d9f7f9b`) | its case is kept, with a writer that dies before it vouches; the other half is a new test | as strict |
