@@ -151,7 +151,15 @@ replay, so it is stricter than in the earlier runs. All have slow links, on whic
 
 Each late release was warned of. Stopping for the last seeds, and pacing flat out, did not cure these; see [deadlines](deadlines.md).
 
-How often each fault met each phase, in that last run. Several phases can hold at once.
+Other mixes of faults at `8aaa239`, with what is still open:
+
+| Options | Seeds | Failed | Open |
+|---|--:|--:|---|
+| `--weather storm` | 120,000 | 0 | |
+| `--weather newcomers` | 150,000 | 4 | 2024000, 2097888: a slow resize. 2040308: a late save. 2069814: a needless announced stall of 9.5 s |
+| `--weather storm --followed --failing-disk` | 100,000 | 4 | 3010718: a slow resize. The others [are mended](checkpoints.md#a-disk-that-fails-during-a-recovery) |
+
+How often each fault met each phase, in the last million. Several phases can hold at once.
 
 | fault | steady | starting | seeding | following | committed | releasing | saving | checkpointing | recovering |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
