@@ -100,3 +100,8 @@ edit of the scripts that were new in that span. No seed was dropped, no test dis
 
 The auditor also changed checks in `tests/faults/checker/` after false alarms.
 [They are listed](promise-check.md#the-fourth-check), and this audit does not vouch for them.
+
+A second reader then did, and found that each old check had been wrong, but that six of the new ones let a real breach through.
+They now need most of the ledger to be down and a `status` to have been asked; cap the clocks' lag; go by an event's first sighting
+and by a leaver's exit; order a loss and a join as the history does; and let an unanswered `--any N` excuse only N nodes, for 120 s.
+The 366 records of the last check were judged again, with the same breaches and no others.

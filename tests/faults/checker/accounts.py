@@ -2,7 +2,7 @@
 
 import json
 
-from .record import ENDINGS, LEDGER, SLACK_S
+from .record import ENDINGS, SLACK_S
 
 _STABLE_FIELDS = {
     "step": "step layout nodes",
@@ -101,10 +101,11 @@ def release_names_what_was_asked(record):
 
 def _may_give_up(record, t):
     """After three failure timeouts and 15 s without a coordinator, or 5 s without a ledger too."""
-    alone = record.faults(*LEDGER, after=t - SLACK_S, before=t)
+    alone = record.is_ledger_away(t - SLACK_S, t)
     since = t - (5 if alone else 3 * record.failure_timeout + 15) + SLACK_S
-    polls = (poll for poll in record.answers("status") if since < poll["began"] < t - SLACK_S)
-    return all(poll["answer"]["note"] for poll in polls)
+    polls = [poll for poll in record.answers("status") if since < poll["t"] and poll["began"] < t]
+    polls = [poll for poll in polls if since < poll["began"] < t - SLACK_S] or polls
+    return bool(polls) and all(poll["answer"]["note"] for poll in polls)
 
 
 def waiting_fails_only_for_a_loss(record):

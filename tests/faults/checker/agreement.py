@@ -64,17 +64,25 @@ def a_term_has_one_coordinator(record):
             yield f"{leaders[term]} and {name} both led term {term} {record.when(poll['t'])}"
 
 
+def _first_effect(record, event):
+    """When a client was told of it, or, if that was sooner, when the node that it released went."""
+    told = record.told_at(event)
+    if event["event"] != "released":
+        return told
+    joined = record.last("joined", node=event["node"], before=event["t"])
+    exits = (e for e in record.entries("node_exit") if (e["node"], e["code"]) == (event["node"], 0))
+    return min([told, *(e["t"] for e in exits if joined and e["t"] > record.told_at(joined))])
+
+
 def nothing_is_decided_without_the_ledger(record):
     """Joins, commits, releases and verdicts wait for etcd. So this fails if an outage was none."""
-    # An event is stamped when it is drafted, and told once the ledger has it. The telling counts.
-    seen = {entry["event"]["t"]: entry["t"] for entry in record.entries("event")}
     members = max((entry["members"] for entry in record.entries("ledger")), default=1)
     down = {}
     for outage in record.faults(*LEDGER):
         runs = [run["t"] for run in record.entries("run") if run["t"] > outage.began]
         until = min([outage.lifted, *runs]) if outage.what == "ledger_kill" else outage.lifted
         for event in record.events(*DECISIONS):
-            if not outage.began + SLACK_S <= (t := seen.get(event["t"], event["t"])) <= until:
+            if not outage.began + SLACK_S <= (t := _first_effect(record, event)) <= until:
                 continue
             away = down.setdefault(id(event), set())
             away.add(outage.details.get("member"))

@@ -7,6 +7,8 @@ from .losses import outnumbered, silences_count_since
 from .record import ENDINGS, FATAL, SILENCING, SLACK_S
 from .releases import demands
 
+_OWED_FOR_S = 120 + SLACK_S
+
 
 def _silenced(record, since, until):
     """A verdict can trail its silence by the timeouts, and by any time without a superstep."""
@@ -98,23 +100,33 @@ def leaver_never_returns_to_work(record):
 
 def only_leavers_are_released(record):
     """A node is given back only if it was asked for, or the job has ended."""
-    # Job time can trail the recorder's by milliseconds, so both sides go by the recorder's clock.
-    seen = {entry["event"]["t"]: entry["t"] for entry in record.entries("event")}
+    # A request that got no answer may have been acted on, for as many nodes as it asked for.
+    unanswered = [command for command in record.commands("release") if _may_take_any(command)]
+    owed = [c for c in unanswered for _ in range(int(c["args"][c["args"].index("--any") + 1]))]
     for released in record.events("released"):
         node, t = released["node"], released["t"]
         asked = [demand.t for demand in demands(record) if demand.node == node]
-        # A request that got no answer may have been acted on.
         sent = record.commands("release")
-        asked += [command["began"] for command in sent if _may_name(command, node)]
-        if min(asked, default=math.inf) <= seen.get(t, t):
+        asked += [command["began"] for command in sent if _names(command, node)]
+        if min(asked, default=math.inf) <= record.told_at(released):
             continue
-        if not record.events(*ENDINGS, after=t - SLACK_S, before=t + SLACK_S):
+        if record.events(*ENDINGS, after=t - SLACK_S, before=t + SLACK_S):
+            continue
+        cause = next((c for c in owed if c["began"] <= t + SLACK_S < c["t"] + _OWED_FOR_S), None)
+        if cause:
+            owed.remove(cause)
+        else:
             yield f"{node} was released {record.when(t)}, but nobody asked for it"
 
 
-def _may_name(command, node):
-    words = ",".join(command["args"]).split(",")
-    return node in words or ("--any" in words and not command["out"])
+def _names(command, node):
+    return node in ",".join(command["args"]).split(",")
+
+
+def _may_take_any(command):
+    """Refusals say why, and none of them speaks of an answer, or of what may have been granted."""
+    is_in_doubt = not command["err"] or "answer" in command["err"] or "may have" in command["err"]
+    return "--any" in command["args"] and not command["out"] and is_in_doubt
 
 
 def only_a_deadline_gives_up_a_copy(record):

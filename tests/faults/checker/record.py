@@ -8,6 +8,8 @@ from pathlib import Path
 
 # How far apart two notes of the same moment may be.
 SLACK_S = 1
+# How far job time may trail the recorder's. 0.12 s has been seen.
+MOST_LAG_S = 0.25
 
 FATAL = ("kill", "restart")
 NETWORK = ("partition", "bad_link")
@@ -82,8 +84,12 @@ class Record:
 
     def is_newcomer(self, node, t):
         """Whether no layout can have given the node a tile since it last joined."""
-        # A restarted node can be lost and join again within one microsecond.
-        joined = self.last("joined", node=node, before=math.nextafter(t, 0))
+        # It can be lost and join, in either order, within one microsecond.
+        at_once = (e["event"] for e in self.history if e["t"] == t and e.get("node") == node)
+        joined_first = (
+            next((kind for kind in at_once if kind in ("joined", "lost")), "") == "joined"
+        )
+        joined = self.last("joined", node=node, before=t if joined_first else math.nextafter(t, 0))
         layouts = ("resize_commit", "rollback", "started")
         return not joined or not self.events(*layouts, after=joined["t"], before=t)
 
@@ -91,7 +97,17 @@ class Record:
         """Job time can trail the recorder's, but by no more than the promptest event near it."""
         near = (entry for entry in self.entries("event") if abs(entry["t"] - t) < 5)
         lag = min((entry["t"] - entry["event"]["t"] for entry in near), default=0)
-        return t if self.job.get("clocks_differ") else t + lag
+        return t if self.job.get("clocks_differ") else t + min(lag, MOST_LAG_S)
+
+    def told_at(self, event):
+        """When a client first saw it. An event is stamped earlier, when it is drafted."""
+        return self._first_sightings.get(event["t"], event["t"])
+
+    def is_ledger_away(self, after, before):
+        """Whether most of its members were struck in the span."""
+        members = max((entry["members"] for entry in self.entries("ledger")), default=1)
+        outages = self.faults(*LEDGER, after=after, before=before)
+        return 2 * len({outage.details.get("member") for outage in outages}) > members
 
     def when(self, t):
         return f"at {t:.3f} (+{t - self.job['t']:.1f} s)"
@@ -102,6 +118,10 @@ class Record:
         for event in self.history:
             kinds.setdefault(event["event"], []).append(event)
         return kinds
+
+    @cached_property
+    def _first_sightings(self):
+        return {entry["event"]["t"]: entry["t"] for entry in reversed(self.entries("event"))}
 
     @cached_property
     def _hosts(self):
