@@ -33,6 +33,7 @@ struct FailingDisk : Script {
     for (Process* process : cluster().alive()) process->crash();
     for (int number = 0; number < 4; ++number) start(number);
     run_until_event("rollback");
+    EXPECT_FALSE(events("warning").empty()) << "the recovery never met the failing disk";
     return cluster().record().restore().cursor().step();
   }
 };
@@ -105,6 +106,9 @@ TEST_P(FailingDisk, ALongJobWaitsToWriteItsFinalState) {
 TEST_P(FailingDisk, AJobFinishesEvenIfItsDiskStaysAway) {
   begin(4);
   cluster().job_volume()->set_failing("checkpoints");
+  cluster().scenario().workload.end_soon();
+  run_until([&] { return cluster().finished(); });
+  EXPECT_FALSE(events("warning").empty()) << "the final checkpoint never met the failing disk";
 }
 
 TEST_P(FailingDisk, ANewcomerThatCannotReadTheHistoryDoesNotBelieveAWipedLedger) {
