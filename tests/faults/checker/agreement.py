@@ -64,14 +64,15 @@ def a_term_has_one_coordinator(record):
             yield f"{leaders[term]} and {name} both led term {term} {record.when(poll['t'])}"
 
 
-def _first_effect(record, event):
-    """When a client was told of it, or, if that was sooner, when the node that it released went."""
+def _effects(record, event):
+    """When a client was told of it, and when the node that it released went."""
     told = record.told_at(event)
     if event["event"] != "released":
-        return told
+        return [told]
     joined = record.last("joined", node=event["node"], before=event["t"])
     exits = (e for e in record.entries("node_exit") if (e["node"], e["code"]) == (event["node"], 0))
-    return min([told, *(e["t"] for e in exits if joined and e["t"] > record.told_at(joined))])
+    went = [e["t"] for e in exits if joined and e["t"] > record.told_at(joined)]
+    return [told, min([told, *went])]
 
 
 def nothing_is_decided_without_the_ledger(record):
@@ -82,7 +83,8 @@ def nothing_is_decided_without_the_ledger(record):
         runs = [run["t"] for run in record.entries("run") if run["t"] > outage.began]
         until = min([outage.lifted, *runs]) if outage.what == "ledger_kill" else outage.lifted
         for event in record.events(*DECISIONS):
-            if not outage.began + SLACK_S <= (t := _first_effect(record, event)) <= until:
+            within = (t for t in _effects(record, event) if outage.began + SLACK_S <= t <= until)
+            if (t := next(within, None)) is None:
                 continue
             away = down.setdefault(id(event), set())
             away.add(outage.details.get("member"))

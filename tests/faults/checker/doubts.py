@@ -61,7 +61,7 @@ def one_kill_excuses_one_loss(record):
     unexplained = Counter()
     for lost in record.events("lost"):
         node, t = lost["node"], lost["t"]
-        dealt = record.faults(*FATAL, before=record.by_our_clock(t))
+        dealt = record.faults(*FATAL, before=record.by_our_clock(t, most_lag=math.inf))
         kills = [fault for fault in dealt if node in fault.nodes]
         if not kills or node in _silenced(record, t, t) or _was_cut_off_by_a_tie(record, node, t):
             continue
@@ -112,7 +112,8 @@ def only_leavers_are_released(record):
             continue
         if record.events(*ENDINGS, after=t - SLACK_S, before=t + SLACK_S):
             continue
-        cause = next((c for c in owed if c["began"] <= t + SLACK_S < c["t"] + _OWED_FOR_S), None)
+        told = record.told_at(released)
+        cause = next((c for c in owed if c["began"] <= told < c["t"] + _OWED_FOR_S), None)
         if cause:
             owed.remove(cause)
         else:

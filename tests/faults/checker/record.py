@@ -28,6 +28,10 @@ class Fault:
     details: dict
 
 
+def _identity(event):
+    return event["t"], event["event"], event.get("node"), event.get("resize")
+
+
 class Record:
     def __init__(self, entries):
         self._entries = sorted(entries, key=lambda entry: entry["t"])
@@ -93,15 +97,15 @@ class Record:
         layouts = ("resize_commit", "rollback", "started")
         return not joined or not self.events(*layouts, after=joined["t"], before=t)
 
-    def by_our_clock(self, t):
+    def by_our_clock(self, t, most_lag=MOST_LAG_S):
         """Job time can trail the recorder's, but by no more than the promptest event near it."""
         near = (entry for entry in self.entries("event") if abs(entry["t"] - t) < 5)
         lag = min((entry["t"] - entry["event"]["t"] for entry in near), default=0)
-        return t if self.job.get("clocks_differ") else t + min(lag, MOST_LAG_S)
+        return t if self.job.get("clocks_differ") else t + min(lag, most_lag)
 
     def told_at(self, event):
         """When a client first saw it. An event is stamped earlier, when it is drafted."""
-        return self._first_sightings.get(event["t"], event["t"])
+        return self._first_sightings.get(_identity(event), event["t"])
 
     def is_ledger_away(self, after, before):
         """Whether most of its members were struck in the span."""
@@ -121,7 +125,7 @@ class Record:
 
     @cached_property
     def _first_sightings(self):
-        return {entry["event"]["t"]: entry["t"] for entry in reversed(self.entries("event"))}
+        return {_identity(e["event"]): e["t"] for e in reversed(self.entries("event"))}
 
     @cached_property
     def _hosts(self):
