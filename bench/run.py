@@ -9,7 +9,7 @@ import time
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from harness import plots, results, scenario, tables
+from harness import plots, results, rivals, scenario, tables
 from harness.runner import Run, Runner
 from harness.series import Series, worst_series
 
@@ -32,6 +32,12 @@ def parse_arguments():
     add("--set", action="append", default=[], metavar="KEY=TOML", help="override a scenario's key")
     add("--program", choices=["wave", "kestrel"], default="wave")
     add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
+    add(
+        "--rivals-bin",
+        type=Path,
+        metavar="DIR",
+        help=f"a build of {rivals.COMMIT} (default: make it)",
+    )
     add(
         "--out", type=Path, default=ROOT / "out/bench" / time.strftime("%m%d-%H%M%S"), metavar="DIR"
     )
@@ -89,12 +95,21 @@ def run(arguments):
         if not os.path.exists(programs[role]):
             sys.exit(f"{programs[role]} is missing: ./run bench builds it")
 
+    by_method = {each.method: programs for each in runs}
+    if wanted := rivals.METHODS.intersection(by_method):
+        folder = (arguments.rivals_bin or rivals.build(ROOT)).resolve()
+        by_method |= dict.fromkeys(
+            wanted, {role: str(folder / name) for role, name in names.items()}
+        )
+
     def show(record):
         print(*map(tables.every_figure, results.rows_of([record])), sep="\n", flush=True)
 
     print(f"{len(runs)} runs, into {arguments.out}", flush=True)
     hosts = arguments.hosts and str(arguments.hosts.resolve())
-    return Runner(programs, arguments.out.resolve(), hosts).run_all(runs, arguments.parallel, show)
+    return Runner(programs, by_method, arguments.out.resolve(), hosts).run_all(
+        runs, arguments.parallel, show
+    )
 
 
 def report(records, arguments):

@@ -19,7 +19,7 @@ as usual.
 **Handover**, the main rival. The plan is the same, but it is committed in slices, one for each
 superstep. The new owner fetches a tile after the switch, ahead of all other traffic, and computes it
 on arrival. A slice is the largest whose transfer, at the measured link rate, hides behind the compute
-of the superstep in which it crosses. It is `coordinator/resize/slices.cpp` and `work/move/arrivals.cpp`: about 230
+of the superstep in which it crosses. It is the coordinator’s slices and the nodes’ arrivals (both last in `9af6f78`): about 230
 lines, against about 780 for shadows, their readiness and laggards.
 
 ## What each costs

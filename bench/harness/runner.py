@@ -43,8 +43,8 @@ def _available_mib():
 
 
 class Runner:
-    def __init__(self, programs, out, hosts):
-        self._programs = programs
+    def __init__(self, programs, by_method, out, hosts):
+        self._programs = by_method
         self._out = out
         self._hosts = hosts
         self._references = References(programs, out.parent / "references")
@@ -90,7 +90,7 @@ class Runner:
             "scenario": asdict(run.scenario),
             "method": run.method,
             "repeat": run.repeat,
-            "programs": self._programs,
+            "programs": self._programs[run.method],
             "hosts": self._hosts,
         }
         (folder / "trial.json").write_text(json.dumps(order))

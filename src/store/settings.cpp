@@ -42,7 +42,6 @@ void check_settings(const wire::Settings& settings) {
           "the time between checkpoints must be zero or more seconds");
   require(std::isfinite(settings.failure_timeout_s()) && settings.failure_timeout_s() > 0,
           "the failure timeout must be more than zero seconds");
-  require(wire::MoveBy_IsValid(settings.move_by()), "move_by is unknown");
   require(settings.lowest_port() <= settings.highest_port() && settings.highest_port() <= 65535 &&
               (settings.lowest_port() > 0 || settings.highest_port() == 0),
           "the ports must be LOW-HIGH, in that order, from 1 to 65535");

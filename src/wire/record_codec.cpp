@@ -13,11 +13,7 @@ bool all_below(const google::protobuf::RepeatedField<std::uint32_t>& indices, in
 }
 
 bool is_sound(const Layout& layout) {
-  const auto is_a_tile = [&](const Layout::Handed& handed) {
-    return handed.tile() < static_cast<unsigned>(layout.owners_size());
-  };
   return layout.owners_size() == layout.keepers_size() &&
-         std::ranges::all_of(layout.handed_over(), is_a_tile) &&
          all_below(layout.owners(), layout.nodes_size()) &&
          all_below(layout.keepers(), layout.nodes_size());
 }

@@ -93,9 +93,9 @@ def test_a_folder_with_other_files(job):
         (["true"], {}, "true"),
         ([], {}, "PROGRAM"),
         (HEAT.command(), {"failure_timeout": 0}, "--failure-timeout"),
-        (HEAT.command(), {"move_by": "magic"}, "--move-by"),
+        (HEAT.command(), {"max_waves": 0}, "--max-waves"),
     ],
-    ids=["deep halo", "bad argument", "missing", "foreign", "none", "timeout", "way"],
+    ids=["deep halo", "bad argument", "missing", "foreign", "none", "timeout", "waves"],
 )
 def test_a_job_that_cannot_be_created_leaves_nothing(job, command, options, complaint):
     assert complaint in job.refused("create", "--", *command, nodes=2, **options)

@@ -92,18 +92,8 @@ def test_same_digest_through_random_resizes(job, assert_exact, workload, pace, r
     assert_exact(job, workload)
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        {"move_by": "stopping"},
-        {"move_by": "storm"},
-        {"move_by": "handover"},
-        {"no_encryption": True, "max_waves": 1, "save_every": 1, "checkpoint_every": 0.2},
-    ],
-    ids=["stopping", "storm", "handover", "others"],
-)
-def test_job_options_change_no_result(running, assert_exact, options):
-    job = running(2, **options)
+def test_job_options_change_no_result(running, assert_exact):
+    job = running(2, no_encryption=True, max_waves=1, save_every=1, checkpoint_every=0.2)
     resize(job, 2, 5)
     resize(job, 5, 2)
     assert_exact(job)

@@ -6,7 +6,6 @@
 
 #include "scale/director.hpp"
 #include "sim/checks/checks.hpp"
-#include "wire/ways_to_move.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -84,7 +83,6 @@ Scenario make_scenario(const Story& story) {
   scenario.settings.set_job_id("simulated");
   scenario.settings.set_binary_hash(1);
   scenario.settings.set_nodes(story.nodes);
-  scenario.settings.set_move_by(wire::kWaysToMove.at(story.move_by));
   scenario.settings.set_failure_timeout_s(10);
   if (story.save_every > 0) scenario.settings.set_save_every(story.save_every);
   *scenario.settings.mutable_schema() = scenario.workload.schema();

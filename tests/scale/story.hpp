@@ -36,7 +36,6 @@ struct Story {
   Seconds plan_s = 0.5;
   int rest_steps = 5;  ///< Before the first act, and after each.
   int save_every = 0;  ///< Zero: as the job sees fit.
-  std::string move_by = "shadows";
   std::vector<Act> acts;
   bool verbose = false;
 };
@@ -46,7 +45,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
                                                 link_mbit, oversubscription, rack_nodes, host_nodes,
                                                 skew, latency_s, handshake_s, plan_s, rest_steps,
-                                                save_every, move_by, acts, verbose)
+                                                save_every, acts, verbose)
 
 /// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that
 /// docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was lost.

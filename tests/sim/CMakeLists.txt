@@ -22,9 +22,6 @@ foreach(weather calm newcomers storm)
            COMMAND bellows-sim --weather ${weather}
                    --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-${weather}.txt)
 endforeach()
-add_test(NAME sim_regressions_handover
-         COMMAND bellows-sim --move-by handover
-                 --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-handover.txt)
 add_test(NAME sim_failing_disk COMMAND bellows-sim --seeds 11000..11500 --weather storm --failing-disk)
 add_test(NAME sim_regressions_failing_disk
          COMMAND bellows-sim --weather storm --followed --failing-disk

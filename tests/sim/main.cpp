@@ -10,7 +10,6 @@
 #include "base/check.hpp"
 #include "sim/campaign.hpp"
 #include "sim/run.hpp"
-#include "wire/ways_to_move.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -50,8 +49,6 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
          "--weather", [&, weathers](const auto& name) { overrides.weather = weathers.at(name); },
          "These faults, whatever the seed")
       ->check(CLI::IsMember(weathers));
-  app.add_option("--move-by", overrides.move_by, "Only shadows are held to the promise on stalls")
-      ->transform(CLI::CheckedTransformer(wire::kWaysToMove));
 }
 
 int simulate(int argc, char** argv) {

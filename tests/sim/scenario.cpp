@@ -94,7 +94,6 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   Scenario scenario{overrides.weather.value_or(weather), Workload(random, machines)};
   scenario.machines = draw_machines(random, machines);
   scenario.settings = draw_settings(random, machines);
-  scenario.settings.set_move_by(overrides.move_by);
   *scenario.settings.mutable_schema() = scenario.workload.schema();
 
   const Seconds step_s = random.spread(0.5, 3) / std::max(1.0, std::min(machines, 25) / 6.0);

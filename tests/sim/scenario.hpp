@@ -24,10 +24,9 @@ enum class Weather : std::uint8_t {
 struct Overrides {
   std::optional<int> nodes;  ///< How many machines there are.
   std::optional<Weather> weather;
-  bool followed = false;      ///< See Scenario.
-  bool failing_disk = false;  ///< See Scenario.
-  double late_faces = 0;      ///< See Fabric.
-  wire::MoveBy move_by = wire::MOVE_BY_SHADOWS;
+  bool followed = false;              ///< See Scenario.
+  bool failing_disk = false;          ///< See Scenario.
+  double late_faces = 0;              ///< See Fabric.
   std::optional<double> chunk_scale;  ///< See Fabric.
 };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "wire/ways_to_move.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -140,14 +139,6 @@ void add_job_options(CLI::App& command, JobOptions& job) {
               "How many grows may be under way at once")
       ->check(between(1, 1000))
       ->option_text("N");
-  command
-      .add_option_function<std::string>(
-          "--move-by",
-          [&settings](const std::string& way) { settings.set_move_by(wire::kWaysToMove.at(way)); },
-          "shadows (default); or, to compare with: stopping, storm, handover")
-      ->check(CLI::IsMember(wire::kWaysToMove))
-      ->option_text("WAY")
-      ->group(kJobOptions);
 }
 
 void add_node_options(CLI::App& command, node::Options& node) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/bulk/limits.hpp"
-
 namespace bellows::protocol {
 namespace {
 
@@ -11,8 +9,6 @@ namespace {
 constexpr Seconds kTargetDelay = 0.005;
 constexpr Seconds kSlowLinkDelay = 0.03;
 constexpr Seconds kHurriedDelay = 0.05;
-
-constexpr std::uint64_t kChunkWithoutWindow = 1 << 20;
 
 }  // namespace
 
@@ -22,7 +18,7 @@ bool is_in_other_rack(const Context& context, NodeId node) {
 }
 
 void Pacer::open(NodeId source, const wire::Pull& pull) {
-  transfers_[pull.transfer()] = {{source, pull.purpose()}, is_windowed(context_.settings(), pull)};
+  transfers_[pull.transfer()] = {{source, pull.purpose()}};
 }
 
 void Pacer::close(std::uint64_t transfer) {
@@ -56,12 +52,11 @@ std::uint64_t Pacer::window_bytes() const {
 // ---- Granting.
 
 std::uint64_t Pacer::grant(std::uint64_t transfer, std::uint64_t most_bytes) {
-  auto& [flow, is_windowed, grants] = transfers_.at(transfer);
+  auto& [flow, grants] = transfers_.at(transfer);
   auto& window = window_of(flow);
-  if (is_windowed && !context_.due(window.resting_until())) return 0;
-  const auto bytes =
-      std::min(most_bytes, is_windowed ? window.room(window_bytes()) : kChunkWithoutWindow);
-  if (bytes == 0 || (is_windowed && is_link_full())) return 0;
+  if (!context_.due(window.resting_until())) return 0;
+  const auto bytes = std::min(most_bytes, window.room(window_bytes()));
+  if (bytes == 0 || is_link_full()) return 0;
   window.granted(bytes, context_.now());
   grants.push_back({bytes, context_.now()});
   return bytes;
@@ -93,7 +88,7 @@ bool Pacer::is_link_full() {
 // ---- Learning from what arrives.
 
 bool Pacer::arrived(std::uint64_t transfer, const wire::Chunk& chunk) {
-  auto& [flow, is_windowed, grants] = transfers_.at(transfer);
+  auto& [flow, grants] = transfers_.at(transfer);
   if (grants.empty() || grants.front().bytes != chunk.data().size()) return false;
   const auto [bytes, granted_at] = grants.front();
   grants.pop_front();

@@ -43,7 +43,6 @@ class Pacer {
   };
   struct Transfer {
     Flow flow;
-    bool is_windowed = true;
     std::deque<Grant> grants;
   };
 

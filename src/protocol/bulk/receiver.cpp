@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "protocol/bulk/limits.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -79,12 +78,11 @@ void Receiver::start_pulls() {
 /// Also moves the errand on from any source that has left.
 Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& full) {
   const Errand& errand = queued.errand;
-  const bool rationed = is_rationed(context_.settings(), errand.pull.purpose());
-  if (rationed && transfers_.size() + delivering_ >= kMaxTransfers) return Verdict::kAllWait;
-  if (rationed && has_enough_coming(errand.ahead_s)) return Verdict::kAllWait;
+  if (transfers_.size() + delivering_ >= kMaxTransfers) return Verdict::kAllWait;
+  if (has_enough_coming(errand.ahead_s)) return Verdict::kAllWait;
   if (std::ranges::find(full, queued.source()) != full.end()) return Verdict::kWaits;
   // Those that free their sources come last, but for any that are being tried again.
-  const bool must_wait = rationed && errand.frees_source && !has_room_to_free_sources();
+  const bool must_wait = errand.frees_source && !has_room_to_free_sources();
   if (must_wait && queued.attempts == 0) return Verdict::kAllWait;
   for (std::size_t i = 0; i < errand.sources.size(); ++i) {
     if (context_.view().member(queued.source()) == nullptr) ++queued.attempts;
@@ -102,10 +100,7 @@ Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& ful
 /// once.
 bool Receiver::is_uplink_taken(const Queued& queued) const {
   const auto& pull = queued.errand.pull;
-  if (pull.purpose() != wire::GROW || !is_in_other_rack(context_, queued.source()) ||
-      !is_windowed(context_.settings(), pull)) {
-    return false;
-  }
+  if (pull.purpose() != wire::GROW || !is_in_other_rack(context_, queued.source())) return false;
   const auto& rack = context_.view().member(queued.source())->info().rack();
   const auto coming = std::ranges::count_if(transfers_, [&](const auto& entry) {
     const auto* source = context_.view().member(entry.second.queued.source());
@@ -158,8 +153,7 @@ bool Receiver::has_room_at(const Queued& next) const {
     return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
            !entry.second.verifying;
   });
-  if (!is_rationed(context_.settings(), purpose) || std::cmp_less(count, kMaxFromOneSource))
-    return true;
+  if (std::cmp_less(count, kMaxFromOneSource)) return true;
   // A seed that need not be fresh is best taken early, before its owner runs the superstep again.
   constexpr Seconds kEarly = 1.5;
   const auto bytes = count * context_.engine().packed_bytes(next.errand.pull.tile());

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/bulk/limits.hpp"
-
 namespace bellows::protocol {
 namespace {
 
@@ -60,12 +58,10 @@ void Sender::advance() {
 }
 
 bool Sender::may_send(wire::Purpose purpose) {
-  return !is_rationed(context_.settings(), purpose) ||
-         context_.due(right_of_way_.waits_until(purpose));
+  return context_.due(right_of_way_.waits_until(purpose));
 }
 
 bool Sender::has_slot_for(wire::Purpose purpose) {
-  if (!is_rationed(context_.settings(), purpose)) return true;
   if (!may_send(purpose)) return false;
   const auto busy = std::ranges::count_if(transfers_, [&](const auto& entry) {
     return entry.second.pull.purpose() <= purpose && !context_.due(entry.second.active_at + kIdle);

@@ -24,8 +24,7 @@ void HeadStart::consider(const wire::StepTally& tally, Seconds usual_s) {
   const auto& context = office_.context;
   const bool is_calm = office_.order().release_by() == 0 && !context.record().suspending() &&
                        office_.draft().coordinator() == context.self();
-  if (!is_calm || context.settings().move_by() != wire::MOVE_BY_SHADOWS ||
-      office_.next_cursor->finished() || office_.can_switch()) {
+  if (!is_calm || office_.next_cursor->finished() || office_.can_switch()) {
     return;
   }
   const double after = size_of_imminent_grow(tally);

@@ -24,8 +24,6 @@ Work::Work(Context& context, Copies& copies)
                  saves_.pin_if_wanted(replica);
                  route(faces, false);
                }),
-      arrivals_(context, replicas_, receiver_,
-                [this](const Replica& replica) { saves_.pin_if_wanted(replica); }),
       saves_(context, copies, replicas_, receiver_),
       scrubber_(context, copies),
       sender_(context, feeds_, saves_),
@@ -41,7 +39,6 @@ std::optional<wire::Tally> Work::advance() {
   }
   shadows_.set_holds_barrier(!share_.tally() && context_.view().is_working(context_.self()));
   shadows_.advance();
-  arrivals_.advance();
   saves_.advance({sender_.transfers() > 0, receiver_.meter().bytes_per_s()});
   scrubber_.advance();
   sender_.advance();
@@ -86,7 +83,7 @@ void Work::follow_record_and_order() {
   set_layout(context_.layout_in_force());
   if (new_step) start_step();
   feeds_.update_plan();
-  if (context_.settings().move_by() != wire::MOVE_BY_HANDOVER) shadows_.update_plan();
+  shadows_.update_plan();
   reserve_memory();
   replicas_.reconsider_all();
   if (!new_view) return;
@@ -118,7 +115,6 @@ void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
   layout_ = std::move(layout);
   owned_.clear();
   if (!layout_ || !takes_part(*layout_, context_.self())) return;
-  arrivals_.switched_to(*layout_);
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
     if (owner_of(*layout_, tile) == context_.self()) owned_.push_back(tile);
   }

@@ -9,7 +9,6 @@
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/gauges.hpp"
-#include "protocol/work/move/arrivals.hpp"
 #include "protocol/work/move/feeds.hpp"
 #include "protocol/work/move/shadows.hpp"
 #include "protocol/work/save/copies.hpp"
@@ -77,7 +76,6 @@ class Work : private Replicas::Rules {
   Receiver receiver_;
   Feeds feeds_;
   Shadows shadows_;
-  Arrivals arrivals_;
   Saves saves_;
   Scrubber scrubber_;
   Sender sender_;

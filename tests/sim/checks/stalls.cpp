@@ -58,8 +58,6 @@ class StallCheck : public Watcher {
   void on_superstep(Step ended) override {
     const auto last_end = std::exchange(last_end_, cluster_.now());
     if (excused_ || !last_end) return;
-    // The other designs exist to show what stalls they cause.
-    if (cluster_.scenario().settings.move_by() != wire::MOVE_BY_SHADOWS) return;
     // The job learns that a crawl is over from the superstep after it.
     const Seconds since = std::exchange(last_began_, *last_end);
     const Seconds stall = cluster_.now() - *last_end - baseline_.with_crawlers(since);

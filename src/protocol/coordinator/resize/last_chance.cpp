@@ -70,7 +70,6 @@ void LastChance::review() {
 }
 
 bool LastChance::is_worth_stopping_for(const wire::Resize& resize) const {
-  if (office_.context.settings().move_by() != wire::MOVE_BY_SHADOWS) return false;
   // Before this its rate says too little of how long the stop would be.
   constexpr Seconds kLongDrain = 45;
   if (office_.context.job_time() < resize.began_at() + kLongDrain) return false;

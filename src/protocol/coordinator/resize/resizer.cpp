@@ -24,31 +24,7 @@ void Resizer::review() {
   if (!planning_.is_replacing()) commit_if_ready();
   if (is_busy() || !office_.scribe.is_settled()) return;
 
-  const auto aim = planning_.choose_aim();
-  const bool stops = office_.context.settings().move_by() == wire::MOVE_BY_STOPPING;
-  waits_for_boundary_ = aim && stops && !office_.next_cursor;
-  if (aim == Aim::kWave && !planning_.is_replacing() && stops && has_stood_long()) return;
-  if (aim && !waits_for_boundary_) planning_.plan(*aim);
-}
-
-/// Those who come later wait for the next stop, or a trickle of them would keep the job standing.
-bool Resizer::has_stood_long() const {
-  constexpr Seconds kGathering = 1.5;
-  const auto& order = office_.order();
-  const bool has_moves = !office_.draft().resizes().empty() || !office_.has_switched();
-  return office_.next_cursor && has_moves &&
-         office_.context.job_time() > order.cursor().issued_at() + order.step_s() + kGathering;
-}
-
-bool Resizer::wants_job_stopped() const {
-  if (last_chance_.holds_the_job()) return true;
-  // A plan that has gone wrong may have to wait for the switch before it can be replaced.
-  if (planning_.is_replacing() && !office_.has_switched() && office_.do_all_know_the_layouts())
-    return false;
-  return office_.context.settings().move_by() == wire::MOVE_BY_STOPPING &&
-         (waits_for_boundary_ || is_busy() || !office_.draft().resizes().empty() ||
-          !office_.context.record().resizes().empty() ||
-          (!office_.has_switched() && !office_.do_all_know_the_layouts()));
+  if (const auto aim = planning_.choose_aim()) planning_.plan(*aim);
 }
 
 // ---- Resizes under way.
@@ -102,7 +78,6 @@ void Resizer::commit_if_ready() {
   if (office_.scribe.is_writing()) return;
   if (last_chance_.awaits_its_switch()) return;
   if (prepared_) return commit_prepared_wave();
-  if (office_.context.settings().move_by() == wire::MOVE_BY_HANDOVER) return cut_slice();
   for (const auto& resize : office_.context.record().resizes()) {
     const auto stall = last_chance_.stall_at_switch(resize);
     if (!stall || (*stall > 0 && !last_chance_.has_come(resize, *stall))) continue;

@@ -26,8 +26,7 @@ class Resizer {
 
   void review();
 
-  /// For a deadline, or for the design that always stops the job to move tiles.
-  bool wants_job_stopped() const;
+  bool wants_job_stopped() const { return last_chance_.holds_the_job(); }
 
  private:
   /// A wave that is ready, with the layout that it makes.
@@ -38,14 +37,11 @@ class Resizer {
   };
 
   bool is_busy() const { return busy_ || planning_.is_busy(); }
-  bool has_stood_long() const;
   bool abort_on_mismatch();
   std::optional<std::string> find_flaw();
   void commit_if_ready();
   void commit_prepared_wave();
   void commit(std::uint64_t id, wire::Layout layout);
-  void cut_slice();
-  void commit_slice(wire::Layout layout);
 
   Office& office_;
   Survey& survey_;
@@ -57,7 +53,6 @@ class Resizer {
   Tasks tasks_;
   bool busy_ = false;  ///< A layout to commit is being made.
   std::optional<Prepared> prepared_;
-  bool waits_for_boundary_ = false;
   int mismatches_ = 0;
 };
 

@@ -54,7 +54,6 @@ bool Uplinks::recall_plan(Situation& situation, const std::set<NodeId>& waiting)
 }
 
 std::optional<plan::Ration> Uplinks::ration(const Situation& situation) const {
-  if (office_.context.settings().move_by() != wire::MOVE_BY_SHADOWS) return std::nullopt;
   const auto& problem = situation.problem;
   const auto is_elsewhere = [&](const auto& node) { return node.rack != problem.nodes[0].rack; };
   if (std::ranges::none_of(problem.nodes, is_elsewhere)) return std::nullopt;

@@ -209,14 +209,10 @@ bool Saver::is_due() const {
   if (!is_on_two_nodes(kept.layout()) && is_on_two_nodes(order.cursor().layout())) return true;
   const auto& settings = office_.context.settings();
   const Step since = order.cursor().step() + 1 - kept.step();
-  // Supersteps wait for the tiles that are handed over, so a save stands aside for a while.
-  constexpr Step kLongestWait = 8;
-  const bool hands_over = settings.move_by() == wire::MOVE_BY_HANDOVER &&
-                          (!office_.has_switched() || office_.layout_handing_over != 0);
-  if (hands_over && since < kLongestWait) return false;
   if (settings.has_save_every()) return since >= settings.save_every();
   // It would only wait behind the seeds, and grow stale. And a loss goes back to the save's layout,
   // so one made just before a switch would undo the whole resize.
+  constexpr Step kLongestWait = 8;
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
   if (is_moving && since < kLongestWait) return false;
   return since >= usual_interval() && office_.context.now() >= ordered_at_ + usual_rest();

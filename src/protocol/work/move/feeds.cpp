@@ -69,7 +69,6 @@ void Feeds::presume_wish(NodeId of) {
   const auto& resizes = context_.record().resizes();
   const auto& order = context_.order();
   if (resizes.empty() || resizes[0].wave() || order.release_by() == 0) return;
-  if (context_.settings().move_by() != wire::MOVE_BY_SHADOWS) return;
   if (resizes[0].step_s() < order.step_s() + 2 * kToHear) return;
   wishes_.try_emplace(of, Wish{order.cursor().step() + 1, order.step_s() + kToHear});
 }

@@ -51,14 +51,13 @@ void Shadows::report() {
   // A kernel that overruns is the first sign that this node has begun to crawl.
   checked = checked && !replicas_.is_overrunning();
   if (seeded) seeded_since_ = std::min(seeded_since_, context_.now());
-  const bool job_waits = context_.settings().move_by() == wire::MOVE_BY_STOPPING;
   // What this superstep waits for, the next need not.
   const Seconds absorbed = holds_barrier_ ? least_tolerance() : 0;
   seeding.set_seeded(seeded);
   seeding.set_as_of(latest_.issued_at());
   seeding.set_bytes_per_s(bytes_per_s_);
   const bool keeps_up = expected_stall() <= std::max(tolerance(), least_tolerance() + absorbed);
-  seeding.set_ready(seeded && mismatch_.empty() && (job_waits || (checked && keeps_up)));
+  seeding.set_ready(seeded && mismatch_.empty() && checked && keeps_up);
   if (seeding.ready()) last_ready_in_ = latest_.step();
   seeding.set_checked(checked);
   seeding.set_load_s(load.seconds());

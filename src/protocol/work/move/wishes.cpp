@@ -21,7 +21,6 @@ constexpr Seconds kWarmUp = 1.2;
 Seconds Shadows::longest_last_step() const {
   const auto& resizes = context_.record().resizes();
   if (purpose_ != wire::RECLAIM || context_.order().release_by() == 0 || resizes.empty()) return 0;
-  if (context_.settings().move_by() != wire::MOVE_BY_SHADOWS) return 0;
   // The owners' costs come only with the first seeds, so until then this node's cheapest must do.
   Load at_least(context_.config().info.threads());
   Seconds cheapest = kNever;
