@@ -144,6 +144,8 @@ std::optional<std::string> event_line(const wire::Event& event) {
   if (kind == "output") return event.text();
   if (kind == "warning") return "warning: " + event.why();
   if (kind == "released") return event.node() + " is released";
+  if (kind == "sick")
+    return fmt::format("{} is sick, and is retired: {}", event.node(), event.why());
   if (kind == "lost") return event.node() + " is lost";
   if (kind == "exposed") return "warning: some tiles have only one copy until the next save";
   if (kind == "resize_begin") {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/status.hpp"
 #include "wire/record_codec.hpp"
@@ -37,6 +38,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
     return refuse(from,
                   "this node's program is not the binary that the job runs; use the same file");
   }
+  if (const auto why = why_unwelcome(office_, join.info().name())) return refuse(from, *why);
   if (!is_name_free(from, join.info().name())) return;
   auto& member = add_member(office_.scribe.edit_aside(), join.info());
   member.set_joined_at(office_.context.job_time());

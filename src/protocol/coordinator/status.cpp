@@ -44,10 +44,11 @@ void describe_nodes(const Survey& survey, const View& view, wire::JobStatus& sta
     node.set_tiles(tiles[id]);
     node.set_busy_s(survey.busy_s(id) / std::max(1U, member.info().threads()));
     if (member.has_deadline()) node.set_deadline(member.deadline());
-    node.set_state(member.has_deadline()    ? "leaving"
-                   : node.tiles() > 0       ? "active"
-                   : receivers.contains(id) ? "joining"
-                                            : "spare");
+    node.set_state(retirement_of(view.record(), id) != nullptr ? "sick"
+                   : member.has_deadline()                     ? "leaving"
+                   : node.tiles() > 0                          ? "active"
+                   : receivers.contains(id)                    ? "joining"
+                                                               : "spare");
   }
 }
 

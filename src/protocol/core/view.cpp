@@ -92,6 +92,21 @@ std::optional<wire::Departure::Why> why_departed(const wire::Record& record, Nod
   return std::nullopt;
 }
 
+const wire::Retirement* retirement_of(const wire::Record& record, NodeId node) {
+  const auto found = std::ranges::find(record.retirements(), node, &wire::Retirement::id);
+  return found == record.retirements().end() ? nullptr : &*found;
+}
+
+std::string evidence_against(const wire::Record& record, NodeId node) {
+  const auto* retirement = retirement_of(record, node);
+  return retirement != nullptr ? retirement->evidence() : "";
+}
+
+bool is_wanted_back(const wire::Record& record, const wire::Member& member) {
+  const auto* retirement = retirement_of(record, member.info().id());
+  return retirement != nullptr ? retirement->is_wanted_back() : member.has_deadline();
+}
+
 /// A node may claim the very term in which it is being named as successor.
 std::string stamp_of(const wire::Record& record) {
   return fmt::format("{}.{}.{}.{:x}", record.term(), record.version(), record.claims(),

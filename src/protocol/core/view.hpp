@@ -53,6 +53,12 @@ inline bool is_draining(const wire::Member& member) {
 bool has_ended(const wire::Record& record);
 const wire::Member* find_member(const wire::Record& record, NodeId node);
 std::optional<wire::Departure::Why> why_departed(const wire::Record& record, NodeId node);
+/// Null unless the node is being retired, or was a short while ago.
+const wire::Retirement* retirement_of(const wire::Record& record, NodeId node);
+/// Why it was; empty for any other node.
+std::string evidence_against(const wire::Record& record, NodeId node);
+/// Whether the scheduler has asked for it. A sick node has a deadline too.
+bool is_wanted_back(const wire::Record& record, const wire::Member& member);
 
 /// What the ledger's swap compares. No two records share one.
 std::string stamp_of(const wire::Record& record);

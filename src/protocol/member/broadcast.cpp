@@ -114,6 +114,7 @@ void Broadcast::dismiss(const wire::Peer& peer, wire::Departure::Why why) {
   dismissal.set_term(context_.record().term());
   dismissal.set_version(context_.record().version());
   dismissal.set_why(why);
+  dismissal.set_evidence(evidence_against(context_.record(), peer.id));
   context_.send(peer, kNewsLane, std::move(message));
 }
 

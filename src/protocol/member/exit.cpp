@@ -29,22 +29,26 @@ void Exit::advance(bool is_coordinating, bool is_awaited) {
 void Exit::leave(const wire::Record& record) {
   using Kind = Outcome::Kind;
   const auto why = why_departed(record, context_.self());
-  if (why == wire::Departure::RELEASED || !has_ended(record)) return leave_as(why);
+  if (why == wire::Departure::RELEASED || !has_ended(record))
+    return leave_as(why, evidence_against(record, context_.self()));
   if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
   context_.stop(Kind::kDone,
                 record.state() == wire::FINISHED ? "the job has finished" : "the job is suspended");
 }
 
 void Exit::receive(const wire::Dismissal& dismissal) {
-  if (!context_.has_view() || is_newer(dismissal, context_.record())) leave_as(dismissal.why());
+  if (!context_.has_view() || is_newer(dismissal, context_.record()))
+    leave_as(dismissal.why(), dismissal.evidence());
 }
 
-void Exit::leave_as(std::optional<wire::Departure::Why> why) {
+void Exit::leave_as(std::optional<wire::Departure::Why> why, const std::string& evidence) {
   using Kind = Outcome::Kind;
   if (why == wire::Departure::RELEASED) return context_.stop(Kind::kDone, "released");
   if (why == wire::Departure::REFUSED) {
     return context_.stop(Kind::kFailed,
-                         "this node's links to the others keep failing; check its network");
+                         evidence.empty()
+                             ? "this node's links to the others keep failing; check its network"
+                             : "this node was retired: " + evidence);
   }
   const auto* self = context_.has_view() ? context_.view().member(context_.self()) : nullptr;
   if (why == wire::Departure::RECLAIMED || leave_by_ != kNever ||

@@ -21,7 +21,7 @@ class Exit {
   void receive(const wire::Dismissal& dismissal);
 
  private:
-  void leave_as(std::optional<wire::Departure::Why> why);
+  void leave_as(std::optional<wire::Departure::Why> why, const std::string& evidence);
 
   Context& context_;
   Seconds leave_by_ = kNever;  ///< By this node's own clock.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
 
 namespace bellows::protocol {
@@ -47,6 +48,7 @@ void Detector::review() {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
   if (const auto sentence = links_.review()) evict(sentence->node, sentence->why, sentence->how);
+  evict_the_sick();
   std::erase_if(verdicts_, [&](const Verdict& verdict) { return review(verdict); });
 }
 
@@ -110,6 +112,18 @@ std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds sin
   return silent;
 }
 
+/// A coordinator cannot evict itself. It stops once the record says why, and its successor does.
+void Detector::evict_the_sick() {
+  for (const auto& retirement : overdue_retirements(office_)) {
+    if (retirement.id() != office_.context.self()) {
+      evict(retirement.id(), retirement.evidence(), wire::Departure::LOST);
+    } else if (office_.scribe.is_settled()) {
+      office_.context.stop(Outcome::Kind::kFailed,
+                           "this node was retired: " + retirement.evidence());
+    }
+  }
+}
+
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {
   const auto& member = *find_member(office_.draft(), node);
   auto event = office_.chronicle.event("lost");
@@ -121,6 +135,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
     recovery_.begin(fmt::format("node {} was lost", member.info().name()));
   }
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;
+  if (retirement_of(office_.draft(), node) != nullptr) how = wire::Departure::REFUSED;
   if (!contacts_.is_gone(node)) verdicts_.push_back({member, office_.context.now()});
   remove_member(office_.scribe.edit(), node, how);
 }

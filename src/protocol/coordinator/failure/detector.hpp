@@ -46,6 +46,7 @@ class Detector {
   void press(NodeId node, Case& open_case);
   bool may_convict(NodeId node, const Case& open_case) const;
   std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
+  void evict_the_sick();
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
   /// Returns whether the verdict is done with.
   bool review(const Verdict& verdict);

@@ -139,11 +139,12 @@ void Office::end_job(wire::JobState state, const std::string& outcome) {
   record.set_suspending(false);
   for (const auto& member : record.members()) {
     const bool is_released =
-        state == wire::SUSPENDED || (state == wire::FINISHED && member.has_deadline());
+        state == wire::SUSPENDED || (state == wire::FINISHED && is_wanted_back(record, member));
     if (!is_released) continue;
     announce("released", member);
     note_departure(record, member.info(), wire::Departure::RELEASED);
   }
+  record.clear_retirements();  // Whoever resumes the job has had the chance to mend them.
   auto event = chronicle.event(state == wire::FINISHED ? "finished"
                                : state == wire::FAILED ? "failed"
                                                        : "suspended");

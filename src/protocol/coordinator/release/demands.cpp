@@ -7,7 +7,9 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
+#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -144,10 +146,24 @@ void Demands::review() {
     const auto& report = office_.report_of(member.info().id());
     if (report.has_leave_by()) mark(member.info().id(), report.leave_by());
   }
+  for (const auto& retirement : office_.draft().retirements()) {
+    if (retirement.how() == wire::Retirement::DRAIN)
+      set_deadline(retirement.id(), retirement.at() + wire::kReleaseWithin);
+  }
   review_queue();
 }
 
 void Demands::mark(NodeId node, Seconds deadline) {
+  const auto* member = find_member(office_.draft(), node);
+  if (member == nullptr) return;
+  const bool is_new = !is_wanted_back(office_.draft(), *member);
+  set_deadline(node, deadline);
+  if (!is_new) return;
+  note_wanted_back(office_, node);
+  office_.announce("release_requested", *member);
+}
+
+void Demands::set_deadline(NodeId node, Seconds deadline) {
   const auto* known = find_member(office_.draft(), node);
   if (known == nullptr || (known->has_deadline() && known->deadline() <= deadline)) return;
   const bool is_new = !known->has_deadline();
@@ -156,7 +172,6 @@ void Demands::mark(NodeId node, Seconds deadline) {
   auto& member = *find_member(queues ? office_.scribe.edit_aside() : office_.scribe.edit(), node);
   member.set_deadline(deadline);
   member.set_queued(queues);
-  if (is_new) office_.announce("release_requested", member);
   if (queues) return;
   deadline_.leavers_changed();
   if (was_draining) return;

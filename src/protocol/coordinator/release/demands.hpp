@@ -31,6 +31,7 @@ class Demands {
   void grant(wire::Receipt receipt, Seconds deadline);
   void keep(wire::Receipt receipt);
   void mark(NodeId node, Seconds deadline);
+  void set_deadline(NodeId node, Seconds deadline);
   bool can_queue(const wire::Member& leaver, Seconds deadline) const;
   void review_queue();
 

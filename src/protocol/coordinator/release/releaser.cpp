@@ -3,6 +3,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
 
 namespace bellows::protocol {
@@ -22,8 +23,11 @@ void Releaser::review() {
     const auto& member = *find_member(office_.draft(), node);
     if (member.working() && office_.order().has_kept())
       saver_.report_if_exposed(office_.order().kept());
-    office_.announce("released", member);
-    remove_member(office_.scribe.edit(), node, wire::Departure::RELEASED);
+    // A sick node that nobody asked for must not exit as if all were well.
+    const bool is_released = is_wanted_back(office_.draft(), member);
+    office_.announce(is_released ? "released" : "lost", member);
+    remove_member(office_.scribe.edit(), node,
+                  is_released ? wire::Departure::RELEASED : wire::Departure::REFUSED);
   }
 }
 

@@ -1,0 +1,115 @@
+#include "protocol/coordinator/office/retirement.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// For this long a retirement counts against the bound, and keeps its node's name out.
+constexpr Seconds kRemembered = 600;
+
+/// Nodes fall sick one by one. When more than one in twenty seem to at once, the fault is more
+/// likely the site's or the program's. A small job may still have two.
+constexpr int kNodesPerRetirement = 20;
+constexpr int kLeastRetirements = 2;
+
+/// A drain that has used this share of a leaver's time is given up. Nearer the deadline it would
+/// begin to cost the job stalls and second copies, which are for the scheduler's sake alone.
+constexpr double kShareOfDeadline = 0.75;
+
+/// Job time may jump when a job has lost all its nodes, so one from the future is as good as old.
+bool is_remembered(const Office& office, const wire::Retirement& retirement) {
+  return std::abs(office.context.job_time() - retirement.at()) < kRemembered ||
+         retirement.has_on_trial() || find_member(office.draft(), retirement.id()) != nullptr;
+}
+
+wire::Retirement& edit_retirement(Office& office, NodeId node) {
+  auto& all = *office.scribe.edit().mutable_retirements();
+  const auto found =
+      std::find_if(all.begin(), all.end(), [&](const auto& one) { return one.id() == node; });
+  BELLOWS_CHECK(found != all.end());
+  return *found;
+}
+
+bool has_another_node(const wire::Record& record, NodeId node) {
+  return std::ranges::any_of(record.members(), [&](const wire::Member& member) {
+    return member.info().id() != node && retirement_of(record, member.info().id()) == nullptr;
+  });
+}
+
+void forget_old_retirements(Office& office) {
+  auto& all = *office.scribe.edit().mutable_retirements();
+  const auto is_old = [&](const auto& one) { return !is_remembered(office, one); };
+  all.erase(std::remove_if(all.begin(), all.end(), is_old), all.end());
+}
+
+}  // namespace
+
+bool retire(Office& office, NodeId node, const std::string& evidence, wire::Retirement::How how) {
+  const auto* member = find_member(office.draft(), node);
+  if (member == nullptr) return true;
+  office.needs_review = true;
+  if (const auto* known = retirement_of(office.draft(), node)) {
+    if (how > known->how()) edit_retirement(office, node).set_how(how);
+    return true;
+  }
+  if (retirements_left(office) == 0 || !has_another_node(office.draft(), node)) return false;
+  forget_old_retirements(office);
+  auto& retirement = *office.scribe.edit().add_retirements();
+  retirement.set_id(node);
+  retirement.set_name(member->info().name());
+  retirement.set_evidence(evidence);
+  retirement.set_how(how);
+  retirement.set_at(office.context.job_time());
+  retirement.set_is_wanted_back(member->has_deadline());
+  auto event = office.chronicle.event("sick");
+  event.set_node(retirement.name());
+  event.set_why(evidence);
+  office.scribe.announce(std::move(event));
+  return true;
+}
+
+int retirements_left(const Office& office) {
+  const auto& record = office.draft();
+  const auto used = std::ranges::count_if(
+      record.retirements(), [&](const auto& one) { return is_remembered(office, one); });
+  const int most = std::max(kLeastRetirements, record.members_size() / kNodesPerRetirement);
+  return std::max(0, most - static_cast<int>(used));
+}
+
+std::vector<wire::Retirement> overdue_retirements(const Office& office) {
+  std::vector<wire::Retirement> overdue;
+  for (const auto& retirement : office.draft().retirements()) {
+    const Seconds age = office.context.job_time() - retirement.at();
+    const bool is_due =
+        retirement.how() == wire::Retirement::LOSE || age > kShareOfDeadline * wire::kReleaseWithin;
+    if (is_due && find_member(office.draft(), retirement.id()) != nullptr)
+      overdue.push_back(retirement);
+  }
+  return overdue;
+}
+
+void note_wanted_back(Office& office, NodeId node) {
+  if (retirement_of(office.draft(), node) != nullptr)
+    edit_retirement(office, node).set_is_wanted_back(true);
+}
+
+std::optional<std::string> why_unwelcome(const Office& office, const std::string& name) {
+  for (const auto& retirement : office.draft().retirements()) {
+    if (retirement.name() != name || retirement.has_on_trial()) continue;
+    if (!is_remembered(office, retirement)) continue;
+    return fmt::format(
+        "a node named '{}' was just retired as sick ({}); mend that, then start it under another "
+        "--name or wait ten minutes",
+        name, retirement.evidence());
+  }
+  return std::nullopt;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/office/office.hpp"
+
+// The one way in which a node that is alive but sick is put out of the job. Retiring only writes
+// the decision into the record. The node then goes as any leaver or any lost node does.
+namespace bellows::protocol {
+
+/// Names the node in a `sick` event, and has it drained or counted as lost. To be called once a
+/// second node has shown that the task which this one failed can be done. Calling it again with
+/// LOSE gives up on a drain.
+///
+/// Returns false, and does nothing, if so many were retired of late that the diagnosis is in doubt,
+/// or if no other node would be left. The caller should then tell the user.
+bool retire(Office& office, NodeId node, const std::string& evidence, wire::Retirement::How how);
+
+/// How many more may be retired now.
+int retirements_left(const Office& office);
+
+/// Those of members that are to be counted as lost now: by decision, or because their drain has
+/// had its time.
+std::vector<wire::Retirement> overdue_retirements(const Office& office);
+
+/// The scheduler has asked for a node. If that is being retired, it is now owed a release.
+void note_wanted_back(Office& office, NodeId node);
+
+/// Why a process of this name may not join. A sick node that is simply restarted, by a supervisor
+/// say, would otherwise cost the job a rollback each time.
+std::optional<std::string> why_unwelcome(const Office& office, const std::string& name);
+
+}  // namespace bellows::protocol
