@@ -18,6 +18,18 @@ inline constexpr Seconds kReleaseWithin = 120;
 inline constexpr const char* kSuspendedOnRequest = "on request";
 inline constexpr const char* kCancelled = "the job was cancelled";
 
+/// Whether a job can never run again, given its record or its status. One that failed can.
+template <class Job>
+bool is_over(const Job& job) {
+  return job.state() == FINISHED || (job.state() == FAILED && job.outcome() == kCancelled);
+}
+
+/// Whether it has ended for now, and can be resumed.
+template <class Job>
+bool is_resumable(const Job& job) {
+  return (job.state() == SUSPENDED || job.state() == FAILED) && !is_over(job);
+}
+
 /// The record as the ledger stores it.
 Bytes pack_record(const Record& record);
 

@@ -103,12 +103,19 @@ TEST_P(FailingDisk, ALongJobWaitsToWriteItsFinalState) {
   EXPECT_EQ(on_disk().size(), 1);
 }
 
-TEST_P(FailingDisk, AJobFinishesEvenIfItsDiskStaysAway) {
+TEST_P(FailingDisk, AJobWhoseDiskStaysAwaySuspendsAndFinishesLater) {
   begin(4);
   cluster().job_volume()->set_failing("checkpoints");
   cluster().scenario().workload.end_soon();
-  run_until([&] { return cluster().finished(); });
+  run_until([&] { return cluster().alive().empty(); });
   EXPECT_FALSE(events("warning").empty()) << "the final checkpoint never met the failing disk";
+  EXPECT_FALSE(cluster().finished());
+  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
+  EXPECT_THAT(events("released"), ::testing::IsEmpty());
+  cluster().job_volume()->set_failing(std::nullopt);
+  for (int number = 0; number < 4; ++number) start(number);
+  run_until([&] { return cluster().finished(); });
+  EXPECT_TRUE(on_disk().at(0).cursor().finished());
 }
 
 TEST_P(FailingDisk, ANewcomerThatCannotReadTheHistoryDoesNotBelieveAWipedLedger) {

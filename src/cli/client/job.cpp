@@ -40,7 +40,9 @@ std::string Job::explain_end(const wire::JobStatus& status) const {
       return fmt::format("the job is suspended at step {} ({}); resume it with {}",
                          status.checkpoint_step(), status.outcome(), resume_command());
     default:
-      return fmt::format("the job failed: {}", status.outcome());
+      if (is_over(status)) return fmt::format("the job failed: {}", status.outcome());
+      return fmt::format("the job failed: {}; once that is mended, resume it from step {} with {}",
+                         status.outcome(), status.checkpoint_step(), resume_command());
   }
 }
 
@@ -54,12 +56,8 @@ std::uint64_t Job::tile_count() const {
   return count;
 }
 
-bool is_over(const wire::JobStatus& status) {
-  return status.state() == wire::FINISHED || status.state() == wire::FAILED;
-}
-
 bool has_ended(const wire::JobStatus& status) {
-  return is_over(status) || status.state() == wire::SUSPENDED;
+  return is_over(status) || wire::is_resumable(status);
 }
 
 }  // namespace bellows::cli

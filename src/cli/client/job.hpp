@@ -8,6 +8,7 @@
 #include "store/disk/disk.hpp"
 #include "wire/client.pb.h"
 #include "wire/job.pb.h"
+#include "wire/record_codec.hpp"
 
 namespace bellows::cli {
 
@@ -37,10 +38,9 @@ struct Job {
   wire::Settings settings;
 };
 
-/// Finished or failed: it can never run again.
-bool is_over(const wire::JobStatus& status);
+using wire::is_over;
 
-/// Over, or suspended.
+/// Over, suspended or failed.
 bool has_ended(const wire::JobStatus& status);
 
 }  // namespace bellows::cli

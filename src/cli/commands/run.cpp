@@ -190,7 +190,7 @@ void run_job(const std::string& folder, JobOptions options, node::Options node) 
   const bool resuming = options.settings.command().empty();
   Job job = resuming ? Job::open(folder) : create_job(folder, std::move(options));
   const auto last = job.final_status();
-  const bool over = last && last->state() != wire::SUSPENDED;
+  const bool over = last && is_over(*last);
   report_end(job, over ? *last : supervise(job, resuming, nodes, std::move(node)));
 }
 

@@ -42,7 +42,7 @@ wire::JobStatus status_for_joining(const Job& job) {
     const wire::JobStatus& status = sighting.status;
     const bool suspended = status.state() == wire::SUSPENDED;
     // The `run` of a suspended job is about to take its ledger away.
-    if (is_over(status) ||
+    if (is_over(status) || status.state() == wire::FAILED ||
         (suspended && (tether_is_held(job.path) || !coordinator.read_record()))) {
       throw Error("{}", job.explain_end(status));
     }
@@ -80,7 +80,8 @@ void become_node(const Job& job, node::Options node) {
   check_node_options(node);
   net::load_credentials(job.path);
   const auto last = job.final_status();
-  if (last && last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
+  if (last && last->state() == wire::FAILED && is_over(*last))
+    throw Error("{}", job.explain_end(*last));
   node.may_resume = last.has_value();
   claim_name(job, node.name);
   become(node_launch(job, std::move(node)));

@@ -78,7 +78,8 @@ void wait_for_leavers(const Job& job, CoordinatorClient& coordinator, store::His
     return leavers.empty() || last;
   });
   // A job that finishes or suspends lets go of all its nodes.
-  if (!leavers.empty() && last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
+  if (!leavers.empty() && (last->state() == wire::FAILED || last->needs_mending()))
+    throw Error("{}", job.explain_end(*last));
   if (!lost.empty()) {
     throw Error("lost before the release: {}; the job recovers by itself", fmt::join(lost, ","));
   }
@@ -93,6 +94,7 @@ void cancel_in_history(const Job& job, wire::JobStatus status) {
   if (!history) return;  // A node has just taken over, and can be asked.
   status.set_state(wire::FAILED);
   status.set_outcome(wire::kCancelled);
+  status.clear_needs_mending();
   wire::Event event;
   event.set_t(unix_seconds());
   event.set_event("failed");
@@ -132,12 +134,23 @@ void checkpoint_job(const Job& job) {
   wire::Request request;
   request.mutable_checkpoint();
   CoordinatorClient coordinator(job);
+  const bool had_ended = job.final_status().has_value();
+  store::HistoryReader history(*job.disk);
+  history.skip_to_end();
   if (const auto reply = coordinator.request(request)) {
     print_line(fmt::format("checkpoint at step {}", reply->step()));
     return;
   }
   const wire::JobStatus last = wait_for_end(job, coordinator);
-  if (last.state() == wire::FAILED) throw Error("{}", job.explain_end(last));
+  if (last.state() == wire::FAILED || last.needs_mending())
+    throw Error("{}", job.explain_end(last));
+  // A job that stops in a recovery is left with the checkpoint that it had before.
+  bool is_new = false;
+  history.read_new_events(
+      [&](const wire::Event& event) { is_new |= event.event() == "checkpoint"; });
+  if (!is_new && !had_ended && last.state() != wire::FINISHED) {
+    throw Error("no new checkpoint was made: {}", job.explain_end(last));
+  }
   print_line(fmt::format("checkpoint at step {}; the job is {}", last.checkpoint_step(),
                          state_name(last.state())));
 }
@@ -153,7 +166,8 @@ void suspend_job(const Job& job) {
     throw Error("the job could not be suspended, and goes on; `bellows events {}` says why",
                 job.name);
   });
-  if (last.state() != wire::SUSPENDED) throw Error("{}", job.explain_end(last));
+  if (last.state() != wire::SUSPENDED || last.needs_mending())
+    throw Error("{}", job.explain_end(last));
   print_line(job.explain_end(last));
 }
 
@@ -170,7 +184,8 @@ void cancel_job(const Job& job) {
   // This is answered before it is in the ledger, so it can be lost with its coordinator.
   const wire::JobStatus last =
       wait_for_end(job, coordinator, [&](const auto&) { coordinator.request(request); });
-  if (last.state() != wire::FAILED) throw Error("nothing to cancel: {}", job.explain_end(last));
+  if (last.outcome() != wire::kCancelled)
+    throw Error("nothing to cancel: {}", job.explain_end(last));
   print_line(fmt::format("{} (at step {})", last.outcome(), last.step()));
 }
 

@@ -16,7 +16,7 @@ namespace {
 Job open_for_resuming(const std::string& folder) {
   Job job = Job::open(folder);
   const auto last = job.final_status();
-  if (last && last->state() != wire::SUSPENDED) throw Error("{}", job.explain_end(*last));
+  if (last && is_over(*last)) throw Error("{}", job.explain_end(*last));
   const std::vector<slurm::Request> requests = slurm::list_requests(job);
   if (const auto core = std::ranges::find_if(requests, &slurm::Request::is_core);
       core != requests.end()) {

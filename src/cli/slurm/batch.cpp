@@ -123,6 +123,7 @@ void Core::suspend_if_needed() {
 void Core::renew(const wire::JobStatus& last, Step from_step) const {
   if (time_is_short == 0 || stop_signal() != 0 || !submission_.renew) return;
   if (last.state() != wire::SUSPENDED || last.checkpoint_step() <= from_step) return;
+  if (last.needs_mending()) return;
   print_line("it goes on as Slurm job " + request_core(job_, submission_, allocation_id()));
 }
 
@@ -145,7 +146,7 @@ void run_core(Job job) {
   std::signal(SIGUSR1, [](int) { time_is_short = 1; });
   catch_stop_signals();
   std::optional<wire::JobStatus> last = job.final_status();
-  if (!last || last->state() == wire::SUSPENDED) {
+  if (!last || !is_over(*last)) {
     const Step from_step = store::summarise(*job.disk).checkpoint;
     Core core(job);
     store::clear_final_status(*job.disk);
@@ -158,7 +159,8 @@ void run_core(Job job) {
     core.renew(*last, from_step);
     core.extras().dismiss(kExitPatience);
   }
-  if (last->state() == wire::FAILED) throw Error("{}", job.explain_end(*last));
+  if (last->state() == wire::FAILED || last->needs_mending())
+    throw Error("{}", job.explain_end(*last));
   print_line(job.explain_end(*last));
 }
 

@@ -32,9 +32,14 @@ void Ending::review() {
 
 void Ending::finished(const std::string& error) {
   if (!error.empty() && will_try_again()) return;
+  if (!error.empty()) {
+    // Resumed, it computes the end again from its last checkpoint.
+    return office_.halt(wire::SUSPENDED,
+                        "its final state cannot be written, so make room in "
+                        "its folder or mend the disk: " +
+                            error);
+  }
   if (!saver_.final_digest()) return;
-  if (!error.empty())
-    office_.chronicle.warn("the final state is not on disk, so it cannot be exported");
   office_.end_job(wire::FINISHED,
                   grid::digest_text(*saver_.final_digest(), office_.order().cursor().globals()));
 }

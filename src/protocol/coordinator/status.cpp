@@ -113,6 +113,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
                                           (kept_layout && kept_layout->nodes_size() == 1)));
   status.set_ledger_away(office.scribe.is_ledger_away());
   status.set_suspending(record.suspending());
+  status.set_needs_mending(record.needs_mending());
   status.set_outcome(record.outcome());
   for (const auto& resize : record.resizes()) {
     *status.add_resizes() = describe(office, survey, resize);

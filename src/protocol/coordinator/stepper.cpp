@@ -49,7 +49,7 @@ void Stepper::end_step() {
       decision.output.insert(decision.output.begin(), first.begin(), first.end());
     }
   } catch (const std::exception& error) {
-    return office_.end_job(wire::FAILED, error.what());
+    return office_.halt(wire::FAILED, error.what());
   }
   log_step(tally, decision.output);
 

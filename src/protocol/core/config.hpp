@@ -19,7 +19,8 @@ struct NodeConfig {
   std::shared_ptr<store::Disk> job_disk;
   std::shared_ptr<store::Shelf> shelf;
   std::shared_ptr<NewsReader> news_reader = std::make_shared<NewsReader>();
-  /// False for a node that was started before a user suspended the job, and so must not undo that.
+  /// False for a node that was started before a user or a fault stopped the job, and so must not
+  /// undo that.
   bool may_resume = true;
 };
 

@@ -84,7 +84,7 @@ void Election::decide(const Files& files) {
   const auto& head = hearsay_.head();
   // A restored ledger may not know that the job was suspended, and its members let go.
   if (files.final_status && files.final_status->term() == record.term() &&
-      files.final_status->state() == wire::SUSPENDED) {
+      wire::is_resumable(*files.final_status)) {
     hearsay_.learn_end(*files.final_status);
   }
   const bool is_member = find_member(record, context_.self()) != nullptr;
@@ -110,12 +110,14 @@ void Election::decide(const Files& files) {
   }
 }
 
-/// For a node that is joining, a suspended job is one to resume.
+/// For a node that is joining, a job that is suspended or has failed is one to resume. But if a
+/// user or a fault stopped it, only for a node that was started afterwards.
 bool Election::is_over(const Files& files) const {
   if (!files.final_status || files.final_status->term() < hearsay_.record().term()) return false;
-  if (!is_joining() || files.final_status->state() != wire::SUSPENDED) return true;
-  return files.final_status->outcome() == wire::kSuspendedOnRequest &&
-         !context_.config().may_resume;
+  const auto& last = *files.final_status;
+  if (!is_joining() || wire::is_over(last)) return true;
+  const bool awaits_user = last.outcome() == wire::kSuspendedOnRequest || last.needs_mending();
+  return awaits_user && !context_.config().may_resume;
 }
 
 void Election::ask() {
@@ -215,8 +217,7 @@ void Election::knock() {
 
 void Election::claim() {
   // The coordinator may have left its final status since we looked.
-  const bool is_suspended =
-      hearsay_.record().state() == wire::SUSPENDED && !context_.config().may_resume;
+  const bool is_suspended = wire::is_resumable(hearsay_.record()) && !context_.config().may_resume;
   if (is_suspended &&
       std::exchange(rechecked_term_, hearsay_.record().term()) != hearsay_.record().term())
     return wait(0);

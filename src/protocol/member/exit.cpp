@@ -32,6 +32,8 @@ void Exit::leave(const wire::Record& record) {
   if (why == wire::Departure::RELEASED || !has_ended(record))
     return leave_as(why, evidence_against(record, context_.self()));
   if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
+  if (record.needs_mending())
+    return context_.stop(Kind::kFailed, "the job is suspended: " + record.outcome());
   context_.stop(Kind::kDone,
                 record.state() == wire::FINISHED ? "the job has finished" : "the job is suspended");
 }

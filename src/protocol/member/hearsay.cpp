@@ -47,22 +47,24 @@ bool Hearsay::learn_coordinator(const std::optional<store::Head>& in_history) {
 void Hearsay::learn_end(const wire::JobStatus& final_status) {
   record_.set_state(final_status.state());
   record_.set_outcome(final_status.outcome());
+  record_.set_needs_mending(final_status.needs_mending());
 }
 
 /// The history would tell of a ledger that went back, but not of what happened while its disk was
 /// full. And with no member left to ask, a ledger that looks sound may have gone back too.
 bool Hearsay::may_have_forgotten() const {
   if (has_ledger_gone_back_ || highest_term_ > record_.term()) return true;
-  return !context_.has_view() && record_.term() > 0 && record_.state() != wire::SUSPENDED;
+  return !context_.has_view() && record_.term() > 0 && !wire::is_resumable(record_);
 }
 
 wire::Record Hearsay::claim() const {
   wire::Record record = record_;
   // A job that ended, but whose coordinator did not live to say so, is only wound up.
-  if (record.state() == wire::SUSPENDED && !context_.has_view()) {
+  if (wire::is_resumable(record) && !context_.has_view()) {
     record.clear_members();
     record.set_state(wire::STARTING);
     record.clear_outcome();
+    record.clear_needs_mending();
   }
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);

@@ -14,6 +14,7 @@ class EvictionCheck : public Watcher {
   /// Slow kernels, full links, broken connections and a ledger in trouble make nobody suspect.
   void on_fault(const Fault& fault) override {
     using enum FaultKind;
+    was_disk_full_ = was_disk_full_ || fault.kind == kDiskFull;
     const bool upsets_ledger = fault.kind == kLedgerAway || fault.kind == kLedgerFailing ||
                                fault.kind == kLedgerRestored || fault.kind == kLedgerWiped;
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
@@ -53,6 +54,9 @@ class EvictionCheck : public Watcher {
   }
 
   void on_exit(const Process& process, const protocol::Outcome& outcome) override {
+    // The nodes of a job that its disk has halted exit with an error, to say so.
+    const bool is_halted = outcome.why.starts_with("the job is suspended: ");
+    if (is_halted && was_disk_full_) return;
     // An eviction has been judged already.
     if (outcome.kind == protocol::Outcome::Kind::kFailed && !evicted_.contains(process.id()) &&
         !suspect_until_.contains(&process.machine())) {
@@ -88,6 +92,7 @@ class EvictionCheck : public Watcher {
   std::map<const Machine*, Seconds> suspect_until_;
   std::set<NodeId> evicted_;
   bool verdicts_may_lapse_ = false;
+  bool was_disk_full_ = false;
 };
 
 }  // namespace

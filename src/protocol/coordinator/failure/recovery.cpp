@@ -240,7 +240,7 @@ void Recovery::restore_from_start() {
     restore.mutable_cursor()->set_finished(!decision.phase);
     restore.mutable_cursor()->set_globals(decision.globals);
   } catch (const std::exception& error) {
-    return office_.end_job(wire::FAILED, error.what());
+    return office_.halt(wire::FAILED, error.what());
   }
   lay_out_afresh(restore);
 }

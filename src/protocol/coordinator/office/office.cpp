@@ -130,6 +130,12 @@ void Office::suspend(const std::string& why) {
   scribe.edit().set_outcome(why);
 }
 
+void Office::halt(wire::JobState state, const std::string& why) {
+  if (has_ended(draft())) return;
+  scribe.edit().set_needs_mending(true);
+  end_job(state, why);
+}
+
 void Office::end_job(wire::JobState state, const std::string& outcome) {
   if (has_ended(draft())) return;
   abort_resizes("the job has ended");
@@ -138,8 +144,9 @@ void Office::end_job(wire::JobState state, const std::string& outcome) {
   record.set_outcome(outcome);
   record.set_suspending(false);
   for (const auto& member : record.members()) {
-    const bool is_released =
-        state == wire::SUSPENDED || (state == wire::FINISHED && is_wanted_back(record, member));
+    // What the nodes hold may be newer than the checkpoint, if a fault has stopped the job.
+    const bool is_released = (state == wire::SUSPENDED && !record.needs_mending()) ||
+                             (state == wire::FINISHED && is_wanted_back(record, member));
     if (!is_released) continue;
     announce("released", member);
     note_departure(record, member.info(), wire::Departure::RELEASED);

@@ -87,6 +87,9 @@ class Office {
   void announce(const char* event, const wire::Member& member);
   void abort_resizes(const std::string& why);
   void suspend(const std::string& why);
+  /// Ends the job at once, as SUSPENDED or FAILED, for a fault that the user must mend. Its nodes
+  /// exit with an error, and it can be resumed.
+  void halt(wire::JobState state, const std::string& why);
   void end_job(wire::JobState state, const std::string& outcome);
 
  private:
