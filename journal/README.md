@@ -22,6 +22,7 @@ current ones are in the [README](../README.md).
 ## Computing
 
 - [Tiles](tiles.md): what they cost against one block a core, and their shape.
+- [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.

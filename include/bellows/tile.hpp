@@ -78,8 +78,7 @@ class Tile {
     return {reinterpret_cast<T*>(context_.partial(reduction.id)), reduction.size};
   }
 
-  /// Adds a line to the job's output, once however often the kernel runs. A tile may emit 16 KiB
-  /// in a superstep.
+  /// Adds a line to the job's output, once however often the kernel runs.
   void emit(std::string_view line) { context_.emit(line); }
 
  private:

@@ -42,7 +42,7 @@ class DecisionRun final : public DecisionContext {
  private:
   const PhaseSpec& spec_;
   std::vector<ReductionValues> results_;
-  Output output_{Partial::kMaxOutputBytes};
+  Output output_;
 };
 
 std::optional<std::uint32_t> id_of(Phase phase) {

@@ -16,15 +16,18 @@ std::string one_line(std::string_view text) {
   return line;
 }
 
+Error too_much_output(std::string_view who) {
+  return Error(
+      "{} emitted over {} MiB in one superstep: keep large results in fields or tile lists", who,
+      kMaxOutputBytes >> 20);
+}
+
 void Output::emit(std::string_view text) {
   if (text.ends_with('\n')) text.remove_suffix(1);
-  bytes_ += text.size() + 1;
-  if (bytes_ > max_bytes_) {
-    throw Error("it emitted more than {} KiB: keep large results in fields or tile lists",
-                max_bytes_ >> 10);
-  }
   for (std::size_t from = 0; from <= text.size();) {
     const std::size_t to = std::min(text.find('\n', from), text.size());
+    bytes_ += to - from + kLineOverheadBytes;
+    if (bytes_ > kMaxOutputBytes) throw too_much_output("it");
     lines_.push_back(one_line(text.substr(from, to - from)));
     from = to + 1;
   }

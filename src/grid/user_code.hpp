@@ -30,11 +30,16 @@ auto run_user_code(const Code& code, const Where& where) {
   }
 }
 
+/// All tiles' output of one superstep travels in one message, and so has a limit. A program that
+/// passes it fails: no line is ever dropped. Each line counts for its text, and for what it takes
+/// to carry it as an event.
+inline constexpr std::size_t kMaxOutputBytes = std::size_t{24} << 20;
+inline constexpr std::size_t kLineOverheadBytes = 32;
+Error too_much_output(std::string_view who);
+
 /// What one kernel or one decision emits.
 class Output {
  public:
-  explicit Output(std::size_t max_bytes) : max_bytes_(max_bytes) {}
-
   /// Splits `text` at line breaks. Throws Error beyond the limit.
   void emit(std::string_view text);
 
@@ -43,7 +48,6 @@ class Output {
  private:
   std::vector<std::string> lines_;
   std::size_t bytes_ = 0;
-  std::size_t max_bytes_;
 };
 
 }  // namespace bellows::grid

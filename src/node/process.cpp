@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "grid/program.hpp"
 #include "net/tcp.hpp"
 #include "node/housekeeper.hpp"
@@ -18,6 +19,7 @@
 #include "node/process_world.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
+#include "node/spot_checks.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 #include "wire/record_codec.hpp"
@@ -62,7 +64,8 @@ class Process {
         credentials_(net::load_credentials(options.job)),
         job_disk_(store::posix_disk(options.job)),
         settings_(settings_for_this_binary(*job_disk_, options.job)),
-        engine_(grid::make_engine(std::move(definition), settings_.schema())),
+        engine_(grid::make_engine(with_spot_checks(std::move(definition), steady_seconds),
+                                  settings_.schema())),
         log_(make_log(options_.name)),
         scratch_(options_.scratch),
         housekeeper_(options_, settings_.job_id()) {}

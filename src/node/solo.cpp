@@ -5,10 +5,12 @@
 #include <cstdio>
 #include <optional>
 
+#include "base/clock.hpp"
 #include "base/environment.hpp"
 #include "grid/check/check_mode.hpp"
 #include "grid/program.hpp"
 #include "grid/serial_run.hpp"
+#include "node/spot_checks.hpp"
 
 namespace bellows::node {
 
@@ -16,7 +18,9 @@ void run_solo(std::shared_ptr<const grid::Definition> definition) {
   const std::string tile = variable("BELLOWS_TILE");
   const wire::Schema schema = grid::describe(
       *definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
-  if (variable("BELLOWS_CHECK") == "1") definition = grid::with_checks(std::move(definition));
+  definition = variable("BELLOWS_CHECK") == "1"
+                   ? grid::with_checks(std::move(definition))
+                   : with_spot_checks(std::move(definition), steady_seconds);
 
   grid::SerialRun run(grid::make_engine(std::move(definition), schema));
   while (!run.finished()) {

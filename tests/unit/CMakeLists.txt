@@ -12,6 +12,7 @@ endforeach()
 
 target_link_libraries(grid_test gauntlet_program plain_loops)
 target_link_libraries(protocol_test gauntlet_program)
+target_link_libraries(node_test gauntlet_program)
 
 # Each public header must compile alone, with nothing but include/ on the path.
 file(GLOB_RECURSE public_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/*.hpp)

@@ -18,8 +18,8 @@ namespace {
 constexpr std::array kPoisonBytes{std::byte{0xff}, std::byte{0x47}};
 
 void check_kernel(const Definition& definition, const PhaseSpec& phase, KernelContext& real) {
-  const Rehearsal::Outcome expected = Rehearsal(definition, phase, real, std::nullopt).run();
-  const Rehearsal::Outcome again = Rehearsal(definition, phase, real, std::nullopt).run();
+  const Rehearsal::Outcome expected = Rehearsal(definition, phase, real, {}).run();
+  const Rehearsal::Outcome again = Rehearsal(definition, phase, real, {}).run();
   if (const auto differs = std::ranges::mismatch(expected, again).in1; differs != expected.end()) {
     throw Error("it is impure: two runs on the same input differed in {}", differs->first);
   }
@@ -37,14 +37,8 @@ void check_kernel(const Definition& definition, const PhaseSpec& phase, KernelCo
   for (std::uint32_t field = 0; field < access.size(); ++field) {
     const FieldSpec& spec = definition.fields[field];
     if (access[field] == Access::kNone || spec.per_tile) continue;
-    if (notices(field, Poison::Place::kBeyondHalo)) {
-      const Halo halo = halos_of(definition, {&phase, 1})[field];
-      throw Error("it read '{}' outside its declared halo (depth {}, {} corners)", spec.name,
-                  halo.depth, halo.corners ? "with" : "no");
-    }
-    if (access[field] == Access::kOverwrite && notices(field, Poison::Place::kUnwrittenCells)) {
-      throw Error("it left cells of '{}' unwritten, or read them first: use writes() or updates()",
-                  spec.name);
+    for (const auto place : {Poison::Place::kBeyondHalo, Poison::Place::kUnwrittenCells}) {
+      if (notices(field, place)) throw accusation(definition, phase, field, place);
     }
   }
 }
@@ -54,14 +48,6 @@ Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec ph
     check_kernel(*definition, phase, real);
     phase.kernel(real);
   };
-}
-
-PhaseSpec as_phase(const Definition& definition, Kernel start) {
-  PhaseSpec phase{.kernel = std::move(start)};
-  for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
-    phase.uses.push_back({field, Access::kUpdate});
-  }
-  return phase;
 }
 
 class DecisionRehearsal final : public DecisionContext {

@@ -10,8 +10,8 @@
 namespace bellows::grid {
 namespace {
 
-// How far beyond its declared halo a kernel can stray and still be caught.
-constexpr Index kGuardCells = 4;
+// Around a copy that has the real strides: so many rows, or planes, before it and after it.
+constexpr Index kSpareLayers = 16;
 
 Bytes as_text(const std::vector<std::byte>& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
@@ -31,22 +31,40 @@ void copy_box(const RawView& from, const RawView& to, const Box& box, Index elem
 }  // namespace
 
 Rehearsal::Rehearsal(const Definition& definition, const PhaseSpec& phase, KernelContext& real,
-                     std::optional<Poison> poison)
+                     const Poison& poison, const Stage& stage)
     : KernelContext(real),
       definition_(definition),
       phase_(phase),
       real_(real),
       poison_(poison),
+      stage_(stage),
       access_(access_of(definition, phase)),
-      halos_(halos_of(definition, {&phase, 1})) {
+      halos_(halos_of(definition, {&phase, 1})),
+      margins_(margins_of(definition, halos_of(definition, definition.phases))) {
   for (std::uint32_t field = 0; field < access_.size(); ++field) {
     if (access_[field] != Access::kNone) copies_[field] = copy_of(field);
   }
 }
 
 std::byte Rehearsal::filler(std::uint32_t field, Poison::Place place) const {
-  return poison_ && poison_->field == field && poison_->place == place ? poison_->byte
-                                                                       : std::byte{};
+  const bool is_here =
+      poison_.field.value_or(field) == field && poison_.place.value_or(place) == place;
+  return is_here ? poison_.byte : std::byte{};
+}
+
+/// Fields whose strides are the same in the real tile have the same ones here too.
+ArrayShape Rehearsal::shape_of(std::uint32_t field) const {
+  const std::size_t dimensions = definition_.grid.extent.size();
+  Triple size = own_cells(box).upper;
+  Triple margin{};
+  for (std::size_t d = 0; d < dimensions; ++d) margin[d] = margins_[field] + stage_.guard_cells;
+  if (stage_.guard_cells == 0) {
+    const RawView real = real_.read(field);
+    if (dimensions > 1) size[0] = real.stride_j - 2 * margin[0];
+    if (dimensions > 2) size[1] = real.stride_k / real.stride_j - 2 * margin[1];
+    margin[dimensions - 1] += kSpareLayers;
+  }
+  return {definition_.fields[field].element_bytes, size, margin};
 }
 
 Rehearsal::Copy Rehearsal::copy_of(std::uint32_t field) const {
@@ -56,13 +74,13 @@ Rehearsal::Copy Rehearsal::copy_of(std::uint32_t field) const {
   const std::size_t dimensions = definition_.grid.extent.size();
   const Halo& halo = halos_[field];
   const Box own = own_cells(box);
-  Triple margin{};
-  for (std::size_t d = 0; d < dimensions; ++d) margin[d] = halo.depth + kGuardCells;
-  Copy copy{.shape = ArrayShape(spec.element_bytes, own.upper, margin)};
+  Copy copy{.shape = shape_of(field)};
   copy.input.assign(copy.shape.bytes(), filler(field, Poison::Place::kBeyondHalo));
   if (access_[field] >= Access::kWrite) {
     copy.output = copy.input;
-    const auto byte = static_cast<char>(filler(field, Poison::Place::kUnwrittenCells));
+    const auto byte = access_[field] == Access::kWrite
+                          ? '\0'
+                          : static_cast<char>(filler(field, Poison::Place::kUnwrittenCells));
     copy.shape.fill(copy.output.data(), own, Bytes(spec.element_bytes, byte));
   }
 
@@ -116,23 +134,32 @@ void Rehearsal::emit(std::string_view line) {
   output_.append(line).push_back('\n');
 }
 
-/// What the kernel made of a field. With that undone, the copy must be as it began.
-Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) const {
+/// With what the kernel may change undone, the copy must be as it began.
+void Rehearsal::check_writes(std::uint32_t field, Copy copy) const {
   const FieldSpec& spec = definition_.fields[field];
   Copy original = copy_of(field);
-  Array& array = destination(field, copy);
-  Array result;
   if (access_[field] > Access::kRead && spec.per_tile) {
-    result = std::exchange(array, destination(field, original));
+    destination(field, copy) = destination(field, original);
   } else if (access_[field] > Access::kRead) {
-    const Box own = own_cells(box);
-    result.resize(copy.shape.bytes(own));
-    copy.shape.gather(array.data(), own, reinterpret_cast<char*>(result.data()));
-    copy_box(copy.shape.view(destination(field, original).data()), copy.shape.view(array.data()),
-             own, static_cast<Index>(spec.element_bytes));
+    copy_box(copy.shape.view(destination(field, original).data()),
+             copy.shape.view(destination(field, copy).data()), own_cells(box),
+             static_cast<Index>(spec.element_bytes));
   }
   if (copy.input != original.input || copy.output != original.output) {
     throw Error("it wrote to '{}' outside the tile's own cells, or through read()", spec.name);
+  }
+}
+
+/// What the kernel made of a field.
+Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) const {
+  const FieldSpec& spec = definition_.fields[field];
+  if (stage_.forbids_stray_writes) check_writes(field, copy);
+  if (access_[field] == Access::kRead) return {};
+  Array result = std::move(destination(field, copy));
+  if (!spec.per_tile) {
+    Array packed(copy.shape.bytes(own_cells(box)));
+    copy.shape.gather(result.data(), own_cells(box), reinterpret_cast<char*>(packed.data()));
+    result = std::move(packed);
   }
   if (spec.clear_padding != nullptr) {
     spec.clear_padding(result.data(), result.size() / spec.element_bytes);
@@ -151,6 +178,33 @@ Rehearsal::Outcome Rehearsal::run() {
     outcome["its reductions"] += as_text(partials_[reduction]);
   }
   return outcome;
+}
+
+PhaseSpec as_phase(const Definition& definition, Kernel start) {
+  PhaseSpec phase{.kernel = std::move(start)};
+  for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
+    phase.uses.push_back({field, Access::kUpdate});
+  }
+  return phase;
+}
+
+Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
+                 Poison::Place place) {
+  const std::string& name = definition.fields[field].name;
+  if (place == Poison::Place::kUnwrittenCells) {
+    return Error("it left cells of '{}' unwritten, or read them first: use writes() or updates()",
+                 name);
+  }
+  const Halo halo = halos_of(definition, {&phase, 1})[field];
+  if (halo.depth == 0) {
+    return Error(
+        "it read '{}' outside the tile, and has no halo of it: declare one in a phase's reads()",
+        name);
+  }
+  return Error(
+      "it read '{}' outside its declared halo (depth {}, {} corners): give reads() a greater "
+      ".depth{}",
+      name, halo.depth, halo.corners ? "with" : "no", halo.corners ? "" : ", or .corners = true");
 }
 
 }  // namespace bellows::grid

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/check.hpp"
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
 #include "grid/tile/array_shape.hpp"
@@ -16,11 +17,19 @@ namespace bellows::grid {
 
 /// A byte to put where a correct kernel cannot notice it. All other such places hold zeros.
 struct Poison {
-  enum class Place { kBeyondHalo, kUnwrittenCells };
+  enum class Place : std::uint8_t { kBeyondHalo, kUnwrittenCells };
 
-  std::uint32_t field = 0;
-  Place place = Place::kBeyondHalo;
+  std::optional<std::uint32_t> field;  ///< None: in every field.
+  std::optional<Place> place;          ///< None: in both.
   std::byte byte{};
+};
+
+/// How a rehearsal lays out its copies.
+struct Stage {
+  /// How many cells lie around each copy, beyond those that the real tile has. With none, a copy
+  /// has the real strides, and there is spare room only before its first row and after its last.
+  Index guard_cells = 4;
+  bool forbids_stray_writes = true;
 };
 
 /// A run of a kernel on private copies of a tile, which leaves the tile as it was.
@@ -30,7 +39,7 @@ class Rehearsal final : public KernelContext {
   using Outcome = std::map<std::string, Bytes>;
 
   Rehearsal(const Definition& definition, const PhaseSpec& phase, KernelContext& real,
-            std::optional<Poison> poison);
+            const Poison& poison, const Stage& stage = {});
 
   /// Throws what the kernel throws, and Error if it wrote where it may not.
   Outcome run();
@@ -51,20 +60,31 @@ class Rehearsal final : public KernelContext {
     Array output;  ///< Unused if the field is updated in place.
   };
 
+  ArrayShape shape_of(std::uint32_t field) const;
   Copy copy_of(std::uint32_t field) const;
   std::byte filler(std::uint32_t field, Poison::Place place) const;
   Array& destination(std::uint32_t field, Copy& copy) const;
+  void check_writes(std::uint32_t field, Copy copy) const;
   Bytes take_result(std::uint32_t field, Copy& copy) const;
 
   const Definition& definition_;
   const PhaseSpec& phase_;
   KernelContext& real_;
-  std::optional<Poison> poison_;
+  Poison poison_;
+  Stage stage_;
   std::vector<Access> access_;
   std::vector<Halo> halos_;
+  std::vector<int> margins_;
   std::map<std::uint32_t, Copy> copies_;
   std::map<std::uint32_t, Array> partials_;
   Bytes output_;
 };
+
+/// A start kernel as a phase that updates everything and has no halos.
+PhaseSpec as_phase(const Definition& definition, Kernel start);
+
+/// What to say of a kernel that noticed poison in this place.
+Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
+                 Poison::Place place);
 
 }  // namespace bellows::grid

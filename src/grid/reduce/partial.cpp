@@ -1,12 +1,11 @@
 #include "grid/reduce/partial.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
-#include <iterator>
 #include <limits>
 #include <utility>
 
+#include "base/hash.hpp"
+#include "grid/user_code.hpp"
 #include "wire/partial.pb.h"
 
 namespace bellows::grid {
@@ -14,7 +13,7 @@ namespace {
 
 std::size_t bytes_of(const std::vector<std::string>& lines) {
   std::size_t bytes = 0;
-  for (const std::string& line : lines) bytes += line.size() + 1;
+  for (const std::string& line : lines) bytes += line.size() + kLineOverheadBytes;
   return bytes;
 }
 
@@ -23,17 +22,15 @@ std::size_t bytes_of(const std::vector<std::string>& lines) {
 Partial::Partial(TileId tile, std::vector<Column> columns, std::vector<std::string> lines)
     : columns_(std::move(columns)), output_bytes_(bytes_of(lines)) {
   if (!lines.empty()) output_.emplace(tile, std::move(lines));
-  trim_output();
+  bound_output();
 }
 
 void Partial::merge(const Partial& other) {
   mismatched_ |= other.mismatched_;
   merge_columns(other.columns_);
-  if (other.output_cut_ && (!output_cut_ || *other.output_cut_ < *output_cut_)) {
-    output_cut_ = other.output_cut_;
-  }
+  overflowed_ |= other.overflowed_;
   for (const auto& [tile, lines] : other.output_) add_lines(tile, lines);
-  trim_output();
+  bound_output();
 }
 
 void Partial::merge_columns(const std::vector<Column>& columns) {
@@ -56,27 +53,22 @@ void Partial::add_lines(TileId tile, const std::vector<std::string>& lines) {
   }
 }
 
-// A part of the tiles overflows no earlier than all of them do, so the cut is the same in any
-// order.
-void Partial::trim_output() {
-  while (!output_.empty()) {
-    const auto last = std::prev(output_.end());
-    const bool beyond_cut = output_cut_ && last->first >= *output_cut_;
-    if (!beyond_cut && output_bytes_ <= kMaxOutputBytes) return;
-    if (!beyond_cut) output_cut_ = last->first;
-    output_bytes_ -= bytes_of(last->second);
-    output_.erase(last);
-  }
+void Partial::bound_output() {
+  overflowed_ |= output_bytes_ > kMaxOutputBytes;
+  if (!overflowed_) return;
+  output_.clear();
+  output_bytes_ = 0;
 }
 
 std::vector<std::string> Partial::lines() const {
+  if (overflowed_) throw too_much_output("the tiles together");
   std::vector<std::string> all;
   for (const auto& [tile, lines] : output_) all.insert(all.end(), lines.begin(), lines.end());
-  if (output_cut_) {
-    all.push_back(fmt::format("(output dropped from tile {} on: a superstep may emit {} KiB)",
-                              *output_cut_, kMaxOutputBytes >> 10));
-  }
   return all;
+}
+
+std::uint64_t Partial::hash() const {
+  return columns_.empty() && output_.empty() ? 0 : hash_bytes(encode());
 }
 
 Bytes Partial::encode() const {
@@ -92,7 +84,7 @@ Bytes Partial::encode() const {
     encoded.set_tile(tile);
     encoded.mutable_lines()->Add(lines.begin(), lines.end());
   }
-  if (output_cut_) message.set_output_cut(*output_cut_);
+  message.set_overflowed(overflowed_);
   message.set_mismatched(mismatched_);
   return message.SerializeAsString();
 }
@@ -111,11 +103,11 @@ std::optional<Partial> Partial::decode(std::string_view bytes) {
     partial.columns_.push_back(std::move(*column));
   }
   partial.mismatched_ = message.mismatched();
-  if (message.has_output_cut()) partial.output_cut_ = message.output_cut();
+  partial.overflowed_ = message.overflowed();
   for (const auto& encoded : message.output()) {
     partial.add_lines(encoded.tile(), {encoded.lines().begin(), encoded.lines().end()});
   }
-  partial.trim_output();
+  partial.bound_output();
   return partial;
 }
 

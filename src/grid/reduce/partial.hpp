@@ -16,9 +16,6 @@ namespace bellows::grid {
 /// does not depend on the order or the grouping. An empty Partial is the identity.
 class Partial {
  public:
-  /// Of all tiles' output, only the longest run from tile 0 that fits in this is kept.
-  static constexpr std::size_t kMaxOutputBytes = std::size_t{256} << 10;
-
   Partial() = default;
 
   /// One tile's.
@@ -35,19 +32,22 @@ class Partial {
   /// Whether partials of unlike phases were merged. If so, the columns mean nothing.
   bool mismatched() const { return mismatched_; }
 
-  /// In tile order, and last a notice if some were dropped.
+  /// In tile order. Throws Error if the tiles emitted more than a superstep may.
   std::vector<std::string> lines() const;
+
+  /// Of the reductions and the output, for a shadow to be compared with its owner.
+  std::uint64_t hash() const;
 
  private:
   void merge_columns(const std::vector<Column>& columns);
   void add_lines(TileId tile, const std::vector<std::string>& lines);
-  void trim_output();
+  void bound_output();
 
   std::vector<Column> columns_;
   bool mismatched_ = false;
   std::map<TileId, std::vector<std::string>> output_;
   std::size_t output_bytes_ = 0;
-  std::optional<TileId> output_cut_;  ///< The first tile whose output was dropped.
+  bool overflowed_ = false;  ///< The job is going to fail, so no output is carried further.
 };
 
 }  // namespace bellows::grid

@@ -13,23 +13,6 @@ int dimensions_crossed(const Offset& offset) {
   return std::abs(offset[0]) + std::abs(offset[1]) + std::abs(offset[2]);
 }
 
-/// Fields that trade buffers need the same margin, even if one of them has no halo.
-std::vector<int> margins_of(const Definition& definition, const std::vector<Halo>& halos) {
-  std::vector<int> margins;
-  margins.reserve(halos.size());
-  for (const Halo& halo : halos) margins.push_back(halo.depth);
-  for (bool settled = false; !std::exchange(settled, true);) {
-    for (const PhaseSpec& phase : definition.phases) {
-      for (const auto& [first, second] : phase.swaps) {
-        if (margins[first] == margins[second]) continue;
-        margins[first] = margins[second] = std::max(margins[first], margins[second]);
-        settled = false;
-      }
-    }
-  }
-  return margins;
-}
-
 void check_depth(const FieldSpec& field, const Halo& halo, const Tiling& tiling) {
   for (int d = 0; d < 3; ++d) {
     const bool has_neighbours = tiling.counts()[d] > 1 || tiling.periodic()[d];
@@ -76,6 +59,22 @@ std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSp
     }
   }
   return halos;
+}
+
+std::vector<int> margins_of(const Definition& definition, const std::vector<Halo>& halos) {
+  std::vector<int> margins;
+  margins.reserve(halos.size());
+  for (const Halo& halo : halos) margins.push_back(halo.depth);
+  for (bool settled = false; !std::exchange(settled, true);) {
+    for (const PhaseSpec& phase : definition.phases) {
+      for (const auto& [first, second] : phase.swaps) {
+        if (margins[first] == margins[second]) continue;
+        margins[first] = margins[second] = std::max(margins[first], margins[second]);
+        settled = false;
+      }
+    }
+  }
+  return margins;
 }
 
 std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase) {

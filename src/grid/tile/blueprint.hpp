@@ -14,6 +14,10 @@ namespace bellows::grid {
 /// For each field, the least halo that serves all of `phases`.
 std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSpec> phases);
 
+/// The room around each field's cells. Fields that trade buffers need the same, even if one of them
+/// has no halo.
+std::vector<int> margins_of(const Definition& definition, const std::vector<Halo>& halos);
+
 /// For each field, the most that `phase` declares of it.
 std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase);
 

@@ -8,7 +8,6 @@
 namespace bellows::grid {
 namespace {
 
-constexpr std::size_t kMaxOutputBytes = std::size_t{16} << 10;
 constexpr std::size_t kMaxListBytes = std::size_t{64} << 20;
 
 bool needs_copy(Access access) {
@@ -19,7 +18,7 @@ bool needs_copy(Access access) {
 
 KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& plan,
                      const PhaseSpec* phase, std::span<FieldData> fields)
-    : blueprint_(blueprint), plan_(plan), phase_(phase), fields_(fields), output_(kMaxOutputBytes) {
+    : blueprint_(blueprint), plan_(plan), phase_(phase), fields_(fields) {
   for (const std::uint32_t field : plan.changed) {
     if (!needs_copy(plan.access[field])) continue;
     copies_.resize(fields.size());

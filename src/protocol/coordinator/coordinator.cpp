@@ -206,7 +206,8 @@ void Coordinator::step() {
   }
   if (office_.next_cursor) {
     const bool is_held = !is_restoring && !office_.next_cursor->finished() &&
-                         (context_.record().suspending() || resizer_.wants_job_stopped());
+                         (context_.record().suspending() || resizer_.wants_job_stopped() ||
+                          office_.chronicle.is_full());
     if (stepper_.may_start_step(is_held)) stepper_.start_step();
   }
   if (!office_.is_running()) return;

@@ -120,7 +120,7 @@ TEST_F(Misuse, OutputIsBounded) {
   EXPECT_THAT(running([](auto& tile) {
                 while (true) tile.emit("");
               }),
-              throws_error("16 KiB"));
+              throws_error("24 MiB"));
 }
 
 TEST_F(Misuse, AnythingMayBeThrown) {

@@ -8,6 +8,8 @@
 #include <cstring>
 #include <random>
 
+#include "base/check.hpp"
+
 namespace bellows::grid {
 namespace {
 
@@ -39,21 +41,38 @@ Partial random_partial(TileId tile, std::size_t max_line, std::mt19937_64& rando
           std::vector(random() % 3, std::string(random() % max_line, 'x'))};
 }
 
-RC_GTEST_PROP(Partial, AnyTreeGivesTheSameTotal, (std::uint64_t seed, bool too_much_output)) {
+RC_GTEST_PROP(Partial, AnyTreeGivesTheSameTotal, (std::uint64_t seed, bool long_lines)) {
   std::mt19937_64 random(seed);
   std::vector<Partial> parts(3);
   Partial in_order;
+  std::size_t lines = 0;
   for (TileId tile = 0; tile < 100; ++tile) {
-    parts.push_back(random_partial(tile, too_much_output ? 16'000 : 20, random));
+    parts.push_back(random_partial(tile, long_lines ? 16'000 : 20, random));
     in_order.merge(parts.back());
+    lines += parts.back().lines().size();
   }
   for (; parts.size() > 1; parts.pop_back()) {
     std::ranges::shuffle(parts, random);
     parts.front().merge(Partial::decode(parts.back().encode()).value());
   }
   RC_ASSERT(parts.front().encode() == in_order.encode());
-  RC_ASSERT(in_order.encode().size() < Partial::kMaxOutputBytes + 4096);
-  RC_ASSERT(in_order.lines().back().starts_with("(output dropped") == too_much_output);
+  RC_ASSERT(in_order.lines().size() == lines);
+}
+
+TEST(Partial, TooMuchOutputIsAnErrorAndTakesNoRoom) {
+  Partial total;
+  for (TileId tile = 0; tile < 30; ++tile) total.merge({tile, {}, {std::string(1 << 20, 'x')}});
+  EXPECT_LT(total.encode().size(), 100U);
+  EXPECT_THROW(Partial::decode(total.encode())->lines(), Error);
+}
+
+TEST(Partial, ItsHashCoversReductionsAndOutput) {
+  const auto hash = [](double value, const char* line) {
+    return Partial(0, {column(kSum, value)}, {line}).hash();
+  };
+  EXPECT_EQ(hash(1, "a"), hash(1, "a"));
+  EXPECT_NE(hash(1, "a"), hash(std::nextafter(1.0, 2.0), "a"));
+  EXPECT_NE(hash(1, "a"), hash(1, "b"));
 }
 
 TEST(Partial, OutputComesInTileOrder) {

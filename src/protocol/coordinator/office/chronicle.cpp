@@ -12,8 +12,8 @@ namespace {
 constexpr std::size_t kMaxPending = 100'000;
 constexpr std::size_t kSyncEvery = 1000;  // Events.
 
-/// Well under the most that etcd takes.
-constexpr std::size_t kMaxEntrustedOutputBytes = 256 << 10;
+/// With a superstep's more, this still fits in the message that hands the role over.
+constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
 
 }  // namespace
 
@@ -25,7 +25,11 @@ Chronicle::Chronicle(Context& context, const wire::Record& record)
       bequeathed_(record.events().begin(), record.events().end()),
       unsynced_(bequeathed_),
       wants_sync_(!bequeathed_.empty()),
-      in_doubt_(wants_sync_) {}
+      in_doubt_(wants_sync_) {
+  for (const auto& event : unsynced_) {
+    if (event.event() == "output") unsynced_output_bytes_ += event.ByteSizeLong();
+  }
+}
 
 wire::Event Chronicle::event(const char* name) const {
   wire::Event event;
@@ -35,7 +39,18 @@ wire::Event Chronicle::event(const char* name) const {
 }
 
 void Chronicle::log(wire::Event event) {
-  if (failing_ && pending_.size() >= kMaxPending) return;
+  // Output is bounded by holding the job instead. It counts only after its `step` event.
+  const bool is_output = event.event() == "output";
+  if (!is_output && failing_ && pending_.size() >= kMaxPending) {
+    if (event.event() == "step") skipped_step_ = std::move(event);
+    return;
+  }
+  if (event.event() == "step") skipped_step_.reset();
+  if (is_output && skipped_step_) enqueue(*std::exchange(skipped_step_, std::nullopt));
+  enqueue(std::move(event));
+}
+
+void Chronicle::enqueue(wire::Event event) {
   remember(event);
   pending_.push_back(std::move(event));
 }
@@ -45,22 +60,32 @@ void Chronicle::remember(const wire::Event& event) {
   const bool is_output = event.event() == "output";
   if (is_output && silent_step_) unsynced_.push_back(*std::exchange(silent_step_, std::nullopt));
   if (is_output || event.has_version()) unsynced_.push_back(event);
+  if (is_output) unsynced_output_bytes_ += event.ByteSizeLong();
   // A successor must not go back behind a save that a client has heard of.
   const bool is_promise = event.has_version() || event.event() == "saved";
-  wants_sync_ = wants_sync_ || is_promise || unsynced_.size() >= kSyncEvery;
+  wants_sync_ = wants_sync_ || is_promise || unsynced_.size() >= kSyncEvery || is_full();
 }
 
-void Chronicle::entrust(wire::Record& record, bool with_output) const {
+void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const {
+  // A superstep's output goes whole or not at all.
+  auto end_of_output = unsynced_.begin();
+  std::size_t bytes = 0;
+  for (auto event = unsynced_.begin(); event != unsynced_.end() && bytes <= room_for_output;
+       ++event) {
+    if (event->event() == "step") end_of_output = event;
+    if (!event->has_version()) bytes += event->ByteSizeLong();
+  }
+  if (bytes <= room_for_output) end_of_output = unsynced_.end();
+
   const auto newest = std::exchange(*record.mutable_events(), {});
-  std::size_t output_bytes = 0;
-  for (const auto& event : unsynced_) {
-    // A superstep's output goes whole or not at all.
-    if (event.event() == "step" && output_bytes > kMaxEntrustedOutputBytes) with_output = false;
-    if (!event.has_version() && !with_output) continue;
-    if (!event.has_version()) output_bytes += event.ByteSizeLong();
-    *record.add_events() = event;
+  for (auto event = unsynced_.begin(); event != unsynced_.end(); ++event) {
+    if (event->has_version() || event < end_of_output) *record.add_events() = *event;
   }
   record.mutable_events()->MergeFrom(newest);
+}
+
+bool Chronicle::is_full() const {
+  return unsynced_output_bytes_ > kMaxUnsyncedOutputBytes;
 }
 
 bool Chronicle::is_output_at_risk() const {
@@ -177,7 +202,8 @@ void Chronicle::write() {
     return sync && writer->is_deposed();
   };
   const auto synced = sync ? std::ssize(unsynced_) : 0;
-  tasks_.run(Pool::kHistory, "history", {}, work, [this, events, sync, synced](auto written) {
+  const auto synced_bytes = sync ? unsynced_output_bytes_ : 0;
+  tasks_.run(Pool::kHistory, "history", {}, work, [=, this](auto written) {
     busy_ = false;
     batches_ended_ = batches_begun_;
     if (written.value) {
@@ -185,6 +211,7 @@ void Chronicle::write() {
       failing_ = false;
       in_doubt_ = in_doubt_ && !sync;
       unsynced_.erase(unsynced_.begin(), unsynced_.begin() + synced);
+      unsynced_output_bytes_ -= synced_bytes;
       return;
     }
     vetted_ = events->size();

@@ -15,7 +15,7 @@
 namespace bellows::protocol {
 
 /// Writes the coordinator's events to the history, in the background. A failing disk delays the job
-/// by a bounded time, and never stops it.
+/// by a bounded time, unless megabytes of the program's output are waiting for it.
 class Chronicle {
  public:
   using Extra = std::function<void(store::HistoryWriter&)>;
@@ -39,9 +39,11 @@ class Chronicle {
 
   void advance();
 
-  /// Puts into the record what must never be lost and may not be on disk: the decisions, and if
-  /// `with_output` the program's output too, as far as it fits.
-  void entrust(wire::Record& record, bool with_output) const;
+  /// Puts into the record what must never be lost and may not be on disk: the decisions, and as
+  /// many supersteps' output as fit in `room_for_output` bytes.
+  void entrust(wire::Record& record, std::size_t room_for_output) const;
+  /// So much output is waiting for the disk that the job must wait too, since none may be dropped.
+  bool is_full() const;
   /// There is output that the disk has refused, or has not taken in time.
   bool is_output_at_risk() const;
 
@@ -66,6 +68,7 @@ class Chronicle {
   void open();
   void opened();
   void write();
+  void enqueue(wire::Event event);
   void remember(const wire::Event& event);
   void failed(const std::string& error);
   void drop_repeated_output();
@@ -83,6 +86,9 @@ class Chronicle {
   std::vector<wire::Event> unsynced_;       ///< Decisions, and output after its `step` event.
   std::optional<wire::Event> silent_step_;  ///< The last `step` event, until output follows it.
   std::size_t vetted_ = 0;                  ///< This many of them have been tried before.
+  std::optional<wire::Event>
+      skipped_step_;  ///< The last `step` event, if there was no room for it.
+  std::size_t unsynced_output_bytes_ = 0;
   std::vector<Extra> extras_;
   std::deque<Waiter> waiters_;
   std::uint64_t batches_begun_ = 0;

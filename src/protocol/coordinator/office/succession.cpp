@@ -1,6 +1,7 @@
 #include "protocol/coordinator/office/succession.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -45,7 +46,7 @@ wire::Succession bequeath(Office& office, wire::Record record) {
       succession.add_recovered()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
   }
   record.clear_events();
-  office.chronicle.entrust(record, true);
+  office.chronicle.entrust(record, std::numeric_limits<std::size_t>::max());
   *succession.mutable_record() = std::move(record);
   return succession;
 }

@@ -139,7 +139,9 @@ void Replicas::compute(Slot& slot, const Run& run) {
   auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step)]() mutable {
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
     auto partial = tile->compute(run.cursor->phase(), run.cursor->globals());
-    return Computed{run, std::move(partial), tile->faces(), run.hashed ? tile->hash() : 0};
+    // All that the kernel produced: fields and lists, and reductions and output too.
+    const std::uint64_t hash = run.hashed ? tile->hash() + partial.hash() : 0;
+    return Computed{run, std::move(partial), tile->faces(), hash};
   };
   auto done = [this, id, tile = slot.tile, run, expected, due](Result<Computed> result) {
     overdue_at_.erase(due);

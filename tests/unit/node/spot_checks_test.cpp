@@ -1,0 +1,95 @@
+#include "node/spot_checks.hpp"
+
+#include <algorithm>
+
+#include "programs/gauntlet.hpp"
+#include "support/programs.hpp"
+
+namespace bellows::grid {
+namespace {
+
+/// Time passes only when a kernel says so.
+class SpotChecks : public testing::Test {
+ protected:
+  std::string run(const std::shared_ptr<const Definition>& definition, Triple tile = {4, 4, 4}) {
+    return run_to_end(engine_of(node::with_spot_checks(definition, [this] { return now; }), tile))
+        .digest();
+  }
+
+  /// Runs `out(i, j) = cell(tile, in, i, j)` in a phase that first runs in superstep 30.
+  template <class T, class Cell>
+  auto late_phase(Halo halo, Cell cell, Seconds cost = 0, Step steps = 30) {
+    Program<> program({.extent = {12, 12}});
+    const auto u = program.field<T>("u");
+    const auto idle = program.phase("idle").kernel([](auto&) {});
+    const auto late = program.phase("late").reads(u, halo).writes(u).kernel([=, this](auto& tile) {
+      now += cost;
+      ++runs;
+      tile.for_each(
+          [&](Index i, Index j, Index) { tile.write(u)(i, j) = cell(tile, tile.read(u), i, j); });
+    });
+    program.between([=](auto& step) {
+      return step.number() < 29 ? idle : step.number() < steps ? late : stop;
+    });
+    return [this, definition = program.definition()] { run(definition); };
+  }
+
+  Seconds now = 0;
+  int runs = 0;
+};
+
+auto reading(Index di, Index dj) {
+  return [=](auto&, auto in, Index i, Index j) { return in(i + di, j + dj); };
+}
+
+TEST_F(SpotChecks, ChangeNoResult) {
+  const auto definition = gauntlet::make_program({.extent = {9, 7, 5}, .steps = 40}).definition();
+  EXPECT_EQ(run(definition), run_to_end(engine_of(definition, Triple{4, 4, 4})).digest());
+  EXPECT_NO_THROW(late_phase<float>({2, true}, reading(2, -2))());
+}
+
+TEST_F(SpotChecks, CatchCornersDepthAndMissingHalosInAnyType) {
+  struct Pair {
+    short first, second;
+  };
+  EXPECT_THAT(late_phase<double>({1}, reading(-1, 1)),
+              throws_error("phase 'late'", "superstep 30", "'u'", ".corners = true"));
+  EXPECT_THAT(late_phase<int>({1, true}, reading(2, 0)), throws_error("depth 1", ".depth"));
+  EXPECT_THAT(late_phase<Pair>({2}, reading(0, -3)), throws_error("depth 2"));
+  EXPECT_THAT(late_phase<std::uint8_t>({0}, reading(1, 0)), throws_error("no halo"));
+}
+
+TEST_F(SpotChecks, CatchAReadThatOnlyAComparisonSees) {
+  const auto least = [](auto&, auto in, Index i, Index j) {
+    return std::min(-1.0F, in(i + 1, j + 1));
+  };
+  EXPECT_THAT(late_phase<float>({1}, least), throws_error("declared halo"));
+}
+
+TEST_F(SpotChecks, CatchAReadOnOneTileThatBeginsLate) {
+  const auto cell = [](auto& tile, auto in, Index i, Index j) {
+    return tile.step() > 50 && i == 11 && j == 0 ? in(i - 1, j - 2) : 1.0;
+  };
+  EXPECT_THAT(late_phase<double>({1}, cell, 1e-6, 100), throws_error("tile 2"));
+}
+
+TEST_F(SpotChecks, CheckALongKernelOnceAndThenWithinTheirShare) {
+  EXPECT_THAT(late_phase<double>({1}, reading(1, 1), 10), throws_error("tile 4", "superstep 30"));
+  runs = 0;
+  late_phase<double>({1}, reading(1, 0), 10, 3029)();
+  constexpr int kPlainRuns = 9 * 3000;
+  EXPECT_GT(runs, kPlainRuns + 4);
+  EXPECT_LE(runs, kPlainRuns + kPlainRuns / 1000 + 2);
+}
+
+TEST_F(SpotChecks, DoNotBlameTheHaloForAnImpureKernelOrOneThatCountsOnItsStrides) {
+  EXPECT_NO_THROW(late_phase<int>({1}, [&](auto&, auto, Index, Index) { return runs; })());
+  const auto below = [](auto& tile, auto in, Index i, Index j) {
+    const Box& box = tile.box();
+    return in.data()[i - box.lower[0] + (j + 1 - box.lower[1]) * (box.size(0) + 2)] + 1;
+  };
+  EXPECT_NO_THROW(late_phase<int>({1}, below, 0, 100)());
+}
+
+}  // namespace
+}  // namespace bellows::grid
