@@ -25,11 +25,24 @@ builds three members, stops one, wipes it, brings it back, and then kills anothe
 as etcd refuses a change of members until all have been in touch for five seconds. One member alone
 starts and answers in about half a second.
 
+## The data can be replaced, so nothing waits for it
+
+A full JOB disk used to kill etcd, and with it every join, release and recovery. Three ways out were weighed:
+
+- Reserving room in JOB does not work under a group's quota: what we free, another job takes.
+- Keeping the data on the local disk always would make every resume on another machine start from an empty
+  ledger, and lose the record just when a full disk also keeps it out of the history.
+- Chosen: JOB while it has room, and the local disk otherwise. If etcd gives up there too, it starts empty.
+
+We first meant to read the reason from etcd's log. That log is on the full disk, so the rule asks for no reason.
+
+In a site's etcd, only compaction frees old revisions, and it is global: a client that watches from an older
+revision gets an error. So a job compacts only where no key belongs to anyone else. Keys hang on a lease whose
+id follows from the job's, so a killed job leaves one lease for a week and then nothing.
+
 ## Known limits
 
 - Members are added as voters. Going from one to two, the ledger is away until the second has started.
 - A lone member that loses its disk founds an empty ledger. It is for the protocol to notice.
 - With two members, one that loses its disk cannot be replaced. Use one or three.
-- etcd itself refuses to start from a disk that was rolled back. Delete `JOB/ledger/NAME/` and start
-  the member again.
 - etcd takes about 1.5 MB in a request. A longer record is [written in pieces](hundreds-of-nodes.md#a-record-too-long-for-etcd).

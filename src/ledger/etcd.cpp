@@ -2,10 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/hash.hpp"
 #include "ledger/gateway.hpp"
+#include "ledger/members.hpp"
+#include "ledger/tenancy.hpp"
 
 // A job has the keys `stamp` and `value`. What of a value is too long for one request is put first,
 // in pieces under `tail/HASH/`, where it means nothing until the swap writes that folder's name
@@ -31,8 +34,8 @@ json all_keys(const std::string& prefix) {
   return range(prefix + "stamp", prefix + "value" + '\0');
 }
 
-json pair(const std::string& key, std::string_view value) {
-  return {{"key", to_base64(key)}, {"value", to_base64(value)}};
+json pair(const std::string& key, std::string_view value, const std::string& lease) {
+  return {{"key", to_base64(key)}, {"value", to_base64(value)}, {"lease", lease}};
 }
 
 json stamp_is(const std::string& key, const std::string& stamp) {
@@ -45,11 +48,12 @@ json exists(const std::string& key) {
 }
 
 /// Also deletes every other tail: the last value's, and any that a failed swap left behind.
-json replace_entry(const std::string& prefix, const Entry& next, const std::string& tail) {
+json replace_entry(const std::string& prefix, const Entry& next, const std::string& tail,
+                   const std::string& lease) {
   const auto head = std::string_view(next.value).substr(0, kPieceBytes);
-  return json::array({{{"request_put", pair(prefix + "stamp", next.stamp)}},
-                      {{"request_put", pair(prefix + "tail", tail)}},
-                      {{"request_put", pair(prefix + "value", head)}},
+  return json::array({{{"request_put", pair(prefix + "stamp", next.stamp, lease)}},
+                      {{"request_put", pair(prefix + "tail", tail, lease)}},
+                      {{"request_put", pair(prefix + "value", head, lease)}},
                       {{"request_delete_range", range(prefix + "tail/", tail)}},
                       {{"request_delete_range", range(tail + '~', prefix + "tail/~")}}});
 }
@@ -88,32 +92,68 @@ std::optional<Entry> ask(Gateway& gateway, const std::string& path, const json& 
 }  // namespace
 
 Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
-    : gateway_(std::make_unique<Gateway>(access_for(job, settings))),
-      prefix_("/bellows/" + settings.job_id() + "/") {}
+    : job_(job),
+      gateway_(std::make_unique<Gateway>(access_for(job, settings))),
+      prefix_("/bellows/" + settings.job_id() + "/") {
+  if (!settings.etcd().empty()) tenancy_ = std::make_unique<Tenancy>(*gateway_, settings.job_id());
+}
 
 Etcd::~Etcd() = default;
 
 std::optional<Entry> Etcd::read() {
-  return ask(*gateway_, "/v3/kv/range", all_keys(prefix_), error_,
-             [&](const json& answer) { return entry_in(answer, prefix_); });
+  auto entry = ask(*gateway_, "/v3/kv/range", all_keys(prefix_), error_,
+                   [&](const json& answer) { return entry_in(answer, prefix_); });
+  if (!tenancy_) return unless_replaced(std::move(entry));
+  if (entry) tenancy_->keep_house();
+  return entry;
+}
+
+std::optional<Entry> Etcd::swap(const std::string& expected_stamp, const Entry& next) {
+  if (!tenancy_) return unless_replaced(write(expected_stamp, next));
+  if (!tenancy_->hold_lease()) {
+    error_ = gateway_->error();
+    return std::nullopt;
+  }
+  auto entry = write(expected_stamp, next);
+  tenancy_->wrote(entry.has_value());
+  return entry;
+}
+
+void Etcd::erase() {
+  if (tenancy_) tenancy_->end();
+}
+
+/// A member that was taken over may only have been paused, and then there are two ledgers. An
+/// answer counts only if JOB still names its sender afterwards. That makes the two look like one
+/// ledger that went back to an older state at the takeover, which the protocol copes with.
+std::optional<Entry> Etcd::unless_replaced(std::optional<Entry> answer) {
+  if (!answer || may_move_ == false) return answer;
+  const std::vector<Member> members = read_members(job_);
+  const auto sender = std::ranges::find(members, gateway_->endpoint(), &Member::client_url);
+  if (sender != members.end()) may_move_ = sender->may_move;
+  if (sender != members.end() || members.empty()) return answer;
+  error_ = fmt::format("etcd at {} has been replaced by another", gateway_->endpoint());
+  gateway_->forget_endpoints();
+  return std::nullopt;
 }
 
 // If the gateway repeats a swap that did take effect, the comparison fails and the range shows our
 // own stamp, which is the right answer.
-std::optional<Entry> Etcd::swap(const std::string& expected_stamp, const Entry& next) {
+std::optional<Entry> Etcd::write(const std::string& expected_stamp, const Entry& next) {
+  const std::string lease = tenancy_ ? tenancy_->lease() : "0";
   json conditions = json::array({stamp_is(prefix_ + "stamp", expected_stamp)});
   const std::string_view value = next.value;
   const std::string tail = fmt::format("{}tail/{:016x}/", prefix_, hash_bytes(value));
   for (std::size_t at = kPieceBytes; at < value.size(); at += kPieceBytes) {
     const std::string key = fmt::format("{}{:04}", tail, at / kPieceBytes);
-    if (!gateway_->call("/v3/kv/put", pair(key, value.substr(at, kPieceBytes)))) {
+    if (!gateway_->call("/v3/kv/put", pair(key, value.substr(at, kPieceBytes), lease))) {
       error_ = gateway_->error();
       return std::nullopt;
     }
     conditions.push_back(exists(key));
   }
   const json request = {{"compare", conditions},
-                        {"success", replace_entry(prefix_, next, tail)},
+                        {"success", replace_entry(prefix_, next, tail, lease)},
                         {"failure", json::array({{{"request_range", all_keys(prefix_)}}})}};
   return ask(*gateway_, "/v3/kv/txn", request, error_, [&](const json& answer) {
     if (answer.value("succeeded", false)) return std::optional(next);

@@ -13,6 +13,7 @@ namespace bellows::ledger {
 using Entry = protocol::LedgerEntry;
 
 class Gateway;
+class Tenancy;
 
 /// A job's entry in etcd: the site's if the settings name one, or else the job's private one, whose
 /// members are looked up in JOB/ledger again after every failure.
@@ -32,12 +33,21 @@ class Etcd {
   /// A swap that gave nothing may still take effect.
   std::optional<Entry> swap(const std::string& expected_stamp, const Entry& next);
 
+  /// Deletes the entry from a site's etcd, as far as that answers. For a job that is over.
+  void erase();
+
   /// Why the last call gave nothing, in one line.
   const std::string& error() const { return error_; }
 
  private:
+  std::optional<Entry> write(const std::string& expected_stamp, const Entry& next);
+  std::optional<Entry> unless_replaced(std::optional<Entry> answer);
+
+  const std::filesystem::path job_;
   std::unique_ptr<Gateway> gateway_;
-  std::string prefix_;  ///< Of all the job's keys.
+  std::unique_ptr<Tenancy> tenancy_;  ///< Null for a private etcd.
+  std::optional<bool> may_move_;      ///< As in Member, once it is known.
+  std::string prefix_;                ///< Of all the job's keys.
   std::string error_;
 };
 

@@ -93,6 +93,10 @@ std::optional<nlohmann::json> Gateway::call(const std::string& path,
   return std::nullopt;
 }
 
+std::string Gateway::endpoint() const {
+  return endpoints_.empty() ? "" : endpoints_[current_ % endpoints_.size()];
+}
+
 std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const std::string& path,
                                             const std::string& body) {
   CURL* curl = curl_.get();
@@ -108,6 +112,7 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
   long status = 0;
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
   nlohmann::json answer = nlohmann::json::parse(text, nullptr, false);
+  if (answer.contains("result")) answer = nlohmann::json(answer["result"]);  // From a stream.
   // Every answer of etcd's has a header. Without one, silence about a key must not be believed.
   if (status == 200 && answer.contains("header")) return answer;
   const bool explained = answer.contains("error") && answer["error"].is_string();

@@ -38,6 +38,12 @@ class Gateway {
   /// Tries the members in turn for a few seconds, so a request must be safe to repeat.
   std::optional<nlohmann::json> call(const std::string& path, const nlohmann::json& request);
 
+  /// Of the member that answered the last call.
+  std::string endpoint() const;
+
+  /// Has the next call look the members up again.
+  void forget_endpoints() { endpoints_.clear(); }
+
   /// Why the last call gave nothing.
   const std::string& error() const { return error_; }
 

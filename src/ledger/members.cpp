@@ -6,6 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/check.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 
@@ -27,16 +28,32 @@ std::vector<Member> read_members(const fs::path& job) {
     if (!json.is_object() || !json["client_url"].is_string() || !json["peer_url"].is_string()) {
       continue;
     }
-    members.push_back({at->path().stem(), json["client_url"], json["peer_url"]});
+    members.push_back(
+        {at->path().stem(), json["client_url"], json["peer_url"], json["may_move"] == true});
   }
   std::ranges::sort(members, {}, &Member::name);
   return members;
 }
 
 void publish_member(const fs::path& job, const Member& member) {
-  const nlohmann::json urls{{"client_url", member.client_url}, {"peer_url", member.peer_url}};
-  store::replace_file(*store::posix_disk(ledger_folder(job)), member.name + ".json",
-                      std::to_string(getpid()), urls.dump() + "\n");
+  const nlohmann::json json{{"client_url", member.client_url},
+                            {"peer_url", member.peer_url},
+                            {"may_move", member.may_move}};
+  const std::string file = member.name + ".json";
+  // Always of one length, so that on a full disk it can be written over the old one.
+  const std::string text = fmt::format("{:<255}\n", json.dump());
+  try {
+    store::replace_file(*store::posix_disk(ledger_folder(job)), file, std::to_string(getpid()),
+                        text);
+  } catch (const Error&) {
+    if (!(std::fstream(ledger_folder(job) / file) << text << std::flush)) throw;
+  }
+}
+
+void remove_member(const fs::path& job, const std::string& name) {
+  const auto folder = store::posix_disk(ledger_folder(job));
+  folder->remove(name);
+  folder->remove(name + ".json");
 }
 
 }  // namespace bellows::ledger

@@ -69,8 +69,10 @@ std::string enrol(const std::filesystem::path& job, const Member& member) {
     if (const auto cluster = try_to_enrol(gateway, member)) return *cluster;
     sleep_for(kRetryAfter);
   }
-  throw Error("cannot add '{}' to the ledger ({}); start its other members first", member.name,
-              gateway.error());
+  throw Error(
+      "cannot add '{}' to the ledger ({}); start its other members first, or if all have lost "
+      "their data delete JOB/ledger",
+      member.name, gateway.error());
 }
 
 void update_peer_urls(const std::filesystem::path& job) {

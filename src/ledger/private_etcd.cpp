@@ -117,29 +117,58 @@ std::vector<std::string> etcd_command(const std::string& program, const Member& 
 
 }  // namespace
 
-MemberLaunch prepare_member(const MemberOptions& options) {
+fs::path data_folder(const MemberOptions& options) {
+  const fs::path usual = ledger_folder(fs::absolute(options.job)) / options.name;
+  return (options.folder.empty() ? usual : options.folder) / "data";
+}
+
+void check_may_start(const MemberOptions& options) {
   check_name(options.name);
+  for (const Member& member : read_members(options.job)) {
+    if (member.name != options.name || (member.may_move && options.may_move)) continue;
+    if (!is_running(options.job, member)) continue;
+    throw Error("the ledger's member '{}' is running already, at {}", member.name,
+                member.client_url);
+  }
+}
+
+void move_data(const MemberOptions& options, const fs::path& to) {
+  const fs::path from = data_folder(options);
+  const fs::path draft = fs::path(to).concat(".new");
+  std::error_code error;
+  std::error_code ignored;
+  fs::remove_all(draft, ignored);
+  if (!fs::exists(from, ignored)) return;
+  fs::copy(from, draft, fs::copy_options::recursive, error);
+  // Over NFS a folder cannot be removed while another machine has a file in it open.
+  const fs::path old = fs::path(from).concat(".old");
+  fs::remove_all(old, ignored);
+  fs::rename(from, old, ignored);
+  for (const fs::path& folder : {old, from}) fs::remove_all(folder, ignored);
+  if (!error) fs::rename(draft, to, error);
+  fs::remove_all(draft, ignored);
+}
+
+MemberLaunch prepare_member(const MemberOptions& options) {
   const std::string program = find_etcd();
   const fs::path job = fs::absolute(options.job);
   net::load_credentials(job);
   const asio::ip::address address = net::local_address(options.listen);
   const FolderLock lock(ledger_folder(job));
 
+  check_may_start(options);
   const std::vector<Member> members = read_members(job);
   const auto found = std::ranges::find(members, options.name, &Member::name);
   const bool known = found != members.end();
   const bool alone = members.size() == (known ? 1 : 0);
-  if (known && is_running(job, *found)) {
-    throw Error("the ledger's member '{}' is running already, at {}", found->name,
-                found->client_url);
-  }
   Member member = known ? *found : Member{options.name};
+  member.may_move = options.may_move;
   const net::PortRange ports = options.ports.value_or(kUsualPorts);
   member.peer_url = choose_url(address, ports, member.peer_url, member.client_url);
   member.client_url = choose_url(address, ports, member.client_url, member.peer_url);
 
-  const fs::path folder = ledger_folder(job) / member.name;
-  const fs::path data = folder / "data";
+  const fs::path data = data_folder(options);
+  const fs::path folder = data.parent_path();
   MemberLaunch launch{
       etcd_command(program, member, data, net::issue_credentials(job, address.to_string(), folder)),
       member.client_url};

@@ -16,6 +16,8 @@ struct MemberOptions {
   std::string name = "first";
   std::string listen = "127.0.0.1";
   std::optional<net::PortRange> ports = std::nullopt;  ///< It takes two of them.
+  std::filesystem::path folder = {};  ///< For its data and certificate. Default: JOB/ledger/NAME.
+  bool may_move = false;              ///< As in Member.
 };
 
 /// How to run one member of a job's private etcd. Give it an empty environment, so that no ETCD_
@@ -25,10 +27,20 @@ struct MemberLaunch {
   std::string endpoint;              ///< The URL at which clients will reach it.
 };
 
+std::filesystem::path data_folder(const MemberOptions& options);
+
+/// Throws Error if the name is unfit, or that member is running and cannot be taken over.
+void check_may_start(const MemberOptions& options);
+
+/// Copies a member's data to `to`, which may be where it is now, and deletes the original. So an
+/// etcd that still has the old files open cannot touch the new ones. Data that cannot be copied is
+/// dropped.
+void move_data(const MemberOptions& options, const std::filesystem::path& to);
+
 /// Readies JOB/ledger for a member to start, and publishes its endpoint. The first name founds the
 /// ledger; a known name restarts from its data; a new name, or one whose data is lost, is added to
-/// the running members. The job's credentials must exist. Throws Error, also if that member is
-/// already running.
+/// the running members. The job's credentials must exist. Throws Error, also for what
+/// check_may_start() refuses.
 MemberLaunch prepare_member(const MemberOptions& options);
 
 /// Blocks until the job's private ledger answers a linearizable read. Throws Error after `timeout`,

@@ -21,6 +21,7 @@
 #include "node/signals.hpp"
 #include "node/spot_checks.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/history/history.hpp"
 #include "store/settings.hpp"
 #include "wire/record_codec.hpp"
 
@@ -107,7 +108,18 @@ class Process {
       if (!obstacle) return std::nullopt;
       outcome = {Outcome::Kind::kFailed, *obstacle};
     }
+    vacate_site_etcd();
     return leave(world, outcome);
+  }
+
+  /// The last coordinator does it. If it cannot, the keys expire by themselves.
+  void vacate_site_etcd() const try {
+    if (settings_.etcd().empty()) return;
+    const auto last = store::read_final_status(*job_disk_);
+    if (!last || last->state() == wire::SUSPENDED || last->coordinator() != options_.name) return;
+    ledger::Etcd(options_.job, settings_).erase();
+  } catch (const Error& error) {
+    log_->info("the job's keys are left in etcd: {}", error.what());
   }
 
   wire::NodeInfo introduce(NodeId id, const std::string& address) const {

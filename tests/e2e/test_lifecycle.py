@@ -5,7 +5,6 @@ import json
 import os
 import pty
 import signal
-import socket
 import stat
 import subprocess
 from pathlib import Path
@@ -13,12 +12,6 @@ from pathlib import Path
 import h5py
 import pytest
 from harness import GAUNTLET, HEAT, children_of, is_alive, program, wait_until
-
-
-def free_ports(count):
-    with contextlib.ExitStack() as sockets:
-        servers = (socket.create_server(("127.0.0.1", 0)) for _ in range(count))
-        return [sockets.enter_context(server).getsockname()[1] for server in servers]
 
 
 def etcd_of(process):
@@ -134,22 +127,6 @@ def test_only_a_node_started_after_a_suspension_resumes_the_job(job, tmp_path):
     mark = job.events.mark()
     job.node("late")
     job.events.wait("step", after=mark)
-
-
-def test_a_job_in_the_sites_etcd(job, reference, tmp_path):
-    client, peer = (f"http://127.0.0.1:{port}" for port in free_ports(2))
-    etcd = ["etcd", f"--data-dir={tmp_path}/etcd", f"--listen-peer-urls={peer}"]
-    etcd += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
-    command = GAUNTLET.command(30)
-    with contextlib.ExitStack() as cleanup:
-        server = cleanup.enter_context(subprocess.Popen(etcd, stderr=subprocess.DEVNULL))
-        cleanup.callback(server.kill)
-        create = ("create", "--", *command)
-        wait_until(lambda: job.attempt(*create, nodes=2, etcd=client).returncode == 0, "etcd")
-        assert client in job.refused("ledger")
-        job.run(2)
-        assert job.digest() == reference(command)
-    assert not (job.path / "ledger").exists()
 
 
 def test_a_finished_job_still_answers(job):

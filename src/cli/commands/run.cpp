@@ -31,7 +31,7 @@ class Supervisor {
   }
 
   /// Starts the private ledger, unless it is served already.
-  void ensure_ledger(const std::string& listen);
+  void ensure_ledger(const node::Options& node);
 
   /// Throws Error if nodes elsewhere are still at work on the job.
   void refuse_if_running();
@@ -58,14 +58,14 @@ class Supervisor {
   std::string last_complaint_;
 };
 
-void Supervisor::ensure_ledger(const std::string& listen) {
+void Supervisor::ensure_ledger(const node::Options& node) {
   if (coordinator_.read_record()) return;
   if (!job_.settings.etcd().empty()) {
     throw Error("etcd is unreachable at {}; try again when it is back", job_.settings.etcd(0));
   }
-  ledger::MemberOptions member{.job = job_.path, .ports = net::ports_of(job_.settings)};
-  if (!listen.empty()) member.listen = listen;
-  ledger_.emplace(member);
+  ledger::MemberOptions member;
+  if (!node.listen.empty()) member.listen = node.listen;
+  ledger_.emplace(job_, member, node.scratch);
 }
 
 void Supervisor::refuse_if_running() {
@@ -163,7 +163,7 @@ wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Op
   Supervisor supervisor(job);
   // A new job's first names are taken before a prompt `add` can have them.
   std::vector<std::string> names = reserve_names(job, resuming ? 0 : nodes);
-  supervisor.ensure_ledger(node.listen);
+  supervisor.ensure_ledger(node);
   if (resuming) {
     supervisor.refuse_if_running();
     names = reserve_names(job, nodes);

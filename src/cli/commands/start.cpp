@@ -19,7 +19,14 @@ namespace bellows::cli {
 namespace {
 
 constexpr Seconds kLedgerPatience = 5;
-constexpr Seconds kPollGap = 0.05;
+constexpr Seconds kLedgerPollGap = 0.25;
+
+bool is_known_to_be_over(const Job& job) try {
+  const auto last = job.final_status();
+  return last && is_over(*last);
+} catch (const Error&) {
+  return false;  // The job needs its ledger most when its disk fails.
+}
 
 // Equal nodes get equal shares of the grid, which is what a user who adds some expects.
 void imitate_local_node(const wire::JobStatus& status, node::Options& node) {
@@ -92,13 +99,16 @@ void serve_ledger(const Job& job, ledger::MemberOptions options) {
     throw Error("{} uses the etcd at {}, and needs no other", job.name, job.settings.etcd(0));
   }
   catch_stop_signals();
-  options.job = job.path;
-  options.ports = net::ports_of(job.settings);
-  LocalLedger member(options);
+  // One that is started for a job that is over already is wanted for what comes next.
+  bool has_served = !is_known_to_be_over(job);
+  LocalLedger member(job, std::move(options), "");
   if (stop_signal() != 0) return;
   print_line(fmt::format("the ledger of {} is at {}", job.name, member.endpoint()));
-  for (; stop_signal() == 0; sleep_for(kPollGap)) {
-    if (!member.process().running()) throw Error("etcd stopped: {}", member.process().last_words());
+  for (; stop_signal() == 0; sleep_for(kLedgerPollGap)) {
+    if (const auto news = member.revive()) print_line("warning: " + *news);
+    const bool over = is_known_to_be_over(job);
+    if (over && has_served) return print_line("the job is over, and needs no ledger any more");
+    has_served = has_served || !over;
   }
 }
 

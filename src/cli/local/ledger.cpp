@@ -1,25 +1,64 @@
 #include "cli/local/ledger.hpp"
 
+#include <unistd.h>
+
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "cli/client/job.hpp"
+#include "ledger/members.hpp"
+#include "node/machine.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::cli {
 namespace {
+
+namespace fs = std::filesystem;
 
 // Long enough for the other members of a ledger of three to be started by hand.
 constexpr Seconds kStartPatience = 120;
 constexpr Seconds kRestartGap = 2;
 
+// etcd reserves 128 MB at once, and on a small disk the checkpoints have the better claim.
+constexpr std::uintmax_t kRoomWantedBytes = std::uintmax_t{512} << 20;
+
+// A quota does not show in the free space, so it also tries a write.
+bool has_room(const Job& job) try {
+  std::error_code unknown;
+  if (fs::space(job.path, unknown).available < kRoomWantedBytes) return false;
+  const std::string trial = fmt::format("{}/trial-{}", kLogFolder, getpid());
+  store::replace_file(*job.disk, trial, "ledger", Bytes(std::size_t{64} << 10, 'x'));
+  job.disk->remove(trial);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+// Another process can take a port between our choosing it and etcd's listening on it.
+bool lost_its_port(const Child& etcd) {
+  return etcd.last_words().find("address already in use") != std::string::npos;
+}
+
 }  // namespace
 
-LocalLedger::LocalLedger(ledger::MemberOptions options) : options_(std::move(options)) {
-  // Another process can take a port between our choosing it and etcd's listening on it.
+LocalLedger::LocalLedger(const Job& job, ledger::MemberOptions options, std::string scratch)
+    : job_(job), options_(std::move(options)), scratch_parent_(std::move(scratch)) {
+  options_.job = job.path;
+  options_.ports = net::ports_of(job.settings);
+  ledger::check_may_start(options_);
+  if (options_.may_move) ledger::move_data(options_, ledger::data_folder(options_));
   constexpr int kAttempts = 4;
   for (int attempt = 1; !start_and_wait(); ++attempt) {
-    const std::string why = process_->last_words();
-    if (attempt == kAttempts || why.find("address already in use") == std::string::npos)
-      throw Error("etcd did not start: {}", why);
+    if (attempt == kAttempts) throw Error("etcd did not start: {}", process_->last_words());
+    retreat();
+  }
+}
+
+LocalLedger::~LocalLedger() {
+  process_.reset();
+  try {
+    const auto last = job_.final_status();
+    if (last && is_over(*last)) ledger::remove_member(job_.path, options_.name);
+  } catch (const Error& error) {
+    fmt::print(stderr, "bellows: warning: the ledger's data is left in JOB: {}\n", error.what());
   }
 }
 
@@ -39,16 +78,38 @@ bool LocalLedger::start_and_wait() {
 std::optional<std::string> LocalLedger::revive() {
   if (process_->running() || steady_seconds() < started_at_ + kRestartGap) return std::nullopt;
   const std::string why = process_->last_words();
+  started_at_ = steady_seconds();
   try {
+    retreat();
     start();
-    return fmt::format("the ledger stopped ({}), and was started again", why);
+    return fmt::format("the ledger stopped ({}), and was started again{}", why,
+                       scratch_ ? " with its data in " + scratch_->path().string() : "");
   } catch (const Error& error) {
     return fmt::format("the ledger stopped, and cannot be started again: {}", error.what());
   }
 }
 
+/// etcd gives up when its disk is full or fails, or its data is damaged. A full disk takes its last
+/// words too, so we do not ask which: we try another disk first, and then no data.
+void LocalLedger::retreat() {
+  if (!process_->gave_up() || lost_its_port(*process_)) return;
+  if (!scratch_) return move_to_scratch();
+  std::error_code ignored;
+  fs::remove_all(ledger::data_folder(options_), ignored);
+}
+
+void LocalLedger::move_to_scratch() {
+  scratch_ = std::make_unique<node::ScratchFolder>(
+      node::with_defaults({.scratch = scratch_parent_}).scratch);
+  ledger::MemberOptions moved = options_;
+  moved.folder = scratch_->path();
+  ledger::move_data(options_, ledger::data_folder(moved));
+  options_ = moved;
+}
+
 void LocalLedger::start() {
   started_at_ = steady_seconds();
+  if (!scratch_ && !has_room(job_)) move_to_scratch();
   const ledger::MemberLaunch member = ledger::prepare_member(options_);
   endpoint_ = member.endpoint;
   process_.emplace(Launch{member.command},

@@ -64,9 +64,8 @@ class Core {
 
 wire::JobStatus Core::run() {
   if (job_.settings.etcd().empty()) {
-    ledger_.emplace(ledger::MemberOptions{.job = job_.path,
-                                          .listen = describe_node(submission_.node).listen,
-                                          .ports = net::ports_of(job_.settings)});
+    ledger_.emplace(job_, ledger::MemberOptions{.listen = describe_node(submission_.node).listen},
+                    submission_.node.scratch);
   }
   srun_.emplace(srun_nodes(job_), nodes_log(job_));
   std::optional<wire::JobStatus> last;

@@ -31,10 +31,10 @@ class Job:
     Keyword arguments become options of the command: see `flags`.
     """
 
-    def __init__(self, folder):
+    def __init__(self, folder, path=None):
         self.folder = Path(folder)
         self.folder.mkdir(parents=True, exist_ok=True)
-        self.path = self.folder / "job"
+        self.path = path or self.folder / "job"
         self.events = History(program("bellows", "events", self.path))
         self.runner = None  # The newest `bellows run`.
         self.nodes = {}  # The newest `bellows node` of each name.

@@ -167,6 +167,80 @@ TEST_F(EtcdTest, ASitesEtcdIsReachedPastDeadEndpointsAndProxies) {
   EXPECT_EQ(swap(site, "", {"1", "value"}).stamp, "1");
 }
 
+class SiteEtcdTest : public EtcdTest {
+ protected:
+  SiteEtcdTest() {
+    setenv("ETCDCTL_CACERT", credentials_.authority.c_str(), 1);
+    setenv("ETCDCTL_CERT", credentials_.certificate.c_str(), 1);
+    setenv("ETCDCTL_KEY", credentials_.key.c_str(), 1);
+  }
+
+  Etcd tenant(const std::string& id) {
+    wire::Settings settings = job_named(id);
+    settings.add_etcd(member_->endpoint());
+    return {job_.path(), settings};
+  }
+
+  static void write_often(Etcd& etcd) {
+    for (int n = 0; n < 40; ++n) swap(etcd, read(etcd).stamp, {std::to_string(n), "value"});
+  }
+
+  json keys() {
+    const json all = {{"key", to_base64("/")}, {"range_end", to_base64("~")}};
+    return insist([&] { return gateway_.call("/v3/kv/range", all); }).value("kvs", json::array());
+  }
+
+  bool remembers(int revision) {
+    return gateway_.call("/v3/kv/range", {{"key", to_base64("any")}, {"revision", revision}})
+        .has_value();
+  }
+
+  const std::unique_ptr<RunningMember> member_ = start("a");
+  Gateway gateway_{private_access(job_.path())};
+};
+
+TEST_F(SiteEtcdTest, JobsLeaveNoKeysLeasesOrOldRevisions) {
+  Etcd first = tenant("first");
+  Etcd second = tenant("second");
+  swap(second, "", {"1", "kept"});
+  write_often(first);
+  EXPECT_FALSE(remembers(2));
+  for (const json& key : keys()) EXPECT_TRUE(key.contains("lease")) << "it would never expire";
+
+  tenant("first").erase();
+  EXPECT_EQ(keys().size(), 3);
+  EXPECT_EQ(read(second).value, "kept");
+  EXPECT_EQ(swap(first, "", {"again", ""}).stamp, "again");
+  first.erase();
+  second.erase();
+  EXPECT_TRUE(keys().empty());
+  EXPECT_FALSE(gateway_.call("/v3/lease/leases", json::object()).value().contains("leases"));
+}
+
+TEST_F(SiteEtcdTest, OtherUsersKeepTheirPast) {
+  for (const char* key : {"/apps", "/bellows0", "zoo"}) {
+    const json put = {{"key", to_base64(key)}, {"value", to_base64("theirs")}};
+    insist([&] { return gateway_.call("/v3/kv/put", put); });
+    Etcd job = tenant("job");
+    write_often(job);
+    job.erase();
+    EXPECT_TRUE(remembers(2));
+    EXPECT_EQ(keys().size(), 1);
+    insist([&] { return gateway_.call("/v3/kv/deleterange", {{"key", to_base64(key)}}); });
+  }
+}
+
+TEST_F(EtcdTest, AMemberThatWasTakenOverIsNoLongerBelieved) {
+  const MemberOptions options{.job = job_.path(), .may_move = true};
+  const RunningMember old(options);
+  swap(etcd_, "", {"1", "before"});
+  move_data(options, data_folder(options));
+  const RunningMember successor(options);
+  Etcd other(job_.path(), job_named("one"));
+  EXPECT_EQ(swap(other, "1", {"2", "theirs"}).stamp, "2");
+  EXPECT_EQ(swap(etcd_, "1", {"3", "ours"}).value, "theirs");
+}
+
 TEST_F(EtcdTest, ThreeMembersOutliveAHangAndALostDisk) {
   auto a = start("a");
   const auto b = start("b", "127.0.0.2");

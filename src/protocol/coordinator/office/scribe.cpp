@@ -74,7 +74,10 @@ void Scribe::when_output_is_safe(std::function<void()> callback) {
 
 void Scribe::reconcile(const store::Summary& history) {
   if (!chronicle_.is_ahead_of_ledger()) return;
-  chronicle_.warn("the ledger is older than the job's history; it must have been restored");
+  // A job that is over deletes its ledger, so an empty one is no surprise if no node was at work.
+  if (written_.version() > written_.claims() || !chronicle_.loose_ends().nodes.empty()) {
+    chronicle_.warn("the ledger is older than the job's history; it must have been restored");
+  }
   constexpr std::uint64_t kLeap = 1000;
   auto& record = edit();
   record.set_version(history.version + kLeap);

@@ -1,0 +1,116 @@
+"""Where the ledger's data lives, and what is left of it."""
+
+import base64
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import urllib.request
+
+import pytest
+from harness import GAUNTLET, Job, Process, put_end_near, wait_until
+
+
+def bytes_in(folder):
+    return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
+
+
+@pytest.fixture
+def job_on_its_own_disk(tmp_path):
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    mount = ["mount", "-t", "tmpfs", "-o", "size=2g,mode=0700", "shared", disk]
+    if subprocess.run(mount, capture_output=True).returncode:
+        pytest.skip("needs the right to mount a file system")
+    try:
+        with Job(tmp_path, path=disk / "job") as job:
+            yield job
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def fill_disk_of(job):
+    """Shrinks the disk to a little more than it holds, and fills the rest."""
+    disk = os.statvfs(job.path)
+    size = (disk.f_blocks - disk.f_bfree) * disk.f_frsize + (4 << 20)
+    subprocess.run(["mount", "-o", f"remount,size={size}", job.path.parent], check=True)
+    subprocess.run(["dd", "if=/dev/zero", f"of={job.path.parent}/filler"], capture_output=True)
+    assert os.statvfs(job.path).f_bavail == 0
+
+
+def test_it_moves_off_a_full_disk(job_on_its_own_disk, assert_exact):
+    job = job_on_its_own_disk
+    ledger = job.start(["a", "b"], GAUNTLET.command(pace=0.1))
+    job.events.wait("step")
+    assert bytes_in(job.path / "ledger") > 60e6
+    fill_disk_of(job)
+    for visit in range(100):  # Until etcd needs more room than it had reserved.
+        if "started again" in ledger.stdout:
+            break
+        job.node(f"visitor{visit}")
+        job.wait_steady(3)
+        job.release(f"visitor{visit}", wait=False)
+        assert job.nodes[f"visitor{visit}"].wait() == 0
+    assert "started again with its data in" in ledger.stdout
+    assert bytes_in(job.path / "ledger") < 1e5
+
+    job.node("c")
+    job.wait_steady(3)
+    job.nodes["b"].kill()
+    assert job.events.wait("rollback")["source"] == "memory"
+    assert_exact(job)
+
+
+def test_damaged_data_is_replaced(running, reference):
+    job = running(2)
+    command = put_end_near(job, GAUNTLET)
+    (job.path / "ledger/first/data/member/snap/db").write_bytes(os.urandom(1 << 16))
+    job.run(2)
+    assert job.digest() == reference(command)
+
+
+def test_a_finished_job_leaves_none(new_job):
+    by_run, by_hand = new_job(), new_job()
+    by_run.run(1, GAUNTLET.command(5))
+    ledger = by_hand.start(["a"], GAUNTLET.command(5))
+    by_run.digest()
+    assert ledger.wait() == 0 and by_hand.status()["state"] == "finished"
+    assert bytes_in(by_run.path / "ledger") == bytes_in(by_hand.path / "ledger") == 0
+
+
+def free_ports(count):
+    with contextlib.ExitStack() as sockets:
+        servers = (socket.create_server(("127.0.0.1", 0)) for _ in range(count))
+        return [sockets.enter_context(server).getsockname()[1] for server in servers]
+
+
+@pytest.fixture
+def site_etcd(tmp_path):
+    client, peer = (f"http://127.0.0.1:{port}" for port in free_ports(2))
+    etcd = ["etcd", f"--data-dir={tmp_path}/etcd", f"--listen-peer-urls={peer}"]
+    etcd += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
+    server = Process(etcd, tmp_path / "etcd")
+    wait_until(lambda: "serving insecure client requests" in server.stderr, "etcd to start")
+    yield client
+    server.kill()
+
+
+def keys_in(etcd):
+    everything = {name: base64.b64encode(b"\0").decode() for name in ("key", "range_end")}
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(f"{etcd}/v3/kv/range", json.dumps(everything).encode()) as answer:
+        return json.load(answer).get("kvs", [])
+
+
+@pytest.mark.parametrize("end", ["finish", "cancel", "suspend and cancel"])
+def test_a_sites_etcd_is_left_as_it_was(running, site_etcd, assert_exact, end):
+    job = running(2, etcd=site_etcd)
+    assert keys_in(site_etcd) and site_etcd in job.refused("ledger")
+    if end == "finish":
+        assert_exact(job)
+    for verb in ("suspend", "cancel"):
+        if verb in end:
+            job.command(verb)
+    job.runner.wait()
+    assert not keys_in(site_etcd) and not (job.path / "ledger").exists()
