@@ -32,10 +32,24 @@ std::vector<NodeId> ids_of(const wire::Record& record) {
   return ids;
 }
 
+/// Eight, for as long as three levels of eight hold everybody. Then the least that does.
+std::size_t most_children_among(std::size_t members) {
+  std::size_t width = 8;
+  while (1 + width + width * width + width * width * width < members) ++width;
+  return width;
+}
+
+TEST(View, IsNoWiderThanThreeLevelsNeed) {
+  for (const NodeId count : {9, 585, 586, 820, 821, 1111, 1112, 1464, 1885, 2380, 2400}) {
+    const View view(record_of(count));
+    for (NodeId id = 1; id <= count; ++id)
+      ASSERT_LE(view.children(id).size(), most_children_among(count)) << count;
+  }
+}
+
 RC_GTEST_PROP(View, ReachesEveryMemberOnceFromTheRoot, ()) {
   const View view(record_of(*rc::gen::inRange<NodeId>(1, 700)));
-  // The least width that three levels allow.
-  const std::size_t most_children = view.record().members_size() <= 585 ? 8 : 9;
+  const std::size_t most_children = most_children_among(view.record().members_size());
   std::vector<NodeId> reached{1};
   for (std::size_t i = 0; i < reached.size(); ++i) {
     const auto children = view.children(reached[i]);
