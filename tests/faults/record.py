@@ -12,7 +12,8 @@ from rig.recorder import Notes, Recorder
 def watch(options, notes):
     settings = json.loads((options.job / "settings.json").read_text())
     timeout = settings.get("failure_timeout_s", 10)
-    notes.add("job", failure_timeout=timeout, clocks_differ=options.clocks_differ)
+    facts = {"failure_timeout": timeout, "save_every": options.save_every}
+    notes.add("job", **facts, clocks_differ=options.clocks_differ)
     recorder = Recorder(options.job, notes)
     recorder.watch()
     try:
@@ -43,6 +44,7 @@ def main():
     verb = verbs.add_parser("watch", help="poll the job and follow its events until it ends")
     verb.add_argument("job", type=Path)
     verb.add_argument("--clocks-differ", action="store_true", help="time events as they are seen")
+    verb.add_argument("--save-every", type=int, help="if the job was created with that option")
     verb.set_defaults(act=watch)
     verb = verbs.add_parser("command", help="run `bellows VERB JOB ARGS...`; give release --json")
     verb.add_argument("job", type=Path)

@@ -125,6 +125,56 @@ def stop_in_the_outage(story):
     story.history = [event for event in story.history if not 3.5 < event["t"] < 9.5]
 
 
+def forget_saves(story, after=0):
+    story.history = [e for e in story.history if e["event"] != "saved" or e["t"] < after]
+
+
+def stop_saving(story, seconds):
+    forget_saves(story, after=20)
+    story.steps(46, range(41, 41 + seconds), layout=3, nodes=2)
+
+
+def keep_a_spare(story, since):
+    """It is a member through later layouts, none of which gives it a tile."""
+    story.note(0, "node_start", node="f", host="f")
+    story.event(since, "joined", node="f")
+
+
+def roll_back_for_a_spare(story):
+    keep_a_spare(story, since=25)
+    story.fault(47, "kill", nodes=["f"])
+    story.event(47.1, "lost", node="f")
+    story.event(47.3, "rollback", step=31, source="memory", layout=4)
+
+
+def stall_beside_a_paused_spare(story):
+    keep_a_spare(story, since=5)
+    story.fault(35, "pause", nodes=["f"], id=2)
+    delay(story.last_steps, 3)
+
+
+def warn_and_go_at(story, t):
+    story.release["out"] = json.dumps({"names": ["c"], "warning": "it will be late"})
+    story.released["t"], story.exit["t"] = t, t + 0.1
+
+
+def lose_again_before_a_kill(story):
+    """The follower lags by 3 s, which must not let a later kill excuse the loss."""
+    story.note(31, "event", index=99, event=story.event(28, "lost", node="b"))
+    story.fault(30, "kill", nodes=["b"])
+
+
+def release_in_the_outage(story):
+    """The node goes during the outage, though clients are told only after it."""
+    story.note(4, "node_exit", node="e", code=0)
+    story.note(9.5, "event", index=99, event=story.event(3.5, "released", node="e"))
+
+
+def release_before_an_unanswered_request(story):
+    story.command(42.7, "release", ["--any", "1"], "").update(code=1)
+    story.event(42, "released", node="e")
+
+
 BREACHES = {
     "result_is_exact": [
         lambda s: s.finished.update(digest="bad"),
@@ -171,7 +221,13 @@ BREACHES = {
         lambda s: s.kill.update(what="pause", nodes=["c"], id=2),
         lambda s: s.kill.update(what="bad_link", nodes=["a", "c"], id=2),
     ],
+    "saves_go_on": [
+        forget_saves,
+        lambda s: stop_saving(s, 100),
+        lambda s: (s.entries[0].update(save_every=2), stop_saving(s, 20)),
+    ],
     "rollback_has_a_cause": [
+        roll_back_for_a_spare,
         lambda s: s.event(11.5, "rollback", step=11, source="memory", layout=1),
         lambda s: (
             s.fault(10.5, "pause", nodes=["d"], id=2),
@@ -217,6 +273,7 @@ BREACHES = {
         lambda s: (s.event(20.7, "exposed", step=16), s.rollback.update(source="checkpoint")),
     ],
     "one_kill_excuses_one_loss": [
+        lose_again_before_a_kill,
         lambda s: s.event(28, "lost", node="b"),
         lambda s: (
             s.note(27.01, "event", index=99, event=s.later_steps[5]),
@@ -230,7 +287,11 @@ BREACHES = {
         ),
         lambda s: (s.fault(34, "partition", nodes=["a"], id=2), s.event(37, "lost", node="b")),
     ],
-    "leavers_process_ends_in_time": [lambda s: s.exit.update(t=60)],
+    "leavers_process_ends_in_time": [
+        lambda s: s.exit.update(t=60),
+        lambda s: warn_and_go_at(s, 155),
+    ],
+    "a_released_nodes_process_ends": [lambda s: s.exit.update(t=49)],
     "leaver_never_returns_to_work": [
         lambda s: (
             s.event(31, "lost", node="c"),
@@ -239,6 +300,7 @@ BREACHES = {
         )
     ],
     "only_leavers_are_released": [
+        release_before_an_unanswered_request,
         lambda s: s.event(42, "released", node="e"),
         lambda s: (
             s.note(42.05, "event", index=99, event=s.event(42, "released", node="e")),
@@ -280,6 +342,7 @@ BREACHES = {
         lambda s: s.poll(34, "status", **s.status["answer"] | {"coordinator": "e"})
     ],
     "nothing_is_decided_without_the_ledger": [
+        release_in_the_outage,
         lambda s: s.event(6, "joined", node="d"),
         lambda s: decide_without(s, "first", "second"),
         lambda s: s.note(6.05, "event", index=99, event=s.event(6, "joined", node="d")),
@@ -316,7 +379,7 @@ BREACHES = {
     ],
     "report_always_works": [lambda s: s.command(25, "report", [], "").update(code=1)],
     "status_answers_promptly": [lambda s: s.status.update(began=27)],
-    "resize_does_not_stall": [lambda s: delay(s.last_steps, 3)],
+    "resize_does_not_stall": [lambda s: delay(s.last_steps, 3), stall_beside_a_paused_spare],
     "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],
 }
 EVERY_PROMISE = PROMISES + TIMED_PROMISES
@@ -324,6 +387,12 @@ EVERY_PROMISE = PROMISES + TIMED_PROMISES
 
 def test_a_good_record_keeps_every_promise():
     assert judge(Story().record(), EVERY_PROMISE) == []
+
+
+def test_a_warning_excuses_a_short_deadline():
+    story = Story()
+    warn_and_go_at(story, 100)
+    assert judge(story.record(), EVERY_PROMISE) == []
 
 
 def test_two_members_of_three_may_decide():

@@ -1,6 +1,6 @@
 """Judges a record of what clients saw against docs/promises.md. It knows nothing of the runtime."""
 
-from . import accounts, agreement, answers, doubts, layouts, losses, releases, timing
+from . import accounts, agreement, answers, doubts, layouts, losses, releases, timing, upkeep
 from .record import Record
 
 PROMISES = (
@@ -17,6 +17,7 @@ PROMISES = (
     losses.fallback_is_the_newest_checkpoint,
     losses.only_the_faulty_are_lost,
     losses.rollback_has_a_cause,
+    upkeep.saves_go_on,
     layouts.layouts_are_whole,
     layouts.layouts_never_go_back,
     layouts.resize_commits_or_aborts,
@@ -27,6 +28,7 @@ PROMISES = (
     doubts.fallback_needs_two_faults,
     doubts.one_kill_excuses_one_loss,
     doubts.leavers_process_ends_in_time,
+    doubts.a_released_nodes_process_ends,
     doubts.leaver_never_returns_to_work,
     doubts.only_leavers_are_released,
     doubts.only_a_deadline_gives_up_a_copy,

@@ -8,6 +8,7 @@ from .record import ENDINGS, FATAL, SILENCING, SLACK_S
 from .releases import demands
 
 _OWED_FOR_S = 120 + SLACK_S
+_EXIT_WITHIN_S = 10
 
 
 def _silenced(record, since, until):
@@ -56,17 +57,23 @@ def _was_cut_off_by_a_tie(record, node, t):
     )
 
 
+def _kills(record, node, until):
+    return sum(node in fault.nodes for fault in record.faults(*FATAL, before=until))
+
+
 def one_kill_excuses_one_loss(record):
     """A node that was killed once, and came back, is not lost again without a new fault."""
     unexplained = Counter()
     for lost in record.events("lost"):
         node, t = lost["node"], lost["t"]
-        dealt = record.faults(*FATAL, before=record.by_our_clock(t, most_lag=math.inf))
-        kills = [fault for fault in dealt if node in fault.nodes]
-        if not kills or node in _silenced(record, t, t) or _was_cut_off_by_a_tie(record, node, t):
+        # Where the clocks leave it open whether a kill came first, it makes this loss count, but
+        # does not excuse it.
+        if not _kills(record, node, record.by_our_clock(t, most_lag=math.inf)):
+            continue
+        if node in _silenced(record, t, t) or _was_cut_off_by_a_tie(record, node, t):
             continue
         unexplained[node] += 1
-        if unexplained[node] > len(kills):
+        if unexplained[node] > max(1, _kills(record, node, record.by_our_clock(t))):
             yield f"{node} was lost again {record.when(t)}: {lost.get('why')}"
 
 
@@ -76,11 +83,23 @@ def leavers_process_ends_in_time(record):
     for demand in demands(record):
         exits = [entry for entry in record.entries("node_exit") if entry["node"] == demand.node]
         starts = [entry for entry in record.entries("node_start") if entry["node"] == demand.node]
-        limit = demand.deadline + SLACK_S
-        if demand.warned or limit > end:
+        limit = demand.latest + SLACK_S
+        if limit > end:
             continue
         if sum(e["t"] <= limit for e in exits) < sum(e["t"] <= demand.t for e in starts):
             yield f"{demand.node} was asked for {record.when(demand.t)}, and outlived its deadline"
+
+
+def a_released_nodes_process_ends(record):
+    """Whoever is told that a node is released expects its machine to be free, deadline or none."""
+    end = max((event["t"] for event in record.history), default=0)
+    for released in record.events("released"):
+        node, told = released["node"], record.told_at(released)
+        starts = [e for e in record.entries("node_start") if e["node"] == node and e["t"] <= told]
+        exits = [e["t"] for e in record.entries("node_exit") if e["node"] == node]
+        limit = told + _EXIT_WITHIN_S
+        if limit <= end and sum(t <= limit for t in exits) < len(starts):
+            yield f"{node} was released {record.when(told)}, but its process went on"
 
 
 def leaver_never_returns_to_work(record):

@@ -35,7 +35,7 @@ def _identity(event):
 class Record:
     def __init__(self, entries):
         self._entries = sorted(entries, key=lambda entry: entry["t"])
-        self.job = self.entries("job")[0]
+        self.job = self.entries("job")[0] | self._options_of_the_job()
         self.failure_timeout = self.job["failure_timeout"]
         self.history = self._tell_resumptions_apart(self._read_history())
 
@@ -44,7 +44,7 @@ class Record:
         return cls(map(json.loads, Path(path).read_text().splitlines()))
 
     def entries(self, kind):
-        return [entry for entry in self._entries if entry["kind"] == kind]
+        return list(self._entries_by_kind.get(kind, ()))
 
     def answers(self, verb):
         """The polls of `status` or `layout` that were answered."""
@@ -87,15 +87,20 @@ class Record:
         return polls[-1]["answer"] if polls else None
 
     def is_newcomer(self, node, t):
-        """Whether no layout can have given the node a tile since it last joined."""
+        """Whether no layout has given the node a tile since it last joined.
+
+        A layout that no client saw may have given it one.
+        """
         # It can be lost and join, in either order, within one microsecond.
         at_once = (e["event"] for e in self.history if e["t"] == t and e.get("node") == node)
         joined_first = (
             next((kind for kind in at_once if kind in ("joined", "lost")), "") == "joined"
         )
         joined = self.last("joined", node=node, before=t if joined_first else math.nextafter(t, 0))
-        layouts = ("resize_commit", "rollback", "started")
-        return not joined or not self.events(*layouts, after=joined["t"], before=t)
+        if not joined:
+            return True
+        layouts = self.events("resize_commit", "rollback", "started", after=joined["t"], before=t)
+        return all(node not in self._workers.get(made["layout"], {node}) for made in layouts)
 
     def by_our_clock(self, t, most_lag=MOST_LAG_S):
         """Job time can trail the recorder's, but by no more than the promptest event near it."""
@@ -115,6 +120,23 @@ class Record:
 
     def when(self, t):
         return f"at {t:.3f} (+{t - self.job['t']:.1f} s)"
+
+    @cached_property
+    def _entries_by_kind(self):
+        kinds = {}
+        for entry in self._entries:
+            kinds.setdefault(entry["kind"], []).append(entry)
+        return kinds
+
+    @cached_property
+    def _workers(self):
+        """For each layout that was shown, the nodes that owned a tile or held a copy under it."""
+        workers = {}
+        for answer in (poll["answer"] for poll in self.answers("layout")):
+            if answer["owners"]:
+                names = workers.setdefault(answer["layout"], set())
+                names.update(answer["owners"], *answer["holders"])
+        return workers
 
     @cached_property
     def _by_kind(self):
@@ -148,6 +170,11 @@ class Record:
             )
             for entry in self.entries("fault")
         ]
+
+    def _options_of_the_job(self):
+        args = next((command["args"] for command in self.commands("create")), [])
+        options = {"--save-every": "save_every", "--checkpoint-every": "checkpoint_every"}
+        return {options[a]: float(value) for a, value in zip(args, args[1:]) if a in options}
 
     def _read_history(self):
         followed, readings = self.entries("event"), self.entries("history")

@@ -14,6 +14,11 @@ class Demand(NamedTuple):
     deadline: float
     warned: bool
 
+    @property
+    def latest(self):
+        """A warning excuses a short deadline that is missed, but never the promised 120 s."""
+        return max(self.deadline, self.t + DEFAULT_WITHIN_S) if self.warned else self.deadline
+
 
 def _requests(record):
     for command in record.commands("release"):
@@ -68,8 +73,7 @@ def release_is_in_time(record):
     end = max((event["t"] for event in record.history), default=0)
     for demand in demands(record):
         span = {"after": demand.t - SLACK_S, "before": demand.deadline + SLACK_S}
-        if demand.warned:
-            span["before"] = max(span["before"], demand.t + DEFAULT_WITHIN_S)
+        span["before"] = max(span["before"], demand.latest)
         if span["before"] > end or record.events(*ENDINGS, **span):
             continue
         if any(

@@ -17,9 +17,12 @@ class Recovery(NamedTuple):
     seconds: float  # From the crash, or from the end of the failure timeout.
 
 
-def _resizes(record):
+def resizes(record):
+    """For each: its beginning, the end of the last superstep that it touches, its smaller size."""
     for begin in record.events("resize_begin"):
         end = record.first("resize_commit", "resize_abort", resize=begin["resize"])
+        # One that is open when the job stops ends with it.
+        end = end or record.first("started", after=begin["t"])
         after = record.events("step", after=end["t"])[:2] if end else []
         yield begin["t"], after[-1]["t"] if after else math.inf, min(begin["from"], begin["to"])
 
@@ -41,9 +44,9 @@ def _undisturbed_steps(record):
 
 def stalls(record):
     """(time, seconds) for each superstep of a resize, against the slower of the two sizes."""
-    resizes, moving, work = list(_resizes(record)), [], defaultdict(list)
+    moves, moving, work = list(resizes(record)), [], defaultdict(list)
     for began, step in _undisturbed_steps(record):
-        sizes = [size for first, last, size in resizes if first < step["t"] and began < last]
+        sizes = [size for first, last, size in moves if first < step["t"] and began < last]
         # A job may be resumed on other machines, or at another pace.
         run = len(record.events("started", before=step["t"]))
         if sizes:

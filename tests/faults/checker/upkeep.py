@@ -1,0 +1,50 @@
+"""A job must keep making saves. The checks of losses hold it only to those that it has made."""
+
+from .record import SILENCING
+from .timing import resizes
+
+# How far past its time a save may be, in seconds and in supersteps. It is late if beyond both.
+SAVE_GRACE_S, SAVE_GRACE_STEPS = 30, 10
+# The longest that the default leaves between two saves.
+DEFAULT_SAVE_GAP_S = 60
+
+
+def _calm_supersteps(record):
+    """How long each took, by the time of its end, if it ran on two hosts with the links to itself.
+
+    Saves give way to resizes, and cannot reach a node that is silent.
+    """
+    moves, began, calm = list(resizes(record)), None, {}
+    for event in record.history:
+        if event["event"] not in ("step", "rollback", "started"):
+            continue
+        t = event["t"]
+        if event["event"] == "step" and began and event["nodes"] > 1:
+            is_moving = any(first < t and began < last for first, last, _ in moves)
+            if not is_moving and not record.faults(*SILENCING, after=began, before=t):
+                calm[t] = t - began
+        began = t
+    return calm
+
+
+def saves_go_on(record):
+    """The first save is due at once, as is one after a fall back. Others keep their interval."""
+    every = record.job.get("save_every")
+    if every == 0:
+        return
+    calm = _calm_supersteps(record)
+    steps_to_go, seconds_to_go, late_steps, late_s = 0, 0, 0, 0
+    for event in record.history:
+        kind = event["event"]
+        if kind == "saved":
+            steps_to_go, seconds_to_go = (every, 0) if every else (0, DEFAULT_SAVE_GAP_S)
+            late_steps = late_s = 0
+        elif kind in ("rollback", "started") and event["source"] != "memory":
+            steps_to_go = seconds_to_go = 0
+        elif kind == "step" and (took := calm.get(event["t"])) is not None:
+            if steps_to_go <= 0 and seconds_to_go <= 0:
+                late_steps, late_s = late_steps + 1, late_s + took
+            steps_to_go, seconds_to_go = steps_to_go - 1, seconds_to_go - took
+            if late_s > SAVE_GRACE_S and late_steps > SAVE_GRACE_STEPS:
+                yield f"a save is {late_steps} calm supersteps overdue {record.when(event['t'])}"
+                return
