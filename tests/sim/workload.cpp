@@ -157,6 +157,9 @@ std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
                          });
   program.between([=](Superstep<Globals>& superstep) {
     superstep.globals().salt = mix(superstep.globals().salt, superstep.result(total));
+    if (plot->line_bytes > 0) {
+      superstep.emit(fmt::format("{:<{}}", superstep.globals().salt, plot->line_bytes));
+    }
     return plot->ends_with(superstep.number()) ? stop : flow;
   });
   return program.definition();

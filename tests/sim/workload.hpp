@@ -26,6 +26,7 @@ class Workload {
   struct Plot {
     std::optional<Step> end;
     Step furthest = 0;
+    std::size_t line_bytes = 0;  ///< What the dense program emits in each superstep.
     std::function<void(Step)> on_superstep;
 
     bool ends_with(Step decided);
@@ -41,6 +42,8 @@ class Workload {
   const grid::Engine& engine() const { return *engine_; }
   std::shared_ptr<const grid::Engine> shared_engine() const { return engine_; }
 
+  /// Only before the job begins.
+  void emit_in_each_superstep(std::size_t bytes) { plot_->line_bytes = bytes; }
   void end_at(Step step) { plot_->end = step; }
   bool has_end() const { return plot_->end.has_value(); }
   void end_soon() { plot_->end = plot_->end.value_or(plot_->furthest + 1); }

@@ -84,6 +84,18 @@ void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const
   record.mutable_events()->MergeFrom(newest);
 }
 
+bool Chronicle::can_secure_output(Step step) {
+  std::size_t bytes = 0;
+  for (const auto& event : unsynced_) {
+    if (event.has_version()) continue;
+    if (event.step() > step) break;
+    bytes += event.ByteSizeLong();
+    if (bytes > kRoomInLedger) break;
+  }
+  wants_sync_ = wants_sync_ || bytes > kRoomInLedger;
+  return bytes <= kRoomInLedger;
+}
+
 bool Chronicle::is_full() const {
   return unsynced_output_bytes_ > kMaxUnsyncedOutputBytes;
 }

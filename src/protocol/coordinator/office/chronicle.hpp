@@ -20,6 +20,9 @@ class Chronicle {
  public:
   using Extra = std::function<void(store::HistoryWriter&)>;
 
+  /// For the program's output, in bytes. It is well under the most that etcd takes.
+  static constexpr std::size_t kRoomInLedger = 512 << 10;
+
   /// `record` is the first of this term. Whatever the history lacks of its events is logged first.
   Chronicle(Context& context, const wire::Record& record);
 
@@ -42,6 +45,9 @@ class Chronicle {
   /// Puts into the record what must never be lost and may not be on disk: the decisions, and as
   /// many supersteps' output as fit in `room_for_output` bytes.
   void entrust(wire::Record& record, std::size_t room_for_output) const;
+  /// Whether the output up to this step is on disk, or would fit in the ledger if the disk refused
+  /// it. If not, a sync is begun. Until then only a replay could bring it back after a crash.
+  bool can_secure_output(Step step);
   /// So much output is waiting for the disk that the job must wait too, since none may be dropped.
   bool is_full() const;
   /// There is output that the disk has refused, or has not taken in time.

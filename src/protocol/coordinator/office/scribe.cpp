@@ -142,9 +142,9 @@ void Scribe::begin_write() {
   arrange_tree(draft_, written_);
   for (auto& event : *draft_.mutable_events()) event.set_version(draft_.version());
   written_ = draft_;
-  constexpr std::size_t kRoomForOutput = 512 << 10;  // Well under the most that etcd takes.
-  chronicle_.entrust(written_,
-                     has_ended(written_) || chronicle_.is_output_at_risk() ? kRoomForOutput : 0);
+  chronicle_.entrust(written_, has_ended(written_) || chronicle_.is_output_at_risk()
+                                   ? Chronicle::kRoomInLedger
+                                   : 0);
   draft_.clear_events();
 }
 

@@ -77,6 +77,7 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (!save.replicate()) return drop();
   if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
+    if (!office_.chronicle.can_secure_output(save.step())) return;
     if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) keep(tally.level());
   } else if (tally.level() == wire::SAVE_WHOLE) {
     if (office_.order().kept().level() < wire::SAVE_SAFE) report_saved(save);

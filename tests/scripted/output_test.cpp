@@ -1,0 +1,44 @@
+// More output than the ledger could hold, while the history cannot take it. Every script ends by
+// comparing all lines with a serial run's.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+struct MuchOutput : Script {
+  /// Returns once the job has stood still for a while, on a disk that is still full.
+  void begin_and_fill_the_disk() {
+    adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(2 << 20); };
+    begin(4);
+    const Step before = step();
+    cluster().job_volume()->set_full(true);
+    run_for(8);
+    held_at = step();
+    EXPECT_GT(held_at, before + 2);
+    run_for(4);
+    EXPECT_EQ(step(), held_at) << "output is piling up, or is being dropped";
+  }
+
+  Step step() { return node(1).gauges().step; }
+
+  Step held_at = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, MuchOutput, ::testing::Range(1, 3));
+
+TEST_P(MuchOutput, TheJobWaitsForAFullDiskAndLosesNoLine) {
+  begin_and_fill_the_disk();
+  cluster().job_volume()->set_full(false);
+  run_until([&] { return step() > held_at + 2; });
+}
+
+TEST_P(MuchOutput, WhatDiesWithTheCoordinatorIsComputedAgain) {
+  begin_and_fill_the_disk();
+  node(0).crash();
+  cluster().job_volume()->set_full(false);
+  run_until_event("rollback");
+  run_until([&] { return step() > held_at + 2; });
+}
+
+}  // namespace
+}  // namespace bellows::sim
