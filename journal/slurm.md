@@ -1,27 +1,40 @@
 # One malleable job out of many rigid ones
 
-Slurm 22.05 cannot grow a running job, and preempts only whole jobs. So the nodes that may go are an array of
-one-node jobs. That left two questions. The options below were weighed, and only the chosen ones were built.
+Slurm 22.05 cannot grow a running job, preempts only whole jobs, and ends a whole job when its batch script dies.
+So every node is a one-node job, and any of their batch scripts can be the leader that serves the ledger. What decided
+it: in three ways of killing the batch host of a three-node allocation, the other two nodes were dead 29 to 30 s
+later. This stands. The first design, a core in one allocation, remains as `--together`.
 
 ## Where the private ledger lives
 
-A node cannot be released without the ledger, so it has to outlast every node.
+A node cannot be released or recovered without the ledger, so it has to outlast every node.
 
 - On the login node: sites kill long-lived processes there, and compute nodes often cannot reach it.
-- As a Slurm job of its own: it takes a whole machine at sites that do not share them, and starts and ends at
-  other times than the core.
-- In the core's batch script: chosen. It costs no allocation. The price is that the job cannot outlive the core.
-  At the core's time limit it suspends, and the next core restarts the ledger from its data in JOB.
+- As a Slurm job of its own: it takes a whole machine at sites that do not share them, and is still one machine.
+- In the batch script of a core that is one allocation: built first. We expected `--no-kill` to save the allocation.
+  We killed the script alone, then the script with its srun, and then froze both and set the node down. Each time the
+  job became FAILED, the other tasks got SIGTERM at once, and SIGKILL after `KillWait`. 6 TB cannot be written in 30 s.
+- An allocation with no script (`salloc --no-shell`): its tasks still die with their srun, which runs on some machine.
+- In any of the one-node jobs: chosen. The price is that Slurm no longer starts the core's machines together.
 
-Draining the core onto the extras would keep the job computing while the next core waits. But no extra could be
-released in that gap, so each preemption would be a crash.
+The scripts choose their leader by renaming one empty file in JOB, which the holder keeps touching. `flock` would be
+shorter, but Lustre is often mounted without it, and a paused holder never lets go. A new leader starts etcd from a
+*copy* of the data, since the old etcd may be alive. Clients believe an answer only if JOB still names its sender
+afterwards, so two ledgers look like one that went back in time, which the simulator has long covered.
+
+## Renewal
+
+The next core used to be asked for after the last checkpoint, so a slow checkpoint ended the job. It is now asked for
+first, with a dependency on all the job's allocations. The leader reads the time left from `squeue`, because `--signal`
+is fixed at submission and the margin is not. Replacing the core's nodes one by one would avoid the suspension, but their
+limits all fall within minutes, and the queue may have no machines then.
 
 ## Who asks again after a preemption
 
 `PreemptMode=REQUEUE` depends on the site, and does nothing for an extra that crashed or ran out of time. So the
-core counts its extras with `squeue`, and submits what is missing. It knows them by their working directory, which
-needs no list of ids and leaves `--job-name` to the user. It looks soon after a node leaves and otherwise once a
-minute, so extras that fail before they join cannot flood the controller.
+leader counts the allocations with `squeue`, and submits what is missing. It knows them by their working directory, which
+needs no list of ids and leaves `--job-name` to the user. It looks soon after a node leaves and otherwise every
+30 s, so extras that fail before they join cannot flood the controller.
 
 ## Measured
 

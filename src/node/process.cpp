@@ -116,7 +116,7 @@ class Process {
   void vacate_site_etcd() const try {
     if (settings_.etcd().empty()) return;
     const auto last = store::read_final_status(*job_disk_);
-    if (!last || last->state() == wire::SUSPENDED || last->coordinator() != options_.name) return;
+    if (!last || !wire::is_over(*last) || last->coordinator() != options_.name) return;
     ledger::Etcd(options_.job, settings_).erase();
   } catch (const Error& error) {
     log_->info("the job's keys are left in etcd: {}", error.what());

@@ -1,5 +1,6 @@
 """`bellows submit`, on a private cluster of the real Slurm."""
 
+import contextlib
 import json
 import os
 import signal
@@ -7,7 +8,7 @@ import subprocess
 import sys
 
 import pytest
-from harness import GAUNTLET, is_alive, put_end_near, wait_until
+from harness import GAUNTLET, children_of, is_alive, put_end_near, wait_until
 from harness.programs import ROOT
 from harness.slurm import CPUS, MEMORY_MIB, Slurm
 
@@ -28,8 +29,38 @@ def submit(job, *options, nodes=2, extras=2):
 
 
 def core_of(slurm):
-    (core,) = slurm.queue("--partition=normal")
-    return core
+    return slurm.queue("--partition=normal")
+
+
+def story_of(job):
+    return "".join(log.read_text() for log in sorted(job.path.glob("logs/**/slurm-*.out")))
+
+
+def leader_of(job, slurm):
+    """The allocation whose batch script serves the ledger."""
+    (lease,) = (job.path / "slurm" / "leader").iterdir()
+    return next(each for each in slurm.queue() if slurm.show(each)["JobId"] == lease.name)
+
+
+def descendants_of(pid):
+    return [pid, *(each for child in children_of(pid) for each in descendants_of(child))]
+
+
+def signal_machine(job, slurm, allocation, number):
+    """Strikes the batch script, srun, etcd and the node at once. Gives its name and the pids."""
+    machine = slurm.show(allocation)["NodeList"]
+    (node,) = (node for node in job.status()["nodes"] if node["host"] == machine)
+    pids = [*descendants_of(slurm.batch_script_of(allocation)), node["pid"]]
+    for each in (signal.SIGSTOP, number):
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, each)
+    return node["name"], pids
+
+
+def wrapped(script):
+    """The gauntlet, after some shell."""
+    return ("bash", "-c", f'{script}; exec "$@"', "-", *GAUNTLET.command(pace=0.4))
 
 
 def options_of(node):
@@ -111,11 +142,12 @@ def test_nodes_leave_before_their_time_limits(job, slurm, reference):
     assert not job.events.all("rollback")
 
     core = core_of(slurm)
-    slurm.run("scontrol", "update", f"JobId={core}", NEAR_THE_LIMIT)
+    slurm.run("scontrol", "update", f"JobId={core[0]}", NEAR_THE_LIMIT)
     suspended = job.events.wait("suspended")
     assert job.events.wait("rollback")["step"] == suspended["step"]
     job.wait_steady(4)
-    assert slurm.show(core)["JobState"] == "COMPLETED" and core_of(slurm) != core
+    assert all(slurm.show(each)["JobState"] == "COMPLETED" for each in core)
+    assert len(set(core_of(slurm)) - set(core)) == 2
     assert not job.events.all("lost")
     assert_resumes_exactly(job, slurm, reference)
 
@@ -123,7 +155,7 @@ def test_nodes_leave_before_their_time_limits(job, slurm, reference):
 def test_scancel_of_the_core_suspends_the_job_for_good(job, slurm):
     submit(job, extras=5)
     step = job.wait_steady(6)["step"]
-    slurm.run("scancel", core_of(slurm))
+    slurm.run("scancel", core_of(slurm)[0].partition("_")[0])
     wait_for_empty_queue(slurm)
     status = job.status()
     assert status["state"] == "suspended" and status["checkpoint_step"] >= step
@@ -138,14 +170,110 @@ def test_an_extra_that_crashes_is_replaced(job, slurm, reference):
     assert_resumes_exactly(job, slurm, reference)
 
 
-@pytest.mark.long
-def test_extras_do_not_outlive_a_core_that_is_killed(job, slurm):
-    submit(job, extras=7)
-    nodes = job.wait_steady(6)["nodes"]
-    os.kill(slurm.batch_script_of(core_of(slurm)), signal.SIGKILL)
-    wait_for_empty_queue(slurm)
+@pytest.mark.parametrize("nodes, extras", [(3, 0), (1, 2)])
+def test_the_ledgers_machine_is_one_node_like_any_other(job, slurm, reference, nodes, extras):
+    submit(job, nodes=nodes, extras=extras)
+    for _ in range(2):
+        layout = job.wait_steady(3)["layout"]
+        step = job.events.wait("step", layout=layout)["step"]
+        saved = job.events.wait("saved", step=lambda saved: saved > step)["step"]
+        mark = job.events.mark()
+        name, pids = signal_machine(job, slurm, leader_of(job, slurm), signal.SIGKILL)
+        rollback = job.events.wait("rollback", after=mark)
+        assert rollback["source"] == "memory" and rollback["step"] >= saved
+        assert [lost["node"] for lost in job.events.all("lost", after=mark)] == [name]
+        assert not any(map(is_alive, pids))
+    job.wait_steady(3)
     assert not job.events.all("suspended")
+    assert_resumes_exactly(job, slurm, reference)
+
+
+def test_a_leader_that_was_only_paused_steps_back(job, slurm, reference):
+    submit(job, "--failure-timeout=4", nodes=3, extras=0)
+    job.wait_steady(3)
+    job.events.wait("saved", step=lambda step: step > 0)
+    first = leader_of(job, slurm)
+    name, pids = signal_machine(job, slurm, first, signal.SIGSTOP)
+    (etcd,) = (pid for pid in pids if open(f"/proc/{pid}/comm").read() == "etcd\n")
+    assert job.events.wait("rollback")["source"] == "memory"
+    mark = job.events.mark()
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    job.events.wait("joined", node=name, after=mark)
+    job.wait_steady(3)
+    assert leader_of(job, slurm) != first and not is_alive(etcd)
+    assert_resumes_exactly(job, slurm, reference)
+
+
+def test_the_leaders_machine_can_be_released(job, slurm):
+    submit(job, extras=0)
+    job.wait_steady(2)
+    first = leader_of(job, slurm)
+    slurm.run("scancel", first)
+    job.events.wait("released")
+    wait_until(lambda: len(job.events.all("joined")) == 3, "another node for the core")
+    job.wait_steady(2)
+    assert not job.events.all("rollback") and not job.events.all("suspended")
+
+
+def test_nothing_outlives_a_job_whose_every_script_is_killed(job, slurm):
+    submit(job, "--together", extras=0)
+    nodes = job.wait_steady(2)["nodes"]
+    (core,) = core_of(slurm)
+    os.kill(slurm.batch_script_of(core), signal.SIGKILL)
+    wait_for_empty_queue(slurm)
     wait_until(lambda: not any(is_alive(node["pid"]) for node in nodes), "the nodes to end")
+    mark = job.events.mark()
+    job.command("submit", nodes=2)
+    job.events.wait("step", after=mark)
+
+
+@pytest.mark.long
+def test_a_machine_that_cannot_run_the_program_is_replaced_and_not_asked_for(job, slurm, tmp_path):
+    command = wrapped(f'[ "$SLURMD_NODENAME" != n2 ] || {{ echo >> {tmp_path}/tries; exit 1; }}')
+    job.command("submit", "--nodelist=n[1-4]", "--", *command, nodes=3)
+    hosts = {"n1", "n3", "n4"}
+    assert {node["host"] for node in job.wait_steady(3)["nodes"]} == hosts
+    slurm.run("scontrol", "update", f"JobId={core_of(slurm)[0]}", NEAR_THE_LIMIT)
+    job.events.wait("rollback")
+    assert {node["host"] for node in job.wait_steady(3)["nodes"]} == hosts
+    assert (tmp_path / "tries").read_text() == "\n" and "n2 failed" in story_of(job)
+
+
+def test_a_program_that_starts_nowhere_is_not_tried_for_ever(job, slurm):
+    job.command("submit", "--", *wrapped('[ -z "$SLURM_JOB_ID" ] || exit 1'), nodes=2)
+    wait_for_empty_queue(slurm)
+    assert story_of(job).count("so that machine is not asked for again") == 2
+
+
+@pytest.mark.long
+def test_a_core_that_ends_before_its_checkpoint_is_still_renewed(job, slurm):
+    submit(job, extras=0)
+    nodes = job.wait_steady(2)["nodes"]
+    step = int(job.command("checkpoint").split()[-1])
+    core = core_of(slurm)
+    for node in nodes:  # No checkpoint is slower than this.
+        os.kill(node["pid"], signal.SIGSTOP)
+    slurm.run("scontrol", "update", f"JobId={core[0]}", NEAR_THE_LIMIT)
+    wait_until(lambda: "it goes on as Slurm job" in story_of(job), "the next core")
+    for each in core:  # As the time limit would, two minutes later.
+        os.kill(slurm.batch_script_of(each), signal.SIGKILL)
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    rollback = job.events.wait("rollback")
+    assert (rollback["source"], rollback["step"]) == ("checkpoint", step)
+    assert not job.events.all("suspended")
+    assert json.loads((job.path / "slurm.json").read_text())["renewals_in_vain"] == 1
+
+
+def test_no_node_starts_before_the_core_has_gathered(job, slurm):
+    other = slurm.sbatch("sleep 3600", "--nodes=5")
+    wait_until(lambda: other in slurm.queue("--states=R"), "the other job")
+    submit(job, extras=0)
+    wait_until(lambda: "is looked after from" in story_of(job), "the first machine")
+    assert not job.events.all("joined") and not list(job.path.glob("logs/nodes-*"))
+    slurm.run("scancel", other)
+    job.wait_steady(2)
 
 
 def test_a_job_that_only_waits_can_be_withdrawn(job, slurm):

@@ -47,13 +47,16 @@ void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool jso
 void serve_ledger(const Job& job, ledger::MemberOptions options);
 [[noreturn]] void become_node(const Job& job, node::Options node);
 void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission);
-/// What the batch scripts run: "core", "extra" or "node".
+/// What the batch scripts run: "core" or "extra", which run "core-node", "extra-node" and
+/// "suspend".
 void play_slurm_role(const Job& job, const std::string& role);
 
 // Steering.
 void release_nodes(const Job& job, const ReleaseOptions& options);
 void checkpoint_job(const Job& job);
 void suspend_job(const Job& job);
+/// The same, but what waits in Slurm's queue stays there.
+void suspend_running_job(const Job& job);
 void cancel_job(const Job& job);
 
 // Looking.

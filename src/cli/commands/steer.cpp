@@ -158,6 +158,10 @@ void checkpoint_job(const Job& job) {
 
 void suspend_job(const Job& job) {
   slurm::withdraw_waiting(job);
+  suspend_running_job(job);
+}
+
+void suspend_running_job(const Job& job) {
   wire::Request request;
   request.mutable_suspend();
   CoordinatorClient coordinator(job);

@@ -7,7 +7,10 @@
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/batch.hpp"
+#include "cli/slurm/lease.hpp"
+#include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
+#include "store/history/history_reader.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
@@ -37,17 +40,22 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   Job job = resuming ? open_for_resuming(folder) : create_job(folder, options);
   job.settings.set_nodes(submission.core);
   store::write_settings(*job.disk, job.settings);
+  submission.resumed_from = store::summarise(*job.disk).checkpoint;
   slurm::write_submission(job, submission);
-  const std::string id = slurm::request_core(job, submission, "");
+  slurm::close_gate(job);
+  slurm::forget_sick_machines(job);
+  slurm::Lease::offer(job);
+  const std::string id = slurm::request_core(job, submission, submission.core, {});
   print_line(fmt::format("submitted as Slurm job {}: a core of {}, and {}", id,
                          counted(submission.core, "node"), counted(submission.extras, "extra")));
 }
 
 void play_slurm_role(const Job& job, const std::string& role) {
-  if (role == "core") return slurm::run_core(job);
-  if (role == "extra") return slurm::run_extra(job);
+  if (role == "core" || role == "extra") return slurm::run_batch_script(job, role == "core");
+  if (role == "suspend") return suspend_running_job(job);
+  if (job.final_status()) return;  // It ended just now, and a node that joined would resume it.
   node::Options node = slurm::describe_node(slurm::read_submission(job).node);
-  if (std::getenv("SLURM_ARRAY_JOB_ID") != nullptr) node.preemptible = true;
+  if (role == "extra-node") node.preemptible = true;
   become_node(job, node);
 }
 

@@ -126,6 +126,11 @@ bool Child::gave_up() {
   return !running() && WIFEXITED(*wait_status_) && WEXITSTATUS(*wait_status_) != 0;
 }
 
+int Child::exit_code() const {
+  BELLOWS_CHECK(wait_status_.has_value());
+  return WEXITSTATUS(*wait_status_);
+}
+
 std::string Child::last_words() const {
   BELLOWS_CHECK(wait_status_.has_value());
   if (WIFSIGNALED(*wait_status_)) return strsignal(WTERMSIG(*wait_status_));

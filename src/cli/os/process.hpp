@@ -52,6 +52,9 @@ class Child {
   /// Whether it has exited with an error, as opposed to succeeding or being killed.
   bool gave_up();
 
+  /// Of one that gave up.
+  int exit_code() const;
+
   /// Why it is no longer running: the signal, or else the last line of its log.
   std::string last_words() const;
 

@@ -41,8 +41,10 @@ void add_submit_options(CLI::App& command, Wishes& wishes) {
   add("--core-with", wishes.core_with, "'OPTIONS'", "For sbatch, for the core alone");
   add("--extras-with", wishes.extras_with, "'OPTIONS'", "For sbatch, for the extras alone");
   add("--margin", submission.margin_s, "SECONDS",
-      "Leave so long before a time limit (default: 150)")
+      "Leave at least so long before a time limit (default: 150)")
       ->check(between(1, 65535));
+  command.add_flag("--together", submission.together,
+                   "Ask for the core as one allocation, which ends if its first machine fails");
   command.add_flag_callback(
       "--no-renewal", [&submission] { submission.renew = false; },
       "Stay suspended at the core's time limit, and ask for no other core");
@@ -71,7 +73,9 @@ void add_slurm_commands(CLI::App& app, Arguments& args) {
   add_submit_command(app, args);
   CLI::App& inside = *add_command(app, args, "slurm", "What `submit` has Slurm run", "").group("");
   const auto role = std::make_shared<std::string>();
-  inside.add_option("ROLE", *role)->required()->check(CLI::IsMember({"core", "extra", "node"}));
+  inside.add_option("ROLE", *role)
+      ->required()
+      ->check(CLI::IsMember({"core", "extra", "core-node", "extra-node", "suspend"}));
   inside.callback([&args, role] { play_slurm_role(Job::open(args.folder), *role); });
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
-#include "cli/slurm/queue.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
@@ -35,11 +34,32 @@ std::string allocation_id() {
   return id;
 }
 
-node::Options describe_node(node::Options node) {
-  const std::string id = allocation_id();
-  const std::string machine = variable("SLURMD_NODENAME");
+std::string machine_name() {
+  std::string machine = variable("SLURMD_NODENAME");
   if (machine.empty()) throw Error("this is not on a Slurm node; start it with srun");
-  if (node.name.empty()) node.name = fmt::format("{}-{}", machine, id);
+  return machine;
+}
+
+std::string node_name() {
+  return fmt::format("{}-{}", machine_name(), allocation_id());
+}
+
+std::string machine_of(const std::string& node_name) {
+  return node_name.substr(0, node_name.rfind('-'));
+}
+
+std::vector<Request> other_requests(const Job& job) {
+  const std::string array = variable("SLURM_ARRAY_JOB_ID");
+  const std::string own =
+      array.empty() ? allocation_id() : array + "_" + variable("SLURM_ARRAY_TASK_ID");
+  std::vector<Request> requests = list_requests(job);
+  std::erase_if(requests, [&](const Request& request) { return request.id == own; });
+  return requests;
+}
+
+node::Options describe_node(node::Options node) {
+  const std::string machine = machine_name();
+  if (node.name.empty()) node.name = node_name();
   if (node.host_id.empty()) node.host_id = machine;
   if (node.rack.empty()) node.rack = leaf_switch();
   if (node.listen.empty()) node.listen = address_of(machine);
@@ -50,10 +70,11 @@ node::Options describe_node(node::Options node) {
 }
 
 // A site's defaults may end the whole step when one task exits, which here is a mere release.
-Launch srun_nodes(const Job& job) {
-  return {{find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0",
-           "--no-kill", "--mpi=none", this_program(), "slurm", job.path, "node"},
-          environment_with("SLURM_EXPORT_ENV", "ALL")};
+Launch srun_nodes(const Job& job, bool is_core) {
+  return {
+      {find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0", "--no-kill",
+       "--mpi=none", this_program(), "slurm", job.path, is_core ? "core-node" : "extra-node"},
+      environment_with("SLURM_EXPORT_ENV", "ALL")};
 }
 
 }  // namespace bellows::cli::slurm

@@ -1,183 +1,132 @@
 #include "cli/slurm/batch.hpp"
 
 #include <algorithm>
-#include <csignal>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
-#include "cli/slurm/extras.hpp"
-#include "cli/slurm/queue.hpp"
-#include "store/history/history_reader.hpp"
-#include "store/settings.hpp"
+#include "cli/slurm/leader.hpp"
+#include "cli/slurm/lease.hpp"
+#include "cli/slurm/marks.hpp"
+#include "cli/slurm/supply.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
 
 constexpr Seconds kPollGap = 0.25;
-constexpr Seconds kExitPatience = 10;   // For nodes to exit by themselves once the job has ended.
-constexpr Seconds kJoinPatience = 600;  // For all of the core's nodes to join.
-constexpr Seconds kOrphanCheckGap = 30;
+constexpr Seconds kGateGap = 0.5;
+constexpr Seconds kExitPatience = 10;  // For the node to exit by itself once the job has ended.
+constexpr Seconds kRestAfterFailure = 30;
 
-volatile std::sig_atomic_t time_is_short = 0;
+// How many seconds a leader may be silent. The core goes first, since extras may be taken back.
+constexpr int kCorePatience = 3;
+constexpr int kExtraPatience = 6;
 
-std::filesystem::path nodes_log(const Job& job) {
-  return log_path(job, "nodes-" + allocation_id());
-}
-
-class Core {
+class BatchScript {
  public:
-  explicit Core(const Job& job)
+  BatchScript(const Job& job, bool is_core)
       : job_(job),
-        submission_(read_submission(job)),
-        history_(*job.disk),
-        extras_(job, submission_) {
-    history_.skip_to_end();
-  }
+        is_core_(is_core),
+        log_(log_path(job, "nodes-" + allocation_id())),
+        lease_(job, allocation_id(), is_core ? kCorePatience : kExtraPatience) {}
 
-  /// Gives the status that the job ended or was suspended with. Throws Error if it did neither.
-  wire::JobStatus run();
-
-  /// Asks for another core, if this one ran out of time and the job has moved on since `from_step`.
-  void renew(const wire::JobStatus& last, Step from_step) const;
-
-  Extras& extras() { return extras_; }
+  void run();
 
  private:
-  void follow_history();
-  std::optional<std::string> reason_to_suspend();
-  void suspend_if_needed();
+  bool wait_for_gate();
+  bool must_stay();
+  void contend();
+  void notice_scancel();
+  void blame_machine();
 
   const Job& job_;
-  const Submission submission_;
-  store::HistoryReader history_;
-  Extras extras_;
-  std::optional<LocalLedger> ledger_;
+  const bool is_core_;
+  const std::filesystem::path log_;
+  Lease lease_;
+  std::optional<Leader> leader_;  ///< After the lease, so that its etcd is gone before that is.
   std::optional<Child> srun_;
-  std::optional<Child> suspender_;  ///< Apart, so that the ledger is looked after meanwhile.
-  Seconds began_ = steady_seconds();
-  std::uint32_t joined_ = 0;
+  Seconds may_lead_from_ = 0;
+  bool has_noticed_stop_ = false;
 };
 
-wire::JobStatus Core::run() {
-  if (job_.settings.etcd().empty()) {
-    ledger_.emplace(job_, ledger::MemberOptions{.listen = describe_node(submission_.node).listen},
-                    submission_.node.scratch);
+void BatchScript::run() {
+  if (!wait_for_gate()) return;
+  srun_.emplace(srun_nodes(job_, is_core_), log_);
+  for (; must_stay(); sleep_for(kPollGap)) {
+    or_warn([this] { notice_scancel(); });
+    or_warn([this] { contend(); });
+    if (leader_) or_warn([this] { leader_->look_after_job(); });
   }
-  srun_.emplace(srun_nodes(job_), nodes_log(job_));
-  std::optional<wire::JobStatus> last;
-  for (; !(last = job_.final_status()); sleep_for(kPollGap)) {
-    follow_history();
-    if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) print_line(*news);
-    suspend_if_needed();
-    // Sooner, they would only wait for the core, and leave the job to start on nodes that may go.
-    if (!suspender_ && joined_ >= submission_.core) extras_.top_up_if_due();
-  }
-  extras_.stop_asking();
-  follow_history();
+  or_warn([this] { notice_scancel(); });
+  or_warn([this] { blame_machine(); });
+  if (leader_) or_warn([this] { leader_->leave(); });
+  if (!is_core_) or_warn([this] { make_way(job_); });
   const Seconds deadline = steady_seconds() + kExitPatience;
   while (srun_->running() && steady_seconds() < deadline) sleep_for(kPollGap);
-  return *last;
+  if (srun_->gave_up()) throw Error("the node failed; see {}", log_.string());
 }
 
-void Core::follow_history() {
-  history_.read_new_events([this](const wire::Event& event) {
-    if (event.event() == "joined") ++joined_;
-    if (event.event() == "released" || event.event() == "lost") extras_.node_left();
-    if (const auto text = event_line(event)) print_line(*text);
-  });
-}
-
-std::optional<std::string> Core::reason_to_suspend() {
-  if (time_is_short != 0) return "the core is near its time limit";
-  if (stop_signal() != 0) return "Slurm is ending the core";
-  if (!srun_->running()) return fmt::format("the core has no node left ({})", srun_->last_words());
-  if (joined_ < submission_.core && steady_seconds() > began_ + kJoinPatience) {
-    return fmt::format("only {} of the core joined", counted(joined_, "node"));
+/// Returns false if there is nothing to run a node for. Only the core resumes a job.
+bool BatchScript::wait_for_gate() {
+  for (; stop_signal() == 0; sleep_for(kGateGap)) {
+    const auto last = job_.final_status();
+    if (!last && is_gate_open(job_)) return true;
+    if (!is_core_ || (last && is_over(*last))) return false;
+    contend();
+    if (leader_) or_warn([this] { leader_->gather(); });
   }
-  return std::nullopt;
+  or_warn([this] { notice_scancel(); });
+  return false;
 }
 
-// The ledger goes with this allocation, and extras cannot be drained without it.
-void Core::suspend_if_needed() {
-  const std::optional<std::string> reason = reason_to_suspend();
-  if (!reason || job_.final_status()) return;
-  if (!suspender_) {
-    print_line("suspending, because " + *reason);
-    extras_.stop_asking();
-    suspender_.emplace(
-        Launch{{this_program(), "suspend", job_.path}, environment_with("LC_ALL", "C")},
-        log_path(job_, "suspend-" + allocation_id()));
-  } else if (!suspender_->running() && !job_.final_status()) {
-    throw Error(
-        "{}, and the job could not be suspended; see {}. Submit it again to go on from "
-        "its last checkpoint",
-        *reason, nodes_log(job_).string());
-  }
+bool BatchScript::must_stay() {
+  if (!leader_) return srun_->running();
+  bool has_ended = false;
+  or_warn([&] { has_ended = job_.final_status().has_value(); });
+  return !has_ended && (srun_->running() || leader_->is_suspending());
 }
 
-void Core::renew(const wire::JobStatus& last, Step from_step) const {
-  if (time_is_short == 0 || stop_signal() != 0 || !submission_.renew) return;
-  if (last.state() != wire::SUSPENDED || last.checkpoint_step() <= from_step) return;
-  if (last.needs_mending()) return;
-  print_line("it goes on as Slurm job " + request_core(job_, submission_, allocation_id()));
-}
-
-/// Also cancels the extras that wait, since a core that was killed has not.
-bool is_orphan(const Job& job) {
-  std::vector<Request> requests;
+/// Throws Error if this machine should lead and cannot.
+void BatchScript::contend() {
+  if (steady_seconds() < may_lead_from_ || !lease_.hold()) return leader_.reset();
+  if (leader_) return;
   try {
-    requests = list_requests(job);
+    leader_.emplace(job_);
+    print_line(fmt::format("the job is looked after from {}", machine_name()));
   } catch (const Error&) {
-    return false;  // Slurm's controller is away, which says nothing about the core.
+    lease_.give_up();
+    may_lead_from_ = steady_seconds() + kRestAfterFailure;
+    throw;
   }
-  if (std::ranges::any_of(requests, &Request::is_core)) return false;
-  cancel_pending(requests);
-  return true;
+}
+
+/// One allocation that is ended is replaced. If all of the core is, the user wants the job to stop.
+void BatchScript::notice_scancel() {
+  if (!is_core_ || stop_signal() == 0 || std::exchange(has_noticed_stop_, true)) return;
+  const std::vector<Request> others = other_requests(job_);
+  if (std::ranges::any_of(others, &Request::is_core) || !is_gate_open(job_)) return;
+  print_line("suspending, because Slurm is ending the core");
+  close_gate(job_);
+  cancel_pending(others);
+}
+
+/// A node that was killed, or that ended with the job, says nothing about its machine.
+void BatchScript::blame_machine() {
+  constexpr int kFirstSignalCode = 128;  // As srun reports a task that was killed.
+  if (!srun_->gave_up() || srun_->exit_code() >= kFirstSignalCode || stop_signal() != 0) return;
+  if (job_.final_status() || read_submission(job_).together) return;
+  print_line(fmt::format("warning: the node on {} failed, so that machine is not asked for again",
+                         machine_name()));
+  mark_sick(job_, machine_name());
 }
 
 }  // namespace
 
-void run_core(Job job) {
-  std::signal(SIGUSR1, [](int) { time_is_short = 1; });
-  catch_stop_signals();
-  std::optional<wire::JobStatus> last = job.final_status();
-  if (!last || !is_over(*last)) {
-    const Step from_step = store::summarise(*job.disk).checkpoint;
-    Core core(job);
-    store::clear_final_status(*job.disk);
-    try {
-      last = core.run();
-    } catch (const Error&) {
-      core.extras().dismiss(0);
-      throw;
-    }
-    core.renew(*last, from_step);
-    core.extras().dismiss(kExitPatience);
-  }
-  if (last->state() == wire::FAILED || last->needs_mending())
-    throw Error("{}", job.explain_end(*last));
-  print_line(job.explain_end(*last));
-}
-
-void run_extra(const Job& job) {
+void run_batch_script(const Job& job, bool is_core) {
   catch_stop_signals();  // The node gets them too, and has to drain first.
-  // A node that joined a suspended job would resume it.
-  if (job.final_status() || is_orphan(job)) return;
-  Child srun(srun_nodes(job), nodes_log(job));
-  std::optional<Step> step;
-  for (Seconds checked_at = steady_seconds(); srun.running(); sleep_for(kPollGap)) {
-    if (steady_seconds() < checked_at + kOrphanCheckGap) continue;
-    checked_at = steady_seconds();
-    // Slurm is spared the question for as long as the job moves.
-    const std::optional<Step> before = std::exchange(step, store::summarise(*job.disk).last_step);
-    if (step == before && is_orphan(job)) throw Error("the job's core is gone");
-  }
-  make_way(job);
-  if (srun.gave_up()) throw Error("the node failed; see {}", nodes_log(job).string());
+  BatchScript(job, is_core).run();
 }
 
 }  // namespace bellows::cli::slurm

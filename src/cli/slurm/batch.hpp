@@ -2,14 +2,11 @@
 
 #include "cli/client/job.hpp"
 
-// The two batch scripts. Each throws Error unless its nodes left in good order.
 namespace bellows::cli::slurm {
 
-/// Serves the ledger, runs the core's nodes, and keeps asking for extras until the job ends. Near
-/// its time limit it suspends the job, and asks for a core to follow.
-void run_core(Job job);
-
-/// Runs one preemptible node, unless the job or its core has gone.
-void run_extra(const Job& job);
+/// The batch script of every allocation. It runs the allocation's node, and stands by to be the
+/// job's leader. Slurm ends an allocation when its batch script dies, so no script may matter more
+/// than its own node. Throws Error if that node failed.
+void run_batch_script(const Job& job, bool is_core);
 
 }  // namespace bellows::cli::slurm

@@ -7,10 +7,17 @@
 #include <array>
 #include <cstdio>
 #include <cstring>
+#include <iterator>
+#include <limits>
+#include <optional>
+#include <set>
 #include <sstream>
+#include <utility>
 
 #include "base/check.hpp"
 #include "cli/os/process.hpp"
+#include "cli/show/text.hpp"
+#include "cli/slurm/marks.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
@@ -61,15 +68,55 @@ Words ask(Words command) {
   return lines;
 }
 
-// The batch scripts' output goes there by default, too.
-std::string working_directory(const Job& job) {
-  return job.path / kLogFolder;
+// It tells the core from the extras. The batch scripts' output goes there by default, too.
+std::string working_directory(const Job& job, bool is_core) {
+  return is_core ? job.path / kLogFolder : job.path / kLogFolder / "extras";
+}
+
+/// Takes an option out of those for sbatch, however it is spelt, and gives its last value.
+std::string take_option(Words& options, const std::string& brief, const std::string& full) {
+  std::string value;
+  Words rest;
+  for (auto word = options.begin(); word != options.end(); ++word) {
+    if ((*word == brief || *word == full) && word + 1 != options.end()) {
+      value = *++word;
+    } else if (word->starts_with(full + "=")) {
+      value = word->substr(full.size() + 1);
+    } else if (word->starts_with(brief)) {
+      value = word->substr(brief.size());
+    } else {
+      rest.push_back(*word);
+    }
+  }
+  options = std::move(rest);
+  return value;
+}
+
+/// Adds the sick machines to those that the user excludes. For allocations of one machine, a list
+/// of nodes means "these and no others", which sbatch can only be told by excluding the others.
+Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
+  Words excluded = job.disk ? sick_machines(job) : Words();
+  if (const std::string own = take_option(options, "-x", "--exclude"); !own.empty()) {
+    const Words names = ask({"scontrol", "show", "hostnames", own});
+    excluded.insert(excluded.end(), names.begin(), names.end());
+  }
+  const std::string list = is_one_machine ? take_option(options, "-w", "--nodelist") : "";
+  if (!list.empty()) {
+    const Words names = ask({"scontrol", "show", "hostnames", list});
+    const Words all = ask({"sinfo", "--all", "--noheader", "--Node", "--format=%N"});
+    std::set<std::string> others(all.begin(), all.end());
+    for (const std::string& name : names) others.erase(name);
+    excluded.insert(excluded.end(), others.begin(), others.end());
+  }
+  if (!excluded.empty()) options.push_back(fmt::format("--exclude={}", fmt::join(excluded, ",")));
+  return options;
 }
 
 /// Later options win, so the user's come after our defaults and before what must hold.
-Words sbatch(const Job& job, const char* role, const Words& defaults, const Words& chosen,
+Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& chosen,
              const Words& required) {
-  Words command{"sbatch", "--parsable", "--job-name=" + job.path.filename().string()};
+  Words command{"sbatch", "--parsable", "--job-name=" + job.path.filename().string(),
+                "--output=slurm-%A.out", "--open-mode=append"};
   const bool shares_node = std::ranges::any_of(chosen, [](const std::string& option) {
     return option.starts_with("-c") || option.starts_with("--cpus-per-task");
   });
@@ -78,24 +125,44 @@ Words sbatch(const Job& job, const char* role, const Words& defaults, const Word
     command.insert(command.end(), words->begin(), words->end());
   }
   command.emplace_back("--ntasks-per-node=1");
-  command.push_back("--chdir=" + working_directory(job));
-  command.push_back("--wrap=exec" + shell_line({this_program(), "slurm", job.path, role}));
+  command.push_back("--chdir=" + working_directory(job, is_core));
+  command.push_back("--wrap=exec" +
+                    shell_line({this_program(), "slurm", job.path, is_core ? "core" : "extra"}));
   return command;
 }
 
-Words core_command(const Job& job, const Submission& submission) {
-  // B: only the batch script hears of the time limit. --no-kill: it outlives a failed node.
-  return sbatch(job, "core", {"--no-kill", "--requeue", "--open-mode=append"},
-                submission.core_options,
-                {fmt::format("--nodes={}", submission.core),
-                 fmt::format("--signal=B:USR1@{}", submission.margin_s)});
+std::string array_of(std::uint32_t count) {
+  return fmt::format("--array=1-{}", std::min(count, kMaxArray));
+}
+
+Words core_command(const Job& job, const Submission& submission, std::uint32_t count) {
+  const Words chosen = with_exclusions(job, submission.core_options, !submission.together);
+  // --no-kill: an allocation outlives a failed machine, unless that runs the batch script.
+  return sbatch(job, true, {"--no-kill", "--requeue"}, chosen,
+                submission.together ? Words{fmt::format("--nodes={}", count)}
+                                    : Words{"--nodes=1", array_of(count)});
 }
 
 Words extras_command(const Job& job, const Submission& submission, std::uint32_t count) {
-  // The core replaces an extra however it ended, and sooner than Slurm would requeue it.
-  return sbatch(job, "extra", {"--no-requeue"}, submission.extra_options,
-                {"--nodes=1", fmt::format("--array=1-{}", std::min(count, kMaxArray)),
-                 fmt::format("--signal=TERM@{}", submission.margin_s)});
+  // The leader replaces an extra however it ended, and sooner than Slurm would requeue it.
+  return sbatch(
+      job, false, {"--no-requeue"}, with_exclusions(job, submission.extra_options, true),
+      {"--nodes=1", array_of(count), fmt::format("--signal=TERM@{}", submission.margin_s)});
+}
+
+/// From "DAYS-HOURS:MINUTES:SECONDS", of which the first two may be missing.
+std::optional<Seconds> parse_time(std::string text) {
+  if (text.empty() || text.find_first_not_of("0123456789-:") != text.npos) return std::nullopt;
+  std::ranges::replace_if(text, [](char letter) { return letter == '-' || letter == ':'; }, ' ');
+  std::istringstream stream(text);
+  std::vector<double> parts(std::istream_iterator<double>(stream), {});
+  Seconds total = 0;
+  for (const Seconds unit : {1, 60, 3600, 86400}) {
+    if (parts.empty()) break;
+    total += unit * parts.back();
+    parts.pop_back();
+  }
+  return total;
 }
 
 Words with(Words command, std::string option) {
@@ -115,38 +182,55 @@ std::vector<Request> list_requests(const Job& job) {
   std::vector<Request> requests;
   for (const std::string& line :
        ask({"squeue", "--me", "--all", "--array", "--noheader", "--states=PD,CF,R,S",
-            "--Format=JobArrayID: ,StateCompact: ,PreemptTime: ,WorkDir:"})) {
+            "--Format=JobArrayID: ,StateCompact: ,PreemptTime: ,NumNodes: ,BatchHost: ,"
+            "TimeLimit: ,TimeUsed: ,WorkDir:"})) {
     std::istringstream fields(line);
-    std::string id;
+    Request request;
     std::string state;
     std::string preempted_at;
+    std::string machines;
+    std::string limit;
+    std::string used;
     std::string directory;
-    std::getline(fields >> id >> state >> preempted_at >> std::ws, directory);
-    if (directory != working_directory(job)) continue;
-    requests.push_back({.id = id,
-                        .is_core = id.find('_') == std::string::npos,
-                        .is_pending = state == "PD",
-                        .is_preempted = preempted_at != "N/A" && preempted_at != "None"});
+    fields >> request.id >> state >> preempted_at >> machines >> request.machine >> limit >> used;
+    std::getline(fields >> std::ws, directory);
+    request.is_core = directory == working_directory(job, true);
+    if (!request.is_core && directory != working_directory(job, false)) continue;
+    request.is_pending = state == "PD";
+    request.is_preempted = preempted_at != "N/A" && preempted_at != "None";
+    request.machines = static_cast<std::uint32_t>(std::strtoul(machines.c_str(), nullptr, 10));
+    request.time_limit = parse_time(limit).value_or(std::numeric_limits<Seconds>::max());
+    request.time_used = parse_time(used).value_or(0);
+    requests.push_back(std::move(request));
   }
   return requests;
 }
 
-std::string request_core(const Job& job, const Submission& submission, const std::string& after) {
-  const Words command = core_command(job, submission);
-  const Words lines =
-      ask(after.empty() ? command : with(command, "--dependency=afterany:" + after));
-  if (lines.empty()) throw Error("sbatch gave no job id");
-  return lines.back().substr(0, lines.back().find(';'));
+std::string request_core(const Job& job, const Submission& submission, std::uint32_t count,
+                         const std::vector<Request>& after) {
+  std::set<std::string> arrays;
+  for (const Request& request : after) arrays.insert(request.id.substr(0, request.id.find('_')));
+  const std::string dependency = fmt::format("--dependency=afterany:{}", fmt::join(arrays, ":"));
+  Words ids;
+  for (std::uint32_t asked = 0; asked < count; asked += submission.together ? count : kMaxArray) {
+    const Words command = core_command(job, submission, count - asked);
+    const Words lines = ask(after.empty() ? command : with(command, dependency));
+    if (lines.empty()) throw Error("sbatch gave no job id");
+    ids.push_back(lines.back().substr(0, lines.back().find(';')));
+  }
+  return fmt::format("{}", fmt::join(ids, ", "));
 }
 
 void request_extras(const Job& job, const Submission& submission, std::uint32_t count) {
+  std::error_code ignored;  // Slurm will say.
+  std::filesystem::create_directories(working_directory(job, false), ignored);
   for (std::uint32_t asked = 0; asked < count; asked += kMaxArray) {
     ask(extras_command(job, submission, count - asked));
   }
 }
 
 void check_submission(const Job& job, const Submission& submission) {
-  ask(with(core_command(job, submission), "--test-only"));
+  ask(with(core_command(job, submission, submission.core), "--test-only"));
   if (submission.extras > 0) {
     ask(with(extras_command(job, submission, submission.extras), "--test-only"));
   }
@@ -164,6 +248,12 @@ void withdraw_waiting(const Job& job) try {
   if (job.was_submitted()) cancel_pending(list_requests(job));
 } catch (const Error& error) {
   fmt::print(stderr, "bellows: warning: requests may be left in Slurm's queue: {}\n", error.what());
+}
+
+void or_warn(const std::function<void()>& action) try { action(); } catch (const Error& error) {
+  // Most actions are tried again several times a second.
+  static std::string last;
+  if (std::exchange(last, error.what()) != error.what()) print_line("warning: " + last);
 }
 
 std::string address_of(const std::string& node_name) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,14 +18,20 @@ struct Request {
   bool is_core = false;
   bool is_pending = false;
   bool is_preempted = false;  ///< It still runs, in its grace time.
+  std::uint32_t machines = 1;
+  std::string machine;  ///< Where its batch script runs.
+  Seconds time_limit = 0;
+  Seconds time_used = 0;
 };
 
 /// They are known by their working directory, so no list of ids can go stale, and the user is free
 /// to name them.
 std::vector<Request> list_requests(const Job& job);
 
-/// Gives Slurm's id for it. If `after` is an id, it starts only once that one has ended.
-std::string request_core(const Job& job, const Submission& submission, const std::string& after);
+/// Asks for so many machines, none of them sick, to start once all of `after` have ended. Gives
+/// Slurm's id for them.
+std::string request_core(const Job& job, const Submission& submission, std::uint32_t count,
+                         const std::vector<Request>& after);
 
 void request_extras(const Job& job, const Submission& submission, std::uint32_t count);
 
@@ -37,6 +44,9 @@ void cancel_all(const std::vector<Request>& requests);
 
 /// Cancels all that waits for a job, if it was ever submitted. It only warns if it cannot.
 void withdraw_waiting(const Job& job);
+
+/// Slurm's failures, and the disk's, are logged and never end the job.
+void or_warn(const std::function<void()>& action);
 
 /// The address that Slurm itself reaches a node at.
 std::string address_of(const std::string& node_name);

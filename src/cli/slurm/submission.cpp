@@ -1,5 +1,7 @@
 #include "cli/slurm/submission.hpp"
 
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
@@ -8,12 +10,13 @@
 namespace bellows::cli::slurm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Submission, core, extras, margin_s, renew, core_options,
-                                   extra_options)
+                                   extra_options, together, checkpoint_s, resumed_from,
+                                   renewals_in_vain)
 
 void write_submission(const Job& job, const Submission& submission) {
   nlohmann::json json = submission;
   json["node"] = nlohmann::json::parse(node::encode_options(submission.node));
-  store::replace_file(*job.disk, kSubmissionFile, "submit", json.dump(2) + "\n");
+  store::replace_file(*job.disk, kSubmissionFile, std::to_string(getpid()), json.dump(2) + "\n");
 }
 
 Submission read_submission(const Job& job) try {

@@ -9,16 +9,22 @@
 
 namespace bellows::cli::slurm {
 
-/// What `bellows submit` was asked for. It is kept in the job's folder, because the core goes on
+/// What `bellows submit` was asked for. It is kept in the job's folder, because the leader goes on
 /// asking long after that command has returned.
 struct Submission {
-  std::uint32_t core = 0;    ///< Nodes in one allocation, which also serves the ledger.
+  std::uint32_t core = 0;    ///< Nodes that the job starts on, and keeps.
   std::uint32_t extras = 0;  ///< Preemptible allocations of one node each.
   std::uint32_t margin_s = 150;
   bool renew = true;
+  bool together = false;  ///< The core is one allocation, and not one for each node.
   std::vector<std::string> core_options;  ///< For sbatch.
   std::vector<std::string> extra_options;
   node::Options node;
+
+  // What one core leaves for the next.
+  Seconds checkpoint_s = 0;  ///< How long checkpoints have taken of late.
+  Step resumed_from = 0;
+  std::uint32_t renewals_in_vain = 0;  ///< Since the last that ended in a newer checkpoint.
 };
 
 void write_submission(const Job& job, const Submission& submission);

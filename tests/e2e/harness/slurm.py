@@ -111,7 +111,7 @@ class Slurm:
 
     def batch_script_of(self, job):
         """Its process id. `scancel --signal=KILL` is no substitute: it sends SIGTERM first."""
-        (spool,) = self.folder.glob(f"spool/*/*_{job}.*[0-9][0-9]")
+        (spool,) = self.folder.glob(f"spool/*/*_{self.show(job)['JobId']}.*[0-9][0-9]")
         with socket.socket(socket.AF_UNIX) as link:
             link.connect(str(spool))
             keeper = struct.unpack("3i", link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/client/job.hpp"
+#include "cli/local/ledger.hpp"
+#include "cli/slurm/queue.hpp"
+#include "cli/slurm/submission.hpp"
+#include "store/history/history_reader.hpp"
+
+namespace bellows::cli::slurm {
+
+/// What one of a job's batch scripts does for all: it serves the ledger, tells the job's story,
+/// opens the gate, replaces allocations that end, and renews the core at its time limit. All that
+/// it knows is in JOB or in Slurm's queue, so any other script can take over at any moment.
+class Leader {
+ public:
+  /// The job must outlive this. Throws Error if the ledger cannot be started here.
+  explicit Leader(const Job& job);
+
+  /// Before this script's node has started: opens the gate once enough of the core runs.
+  void gather();
+
+  /// While the job runs.
+  void look_after_job();
+
+  /// Whether the job is being suspended, so that this script should stay to see it through.
+  bool is_suspending() const { return suspender_.has_value(); }
+
+  /// For a script whose node has gone. Leaves the job in good hands, or clears up after it.
+  void leave();
+
+ private:
+  void keep_house();
+  void hear(const wire::Event& event);
+  void review(const std::vector<Request>& requests);
+  void drop_mute_machines(const std::vector<Request>& requests);
+  void renew(std::vector<Request> requests);
+  void suspend();
+  void clear_up(const wire::JobStatus& last);
+  void look_within(Seconds delay);
+
+  const Job& job_;
+  Submission submission_;
+  store::HistoryReader history_;
+  std::optional<LocalLedger> ledger_;
+  std::optional<Child> suspender_;  ///< Apart, so that the ledger is looked after meanwhile.
+  Seconds next_look_ = 0;           ///< At Slurm's queue.
+  Seconds settled_at_;  ///< Until then the queue may not show what has happened to the nodes.
+  Seconds next_suspension_ = 0;
+  Seconds waiting_since_;  ///< For the first superstep.
+  bool has_seen_step_ = false;
+  bool has_node_left_ = false;  ///< This script's own, by the history.
+};
+
+}  // namespace bellows::cli::slurm

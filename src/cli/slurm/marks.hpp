@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/client/job.hpp"
+
+// What a job's batch scripts tell each other, as empty files under JOB/slurm. Each call throws
+// Error if the disk fails.
+namespace bellows::cli::slurm {
+
+/// The gate is opened once the core has gathered, and lets the batch scripts start their nodes.
+/// To close it asks the leader to suspend the job.
+bool is_gate_open(const Job& job);
+void open_gate(const Job& job);
+void close_gate(const Job& job);
+
+/// A machine whose node failed is not asked for again for a day, or until the next `submit`.
+void mark_sick(const Job& job, const std::string& machine);
+std::vector<std::string> sick_machines(const Job& job);
+void forget_sick_machines(const Job& job);
+
+}  // namespace bellows::cli::slurm

@@ -1,0 +1,29 @@
+#include "cli/slurm/renewal.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace bellows::cli::slurm {
+
+Seconds margin_before(Seconds time_limit, const Submission& submission) {
+  // A checkpoint that is under way may have to end before the last one can begin.
+  constexpr double kCheckpoints = 2;
+  constexpr Seconds kSlack = 15;
+  const Seconds asked = submission.margin_s;
+  const Seconds needed = std::max(asked, kCheckpoints * submission.checkpoint_s + kSlack);
+  const Seconds wanted = std::ldexp(needed, static_cast<int>(submission.renewals_in_vain));
+  return std::max(asked, std::min(wanted, time_limit / 2));
+}
+
+// One slow checkpoint counts at once, and is forgotten only over several quick ones.
+void note_checkpoint(Submission& submission, Seconds took) {
+  constexpr double kMemory = 0.8;
+  submission.checkpoint_s = std::max(took, kMemory * submission.checkpoint_s);
+}
+
+bool is_worth_renewing(const Submission& submission) {
+  constexpr std::uint32_t kMostInVain = 3;
+  return submission.renew && submission.renewals_in_vain < kMostInVain;
+}
+
+}  // namespace bellows::cli::slurm

@@ -1,0 +1,63 @@
+#include "cli/slurm/supply.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+#include "cli/show/text.hpp"
+
+namespace bellows::cli::slurm {
+
+std::uint32_t running_core(const std::vector<Request>& requests) {
+  std::uint32_t machines = 0;
+  for (const Request& request : requests) {
+    if (request.is_core && !request.is_pending) machines += request.machines;
+  }
+  return machines;
+}
+
+void top_up_core(const Job& job, const Submission& submission,
+                 const std::vector<Request>& requests) {
+  const auto present = std::ranges::count_if(requests, &Request::is_core);
+  const auto wanted = submission.together ? 1 : submission.core;
+  if (present >= wanted) return;
+  const auto missing = submission.together ? submission.core : wanted - present;
+  request_core(job, submission, static_cast<std::uint32_t>(missing), {});
+  print_line(fmt::format("asked Slurm for {} for the core", counted(missing, "node")));
+}
+
+bool is_under_preemption(const std::vector<Request>& requests) {
+  return std::ranges::any_of(
+      requests, [](const Request& request) { return !request.is_core && request.is_preempted; });
+}
+
+void top_up_extras(const Job& job, const Submission& submission,
+                   const std::vector<Request>& requests) {
+  const auto present =
+      static_cast<std::uint32_t>(std::ranges::count(requests, false, &Request::is_core));
+  if (present >= submission.extras || is_under_preemption(requests)) return;
+  request_extras(job, submission, submission.extras - present);
+  print_line("asked Slurm for " + counted(submission.extras - present, "extra node"));
+}
+
+void make_way(const Job& job) {
+  std::vector<Request> extras = list_requests(job);
+  std::erase_if(extras, [](const Request& request) { return request.is_core; });
+  if (is_under_preemption(extras)) cancel_pending(extras);
+}
+
+void dismiss(const Job& job, std::vector<Request> requests, Seconds patience) {
+  constexpr Seconds kLookGap = 1;
+  const Seconds deadline = steady_seconds() + patience;
+  while (!requests.empty() && steady_seconds() < deadline) {
+    sleep_for(kLookGap);
+    const std::vector<Request> left = list_requests(job);
+    std::erase_if(requests, [&](const Request& request) {
+      return std::ranges::count(left, request.id, &Request::id) == 0;
+    });
+  }
+  cancel_all(requests);
+}
+
+}  // namespace bellows::cli::slurm

@@ -1,0 +1,33 @@
+#include "cli/slurm/renewal.hpp"
+
+#include <gtest/gtest.h>
+
+namespace bellows::cli::slurm {
+namespace {
+
+constexpr Seconds kDay = 86400;
+
+TEST(Renewal, TheMarginFollowsHowLongCheckpointsTake) {
+  Submission submission;
+  note_checkpoint(submission, 1);
+  EXPECT_EQ(margin_before(kDay, submission), 150);
+  note_checkpoint(submission, 600);
+  EXPECT_GT(margin_before(kDay, submission), 1200);
+  note_checkpoint(submission, 1);
+  EXPECT_GT(margin_before(kDay, submission), 600);
+  for (int quick = 0; quick < 20; ++quick) note_checkpoint(submission, 1);
+  EXPECT_EQ(margin_before(kDay, submission), 150);
+}
+
+TEST(Renewal, ACoreThatEndedWithoutACheckpointLeavesTheNextMoreTime) {
+  Submission submission{.renewals_in_vain = 2};
+  EXPECT_EQ(margin_before(kDay, submission), 600);
+  EXPECT_EQ(margin_before(600, submission), 300) << "half of the limit is left for the work";
+  EXPECT_EQ(margin_before(200, submission), 150) << "but the user's wish stands";
+  EXPECT_TRUE(is_worth_renewing(submission));
+  ++submission.renewals_in_vain;
+  EXPECT_FALSE(is_worth_renewing(submission));
+}
+
+}  // namespace
+}  // namespace bellows::cli::slurm
