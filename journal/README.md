@@ -25,6 +25,7 @@ current ones are in the [README](../README.md).
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
+- [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 
 ## What outlives a node

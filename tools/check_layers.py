@@ -16,6 +16,7 @@ ORDER = {
     "src/protocol": "world core bulk member work coordinator",
     "src/protocol/work": "tiles save move",
     "src/protocol/coordinator": "office save failure resize release",
+    "src/node": "computation",
     "src/cli": "os show client local slurm report commands parse",
 }
 LAYERS = ORDER["src"].split()

@@ -8,7 +8,8 @@
 
 #include "base/check.hpp"
 #include "grid/program.hpp"
-#include "node/machine.hpp"
+#include "node/computation/computation.hpp"
+#include "node/computation/file_calls.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
@@ -30,8 +31,19 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   wire::Settings answer;
   *answer.mutable_schema() = grid::describe(
       definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
-  answer.set_binary_hash(binary_hash());
+  describe_computation(definition, answer);
   return answer.SerializeToFileDescriptor(kDescriptionDescriptor) ? EXIT_SUCCESS : EXIT_FAILURE;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return EXIT_FAILURE;
+}
+
+int verify_self(std::shared_ptr<const grid::Definition> definition) try {
+  wire::Settings job;
+  if (!job.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
+  if (const auto difference = find_difference(*definition, job)) throw Error("{}", *difference);
+  grid::make_engine(std::move(definition), job.schema());
+  return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return EXIT_FAILURE;
@@ -40,7 +52,11 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
 }  // namespace
 
 int run_program(std::shared_ptr<const grid::Definition> definition) try {
+  Inputs* const inputs = watched_inputs();
+  unsetenv(kKeptInputsVariable);
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
+  if (inputs != nullptr) inputs->stop_noting();
+  if (take_variable(kVerifyVariable)) return verify_self(std::move(definition));
   if (const auto options = take_variable(kNodeVariable)) {
     return run_node(std::move(definition), decode_options(*options));
   }

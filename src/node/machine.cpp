@@ -14,7 +14,6 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
-#include "base/hash.hpp"
 
 namespace bellows::node {
 namespace {
@@ -67,17 +66,6 @@ Options with_defaults(Options options) {
   if (options.scratch.empty()) options.scratch = variable("TMPDIR");
   if (options.scratch.empty()) options.scratch = "/tmp";
   return options;
-}
-
-std::uint64_t binary_hash() {
-  std::ifstream file("/proc/self/exe", std::ios::binary);
-  Bytes block(std::size_t{64} << 10, '\0');
-  std::uint64_t hash = 0;
-  while (file.read(block.data(), std::ssize(block)).gcount() > 0) {
-    hash = hash_bytes({block.data(), static_cast<std::size_t>(file.gcount())}, hash);
-  }
-  if (!file.eof()) throw Error("cannot read the program's own file, to check it against the job's");
-  return hash;
 }
 
 std::uint64_t resident_bytes() {

@@ -16,9 +16,6 @@ std::uint32_t usable_cores();
 /// Fills in the name, host, threads, memory and scratch, where they are not given.
 Options with_defaults(Options options);
 
-/// Of the running program's file. Throws Error.
-std::uint64_t binary_hash();
-
 std::uint64_t resident_bytes();
 
 /// Lifts the limit on open files as far as is allowed: a coordinator hears from every newcomer.

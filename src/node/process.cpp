@@ -14,6 +14,7 @@
 #include "base/clock.hpp"
 #include "grid/program.hpp"
 #include "net/tcp.hpp"
+#include "node/door.hpp"
 #include "node/housekeeper.hpp"
 #include "node/machine.hpp"
 #include "node/process_world.hpp"
@@ -22,7 +23,6 @@
 #include "node/spot_checks.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
-#include "store/settings.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::node {
@@ -37,16 +37,6 @@ constexpr Seconds kWaitForTasksAtExit = 0.05;
 constexpr Seconds kWaitForTasksToRejoin = 600;
 
 const char* const kInterrupted = "interrupted again, so this node left without being released";
-
-wire::Settings settings_for_this_binary(store::Disk& job_disk, const std::string& job) {
-  const std::optional<wire::Settings> settings = store::read_settings(job_disk);
-  if (!settings) throw Error("{} holds no job; make one with `bellows create`", job);
-  if (settings->binary_hash() != binary_hash()) {
-    throw Error(
-        "this is not the binary that the job was created with; all nodes must run that one");
-  }
-  return *settings;
-}
 
 // SPDLOG_LEVEL=debug adds each broken connection to the log.
 std::shared_ptr<spdlog::logger> make_log(const std::string& name) {
@@ -64,7 +54,7 @@ class Process {
         options_(with_defaults(options)),
         credentials_(net::load_credentials(options.job)),
         job_disk_(store::posix_disk(options.job)),
-        settings_(settings_for_this_binary(*job_disk_, options.job)),
+        settings_(pass_the_door(*definition, options_)),
         engine_(grid::make_engine(with_spot_checks(std::move(definition), steady_seconds),
                                   settings_.schema())),
         log_(make_log(options_.name)),
@@ -88,12 +78,8 @@ class Process {
     const auto shelf = std::make_shared<store::Shelf>(store::posix_disk(scratch_.path()),
                                                       tile_budget(options_.memory_bytes));
     housekeeper_.look_after(shelf);
-    protocol::NodeConfig config{settings_,
-                                introduce(tcp.id, transport->address()),
-                                settings_.binary_hash(),
-                                engine_,
-                                job_disk_,
-                                shelf};
+    protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()), engine_,
+                                job_disk_, shelf};
     config.may_resume = options_.may_resume;
     ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads},
                        std::move(transport),

@@ -17,6 +17,8 @@ inline constexpr Seconds kReleaseWithin = 120;
 /// The outcome of a job that a user suspended, as opposed to one that ran out of room.
 inline constexpr const char* kSuspendedOnRequest = "on request";
 inline constexpr const char* kCancelled = "the job was cancelled";
+inline constexpr const char* kAmendedSince =
+    "the job was amended after this node or its coordinator had started; start the node again";
 
 /// Whether a job can never run again, given its record or its status. One that failed can.
 template <class Job>

@@ -1,7 +1,6 @@
 """Bad input gets one line, and leaves the job as it was."""
 
 import re
-import shutil
 import socket
 
 import pytest
@@ -30,9 +29,9 @@ def test_releases_that_make_no_sense(running):
 
 
 def test_a_joiner_with_another_binary(job, tmp_path):
-    copy = shutil.copy(program("gauntlet")[0], tmp_path / "gauntlet")
-    job.start(["a"], (copy, *GAUNTLET.command(pace=0.05)[1:]))
+    job.start(["a"], GAUNTLET.command(pace=0.05))
     job.events.wait("step")
+    (copy,) = job.path.glob("program/*/bin/gauntlet")
     rebuilt = tmp_path / "rebuilt"
     rebuilt.write_bytes(copy.read_bytes() + b"another build")
     rebuilt.chmod(0o755)

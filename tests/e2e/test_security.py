@@ -158,7 +158,10 @@ def test_all_but_the_credentials_is_of_no_use(users):
     alice, bob = users
     forged = bob.home / "forged"
     forged.mkdir()
-    shutil.copy(alice.job / "settings.json", forged)
+    settings = json.loads((alice.job / "settings.json").read_text())
+    settings["home"] = {"path": str(forged)}  # Or his own commands would know it for a copy.
+    (forged / "settings.json").write_text(json.dumps(settings))
+    shutil.copytree(alice.job / "program", forged / "program")
     shutil.copytree(alice.job / "events", forged / "events")
     shutil.copytree(bob.job / "credentials", forged / "credentials")
     (forged / "ledger").mkdir()

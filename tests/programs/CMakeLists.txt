@@ -13,3 +13,13 @@ endforeach()
 
 add_library(wrong_clock MODULE wrong_clock.cpp)
 set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+foreach(variant seasoning:SEASONING=0.99 salt:SEASONING=0.98 round_up:ROUND_UP own_cbrt:OWN_CBRT)
+  string(REPLACE ":" ";" variant ${variant})
+  list(POP_FRONT variant name)
+  add_library(${name} SHARED seasoning.cpp)
+  target_compile_definitions(${name} PRIVATE ${variant})
+  set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+add_executable(recipe recipe.cpp)
+target_link_libraries(recipe PRIVATE Bellows::bellows seasoning)

@@ -81,7 +81,6 @@ Scenario make_scenario(const Story& story) {
   Scenario scenario{.workload = Workload(story.tiles), .machines = make_machines(story)};
   const TileId tiles = scenario.workload.engine().tiling().tile_count();
   scenario.settings.set_job_id("simulated");
-  scenario.settings.set_binary_hash(1);
   scenario.settings.set_nodes(story.nodes);
   scenario.settings.set_failure_timeout_s(10);
   if (story.save_every > 0) scenario.settings.set_save_every(story.save_every);

@@ -36,7 +36,6 @@ std::vector<MachineSpec> draw_machines(Random& random, int count) {
 wire::Settings draw_settings(Random& random, int machines) {
   wire::Settings settings;
   settings.set_job_id("simulated");
-  settings.set_binary_hash(1);
   settings.set_nodes(random.between(1, machines));
   if (random.chance(0.6)) settings.set_save_every(random.one_of({0, 1, 1, 2, 2, 3, 8}));
   settings.set_checkpoint_every_s(random.one_of({0.0, 8.0, 25.0, 600.0}));

@@ -41,6 +41,10 @@ CoordinatorClient::CoordinatorClient(const Job& job)
       etcd_(job.path, job.settings) {}
 
 std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
+  if (job_.is_copy && !job_.final_status()) {
+    throw Error("{} is a copy of {}, and is not running; {} makes it a job of its own", job_.name,
+                job_.settings.home().path(), job_.resume_command());
+  }
   request.set_id(new_request_id());
   // A checkpoint is answered only when it is durable, however long that takes.
   const Seconds timeout = request.has_checkpoint() ? recovery_patience() : 3 * kAskTimeout;
@@ -83,7 +87,7 @@ std::optional<wire::JobStatus> CoordinatorClient::glance() {
 }
 
 std::optional<wire::Record> CoordinatorClient::read_record() {
-  const auto entry = etcd_.read();
+  const auto entry = job_.is_copy ? std::nullopt : etcd_.read();
   if (!entry) return std::nullopt;
   return entry->stamp.empty() ? wire::Record() : wire::unpack_record(entry->value);
 }
@@ -129,7 +133,7 @@ void CoordinatorClient::follow(std::uint64_t term, wire::Peer coordinator) {
 
 std::optional<wire::Reply> CoordinatorClient::ask_once(const wire::Request& request,
                                                        Seconds timeout) {
-  if (!peer_) return std::nullopt;
+  if (!peer_ || job_.is_copy) return std::nullopt;
   auto reply = client_.ask(*peer_, request, timeout);
   return reply && !reply->retry() ? reply : std::nullopt;
 }

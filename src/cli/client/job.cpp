@@ -1,8 +1,11 @@
 #include "cli/client/job.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
+#include "cli/client/home.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
 #include "store/settings.hpp"
@@ -25,6 +28,7 @@ Job Job::open(const std::string& folder) {
     throw Error("{0} holds no job; start one with `bellows run {0} --nodes N -- PROGRAM`", folder);
   }
   job.settings = std::move(*settings);
+  job.is_copy = cli::is_copy(job.path, job.settings);
   return job;
 }
 
@@ -50,10 +54,25 @@ std::string Job::resume_command() const {
   return fmt::format("`bellows {} {} --nodes N`", was_submitted() ? "submit" : "run", name);
 }
 
+// As a further segment of the last term, so that its final status still holds.
+void Job::note_in_history(wire::Event event) const {
+  const auto history = store::open_history(disk, store::read_head(*disk).value_or(store::Head{1}));
+  if (!history) throw Error("{} has just begun to run; see `bellows status {}`", name, name);
+  event.set_t(unix_seconds());
+  history->append({&event, 1}, true);
+}
+
 std::uint64_t Job::tile_count() const {
   std::uint64_t count = 1;
   for (const std::uint32_t tiles : settings.schema().tiles()) count *= tiles;
   return count;
+}
+
+void save_settings(store::Disk& job, const wire::Settings& settings) {
+  const mode_t users = umask(S_IWGRP | S_IWOTH);
+  umask(users | S_IWGRP | S_IWOTH);
+  store::write_settings(job, settings);
+  umask(users);
 }
 
 bool has_ended(const wire::JobStatus& status) {

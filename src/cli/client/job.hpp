@@ -29,6 +29,10 @@ struct Job {
   /// The command that resumes it, quoted.
   std::string resume_command() const;
 
+  /// Adds an event to the history of a job that has no coordinator, which stays as it is. Throws
+  /// Error if one has taken office meanwhile.
+  void note_in_history(wire::Event event) const;
+
   bool was_submitted() const { return disk->size(kSubmissionFile).has_value(); }
   std::uint64_t tile_count() const;
 
@@ -36,7 +40,12 @@ struct Job {
   std::filesystem::path path;  ///< Absolute.
   std::shared_ptr<store::Disk> disk;
   wire::Settings settings;
+  /// Of another job's folder, and not yet a job of its own. It must reach no node or ledger.
+  bool is_copy = false;
 };
+
+/// Whatever the umask, only the owner can write the file, since it says what nodes run.
+void save_settings(store::Disk& job, const wire::Settings& settings);
 
 using wire::is_over;
 

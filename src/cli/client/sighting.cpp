@@ -42,6 +42,10 @@ wire::JobStatus piece_together(const store::Summary& history,
 std::string note_on(const Job& job, const Sighting& sighting) {
   const wire::JobStatus& status = sighting.status;
   if (sighting.nodes_answer) return "no coordinator answers at the moment, but other nodes do";
+  if (job.is_copy) {
+    return fmt::format("nothing is running: this is a copy of {}; {} makes it a job of its own",
+                       job.settings.home().path(), job.resume_command());
+  }
   if (status.ledger_away() && job.was_submitted()) {
     return fmt::format("nothing is running: it waits in Slurm's queue, or else {} goes on with it",
                        job.resume_command());

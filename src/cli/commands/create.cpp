@@ -1,13 +1,14 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstring>
-#include <random>
 
 #include "base/check.hpp"
+#include "cli/client/home.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/describe.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/program.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 #include "ledger/etcd.hpp"
@@ -19,6 +20,21 @@ namespace bellows::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// Whoever can write in a job's folder can have a command run in its owner's name. The bit that
+/// gives new files the folder's group stays, since a project's quota may depend on it.
+void make_private(const fs::path& path, const std::string& folder) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0 && status.st_uid != geteuid()) {
+    throw Error("{} belongs to another user; give the job a folder of your own", folder);
+  }
+  if (chmod(path.c_str(), 0700 | (status.st_mode & S_ISGID)) != 0 ||
+      stat(path.c_str(), &status) != 0 || (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw Error("{} cannot be made private; give the job a folder on another file system", folder);
+  }
+  // Until now, others could have put something there.
+  if (!fs::is_empty(path)) throw Error("{} already holds another job, or other files", folder);
+}
 
 /// The folder of a job in the making. Unless it is kept, everything is put back as it was.
 class Draft {
@@ -33,6 +49,7 @@ class Draft {
     if (mkdir(path_.c_str(), 0700) != 0 && errno != EEXIST) {
       throw Error("cannot make {}: {}", folder, std::strerror(errno));
     }
+    make_private(path_, folder);
     // Of two commands that create the same job at once, only one can make this.
     if (mkdir((path_ / kLogFolder).c_str(), 0777) != 0) {
       if (errno == EEXIST) throw Error("{} already holds another job", folder);
@@ -78,21 +95,6 @@ void check_ledger_answers(const fs::path& job, const wire::Settings& settings) {
   }
 }
 
-std::string new_job_id() {
-  std::random_device source;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", source(), source(), source(), source());
-}
-
-void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile) {
-  if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
-  settings.set_command(0, find_program(settings.command(0)));
-  settings.set_directory(fs::current_path());
-  const Description program = describe_program(
-      {settings.command().begin(), settings.command().end()}, settings.directory(), tile);
-  *settings.mutable_schema() = program.schema;
-  settings.set_binary_hash(program.binary_hash);
-}
-
 }  // namespace
 
 Job create_job(const std::string& folder, JobOptions options) {
@@ -105,8 +107,10 @@ Job create_job(const std::string& folder, JobOptions options) {
   Draft draft(folder);
   net::create_credentials(draft.path());
   if (!settings.etcd().empty()) check_ledger_answers(draft.path(), settings);
+  keep_program(draft.path(), settings);
+  *settings.mutable_home() = home_of(draft.path());
   if (stop_signal() != 0) throw Error("interrupted before the job was created");
-  store::write_settings(*store::posix_disk(draft.path()), settings);
+  save_settings(*store::posix_disk(draft.path()), settings);
   draft.keep();
 
   Job job = Job::open(folder);

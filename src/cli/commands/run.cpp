@@ -3,15 +3,16 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
+#include "cli/client/home.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/crew.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/program.hpp"
 #include "cli/show/screen.hpp"
 #include "cli/show/text.hpp"
 #include "node/machine.hpp"
 #include "store/history/history_reader.hpp"
-#include "store/settings.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::cli {
@@ -147,14 +148,15 @@ void wait_for_earlier_run(const Job& job) {
 
 void prepare_resume(Job& job, std::uint32_t nodes) {
   job.settings.set_nodes(nodes);
-  store::write_settings(*job.disk, job.settings);
+  *job.settings.mutable_home() = home_of(job.path);
+  save_settings(*job.disk, job.settings);
   store::clear_final_status(*job.disk);
   print_line(fmt::format("resuming {} on {}", job.name, counted(nodes, "node")));
   if (const auto note = spares_note(job, nodes)) print_line(*note);
 }
 
 wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Options node) {
-  if (resuming) check_program_is_unchanged(job);
+  if (resuming) check_program(job.path, job.settings);
   wait_for_earlier_run(job);
   node::raise_file_limit();  // Each node from `add` costs a descriptor here.
   catch_stop_signals();
@@ -188,7 +190,7 @@ void run_job(const std::string& folder, JobOptions options, node::Options node) 
   check_node_options(node);
   const std::uint32_t nodes = options.settings.nodes();
   const bool resuming = options.settings.command().empty();
-  Job job = resuming ? Job::open(folder) : create_job(folder, std::move(options));
+  Job job = resuming ? open_as_own(folder) : create_job(folder, std::move(options));
   const auto last = job.final_status();
   const bool over = last && is_over(*last);
   report_end(job, over ? *last : supervise(job, resuming, nodes, std::move(node)));

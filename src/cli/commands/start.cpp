@@ -8,6 +8,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/program.hpp"
 #include "cli/os/tether.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
@@ -62,7 +63,7 @@ wire::JobStatus status_for_joining(const Job& job) {
 
 void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool json) {
   check_node_options(node);
-  check_program_is_unchanged(job);
+  check_program(job.path, job.settings);
   const wire::JobStatus status = status_for_joining(job);
   node.may_resume = status.state() == wire::SUSPENDED;
   imitate_local_node(status, node);

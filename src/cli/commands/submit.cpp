@@ -2,8 +2,10 @@
 
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
+#include "cli/client/home.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/batch.hpp"
@@ -11,13 +13,12 @@
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
 #include "store/history/history_reader.hpp"
-#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
 
 Job open_for_resuming(const std::string& folder) {
-  Job job = Job::open(folder);
+  Job job = open_as_own(folder);
   const auto last = job.final_status();
   if (last && is_over(*last)) throw Error("{}", job.explain_end(*last));
   const std::vector<slurm::Request> requests = slurm::list_requests(job);
@@ -26,6 +27,8 @@ Job open_for_resuming(const std::string& folder) {
     throw Error("{} is in Slurm already, as job {}", folder, core->id);
   }
   if (!last && CoordinatorClient(job).glance()) throw Error("{} is running already", folder);
+  check_program(job.path, job.settings);
+  *job.settings.mutable_home() = home_of(job.path);
   return job;
 }
 
@@ -39,7 +42,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   options.settings.set_nodes(submission.core);
   Job job = resuming ? open_for_resuming(folder) : create_job(folder, options);
   job.settings.set_nodes(submission.core);
-  store::write_settings(*job.disk, job.settings);
+  save_settings(*job.disk, job.settings);
   submission.resumed_from = store::summarise(*job.disk).checkpoint;
   slurm::write_submission(job, submission);
   slurm::close_gate(job);

@@ -25,7 +25,7 @@ namespace {
 // Long enough for a program to check its input files on a busy shared disk.
 constexpr Seconds kTimeout = 300;
 constexpr Seconds kPollGap = 0.002;
-constexpr std::size_t kMaxAnswerBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxAnswerBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxComplaintBytes = 500;
 
 /// A file in memory for the program to write to. Unlike a pipe, it never makes the program wait.
@@ -41,7 +41,7 @@ class Capture {
   int descriptor() const { return file_; }
 
   Bytes read(std::size_t max_bytes) const {
-    Bytes bytes(max_bytes, '\0');
+    Bytes bytes(std::min<std::size_t>(max_bytes, lseek(file_, 0, SEEK_END)), '\0');
     bytes.resize(std::max<ssize_t>(0, pread(file_, bytes.data(), bytes.size(), 0)));
     return bytes;
   }
@@ -50,21 +50,21 @@ class Capture {
   int file_;
 };
 
-pid_t start(const std::vector<std::string>& command, const std::string& directory,
-            const std::string& tile, const Capture& complaints, const Capture& answer) {
-  const std::vector<std::string> environment = environment_with(node::kDescribeVariable, tile);
+pid_t start(const Launch& launch, const Capture& complaints, const Capture& answer) {
+  const std::string program = launch.program();
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, complaints.descriptor(), STDERR_FILENO);
   posix_spawn_file_actions_adddup2(&actions, answer.descriptor(), node::kDescriptionDescriptor);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-  if (!directory.empty()) posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
+  if (!launch.directory.empty())
+    posix_spawn_file_actions_addchdir_np(&actions, launch.directory.c_str());
   pid_t child = 0;
-  const int error = posix_spawn(&child, command.front().c_str(), &actions, nullptr,
-                                as_argv(command).data(), as_argv(environment).data());
+  const int error = posix_spawn(&child, program.c_str(), &actions, nullptr,
+                                as_argv(launch.command).data(), as_argv(launch.environment).data());
   posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw Error("cannot run {}: {}", command.front(), std::strerror(error));
+  if (error != 0) throw Error("cannot run {}: {}", program, std::strerror(error));
   return child;
 }
 
@@ -89,16 +89,10 @@ std::string as_one_line(std::string text) {
   return text;
 }
 
-}  // namespace
-
-Description describe_program(const std::vector<std::string>& command, const std::string& directory,
-                             const std::vector<std::int64_t>& tile) {
-  BELLOWS_CHECK(!command.empty());
-  const std::string& program = command.front();
+void run_to_end(const Launch& launch, const Capture& exchange) {
+  const std::string& program = launch.command.front();
   const Capture complaints;
-  const Capture answer;
-  const std::optional<int> status = wait_for(
-      start(command, directory, fmt::format("{}", fmt::join(tile, ",")), complaints, answer));
+  const std::optional<int> status = wait_for(start(launch, complaints, exchange));
   if (!status) throw Error("{} did not reach program.run() in {} s", program, kTimeout);
 
   if (*status != 0) {
@@ -107,11 +101,32 @@ Description describe_program(const std::vector<std::string>& command, const std:
     if (WIFSIGNALED(*status)) throw Error("{} died: {}", program, strsignal(WTERMSIG(*status)));
     throw Error("{} exited with status {}", program, WEXITSTATUS(*status));
   }
+}
+
+}  // namespace
+
+wire::Settings describe_program(const Launch& launch) {
+  const Capture answer;
+  run_to_end(launch, answer);
   wire::Settings settings;
   if (!settings.ParseFromString(answer.read(kMaxAnswerBytes)) || !settings.has_schema()) {
-    throw Error("{} is not a Bellows program, or ended before it called program.run()", program);
+    throw Error("{} is not a Bellows program, or ended before it called program.run()",
+                launch.program());
   }
-  return {settings.schema(), settings.binary_hash()};
+  if (!settings.has_computation()) {
+    throw Error("{} was built with an older Bellows; build it again", launch.program());
+  }
+  return settings;
+}
+
+void verify_program(const Launch& launch, const wire::Settings& job) {
+  const Capture question;
+  const int descriptor = question.descriptor();
+  BELLOWS_CHECK(job.SerializeToFileDescriptor(descriptor) && lseek(descriptor, 0, SEEK_SET) == 0);
+  run_to_end(launch, question);
+  if (lseek(descriptor, 0, SEEK_CUR) == 0) {
+    throw Error("{} ended before it called program.run()", launch.program());
+  }
 }
 
 }  // namespace bellows::cli

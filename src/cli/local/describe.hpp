@@ -1,23 +1,13 @@
 #pragma once
 
-#include <cstdint>
-#include <string>
-#include <vector>
-
+#include "cli/os/process.hpp"
 #include "wire/job.pb.h"
 
+// Running a program only as far as program.run(), in one of the two ways of node/entry.hpp, which
+// the launch's environment must name. Both throw Error, with the program's own complaint if any.
 namespace bellows::cli {
 
-/// What the settings of a job record about its program.
-struct Description {
-  wire::Schema schema;
-  std::uint64_t binary_hash = 0;
-};
-
-/// Runs `command` (an absolute path, and arguments) in `directory`, only to have it describe
-/// itself. `tile` overrides the extent of a tile, and may be empty. Throws Error with the program's
-/// own complaint if it has one.
-Description describe_program(const std::vector<std::string>& command, const std::string& directory,
-                             const std::vector<std::int64_t>& tile);
+wire::Settings describe_program(const Launch& launch);
+void verify_program(const Launch& launch, const wire::Settings& job);
 
 }  // namespace bellows::cli

@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "base/check.hpp"
-#include "cli/local/describe.hpp"
+#include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
 #include "node/machine.hpp"
@@ -73,16 +73,6 @@ void check_node_options(const node::Options& node) {
   }
 }
 
-void check_program_is_unchanged(const Job& job) {
-  const wire::Settings& settings = job.settings;
-  const Description program = describe_program(
-      {settings.command().begin(), settings.command().end()}, settings.directory(), {});
-  if (program.binary_hash != settings.binary_hash()) {
-    throw Error("{} is no longer the binary that the job was created with; put that one back",
-                settings.command(0));
-  }
-}
-
 node::Options with_absolute_paths(node::Options node) {
   make_absolute(node.scratch);
   make_absolute(node.trace);
@@ -92,10 +82,10 @@ node::Options with_absolute_paths(node::Options node) {
 
 Launch node_launch(const Job& job, node::Options node) {
   node.job = job.path;
-  return {{job.settings.command().begin(), job.settings.command().end()},
-          environment_with(node::kNodeVariable, node::encode_options(with_absolute_paths(node))),
-          job.settings.directory(),
-          {SIGTERM, SIGINT}};
+  Launch launch = program_launch(job.path, job.settings, node::kNodeVariable,
+                                 node::encode_options(with_absolute_paths(node)));
+  launch.blocked_signals = {SIGTERM, SIGINT};
+  return launch;
 }
 
 std::optional<std::string> spares_note(const Job& job, std::uint64_t nodes) {

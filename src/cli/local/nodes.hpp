@@ -28,9 +28,6 @@ void share_machine(node::Options& node, std::uint32_t nodes);
 /// Throws Error for options that the node itself would trip over later, in a log that nobody reads.
 void check_node_options(const node::Options& node);
 
-/// The same for a program that has been rebuilt since the job was created.
-void check_program_is_unchanged(const Job& job);
-
 /// For nodes that start in another folder than this command.
 node::Options with_absolute_paths(node::Options node);
 

@@ -23,7 +23,6 @@ volatile std::sig_atomic_t caught_signal = 0;
 void redirect_descriptors(int log) {
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
-  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
 }
 
@@ -44,12 +43,16 @@ std::vector<char*> as_argv(const std::vector<std::string>& words) {
   return argv;
 }
 
+void Launch::set(const std::string& name, const std::string& value) {
+  std::erase_if(environment, [&](const auto& entry) { return entry.starts_with(name + "="); });
+  environment.push_back(name + "=" + value);
+}
+
 std::vector<std::string> environment_with(const std::string& name, const std::string& value) {
-  std::vector<std::string> environment{name + "=" + value};
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!std::string_view(*entry).starts_with(name + "=")) environment.emplace_back(*entry);
-  }
-  return environment;
+  Launch launch;
+  for (char** entry = environ; *entry != nullptr; ++entry) launch.environment.emplace_back(*entry);
+  launch.set(name, value);
+  return launch.environment;
 }
 
 fs::path find_program(const std::string& name) {
@@ -75,9 +78,11 @@ void become(const Launch& launch) {
     throw Error("cannot enter {}: {}; every node needs the folder that the job was created from",
                 launch.directory.string(), std::strerror(errno));
   }
-  execve(launch.command.front().c_str(), as_argv(launch.command).data(),
+  // As when the program described itself: what it read there, no other node would see.
+  dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  execve(launch.program().c_str(), as_argv(launch.command).data(),
          as_argv(launch.environment).data());
-  throw Error("cannot run {}: {}; every node needs it at that path", launch.command.front(),
+  throw Error("cannot run {}: {}; every node needs it at that path", launch.program(),
               std::strerror(errno));
 }
 

@@ -15,6 +15,10 @@ struct Launch {
   std::vector<std::string> environment;  ///< NAME=VALUE.
   std::filesystem::path directory;       ///< Empty to stay in this one.
   std::vector<int> blocked_signals;      ///< They wait until the program is ready for them.
+  std::filesystem::path file;            ///< What to run, if not the command's first word.
+
+  void set(const std::string& name, const std::string& value);
+  std::string program() const { return file.empty() ? command.front() : file.string(); }
 };
 
 /// For exec. It points into `words`.

@@ -115,10 +115,29 @@ CLI::Validator between(double least, double most) {
   return {complaint, ""};
 }
 
+void add_computation_options(CLI::App& command, wire::Settings& settings) {
+  command
+      .add_flag_callback(
+          "--portable-math", [&settings] { settings.set_portable_math(true); },
+          "Use the versions of sin, exp and the like that any processor can run")
+      ->group(kJobOptions);
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--unchecked",
+          [&settings](const auto& all) {
+            settings.mutable_unchecked()->Add(all.begin(), all.end());
+          },
+          "Files or libraries that may differ between nodes, such as '*.cache'")
+      ->allow_extra_args(false)
+      ->option_text("PATTERN")
+      ->group(kJobOptions);
+}
+
 void add_job_options(CLI::App& command, JobOptions& job) {
   wire::Settings& settings = job.settings;
   add_durability_options(command, settings);
   add_ports_option(command, settings);
+  add_computation_options(command, settings);
   command.add_option("--tile", job.tile, "The extent of a tile (default: chosen for the grid)")
       ->delimiter(',')
       ->allow_extra_args(false)

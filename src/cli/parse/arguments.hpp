@@ -32,6 +32,9 @@ void end_usage_with(CLI::App& command, const char* ending);
 
 void add_job_options(CLI::App& command, JobOptions& job);
 
+/// Those of them that `amend` takes too.
+void add_computation_options(CLI::App& command, wire::Settings& settings);
+
 /// Throws Error if any was given.
 void refuse_job_options_on_resume(const CLI::App& command);
 

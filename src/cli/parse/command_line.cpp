@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "cli/client/home.hpp"
 #include "cli/os/process.hpp"
 #include "cli/parse/arguments.hpp"
 #include "cli/parse/estimate.hpp"
@@ -90,7 +91,7 @@ Examples:
       ->option_text("HOST");
   ledger.add_option("--name", args.member.name, "Which member this is (default: first)")
       ->option_text("NAME");
-  ledger.callback([&args] { serve_ledger(Job::open(args.folder), args.member); });
+  ledger.callback([&args] { serve_ledger(open_as_own(args.folder), args.member); });
 
   CLI::App& node = add_command(
       app, args, "node", "Be one node, in the foreground",
@@ -102,7 +103,7 @@ Example:
   node.add_option("--name", args.node.name, "Unique in the job (default: HOST-PID)")
       ->option_text("NAME");
   add_node_options(node, args.node);
-  node.callback([&args] { become_node(Job::open(args.folder), args.node); });
+  node.callback([&args] { become_node(open_as_own(args.folder), args.node); });
 }
 
 void add_release_command(CLI::App& app, Arguments& args) {
@@ -136,9 +137,18 @@ void add_steering_commands(CLI::App& app, Arguments& args) {
   add_command(app, args, "suspend", "Write a checkpoint, and give back every node",
               "`bellows run JOB --nodes N` resumes the job.")
       .callback([&args] { suspend_job(Job::open(args.folder)); });
+  CLI::App& amend =
+      add_command(app, args, "amend", "Give a job a new binary, arguments or inputs",
+                  R"(The job must not be running. It goes on from its checkpoint when it is resumed.
+
+Example:
+  bellows amend quake -- kestrel --grid 128,128,128 --steps 4000)");
+  end_usage_with(amend, "-- PROGRAM ARGS...");
+  add_computation_options(amend, args.job.settings);
+  amend.callback([&args] { amend_job(open_as_own(args.folder), args.job); });
   add_command(app, args, "cancel", "End the job for good",
               "Its history and checkpoints stay, for `events` and `export`.")
-      .callback([&args] { cancel_job(Job::open(args.folder)); });
+      .callback([&args] { cancel_job(open_as_own(args.folder)); });
 }
 
 void add_looking_commands(CLI::App& app, Arguments& args) {
@@ -201,7 +211,7 @@ int fail_usage(const CLI::App& app, const CLI::ParseError& error) {
   }
   const CLI::App& command = *app.get_subcommands()[0];
   const std::vector<std::string> stray = command.remaining();
-  const bool takes_program = command.get_option_no_throw("--tile") != nullptr;
+  const bool takes_program = command.get_option_no_throw("--unchecked") != nullptr;
   if (takes_program && !stray.empty() && !stray[0].starts_with('-') &&
       !command.get_allow_extras()) {
     return fail(fmt::format("a program comes after two dashes, as in `-- {}`", stray[0]),

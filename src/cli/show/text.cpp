@@ -146,6 +146,7 @@ std::optional<std::string> event_line(const wire::Event& event) {
   if (kind == "released") return event.node() + " is released";
   if (kind == "sick")
     return fmt::format("{} is sick, and is retired: {}", event.node(), event.why());
+  if (kind == "refused") return fmt::format("{} was refused: {}", event.node(), event.why());
   if (kind == "lost") return event.node() + " is lost";
   if (kind == "exposed") return "warning: some tiles have only one copy until the next save";
   if (kind == "resize_begin") {

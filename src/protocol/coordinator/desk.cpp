@@ -34,12 +34,10 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   const auto& draft = office_.draft();
   if (join.info().id() != from.id || find_member(draft, from.id) != nullptr) return;
   if (why_departed(draft, from.id)) return;  // It will read that in the ledger.
-  if (join.binary_hash() != office_.context.config().binary_hash) {
-    return refuse(from,
-                  "this node's program is not the binary that the job runs; use the same file");
-  }
+  if (join.amendments() != draft.amendments()) return refuse(from, wire::kAmendedSince);
   if (const auto why = why_unwelcome(office_, join.info().name())) return refuse(from, *why);
   if (!is_name_free(from, join.info().name())) return;
+  office_.unfit.erase(join.info().name());
   auto& member = add_member(office_.scribe.edit_aside(), join.info());
   member.set_joined_at(office_.context.job_time());
   office_.announce("joined", member);
@@ -83,6 +81,9 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
   } else if (request.has_cancel()) {
     office_.end_job(wire::FAILED, wire::kCancelled);
     reply(from, id, {});  // This node is gone by the time that it has been published.
+  } else if (request.has_unfit()) {
+    note_unfit(request.unfit());
+    reply_when_published(from, id, {});
   } else if (request.has_checkpoint()) {
     ++waiting_replies_;
     parts_.checkpointer.request([this, from, id](Step step, const std::string& error) {
@@ -93,6 +94,16 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
       reply(from, id, answer);
     });
   }
+}
+
+/// A node that a scheduler starts over and over is named once in a term.
+void Desk::note_unfit(const wire::Request::Unfit& unfit) {
+  if (office_.unfit.size() >= kMaxWaiting || !office_.unfit.insert(unfit.node()).second) return;
+  auto event = office_.chronicle.event("refused");
+  event.set_node(unfit.node());
+  event.set_why(unfit.why());
+  office_.scribe.announce(std::move(event));
+  office_.needs_review = true;
 }
 
 void Desk::answer_status(const wire::Peer& from, const wire::Request& request) {

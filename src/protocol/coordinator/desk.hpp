@@ -35,6 +35,7 @@ class Desk {
  private:
   void refuse(const wire::Peer& from, std::string why);
   bool is_name_free(const wire::Peer& from, const std::string& name);
+  void note_unfit(const wire::Request::Unfit& unfit);
   void answer_status(const wire::Peer& from, const wire::Request& request);
   void reply(const wire::Peer& to, std::uint64_t id, wire::Reply reply);
   void reply_when_published(const wire::Peer& to, std::uint64_t id, wire::Reply reply);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <memory>
 
 #include "grid/engine.hpp"
@@ -14,7 +13,6 @@ namespace bellows::protocol {
 struct NodeConfig {
   wire::Settings settings;
   wire::NodeInfo info;
-  std::uint64_t binary_hash = 0;
   std::shared_ptr<const grid::Engine> engine;
   std::shared_ptr<store::Disk> job_disk;
   std::shared_ptr<store::Shelf> shelf;

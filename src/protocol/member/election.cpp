@@ -87,6 +87,8 @@ void Election::decide(const Files& files) {
       wire::is_resumable(*files.final_status)) {
     hearsay_.learn_end(*files.final_status);
   }
+  if (record.amendments() > context_.settings().amendments())
+    return context_.stop(Outcome::Kind::kFailed, wire::kAmendedSince);
   const bool is_member = find_member(record, context_.self()) != nullptr;
   if (is_over(files)) {
     hearsay_.learn_end(*files.final_status);
@@ -130,7 +132,7 @@ void Election::ask() {
   if (is_joining()) {
     wire::Message message;
     *message.mutable_join()->mutable_info() = context_.config().info;
-    message.mutable_join()->set_binary_hash(context_.config().binary_hash);
+    message.mutable_join()->set_amendments(context_.settings().amendments());
     message.mutable_join()->set_age_s(context_.now() - began_at_);
     context_.send(hearsay_.head().coordinator, wire::Lane::kControl, std::move(message));
     asked_to_join_ = true;

@@ -60,7 +60,10 @@ bool Hearsay::may_have_forgotten() const {
 wire::Record Hearsay::claim() const {
   wire::Record record = record_;
   // A job that ended, but whose coordinator did not live to say so, is only wound up.
-  if (wire::is_resumable(record) && !context_.has_view()) {
+  // Members from before an amendment run another program, should any be left.
+  const bool is_amended = record.amendments() < context_.settings().amendments();
+  record.set_amendments(context_.settings().amendments());
+  if (is_amended || (wire::is_resumable(record) && !context_.has_view())) {
     record.clear_members();
     record.set_state(wire::STARTING);
     record.clear_outcome();

@@ -1,6 +1,5 @@
 """Programs that run for as long as a test needs them, so that no test races a job to its end."""
 
-import json
 from dataclasses import dataclass
 
 from .programs import program
@@ -35,8 +34,7 @@ def put_end_near(job, workload):
     if job.runner:
         assert job.runner.wait() == 0, job.runner.stderr
     command = workload.command(job.status()["checkpoint_step"] + 5)
-    path = job.path / "settings.json"
-    path.write_text(json.dumps({**json.loads(path.read_text()), "command": command}))
+    job.command("amend", "--", *command)
     return command
 
 

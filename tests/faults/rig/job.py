@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import signal
+import subprocess
 import tempfile
 import time
 from dataclasses import dataclass
@@ -206,11 +207,8 @@ class Job:
         """
         self.suspend()
         steps = max(event["step"] for event in self.client.events("step")) + 5
-        path = self.path / "settings.json"
-        settings = json.loads(path.read_text()) | {"command": self.program.command(steps)}
-        draft = self.folder / "settings.json"
-        draft.write_text(json.dumps(settings))
-        shutil.move(shutil.copy(draft, path.with_suffix(".new")), path)
+        amend = [BIN / "bellows", "amend", self.path, "--", *self.program.command(steps)]
+        subprocess.run(amend, check=True, stdout=subprocess.DEVNULL)
         self.run(2)
         self.await_the_end()
 

@@ -68,7 +68,6 @@ protocol::NodeConfig Process::make_config() {
   }
   return {.settings = scenario.settings,
           .info = info,
-          .binary_hash = scenario.settings.binary_hash(),
           .engine = scenario.workload.shared_engine(),
           .job_disk = job_disk_,
           .shelf = std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id_),

@@ -10,7 +10,7 @@ namespace {
 using ::testing::HasSubstr;
 
 std::string complaint_about(const std::vector<std::string>& command) try {
-  describe_program(command, "/", {8, 4});
+  describe_program({command, environment_with("BELLOWS_DESCRIBE", "8,4"), "/"});
   return "";
 } catch (const Error& error) {
   return error.what();

@@ -96,7 +96,9 @@ void Recovery::start_when_enough_have_joined() {
   if (staying == 0) return office_.end_job(wire::SUSPENDED, "all its nodes were released");
   // A job that has run before resumes on any number of nodes that can hold it.
   constexpr Seconds kSettle = 3;
-  const bool may_resume = record.has_layout() &&
+  // So does one for which all have come, if some of them were refused.
+  const bool have_all_come = staying + office_.unfit.size() >= office_.context.settings().nodes();
+  const bool may_resume = (record.has_layout() || have_all_come) &&
                           office_.context.job_time() > last_arrival + kSettle &&
                           plan::fits(survey_.situation().problem);
   if (staying < office_.context.settings().nodes() && !may_resume) return;

@@ -69,6 +69,8 @@ class Office {
   std::uint64_t still_safe = 0;
   /// Newcomers with a link that fails. They stay, but are given no tiles until it works.
   std::set<NodeId> cut_off;
+  /// The nodes that have said that they would compute something else, by name.
+  std::set<std::string> unfit;
   /// Something has happened that the parts which look at every member should see.
   bool needs_review = true;
 

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cli/client/job.hpp"
+#include "wire/job.pb.h"
+
+// A copy of a job's folder has its credentials and the addresses of its nodes, so it could steer
+// the original by mistake. The settings say where the original is, which tells the two apart.
+namespace bellows::cli {
+
+wire::Home home_of(const std::filesystem::path& folder);
+
+/// False for the original, also if it has been moved, or is seen through another mount.
+bool is_copy(const std::filesystem::path& folder, const wire::Settings& settings);
+
+std::string new_job_id();
+
+/// Job::open() for a command that starts something. A copy first becomes a job of its own, with
+/// another id and other credentials, which goes on from the checkpoints that were copied.
+Job open_as_own(const std::string& folder);
+
+}  // namespace bellows::cli

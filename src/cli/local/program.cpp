@@ -1,0 +1,164 @@
+#include "cli/local/program.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "base/environment.hpp"
+#include "cli/local/describe.hpp"
+#include "node/computation/arithmetic.hpp"
+#include "node/computation/computation.hpp"
+#include "node/computation/inputs.hpp"
+#include "node/entry.hpp"
+#include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
+
+namespace bellows::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using wire::Ingredient;
+
+constexpr const char* kFolder = "program";
+constexpr const char* kTunables = "GLIBC_TUNABLES";
+constexpr const char* kLibraryPath = "LD_LIBRARY_PATH";
+constexpr std::int64_t kMaxLibraryBytes = std::int64_t{256} << 20;
+
+bool was_written_to(const Ingredient& input) {
+  struct stat now{};
+  return input.writable() && stat(input.name().c_str(), &now) == 0 &&
+         now.st_mtim.tv_sec * 1'000'000'000 + now.st_mtim.tv_nsec != input.modified_ns();
+}
+
+/// One that the user may build again. The system's are the same on every node, or refused.
+bool is_users_own(const Ingredient& library) {
+  struct stat file{};
+  return !library.path().starts_with("/lib") && !library.path().starts_with("/usr/lib") &&
+         stat(library.path().c_str(), &file) == 0 && file.st_uid == geteuid() &&
+         file.st_size <= kMaxLibraryBytes;
+}
+
+fs::path binary_in(const wire::Settings& settings) {
+  return settings.computation().folder() / fs::path("bin") /
+         fs::path(settings.command(0)).filename();
+}
+
+void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
+  std::error_code error;
+  fs::create_directories((job / to).parent_path(), error);
+  fs::copy_file(from, job / to, fs::copy_options::skip_existing, error);
+  if (error) {
+    throw Error("cannot keep a copy of {} in {}: {}", from.string(), job.string(), error.message());
+  }
+  const auto disk = store::posix_disk(job);
+  disk->sync_file(to);
+  store::sync_path(*disk, to);
+}
+
+/// Whoever could write these could have their own command run in the job's owner's name.
+void check_only_we_can_write(const fs::path& path) {
+  struct stat file{};
+  if (stat(path.c_str(), &file) != 0) return;
+  if (file.st_uid != geteuid() && file.st_uid != 0) {
+    throw Error(
+        "{} belongs to another user, who could choose what you run; only a job's owner can "
+        "start its nodes",
+        path.string());
+  }
+  if ((file.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    throw Error(
+        "others can write to {0}, and so choose what you run; check it, and `chmod go-w "
+        "{0}`",
+        path.string());
+  }
+}
+
+}  // namespace
+
+void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile) {
+  if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
+  settings.set_command(0, find_program(settings.command(0)));
+  settings.set_directory(fs::current_path());
+  Launch launch{{settings.command().begin(), settings.command().end()},
+                environment_with(node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ","))),
+                settings.directory()};
+  launch.set(node::kKeptInputsVariable, "");
+  if (settings.portable_math())
+    launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
+  const wire::Settings answer = describe_program(launch);
+  *settings.mutable_schema() = answer.schema();
+  settings.set_binary_hash(answer.binary_hash());
+
+  wire::Computation& computation = *settings.mutable_computation();
+  computation = answer.computation();
+  *computation.mutable_arguments() = settings.command();
+  computation.clear_ingredients();
+  for (const Ingredient& ingredient : answer.computation().ingredients()) {
+    if (was_written_to(ingredient)) computation.add_outputs(ingredient.name());
+    if (!node::is_exempt(ingredient, settings)) *computation.add_ingredients() = ingredient;
+  }
+}
+
+void keep_program(const fs::path& job, wire::Settings& settings) {
+  wire::Computation& computation = *settings.mutable_computation();
+  computation.set_folder(fmt::format("{}/{}", kFolder, settings.amendments()));
+  const fs::path folder = computation.folder();
+  fs::remove_all(job / folder);
+  mkdir((job / kFolder).c_str(), 0700);
+  copy_into(job, settings.command(0), binary_in(settings));
+  for (const Ingredient& ingredient : computation.ingredients()) {
+    const fs::path name = ingredient.name();
+    if (ingredient.kept()) copy_into(job, name, folder / "inputs" / name.relative_path());
+    if (ingredient.kind() == Ingredient::LIBRARY && is_users_own(ingredient))
+      copy_into(job, ingredient.path(), folder / "lib" / name);
+  }
+  try {
+    check_program(job, settings);
+  } catch (const Error& error) {
+    // It may look for files beside itself, or JOB's file system may not run programs.
+    computation.set_runs_in_place(true);
+    check_program(job, settings);
+    fs::remove_all(job / folder / "bin");
+    fs::remove_all(job / folder / "lib");
+    fmt::print(stderr,
+               "bellows: warning: leave {} as it is while the job lasts, since a copy of it does "
+               "not work ({})\n",
+               settings.command(0), error.what());
+  }
+}
+
+void drop_earlier_programs(const fs::path& job, const wire::Settings& settings) {
+  std::error_code ignored;
+  for (const fs::path& folder : fs::directory_iterator(job / kFolder, ignored)) {
+    if (folder != job / settings.computation().folder()) fs::remove_all(folder, ignored);
+  }
+}
+
+Launch program_launch(const fs::path& job, const wire::Settings& settings, const std::string& name,
+                      const std::string& value) {
+  for (const char* part : {".", "settings.json", kFolder})
+    check_only_we_can_write((job / part).lexically_normal());
+  const wire::Computation& computation = settings.computation();
+  const fs::path folder = job / computation.folder();
+  Launch launch{{settings.command().begin(), settings.command().end()},
+                environment_with(name, value),
+                settings.directory()};
+  launch.set(node::kKeptInputsVariable, folder / "inputs");
+  launch.set(kTunables, node::with_hwcaps(variable(kTunables), computation.hwcaps()));
+  if (computation.runs_in_place()) return launch;
+  launch.file = job / binary_in(settings);
+  if (fs::exists(folder / "lib")) {
+    const std::string others = variable(kLibraryPath);
+    launch.set(kLibraryPath, (folder / "lib").string() + (others.empty() ? "" : ":" + others));
+  }
+  return launch;
+}
+
+void check_program(const fs::path& job, const wire::Settings& settings) {
+  verify_program(program_launch(job, settings, node::kVerifyVariable, ""), settings);
+}
+
+}  // namespace bellows::cli

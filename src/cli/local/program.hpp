@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/os/process.hpp"
+#include "wire/job.pb.h"
+
+// A job's program: learning what it computes, and keeping a copy of it, of the user's libraries and
+// of its small input files in JOB, so that a `make` or an edit outside disturbs nothing. All of
+// these throw Error.
+namespace bellows::cli {
+
+/// Runs the command in `settings` in this folder, and fills in the schema and the computation.
+/// `tile` overrides the extent of a tile, and may be empty.
+void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile);
+
+/// Makes the copies for an adopted program, and tries them. Those of an earlier one stay.
+void keep_program(const std::filesystem::path& job, wire::Settings& settings);
+
+void drop_earlier_programs(const std::filesystem::path& job, const wire::Settings& settings);
+
+/// How to start the job's program, with one more variable in its environment.
+Launch program_launch(const std::filesystem::path& job, const wire::Settings& settings,
+                      const std::string& name, const std::string& value);
+
+/// Throws what a node on this machine would be refused with.
+void check_program(const std::filesystem::path& job, const wire::Settings& settings);
+
+}  // namespace bellows::cli

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "wire/job.pb.h"
+
+namespace bellows::node {
+
+/// How this thread computes: its floating-point mode, which the threads that it starts inherit, and
+/// what each function of the maths library gives for a fixed set of arguments.
+std::vector<wire::Ingredient> probe_arithmetic();
+
+/// The vector instructions of this processor, by which `library` chooses its algorithms.
+wire::Ingredient probe_processor(const std::string& library);
+
+/// glibc has several versions of sin, exp and the like, which round differently, and picks one for
+/// the processor. This is the value of the tunable glibc.cpu.hwcaps that makes a better processor
+/// pick what this process has; or if `portable`, what every processor can run.
+std::string hwcaps_to_match(bool portable);
+
+/// `tunables` is a value of GLIBC_TUNABLES. Gives it with that choice of `hwcaps`, and no other.
+std::string with_hwcaps(const std::string& tunables, const std::string& hwcaps);
+
+}  // namespace bellows::node

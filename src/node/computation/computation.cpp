@@ -1,0 +1,134 @@
+#include "node/computation/computation.hpp"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "base/hash.hpp"
+#include "node/computation/arithmetic.hpp"
+#include "node/computation/file_calls.hpp"
+#include "node/computation/libraries.hpp"
+#include "node/computation/mapped_file.hpp"
+
+namespace bellows::node {
+namespace {
+
+using wire::Ingredient;
+
+std::uint64_t binary_hash() {
+  return hash_bytes(MappedFile("/proc/self/exe").bytes());
+}
+
+/// Whatever else main() depends on, be it the environment or the time, may show here.
+Ingredient declarations_of(const grid::Definition& definition) {
+  std::uint64_t hash = hash_bytes(definition.first_globals);
+  for (const grid::FieldSpec& field : definition.fields) hash = hash_bytes(field.outside, hash);
+  for (const grid::PhaseSpec& phase : definition.phases) hash = hash_bytes(phase.name, hash);
+  Ingredient declarations;
+  declarations.set_kind(Ingredient::DECLARATIONS);
+  declarations.set_hash(hash);
+  declarations.set_size(definition.first_globals.size());
+  return declarations;
+}
+
+/// In the order in which one may explain a difference in the next.
+wire::Computation take_stock(const grid::Definition& definition, const wire::Computation* job) {
+  wire::Computation found;
+  if (Inputs* const inputs = watched_inputs()) inputs->close(job, found);
+  const auto add = [&](const std::vector<Ingredient>& more) {
+    found.mutable_ingredients()->Add(more.begin(), more.end());
+  };
+  const std::vector<Ingredient> libraries = find_libraries();
+  add(libraries);
+  add(probe_arithmetic());
+  for (const Ingredient& library : libraries) {
+    if (tunes_itself(library)) add({probe_processor(library.name())});
+  }
+  add({declarations_of(definition)});
+  return found;
+}
+
+bool are_same(const Ingredient& ours, const Ingredient& jobs) {
+  return ours.hash() == jobs.hash() && ours.size() == jobs.size() &&
+         (jobs.kept() || ours.modified_ns() == jobs.modified_ns());
+}
+
+/// `how` completes a sentence about a file.
+std::string explain(const Ingredient& ingredient, std::string_view how) {
+  switch (ingredient.kind()) {
+    case Ingredient::LIBRARY:
+      return fmt::format(
+          "the library {} {}; give every node the same libraries, or adopt these with `bellows "
+          "amend`",
+          ingredient.path(), how);
+    case Ingredient::INPUT:
+      return fmt::format("the input file {} {}; undo that, or adopt it with `bellows amend`",
+                         ingredient.name(), how);
+    case Ingredient::ARITHMETIC:
+      return fmt::format(
+          "this node's arithmetic differs from the job's, in {}; leave such nodes out, or for old "
+          "processors use --portable-math",
+          ingredient.name());
+    default:
+      return "main() declares other globals, edges or phases than when the job was created; it "
+             "must depend only on its arguments and files";
+  }
+}
+
+}  // namespace
+
+bool is_exempt(const Ingredient& ingredient, const wire::Settings& job) {
+  if (ingredient.kind() == Ingredient::DECLARATIONS) return false;
+  const std::string& name =
+      ingredient.kind() == Ingredient::ARITHMETIC ? ingredient.path() : ingredient.name();
+  if (name.empty()) return false;
+  const auto matches = [&](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), name.c_str(), 0) == 0 ||
+           fnmatch(("*/" + pattern).c_str(), name.c_str(), 0) == 0;
+  };
+  return std::ranges::any_of(job.unchecked(), matches) ||
+         std::ranges::count(job.computation().outputs(), name) > 0;
+}
+
+void describe_computation(const grid::Definition& definition, wire::Settings& settings) {
+  *settings.mutable_computation() = take_stock(definition, nullptr);
+  settings.mutable_computation()->set_hwcaps(hwcaps_to_match(false));
+  settings.set_binary_hash(binary_hash());
+}
+
+std::optional<std::string> find_difference(const grid::Definition& definition,
+                                           const wire::Settings& job) {
+  const wire::Computation found = take_stock(definition, &job.computation());
+  if (binary_hash() != job.binary_hash()) {
+    return "this is not the binary that the job was created with; put that one back, or adopt "
+           "this one with `bellows amend`";
+  }
+  if (!std::ranges::equal(job.command(), job.computation().arguments())) {
+    return "the program's arguments in settings.json have been edited; undo that, and change them "
+           "with `bellows amend`";
+  }
+  // Two libraries may have one name. They are then matched in the order of loading.
+  std::multimap<std::tuple<int, std::string>, const Ingredient*> expected;
+  for (const Ingredient& jobs : job.computation().ingredients()) {
+    if (!is_exempt(jobs, job)) expected.emplace(std::tuple(jobs.kind(), jobs.name()), &jobs);
+  }
+  std::optional<std::string> consequence;
+  for (const Ingredient& ours : found.ingredients()) {
+    if (is_exempt(ours, job)) continue;
+    const auto [jobs, end] = expected.equal_range({ours.kind(), ours.name()});
+    if (jobs == end) return explain(ours, "is in use here, and was not when the job was created");
+    if (!are_same(ours, *jobs->second)) {
+      const std::string why = explain(ours, "has changed since the job was created");
+      if (ours.kind() != Ingredient::DECLARATIONS) return why;
+      consequence = why;
+    }
+    expected.erase(jobs);
+  }
+  if (!expected.empty()) return explain(*expected.begin()->second, "is missing on this node");
+  return consequence;
+}
+
+}  // namespace bellows::node

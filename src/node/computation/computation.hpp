@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "bellows/detail/definition.hpp"
+#include "wire/job.pb.h"
+
+// What this process would compute: all that its results depend on, as far as that can be seen. Call
+// one of these once, when main() has reached run(). Both throw Error.
+namespace bellows::node {
+
+/// For a job that is being created or amended. Fills in the binary's hash and the computation.
+void describe_computation(const grid::Definition& definition, wire::Settings& settings);
+
+/// The door that every node comes through. Says in one line how this process differs from the job,
+/// and what to do about it.
+std::optional<std::string> find_difference(const grid::Definition& definition,
+                                           const wire::Settings& job);
+
+/// Whether the job lets this differ from node to node.
+bool is_exempt(const wire::Ingredient& ingredient, const wire::Settings& job);
+
+}  // namespace bellows::node

@@ -1,0 +1,143 @@
+// The C library's calls that take a file's name. Defined in the program itself, these are found
+// before the library's own, by C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on,
+// having asked Inputs which file is meant. They are weak, so a program may define its own.
+
+#include "node/computation/file_calls.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdarg>
+#include <cstdio>
+#include <string_view>
+
+namespace bellows::node {
+namespace {
+
+/// The definition that would have been used but for ours.
+template <class Function>
+Function* next(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+const char* substitute(int folder, const char* path) {
+  const Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  return inputs == nullptr ? path : inputs->substitute(folder, path);
+}
+
+int descriptor_of(int file) {
+  return file;
+}
+int descriptor_of(FILE* file) {
+  return file == nullptr ? -1 : fileno(file);
+}
+int discard(int file) {
+  close(file);
+  return -1;
+}
+FILE* discard(FILE* file) {
+  std::fclose(file);
+  return nullptr;
+}
+
+/// `open` takes the path to open.
+template <class Open>
+auto open_watched(int folder, const char* path, int flags, Open open) {
+  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  if (inputs == nullptr) return open(path);
+  const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
+  auto file = open(overwrites ? path : inputs->substitute(folder, path));
+  if (descriptor_of(file) >= 0 && !inputs->opened(folder, path, flags, descriptor_of(file))) {
+    file = discard(file);
+    errno = ESTALE;
+  }
+  return file;
+}
+
+int flags_of(std::string_view mode) {
+  if (!mode.starts_with('r')) return O_WRONLY;
+  return mode.find('+') == std::string_view::npos ? O_RDONLY : O_RDWR;
+}
+
+bool takes_mode(int flags) {
+  return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+}
+
+}  // namespace
+
+// Each gets its symbol by a label, since the headers may declare the name as a macro or inline.
+// NOLINTBEGIN(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp)
+#define BELLOWS_STANDS_IN(name, Result, ...)                        \
+  using Call_##name = Result(__VA_ARGS__);                          \
+  [[gnu::weak]] Result stand_in_##name(__VA_ARGS__) __asm__(#name); \
+  static Call_##name* next_##name() {                               \
+    static Call_##name* const found = next<Call_##name>(#name);     \
+    return found;                                                   \
+  }                                                                 \
+  Result stand_in_##name(__VA_ARGS__)
+
+#define BELLOWS_TAKE_MODE                                           \
+  va_list rest;                                                     \
+  va_start(rest, flags);                                            \
+  const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0; \
+  va_end(rest)
+
+#define BELLOWS_OPENS(suffix)                                                                    \
+  BELLOWS_STANDS_IN(open##suffix, int, const char* path, int flags, ...) {                       \
+    BELLOWS_TAKE_MODE;                                                                           \
+    return open_watched(AT_FDCWD, path, flags,                                                   \
+                        [&](const char* at) { return next_open##suffix()(at, flags, mode); });   \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(openat##suffix, int, int folder, const char* path, int flags, ...) {         \
+    BELLOWS_TAKE_MODE;                                                                           \
+    return open_watched(folder, path, flags, [&](const char* at) {                               \
+      return next_openat##suffix()(folder, at, flags, mode);                                     \
+    });                                                                                          \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(__open##suffix##_2, int, const char* path, int flags) {                      \
+    return open_watched(AT_FDCWD, path, flags,                                                   \
+                        [&](const char* at) { return next___open##suffix##_2()(at, flags); });   \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(__openat##suffix##_2, int, int folder, const char* path, int flags) {        \
+    return open_watched(folder, path, flags, [&](const char* at) {                               \
+      return next___openat##suffix##_2()(folder, at, flags);                                     \
+    });                                                                                          \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(fopen##suffix, FILE*, const char* path, const char* mode) {                  \
+    return open_watched(AT_FDCWD, path, flags_of(mode),                                          \
+                        [&](const char* at) { return next_fopen##suffix()(at, mode); });         \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(freopen##suffix, FILE*, const char* path, const char* mode, FILE* file) {    \
+    return open_watched(AT_FDCWD, path, flags_of(mode),                                          \
+                        [&](const char* at) { return next_freopen##suffix()(at, mode, file); }); \
+  }
+
+// A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
+#define BELLOWS_ASKS(name, Detail)                                \
+  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) { \
+    return next_##name()(substitute(AT_FDCWD, path), detail);     \
+  }
+#define BELLOWS_ASKS_AT(name, Detail)                                                    \
+  BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) { \
+    return next_##name()(folder, substitute(folder, path), detail, flags);               \
+  }
+
+BELLOWS_OPENS()
+BELLOWS_OPENS(64)
+BELLOWS_ASKS(access, int)
+BELLOWS_ASKS(stat, void*)
+BELLOWS_ASKS(stat64, void*)
+BELLOWS_ASKS(lstat, void*)
+BELLOWS_ASKS(lstat64, void*)
+BELLOWS_ASKS_AT(faccessat, int)
+BELLOWS_ASKS_AT(fstatat, void*)
+BELLOWS_ASKS_AT(fstatat64, void*)
+// NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp)
+
+Inputs* watched_inputs() {
+  return Inputs::of_process();
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,186 @@
+#include "node/computation/inputs.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+#include <optional>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "node/computation/mapped_file.hpp"
+
+namespace bellows::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Every node hashes what is kept, each time that it starts.
+constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
+constexpr std::uint64_t kMaxKeptBytes = std::uint64_t{256} << 20;
+constexpr std::size_t kMaxFiles = 20'000;
+
+/// These describe the machine, and rightly differ from one to the next.
+constexpr std::array kMachineFolders{"/proc/",
+                                     "/sys/",
+                                     "/etc/",
+                                     "/dev/",
+                                     "/run/",
+                                     "/var/run/",
+                                     "/usr/lib/ssl/",
+                                     "/usr/lib/locale/",
+                                     "/usr/share/locale/",
+                                     "/usr/share/zoneinfo/"};
+
+thread_local bool is_inside = false;
+
+/// The calls that this thread makes meanwhile are not the program's.
+class Inside {
+ public:
+  Inside() : was_(std::exchange(is_inside, true)) {}
+  Inside(const Inside&) = delete;
+  Inside& operator=(const Inside&) = delete;
+  ~Inside() { is_inside = was_; }
+
+ private:
+  bool was_;
+};
+
+/// Links are not followed, so that one which is pointed elsewhere is like a file that is edited.
+std::string name_of(int folder, const char* path) {
+  if (path[0] == '/') return fs::path(path).lexically_normal();
+  std::error_code ignored;
+  const fs::path base = folder == AT_FDCWD
+                            ? fs::current_path(ignored)
+                            : fs::read_symlink(fmt::format("/proc/self/fd/{}", folder), ignored);
+  return (base / path).lexically_normal();
+}
+
+/// Compares last parts only, since the runtime's own calls come this way too, and must stay cheap.
+template <class Names>
+bool may_be_among(const Names& names, std::string_view path) {
+  const std::string_view last = path.substr(path.rfind('/') + 1);
+  return std::ranges::any_of(names, [&](const auto& entry) { return entry.first.ends_with(last); });
+}
+
+bool is_the_machines(const std::string& name) {
+  const auto holds_it = [&](const char* folder) { return name.starts_with(folder); };
+  return std::ranges::any_of(kMachineFolders, holds_it) && !name.starts_with("/dev/shm/");
+}
+
+std::int64_t modified_ns(const struct stat& status) {
+  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+}
+
+std::uint64_t hash_of_sample(std::string_view bytes) {
+  constexpr std::size_t kPieces = 16;
+  constexpr std::size_t kPieceBytes = 4096;
+  std::uint64_t hash = 0;
+  for (std::size_t piece = 0; piece < kPieces; ++piece) {
+    hash = hash_bytes(bytes.substr(bytes.size() / kPieces * piece, kPieceBytes), hash);
+  }
+  return hash;
+}
+
+}  // namespace
+
+Inputs* Inputs::of_process() {
+  if (is_inside) return nullptr;
+  const Inside inside;
+  // Never destroyed: files are opened until the very end of a process.
+  static Inputs* const inputs = []() -> Inputs* {
+    const char* const kept_folder = std::getenv(kKeptInputsVariable);
+    return kept_folder == nullptr ? nullptr : new Inputs(kept_folder);
+  }();
+  return inputs;
+}
+
+Inputs::Inputs(const std::string& kept_folder) {
+  std::error_code error;  // What cannot be listed is read from the original, and checked.
+  for (fs::recursive_directory_iterator at(kept_folder, error), end; !error && at != end;
+       at.increment(error)) {
+    const std::string& copy = at->path();
+    if (!at->is_directory(error)) kept_.emplace(copy.substr(kept_folder.size()), copy);
+  }
+}
+
+const char* Inputs::substitute(int folder, const char* path) const {
+  if (!may_be_among(kept_, path)) return path;
+  const Inside inside;
+  const auto kept = kept_.find(name_of(folder, path));
+  return kept == kept_.end() ? path : kept->second.c_str();
+}
+
+std::string Inputs::place_of(const std::string& name) const {
+  return kept_.contains(name) ? kept_.at(name) : name;
+}
+
+bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
+  if (is_closed_ ? !may_be_among(not_kept_, path) : !is_noting_) return true;
+  const Inside inside;
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return true;
+  const Version version{static_cast<std::uint64_t>(status.st_size), modified_ns(status)};
+  const std::string name = name_of(folder, path);
+  const std::lock_guard lock(mutex_);
+  if (is_closed_) {
+    const auto input = not_kept_.find(name);
+    if (input == not_kept_.end() || input->second == version) return true;
+    fmt::print(stderr, "bellows: the input file {} has changed, and may not be read\n", name);
+    return false;
+  }
+  if (is_the_machines(name) || read_.size() + written_.size() > kMaxFiles) return true;
+  // Fortran opens every file for both reading and writing, unless it is told otherwise.
+  const bool writable = (flags & O_ACCMODE) != O_RDONLY;
+  if ((flags & O_ACCMODE) == O_WRONLY || (writable && version.size == 0)) {
+    written_.insert(name);
+  } else if (!written_.contains(name)) {
+    read_.try_emplace(name, version, writable);
+  }
+  return true;
+}
+
+void Inputs::close(const wire::Computation* job, wire::Computation& found) {
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  if (read_.size() + written_.size() > kMaxFiles) {
+    throw Error("the program opens over {} files before run(); put them into fewer", kMaxFiles);
+  }
+  found.mutable_outputs()->Assign(written_.begin(), written_.end());
+  // Whether each is kept, if that has been settled. Nodes run no preflights, which read some.
+  std::map<std::string, std::optional<bool>> names;
+  for (const auto& [name, read] : read_) names[name];
+  const wire::Computation& expected = job != nullptr ? *job : wire::Computation::default_instance();
+  for (const wire::Ingredient& input : expected.ingredients()) {
+    if (input.kind() == wire::Ingredient::INPUT) names[input.name()] = input.kept();
+  }
+  std::uint64_t room = job != nullptr ? 0 : kMaxKeptBytes;
+  for (const auto& [name, is_kept] : names) {
+    struct stat status{};
+    if (stat(place_of(name).c_str(), &status) != 0) continue;
+    const MappedFile file(place_of(name));
+    const auto read = read_.find(name);
+    const Version now{file.bytes().size(), modified_ns(status)};
+    wire::Ingredient& input = *found.add_ingredients();
+    input.set_kind(wire::Ingredient::INPUT);
+    input.set_name(name);
+    input.set_kept(is_kept.value_or(now.size <= std::min(room, kMaxKeptFileBytes)));
+    input.set_hash(input.kept() ? hash_bytes(file.bytes()) : hash_of_sample(file.bytes()));
+    // As it was when the program opened it, so that an edit since then shows as a difference.
+    const Version then = read == read_.end() ? now : read->second.version;
+    if (then != now) input.set_hash(~input.hash());
+    input.set_size(then.size);
+    input.set_modified_ns(then.modified_ns);
+    input.set_writable(read != read_.end() && read->second.writable);
+    if (input.kept()) room -= std::min(room, now.size);
+    if (is_kept == false) not_kept_.emplace(name, now);
+  }
+  is_closed_ = true;
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "wire/job.pb.h"
+
+namespace bellows::node {
+
+/// Set for a program that `bellows` starts, to the folder in which the job keeps its copies of
+/// input files, each under its whole path. It is empty while the job is being created.
+inline constexpr const char* kKeptInputsVariable = "BELLOWS_KEPT_INPUTS";
+
+/// The files that the program opens, as file_calls.cpp reports them. Those that the job keeps are
+/// read from its copies, so an edit to the original changes nothing. Thread-safe.
+class Inputs {
+ public:
+  /// Null in a process that `bellows` did not start, and while this thread is at work in here.
+  static Inputs* of_process();
+
+  /// The copy to use in place of `path`, which is relative to the descriptor `folder`. Or else
+  /// `path` itself.
+  const char* substitute(int folder, const char* path) const;
+
+  /// Takes note of a file that has just been opened with `flags`. Gives false if it is an input
+  /// that has changed since this node was let in, which the program must then not read.
+  bool opened(int folder, const char* path, int flags, int descriptor);
+
+  /// What is opened from now on is the runtime's business.
+  void stop_noting() { is_noting_ = false; }
+
+  /// Adds to `found` the files that were written, and those that were read
+  /// or that are inputs of `job`. That is null while the job is being created. Throws Error.
+  void close(const wire::Computation* job, wire::Computation& found);
+
+ private:
+  /// What tells that a file has changed, without reading it.
+  struct Version {
+    std::uint64_t size = 0;
+    std::int64_t modified_ns = 0;
+
+    bool operator==(const Version&) const = default;
+  };
+  struct Read {
+    Version version;
+    bool writable = false;
+  };
+
+  explicit Inputs(const std::string& kept_folder);
+  std::string place_of(const std::string& name) const;
+
+  std::map<std::string, std::string> kept_;  ///< From the original's name to the copy's.
+  std::map<std::string, Version> not_kept_;  ///< Filled by close(), and constant afterwards.
+  std::atomic<bool> is_noting_ = true;
+  std::atomic<bool> is_closed_ = false;
+  std::mutex mutex_;
+  std::map<std::string, Read> read_;
+  std::set<std::string> written_;
+};
+
+}  // namespace bellows::node

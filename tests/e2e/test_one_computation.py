@@ -1,0 +1,169 @@
+"""Every node of a job computes the same thing, or is refused with what differs."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from harness import BIN, program
+
+ENDLESS = 10**9
+OLD_PROCESSOR = {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"}
+
+
+def solo(command, **env):
+    env = {**os.environ, "RECIPE_HURRY": "1", **env}
+    return subprocess.check_output(command, env=env, text=True).split()[-1]
+
+
+def write(path, text):
+    path.write_text(text)
+    return path
+
+
+def large_file(path, text):
+    """Too large to keep. It is mostly a hole."""
+    os.truncate(write(path, text), 1 << 40)
+    return path
+
+
+def refusal(job, name, **env):
+    """What a node is refused with. The history has the same."""
+    node = job.node(name, env=env)
+    assert node.wait() == 1
+    (line,) = node.stderr.splitlines()
+    assert job.events.wait("refused", node=name)["why"] in line
+    assert not job.events.all("joined", node=name)
+    return line
+
+
+def suspend_midway(job, command):
+    job.run(2, command)
+    job.events.wait("step")
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    assert job.status()["state"] == "suspended"
+
+
+@pytest.mark.parametrize("created_on", ["new", "old", "portable"])
+def test_nodes_with_other_processors_agree(job, created_on, monkeypatch):
+    command = program("recipe", 400)
+    new, old = solo(command), solo(command, **OLD_PROCESSOR)
+    if new == old:
+        pytest.skip("this processor has no fused multiply-add")
+    with monkeypatch.context() as patch:
+        if created_on == "old":
+            patch.setenv(*next(iter(OLD_PROCESSOR.items())))
+        job.create(2, command, portable_math=created_on == "portable")
+    job.ledger()
+    job.node("old", env=OLD_PROCESSOR)
+    job.node("new")
+    job.events.wait("step", nodes=2)
+    job.node("late", env=OLD_PROCESSOR)
+    job.events.wait("resize_commit")
+    assert job.digest() == (new if created_on == "new" else old)
+
+
+def test_a_node_that_differs_is_refused_with_the_difference(job, tmp_path):
+    plugin = shutil.copy(BIN / "libseasoning.so", tmp_path / "plugin.so")
+    model, absent = large_file(tmp_path / "model", "1"), tmp_path / "absent"
+    job.start(["a"], program("recipe", ENDLESS, "plugin", plugin, "open", model, "stream", absent))
+    job.events.wait("step")
+    assert "floating-point mode" in refusal(job, "b", LD_PRELOAD=BIN / "libround_up.so")
+    assert "libsalt.so" in refusal(job, "c", LD_PRELOAD=BIN / "libsalt.so")
+    assert "libown_cbrt.so" in refusal(job, "d", LD_PRELOAD=BIN / "libown_cbrt.so")
+    assert "main() declares" in refusal(job, "e", RECIPE_MOOD="1")
+
+    write(absent, "1")
+    assert str(absent) in refusal(job, "f")
+    absent.unlink()
+
+    before = model.stat()
+    with open(model, "r+b") as file:
+        file.seek(123_456_789)
+        file.write(b"2")
+    assert str(model) in refusal(job, "g")
+    assert str(model) in job.refused("add", nodes=1)
+    os.utime(model, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    job.node("profiled", env={"LD_PRELOAD": BIN / "libwrong_clock.so"})
+    job.wait_steady(2)
+
+    os.replace(shutil.copy(BIN / "libsalt.so", tmp_path), plugin)
+    assert "plugin.so" in refusal(job, "h")
+    assert not job.events.all("rollback")
+
+
+def test_a_job_starts_without_a_node_that_was_refused(job):
+    """The odd one comes first, so it would have been the coordinator."""
+    command = program("recipe", 50)
+    job.create(3, command)
+    job.ledger()
+    odd = job.node("odd", env={"LD_PRELOAD": BIN / "libsalt.so"})
+    job.node("a")
+    job.node("b")
+    assert job.digest() == solo(command)
+    assert odd.wait() == 1 and job.events.all("refused", node="odd")
+
+
+def test_edited_decks_and_a_new_build_disturb_nothing(job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path))
+    for name in ("recipe", "libseasoning.so"):
+        shutil.copy(BIN / name, tmp_path)
+    ways = ("stream", "open", "fortran", "stdio", "size", "late")
+    command = ["./recipe", "300", "log", write(tmp_path / "log", "an earlier run").name]
+    command += ["glance", "/proc/self/stat"]
+    for way in ways:
+        command += [way, write(tmp_path / way, "0.5").name]
+    expected = solo(command)
+    suspend_midway(job, command)
+
+    for way in ways:
+        write(tmp_path / way, "0.625")
+    shutil.copy(BIN / "libsalt.so", "libseasoning.so")
+    assert solo(command) != expected
+    shutil.copy(BIN / "heat", "recipe")
+    (tmp_path / "size").unlink()
+    job.run(3)
+    assert job.digest() == expected
+
+
+def test_a_resume_is_refused_until_the_job_is_amended(job, tmp_path):
+    model = large_file(tmp_path / "model", "1")
+    command = program("recipe", 300, "open", model)
+    expected = solo(command)
+    suspend_midway(job, command)
+    os.utime(model)
+    assert str(model) in job.refused("run", nodes=2)
+    assert job.status()["state"] == "suspended"
+    assert str(model) in job.command("amend", "--", *command)
+    job.run(2)
+    assert job.digest() == expected
+
+
+def test_arguments_cannot_be_edited_by_hand(job):
+    job.create(1, program("recipe", 77), failure_timeout=1)
+    settings = job.path / "settings.json"
+    settings.write_text(settings.read_text().replace('"77"', '"78"', 1))
+    assert "arguments" in job.refused("node")
+
+
+def test_a_large_input_that_changes_is_not_read_again(job, tmp_path):
+    """The node was let in long before a rollback to the start has it read the file again."""
+    model = large_file(tmp_path / "model", "1")
+    job.start(["a", "b"], program("recipe", ENDLESS, "late", model), save_every=0)
+    job.events.wait("step")
+    large_file(model, "2")
+    job.nodes["b"].kill()
+    assert str(model) in job.events.wait("failed")["why"]
+    assert "has changed" in job.nodes["a"].stderr
+
+
+def test_a_file_can_be_left_unchecked(job, tmp_path):
+    cache = large_file(tmp_path / "plans.cache", "1")
+    command = program("recipe", 5, "glance", cache)
+    job.create(1, command, unchecked="*.cache")
+    os.utime(cache)
+    job.run(1)
+    assert job.digest() == solo(command)
