@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import GAUNTLET, children_of, is_alive, put_end_near, wait_until
@@ -56,6 +57,11 @@ def signal_machine(job, slurm, allocation, number):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, each)
     return node["name"], pids
+
+
+def etcd_among(pids):
+    (etcd,) = (pid for pid in pids if Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    return etcd
 
 
 def wrapped(script):
@@ -194,7 +200,7 @@ def test_a_leader_that_was_only_paused_steps_back(job, slurm, reference):
     job.events.wait("saved", step=lambda step: step > 0)
     first = leader_of(job, slurm)
     name, pids = signal_machine(job, slurm, first, signal.SIGSTOP)
-    (etcd,) = (pid for pid in pids if open(f"/proc/{pid}/comm").read() == "etcd\n")
+    etcd = etcd_among(pids)
     assert job.events.wait("rollback")["source"] == "memory"
     mark = job.events.mark()
     for pid in pids:
@@ -203,6 +209,25 @@ def test_a_leader_that_was_only_paused_steps_back(job, slurm, reference):
     job.wait_steady(3)
     assert leader_of(job, slurm) != first and not is_alive(etcd)
     assert_resumes_exactly(job, slurm, reference)
+
+
+@pytest.mark.parametrize("silent", ["its etcd", "the other nodes"])
+def test_a_leader_that_is_out_of_touch_steps_down(job, slurm, silent):
+    submit(job, nodes=3, extras=0)
+    nodes = job.wait_steady(3)["nodes"]
+    job.events.wait("saved", step=lambda step: step > 5)
+    first = leader_of(job, slurm)
+    others = [node for node in nodes if node["host"] != slurm.show(first)["NodeList"]]
+    etcd = etcd_among(children_of(slurm.batch_script_of(first)))
+    stopped = [etcd] if silent == "its etcd" else [node["pid"] for node in others]
+    for pid in stopped:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: "is out of touch" in story_of(job) and not is_alive(etcd), "it to notice")
+    for pid in filter(is_alive, stopped):
+        os.kill(pid, signal.SIGCONT)
+    os.kill(others[0]["pid"], signal.SIGKILL)
+    assert job.events.wait("rollback")["source"] == "memory"
+    assert [lost["node"] for lost in job.events.all("lost")] == [others[0]["name"]]
 
 
 def test_the_leaders_machine_can_be_released(job, slurm):

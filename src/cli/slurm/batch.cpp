@@ -19,6 +19,7 @@ constexpr Seconds kPollGap = 0.25;
 constexpr Seconds kGateGap = 0.5;
 constexpr Seconds kExitPatience = 10;  // For the node to exit by itself once the job has ended.
 constexpr Seconds kRestAfterFailure = 30;
+constexpr Seconds kLeastReign = 60;
 
 // How many seconds a leader may be silent. The core goes first, since extras may be taken back.
 constexpr int kCorePatience = 3;
@@ -38,6 +39,7 @@ class BatchScript {
   bool wait_for_gate();
   bool must_stay();
   void contend();
+  void step_down(Seconds rest);
   void notice_scancel();
   void blame_machine();
 
@@ -47,7 +49,7 @@ class BatchScript {
   Lease lease_;
   std::optional<Leader> leader_;  ///< After the lease, so that its etcd is gone before that is.
   std::optional<Child> srun_;
-  Seconds may_lead_from_ = 0;
+  Seconds may_lead_from_ = -kLeastReign;
   bool has_noticed_stop_ = false;
 };
 
@@ -91,15 +93,25 @@ bool BatchScript::must_stay() {
 /// Throws Error if this machine should lead and cannot.
 void BatchScript::contend() {
   if (steady_seconds() < may_lead_from_ || !lease_.hold()) return leader_.reset();
-  if (leader_) return;
+  if (leader_) {
+    // If nobody else took over the last time, the fault is not here.
+    if (steady_seconds() < may_lead_from_ + kLeastReign || !leader_->is_out_of_touch()) return;
+    print_line(fmt::format("warning: the ledger on {} is out of touch, and moves", machine_name()));
+    return step_down(kExtraPatience);
+  }
   try {
     leader_.emplace(job_);
     print_line(fmt::format("the job is looked after from {}", machine_name()));
   } catch (const Error&) {
-    lease_.give_up();
-    may_lead_from_ = steady_seconds() + kRestAfterFailure;
+    step_down(kRestAfterFailure);
     throw;
   }
+}
+
+void BatchScript::step_down(Seconds rest) {
+  leader_.reset();
+  lease_.give_up();
+  may_lead_from_ = steady_seconds() + rest;
 }
 
 /// One allocation that is ended is replaced. If all of the core is, the user wants the job to stop.

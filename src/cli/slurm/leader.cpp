@@ -5,7 +5,6 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "cli/client/coordinator_client.hpp"
 #include "cli/local/nodes.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
@@ -29,6 +28,7 @@ Leader::Leader(const Job& job)
     : job_(job),
       submission_(read_submission(job)),
       history_(*job.disk),
+      coordinator_(job),
       settled_at_(steady_seconds() + kSettling),
       waiting_since_(steady_seconds()) {
   history_.skip_to_end();
@@ -64,6 +64,29 @@ void Leader::look_after_job() {
   if (steady_seconds() < next_look_ || stop_signal() != 0) return;
   next_look_ = steady_seconds() + kUsualGap;
   review(list_requests(job_));
+}
+
+// It must say so before its own node, alone with the ledger, takes all the others for dead.
+bool Leader::is_out_of_touch() {
+  constexpr Seconds kProbeGap = 1;
+  constexpr Seconds kLeastPatience = 3;
+  if (!ledger_ || steady_seconds() < next_probe_) return false;
+  if (!out_of_touch_since_) out_of_touch_since_ = steady_seconds();
+  if (is_in_touch()) out_of_touch_since_.reset();
+  next_probe_ = steady_seconds() + kProbeGap;
+  const Seconds patience = std::max(kLeastPatience, job_.settings.failure_timeout_s() / 2);
+  return out_of_touch_since_ && steady_seconds() > *out_of_touch_since_ + patience;
+}
+
+// With one other node there is no telling which of the two is cut off.
+bool Leader::is_in_touch() {
+  const auto record = coordinator_.read_record();
+  if (!record) return false;
+  wire::Record others;
+  for (const wire::Member& member : record->members()) {
+    if (machine_of(member.info().name()) != machine_name()) *others.add_members() = member;
+  }
+  return others.members_size() < 2 || !has_seen_step_ || coordinator_.any_member_answers(others);
 }
 
 void Leader::keep_house() {
@@ -105,7 +128,7 @@ void Leader::review(const std::vector<Request>& requests) {
 
 /// A new job waits for all of its core, so one machine that hangs as it starts would hold it up.
 void Leader::drop_mute_machines(const std::vector<Request>& requests) {
-  const auto status = CoordinatorClient(job_).glance();
+  const auto status = coordinator_.glance();
   if (!status || status->state() != wire::STARTING || submission_.together) return;
   for (const Request& request : requests) {
     const auto is_there = [&](const wire::NodeStatus& node) {
@@ -154,11 +177,11 @@ void Leader::suspend() {
 void Leader::leave() {
   constexpr Seconds kPollGap = 0.1;
   const Seconds deadline = steady_seconds() + kExitPatience;
-  for (CoordinatorClient coordinator(job_);; sleep_for(kPollGap)) {
+  for (;; sleep_for(kPollGap)) {
     const auto last = job_.final_status();
     keep_house();
     if (last) return clear_up(*last);
-    const auto status = has_node_left_ ? std::nullopt : coordinator.glance();
+    const auto status = has_node_left_ ? std::nullopt : coordinator_.glance();
     const bool goes_on = status && !has_ended(*status) && !status->suspending();
     if (has_node_left_ || goes_on || steady_seconds() > deadline) break;
   }

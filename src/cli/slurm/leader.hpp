@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/client/coordinator_client.hpp"
 #include "cli/client/job.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/slurm/queue.hpp"
@@ -26,6 +27,10 @@ class Leader {
   /// While the job runs.
   void look_after_job();
 
+  /// Whether the ledger has for some seconds been of no use to the other machines: its etcd hangs,
+  /// or this machine's network is down while its disk is not. Call it often.
+  bool is_out_of_touch();
+
   /// Whether the job is being suspended, so that this script should stay to see it through.
   bool is_suspending() const { return suspender_.has_value(); }
 
@@ -34,6 +39,7 @@ class Leader {
 
  private:
   void keep_house();
+  bool is_in_touch();
   void hear(const wire::Event& event);
   void review(const std::vector<Request>& requests);
   void drop_mute_machines(const std::vector<Request>& requests);
@@ -46,10 +52,13 @@ class Leader {
   Submission submission_;
   store::HistoryReader history_;
   std::optional<LocalLedger> ledger_;
+  CoordinatorClient coordinator_;
   std::optional<Child> suspender_;  ///< Apart, so that the ledger is looked after meanwhile.
   Seconds next_look_ = 0;           ///< At Slurm's queue.
   Seconds settled_at_;  ///< Until then the queue may not show what has happened to the nodes.
   Seconds next_suspension_ = 0;
+  Seconds next_probe_ = 0;
+  std::optional<Seconds> out_of_touch_since_;
   Seconds waiting_since_;  ///< For the first superstep.
   bool has_seen_step_ = false;
   bool has_node_left_ = false;  ///< This script's own, by the history.

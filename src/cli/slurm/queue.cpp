@@ -179,11 +179,12 @@ void cancel(Words command, const std::vector<Request>& requests) {
 }  // namespace
 
 std::vector<Request> list_requests(const Job& job) {
+  const std::string columns =
+      "JobArrayID: ,StateCompact: ,PreemptTime: ,NumNodes: ,BatchHost: ,TimeLimit: ,TimeUsed: ,"
+      "WorkDir:";
   std::vector<Request> requests;
-  for (const std::string& line :
-       ask({"squeue", "--me", "--all", "--array", "--noheader", "--states=PD,CF,R,S",
-            "--Format=JobArrayID: ,StateCompact: ,PreemptTime: ,NumNodes: ,BatchHost: ,"
-            "TimeLimit: ,TimeUsed: ,WorkDir:"})) {
+  for (const std::string& line : ask({"squeue", "--me", "--all", "--array", "--noheader",
+                                      "--states=PD,CF,R,S", "--Format=" + columns})) {
     std::istringstream fields(line);
     Request request;
     std::string state;
