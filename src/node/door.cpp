@@ -5,6 +5,7 @@
 #include "grid/user_code.hpp"
 #include "net/client.hpp"
 #include "node/computation/computation.hpp"
+#include "node/computation/file_calls.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
 #include "store/settings.hpp"
@@ -42,6 +43,14 @@ wire::Settings pass_the_door(const grid::Definition& definition, const Options& 
   if (!difference) return *settings;
   tell_coordinator(*job, *settings, options, *difference);
   throw Error("{}", *difference);
+}
+
+std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition& definition) {
+  auto checked = std::make_shared<grid::Definition>(definition);
+  checked->starts.emplace_back([](grid::KernelContext&) {
+    if (const Inputs* const inputs = watched_inputs()) inputs->check_unchanged();
+  });
+  return checked;
 }
 
 }  // namespace bellows::node

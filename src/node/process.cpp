@@ -55,8 +55,9 @@ class Process {
         credentials_(net::load_credentials(options.job)),
         job_disk_(store::posix_disk(options.job)),
         settings_(pass_the_door(*definition, options_)),
-        engine_(grid::make_engine(with_spot_checks(std::move(definition), steady_seconds),
-                                  settings_.schema())),
+        engine_(grid::make_engine(
+            with_input_checks(*with_spot_checks(std::move(definition), steady_seconds)),
+            settings_.schema())),
         log_(make_log(options_.name)),
         scratch_(options_.scratch),
         housekeeper_(options_, settings_.job_id()) {}

@@ -76,6 +76,13 @@ def test_a_copy_cannot_steer_the_original(running, new_job, assert_exact):
     assert_exact(job)
 
 
+def test_a_copy_must_not_share_its_checkpoints(job, new_job):
+    job.create(1, HEAT.command())
+    (job.folder / "elsewhere").mkdir()
+    (job.path / "checkpoints").symlink_to(job.folder / "elsewhere")
+    assert "cp -aL" in copy_of(job, new_job).refused("run", nodes=1)
+
+
 def test_a_job_can_be_reached_by_a_link_and_moved(running, new_job, assert_exact):
     job = running(2)
     link = new_job()

@@ -149,10 +149,11 @@ def test_arguments_cannot_be_edited_by_hand(job):
     assert "arguments" in job.refused("node")
 
 
-def test_a_large_input_that_changes_is_not_read_again(job, tmp_path):
+@pytest.mark.parametrize("way", ["late", "held"])
+def test_a_large_input_that_changes_is_not_read_again(job, tmp_path, way):
     """The node was let in long before a rollback to the start has it read the file again."""
     model = large_file(tmp_path / "model", "1")
-    job.start(["a", "b"], program("recipe", ENDLESS, "late", model), save_every=0)
+    job.start(["a", "b"], program("recipe", ENDLESS, way, model), save_every=0)
     job.events.wait("step")
     large_file(model, "2")
     job.nodes["b"].kill()

@@ -51,9 +51,11 @@ int main(int argc, char** argv) {
   const std::uint64_t steps = std::atol(argv[1]);
   double spice = 0;
   std::string late;  // Each tile's start reads this one.
+  int held = -1;     // And this one, which stays open.
   for (int at = 2; at + 1 < argc; at += 2) {
     spice = spice / 2 + take(argv[at], argv[at + 1]);
     if (argv[at] == std::string("late")) late = argv[at + 1];
+    if (argv[at] == std::string("held")) held = open(argv[at + 1], O_RDONLY);
   }
 
   bellows::Program<Globals> program({.extent = {64, 64}});
@@ -63,6 +65,7 @@ int main(int argc, char** argv) {
   program.start([=](auto& tile) {
     double base = 0;
     if (!late.empty() && !(std::ifstream(late) >> base)) throw std::runtime_error("no " + late);
+    if (char digit = 0; pread(held, &digit, 1, 0) == 1) base += digit;
     const auto out = tile.write(u);
     tile.for_each([&](Index i, Index j, Index) { out(i, j) = base + (i * 79 + j * 31) % 101; });
   });

@@ -28,6 +28,14 @@ auto lock(const fs::path& folder) {
 
 void make_own(Job& copy) {
   const std::string original = copy.settings.home().path();
+  for (const fs::directory_entry& part : fs::directory_iterator(copy.path)) {
+    std::error_code absent;
+    const fs::path name = part.path().filename();
+    if (part.is_symlink() && fs::equivalent(part, original / name, absent)) {
+      throw Error("{} shares '{}' with {}, through a link; copy the job with `cp -aL`", copy.name,
+                  name.string(), original);
+    }
+  }
   if (chmod(copy.path.c_str(), 0700) != 0) {
     throw Error("{} is a copy of {}, and not yours to change; copy it to a folder of your own",
                 copy.name, original);

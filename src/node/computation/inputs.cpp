@@ -145,6 +145,16 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
   return true;
 }
 
+void Inputs::check_unchanged() const {
+  const Inside inside;
+  for (const auto& [name, version] : not_kept_) {
+    struct stat status{};
+    if (stat(name.c_str(), &status) != 0) continue;  // Whoever has it open still has the right one.
+    if (Version{static_cast<std::uint64_t>(status.st_size), modified_ns(status)} != version)
+      throw Error("the input file {} has changed; undo that, or use `bellows amend`", name);
+  }
+}
+
 void Inputs::close(const wire::Computation* job, wire::Computation& found) {
   const Inside inside;
   const std::lock_guard lock(mutex_);

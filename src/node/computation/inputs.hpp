@@ -39,6 +39,9 @@ class Inputs {
   /// or that are inputs of `job`. That is null while the job is being created. Throws Error.
   void close(const wire::Computation* job, wire::Computation& found);
 
+  /// Throws Error if an input that the job does not keep has changed since close().
+  void check_unchanged() const;
+
  private:
   /// What tells that a file has changed, without reading it.
   struct Version {

@@ -5,6 +5,21 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+void note_members_lost(wire::Record& record, Seconds now) {
+  for (const auto& member : record.members()) {
+    if (member.joined_at() == 0) continue;  // The history has not heard of it.
+    auto& event = *record.add_events();
+    event.set_t(now);
+    event.set_event("lost");
+    event.set_node(member.info().name());
+    event.set_why("the job was amended");
+    event.set_version(record.version() + 1);
+  }
+}
+
+}  // namespace
 
 bool Hearsay::learn_from_ledger(const std::optional<LedgerEntry>& entry) {
   ledger_stamp_.reset();
@@ -63,6 +78,7 @@ wire::Record Hearsay::claim() const {
   // Members from before an amendment run another program, should any be left.
   const bool is_amended = record.amendments() < context_.settings().amendments();
   record.set_amendments(context_.settings().amendments());
+  if (is_amended && !has_ended(record)) note_members_lost(record, context_.world().unix_time());
   if (is_amended || (wire::is_resumable(record) && !context_.has_view())) {
     record.clear_members();
     record.set_state(wire::STARTING);
