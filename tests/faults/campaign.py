@@ -19,11 +19,20 @@ from rig.job import Job
 from rig.network import why_no_namespaces
 from rig.programs import ROOT
 from rig.rough import RoughStorm
+from rig.sick import SickStorm
 from rig.storm import SITES, Storm
 
 FAULTS_A_ROUND = 20
+# A job retires only a few nodes in a short time.
+FAULTS_A_SICK_ROUND = 5
 # Adding to these would change what the seeds in the journal stand for.
 IN_TURN = ("kestrel", "gauntlet", "converge")
+
+
+def storm_for(job, seed, options):
+    if options.sick:
+        return SickStorm(job, seed, options.only)
+    return (RoughStorm if options.rough else Storm)(job, seed)
 
 
 def play(seed, faults, program, options):
@@ -31,9 +40,10 @@ def play(seed, faults, program, options):
     folder = options.out / f"{program}-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
     site = SITES[program] | ({"mbit": None} if options.loopback else {})
-    job, breaches = Job(folder, program, **site, clocks_differ=options.rough), []
+    job = Job(folder, program, **site, clocks_differ=options.rough, can_sicken=options.sick)
+    breaches = []
     try:
-        (RoughStorm if options.rough else Storm)(job, seed).blow(faults)
+        storm_for(job, seed, options).blow(faults)
         job.finish()
     except AssertionError as error:
         breaches.append(f"the round stopped: {error}")
@@ -46,7 +56,7 @@ def play(seed, faults, program, options):
     lines = [f"{folder}: {'BROKEN' if breaches else 'kept every promise'}", *breaches[:8]]
     print("\n    ".join(lines + [f"(not judged) {line}" for line in late if not options.timed]))
     if not breaches:
-        shutil.rmtree(job.path / "checkpoints")
+        shutil.rmtree(job.path / "checkpoints", ignore_errors=True)
     return figures_of(record), breaches
 
 
@@ -60,6 +70,8 @@ def parse_options():
     site = parser.add_mutually_exclusive_group()
     site.add_argument("--loopback", action="store_true", help="no root, and no network faults")
     site.add_argument("--rough", action="store_true", help="racks, loss, wrong clocks, bad disks")
+    parser.add_argument("--sick", action="store_true", help="nodes that live but misbehave")
+    parser.add_argument("--only", nargs="+", metavar="KIND", help="with --sick: see rig/sick.py")
     parser.add_argument(
         "--out", type=Path, default=ROOT / "out" / time.strftime("faults/%F-%H%M%S")
     )
@@ -68,6 +80,9 @@ def parse_options():
         parser.error(f"{why}; or give --loopback")
     if options.rough and (why := why_no_wrong_clocks()):
         parser.error(f"--rough {why}")
+    if options.sick and (options.rough or not (options.program or "reef").startswith("reef")):
+        parser.error("--sick needs the program reef, and does not go with --rough")
+    options.program = options.program or ("reef" if options.sick else None)
     options.out = options.out.resolve()
     return options
 
@@ -76,9 +91,9 @@ def main():
     options = parse_options()
     sys.stdout.reconfigure(line_buffering=True)
     with ThreadPoolExecutor(options.jobs) as pool:
-        rounds = []
-        for seed, done in enumerate(range(0, options.faults, FAULTS_A_ROUND), options.seed):
-            faults = min(FAULTS_A_ROUND, options.faults - done)
+        rounds, size = [], FAULTS_A_SICK_ROUND if options.sick else FAULTS_A_ROUND
+        for seed, done in enumerate(range(0, options.faults, size), options.seed):
+            faults = min(size, options.faults - done)
             program = options.program or IN_TURN[seed % len(IN_TURN)]
             rounds.append(pool.submit(play, seed, faults, program, options))
     figures, breaches = zip(*(played.result() for played in rounds))

@@ -6,7 +6,7 @@ target_link_libraries(gauntlet_program PUBLIC bellows_grid)
 add_executable(gauntlet gauntlet_main.cpp)
 target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
 
-foreach(program ballast glacier highway orchard survey)
+foreach(program ballast glacier highway orchard reef survey)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()
@@ -23,3 +23,9 @@ foreach(variant seasoning:SEASONING=0.99 salt:SEASONING=0.98 round_up:ROUND_UP o
 endforeach()
 add_executable(recipe recipe.cpp)
 target_link_libraries(recipe PRIVATE Bellows::bellows seasoning)
+
+foreach(name sickness sickness_with_cosine)
+  add_library(${name} MODULE sickness.cpp)
+  set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+target_compile_definitions(sickness_with_cosine PRIVATE ODD_COSINE)

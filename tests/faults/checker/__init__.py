@@ -1,6 +1,17 @@
 """Judges a record of what clients saw against docs/promises.md. It knows nothing of the runtime."""
 
-from . import accounts, agreement, answers, doubts, layouts, losses, releases, timing, upkeep
+from . import (
+    accounts,
+    agreement,
+    answers,
+    doubts,
+    layouts,
+    losses,
+    releases,
+    sickness,
+    timing,
+    upkeep,
+)
 from .record import Record
 
 PROMISES = (
@@ -17,7 +28,15 @@ PROMISES = (
     losses.fallback_is_the_newest_checkpoint,
     losses.only_the_faulty_are_lost,
     losses.rollback_has_a_cause,
+    losses.a_failure_keeps_the_save,
     upkeep.saves_go_on,
+    upkeep.checkpoints_go_on,
+    upkeep.a_finished_job_is_on_disk,
+    sickness.only_the_sick_are_blamed,
+    sickness.the_sick_are_named,
+    sickness.the_sick_leave_with_an_error,
+    sickness.wrong_arithmetic_owns_no_tile,
+    sickness.a_poison_tile_stops_the_job,
     layouts.layouts_are_whole,
     layouts.layouts_never_go_back,
     layouts.resize_commits_or_aborts,

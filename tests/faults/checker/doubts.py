@@ -39,6 +39,9 @@ def fallback_needs_two_faults(record):
             continue
         lost = {event["node"] for event in record.events("lost", after=saved["t"], before=t)}
         hit = _killed(record, saved["t"], t) | (lost & _silenced(record, saved["t"], t))
+        hit |= {
+            node for node in lost if record.was_sick(node, t) or record.poisons(after=t, before=t)
+        }
         # A partition names one side, but cuts off the other just as much if that is no larger.
         partitions = record.faults("partition", after=saved["t"], before=t)
         if any(outnumbered(record, partition, t) for partition in partitions):
@@ -71,6 +74,8 @@ def one_kill_excuses_one_loss(record):
         if not _kills(record, node, record.by_our_clock(t, most_lag=math.inf)):
             continue
         if node in _silenced(record, t, t) or _was_cut_off_by_a_tie(record, node, t):
+            continue
+        if record.was_sick(node, t) or record.poisons(after=t, before=t):
             continue
         unexplained[node] += 1
         if unexplained[node] > max(1, _kills(record, node, record.by_our_clock(t))):
@@ -183,6 +188,8 @@ def a_short_silence_is_no_death(record):
     for lost in record.events("lost"):
         node, t = lost["node"], lost["t"]
         faults = _faults_of(record, node, t)
+        if record.was_sick(node, t) or record.poisons(after=t, before=t):
+            continue
         if faults and all(fault.what in SILENCING for fault in faults):
             seconds = sum(min(fault.ended, t) - fault.began for fault in faults)
             if seconds < record.failure_timeout / 2:

@@ -6,11 +6,18 @@ from statistics import median
 from .timing import recoveries, stalls
 
 _COUNTED = ("step", "saved", "checkpoint", "resize_commit", "resize_abort", "released", "lost")
+_COUNTED += ("sick", "refused", "failed")
+
+
+def _name_of(fault):
+    if "ailment" not in fault.details:
+        return f"fault {fault.what}"
+    return f"fault {fault.details['ailment']}" if fault.landed else "fault that no node met"
 
 
 def figures_of(record):
     """Counts, and lists of seconds, that `describe` can add up."""
-    counts = Counter(f"fault {fault.what}" for fault in record.faults())
+    counts = Counter(map(_name_of, record.faults()))
     counts.update(f"event {event['event']}" for event in record.events(*_COUNTED))
     counts.update(f"rollback from {event['source']}" for event in record.events("rollback"))
     counts.update({f"poll {verb}": len(record.answers(verb)) for verb in ("status", "layout")})
@@ -20,6 +27,9 @@ def figures_of(record):
     for released in record.events("released"):
         if asked := record.last("release_requested", node=released["node"], before=released["t"]):
             seconds["release"].append(released["t"] - asked["t"])
+    for sickness in record.landed("sickness"):
+        if named := record.first("sick", "refused", node=sickness.nodes[0], after=sickness.began):
+            seconds["sickness, until named"].append(named["t"] - sickness.landed)
     return {"counts": dict(counts), "seconds": dict(seconds)}
 
 

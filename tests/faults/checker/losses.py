@@ -62,19 +62,34 @@ def save_is_on_two_hosts(record):
             yield f"superstep {saved['step']} is not on two hosts {record.when(poll['t'])}"
 
 
+def _is_owed(record, claim, t):
+    """Whether every tile of the save must still have had a copy then."""
+    gone = _gone(record, claim.t, t)
+    owed = len(record.hosts_of(gone)) <= 1 and not _was_alone(record, claim.t)
+    # A leaver hands its copies to somebody, who may be among those that are gone.
+    useless = gone | {event["node"] for event in record.events("released", after=claim.t, before=t)}
+    owed = owed or (claim.holders and all(set(names) - useless for names in claim.holders))
+    return owed and not record.events("exposed", after=claim.t - SLACK_S, before=t)
+
+
+def a_failure_keeps_the_save(record):
+    """A job that fails first writes its last save as a checkpoint, if it still has all of it."""
+    for failed in record.events("failed"):
+        t, claim = failed["t"], _last_claim(record, failed["t"])
+        if not claim or not _is_owed(record, claim, t) or "cancel" in failed["why"]:
+            continue
+        kept = max((e["step"] for e in record.events("checkpoint", before=t + SLACK_S)), default=0)
+        if kept < claim.step:
+            yield f"the job failed {record.when(t)} with save {claim.step}, and kept only {kept}"
+
+
 def rollback_keeps_the_save(record):
     """While every tile has a copy, a rollback is from memory, to no earlier than the last save."""
     for rollback in record.events("rollback"):
         claim = _last_claim(record, rollback["t"])
         if not claim:
             continue
-        gone = _gone(record, claim.t, rollback["t"])
-        owed = len(record.hosts_of(gone)) <= 1 and not _was_alone(record, claim.t)
-        # A leaver hands its copies to somebody, who may be among those that are gone.
-        released = record.events("released", after=claim.t, before=rollback["t"])
-        useless = gone | {event["node"] for event in released}
-        owed = owed or (claim.holders and all(set(names) - useless for names in claim.holders))
-        owed = owed and not record.events("exposed", after=claim.t - SLACK_S, before=rollback["t"])
+        gone, owed = _gone(record, claim.t, rollback["t"]), _is_owed(record, claim, rollback["t"])
         in_memory = rollback["source"] == "memory"
         if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):
             yield (
@@ -135,7 +150,9 @@ def only_the_faulty_are_lost(record):
             continue
         if any(entry["node"] == node and entry["t"] <= t + SLACK_S for entry in _exits(record)):
             continue
-        if _was_left_by_run(record, node, t):
+        if _was_left_by_run(record, node, t) or record.was_sick(node, t):
+            continue
+        if record.poisons(after=t, before=t):  # How many it may cost is checked elsewhere.
             continue
         faults = record.faults(*SILENCING, after=silences_count_since(record, t), before=t)
         if any(node in fault.nodes for fault in faults):
@@ -164,11 +181,18 @@ def rollback_has_a_cause(record):
         losses = record.events("lost", after=since, before=t)
         if any(not record.is_newcomer(lost["node"], lost["t"]) for lost in losses):
             continue
-        if _verdict_may_have_lapsed(record, t):
+        if _verdict_may_have_lapsed(record, t) or _a_task_was_overdue(record, since, t):
             continue
         if not _took_over_from_a_faulty_node(record, since, t):
             names = [lost["node"] for lost in losses]
             yield f"a rollback {record.when(t)}, though only newcomers were lost: {names}"
+
+
+def _a_task_was_overdue(record, since, t):
+    """A node whose kernel hangs or fails is set aside, so that another can try the same tile."""
+    aside = record.events("set_aside", after=since, before=t)
+    is_poisoned = record.poisons(after=t, before=t)
+    return any(is_poisoned or record.was_sick(event["node"], t) for event in aside)
 
 
 def _verdict_may_have_lapsed(record, t):

@@ -26,6 +26,7 @@ class Fault:
     ended: float  # When it was healed. A kill ends at once.
     lifted: float  # When the healing began. etcd serves a while before the rig knows of it.
     details: dict
+    landed: float | None  # When a node first met a sickness or a trouble, if any did.
 
 
 def _identity(event):
@@ -74,6 +75,17 @@ class Record:
             for fault in self._faults
             if (not kinds or fault.what in kinds) and fault.ended >= after and fault.began <= before
         ]
+
+    def landed(self, *kinds, **span):
+        return [fault for fault in self.faults(*kinds, **span) if fault.landed is not None]
+
+    def poisons(self, **span):
+        troubles = self.landed("trouble", **span)
+        return [fault for fault in troubles if fault.details["ailment"].startswith("poison")]
+
+    def was_sick(self, node, t):
+        """Whether it had met a sickness of its own by then."""
+        return any(node in f.nodes and f.landed <= t + SLACK_S for f in self.landed("sickness"))
 
     def host_of(self, node):
         return self._hosts.get(node, node)
@@ -158,6 +170,7 @@ class Record:
     @cached_property
     def _faults(self):
         healed = {entry["fault"]: entry["t"] for entry in self.entries("healed")}
+        landed = {entry["fault"]: entry["first"] for entry in self.entries("landed")}
         lifted = {e["fault"]: e.get("began", e["t"]) for e in self.entries("healed")}
         return [
             Fault(
@@ -167,6 +180,7 @@ class Record:
                 healed.get(entry["id"], math.inf) if "id" in entry else entry["t"],
                 lifted.get(entry["id"], math.inf) if "id" in entry else entry["t"],
                 entry,
+                landed.get(entry.get("id")),
             )
             for entry in self.entries("fault")
         ]
@@ -189,7 +203,7 @@ class Record:
 
     def _tell_resumptions_apart(self, events):
         """A job that was stopped as a whole goes on with a `rollback`. Here that is a start."""
-        stops = [event["t"] for event in events if event["event"] == "suspended"]
+        stops = [event["t"] for event in events if event["event"] in ("suspended", "failed")]
         stops += [fault.began for fault in self.faults("kill_run")]
         told, last_start = [], -math.inf
         for event in events:

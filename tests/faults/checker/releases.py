@@ -129,9 +129,20 @@ def exit_codes_are_true(record):
         free += record.events("finished", "suspended", **span)
         if code == 0 and not free and not _gave_itself_back(record, node, span):
             yield f"{node} exited with 0 {record.when(t)}, but was not released"
+        if _was_made_to_fail(record, node, code, span):
+            continue
         fate = record.last("joined", "released", "lost", node=node, **span)
         if code < 0 or (code > 0 and (not fate or fate["event"] != "lost")):
             yield f"{node} exited with {code} {record.when(t)}: {entry.get('err')}"
+
+
+def _was_made_to_fail(record, node, code, span):
+    """Only a kernel may crash a node. One that is sick, or whose job has failed, exits itself."""
+    t = span["before"] - SLACK_S
+    ailments = {f.details["ailment"] for f in record.landed("sickness", **span) if node in f.nodes}
+    if record.poisons(after=t, before=t) or "crashing_kernels" in ailments:
+        return True
+    return code > 0 and bool(ailments)
 
 
 def _gave_itself_back(record, node, span):

@@ -38,6 +38,11 @@ def _undisturbed_steps(record):
             for node in fault.nodes
             if fault.what != "wipe" and not record.is_newcomer(node, step["t"])
         ]
+        touched += [
+            fault
+            for fault in record.landed("trouble", **span)
+            if fault.details["ailment"] != "slow_store"
+        ]
         if not touched and not record.events("rollback", "started", **span):
             yield before["t"], step
 

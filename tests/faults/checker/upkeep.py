@@ -1,12 +1,13 @@
-"""A job must keep making saves. The checks of losses hold it only to those that it has made."""
+"""A job must keep making saves and checkpoints. Other checks hold it only to those that it made."""
 
-from .record import SILENCING
+from .record import SILENCING, SLACK_S
 from .timing import resizes
 
 # How far past its time a save may be, in seconds and in supersteps. It is late if beyond both.
 SAVE_GRACE_S, SAVE_GRACE_STEPS = 30, 10
 # The longest that the default leaves between two saves.
 DEFAULT_SAVE_GAP_S = 60
+CHECKPOINT_GRACE_S, DEFAULT_CHECKPOINT_GAP_S = 60, 600
 
 
 def _calm_supersteps(record):
@@ -48,3 +49,31 @@ def saves_go_on(record):
             if late_s > SAVE_GRACE_S and late_steps > SAVE_GRACE_STEPS:
                 yield f"a save is {late_steps} calm supersteps overdue {record.when(event['t'])}"
                 return
+
+
+def checkpoints_go_on(record):
+    """They keep their interval, however nodes come and go, and whichever of them are sick.
+
+    Only time in which the job computes counts, with its disk in order and no node silent.
+    """
+    every = record.job.get("checkpoint_every", DEFAULT_CHECKPOINT_GAP_S)
+    began, waited = None, 0
+    for event in record.history if every else ():
+        kind, t = event["event"], event["t"]
+        if kind == "step" and began and not _hinders_checkpoints(record, began, t):
+            waited += t - began
+        began = t if kind in ("step", "rollback", "started") else began
+        waited = 0 if kind in ("checkpoint", "started") else waited
+        if waited > every + CHECKPOINT_GRACE_S:
+            yield f"there has been no checkpoint for {waited:.0f} s of computing {record.when(t)}"
+            return
+
+
+def _hinders_checkpoints(record, after, before):
+    return record.faults(*SILENCING, "full_disk", "trouble", after=after, before=before)
+
+
+def a_finished_job_is_on_disk(record):
+    for finished in record.events("finished"):
+        if not record.events("checkpoint", step=finished["step"], before=finished["t"] + SLACK_S):
+            yield f"the job finished {record.when(finished['t'])} with no checkpoint of its end"

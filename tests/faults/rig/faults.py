@@ -8,6 +8,7 @@ import shutil
 import signal
 import threading
 import time
+from typing import Callable, NamedTuple
 
 from .processes import is_stopped
 
@@ -26,10 +27,71 @@ def truncate(path):
         file.truncate(file.seek(0, 2) // 2)
 
 
+class Ailment(NamedTuple):
+    has_landed: Callable  # Whether a node has met it.
+    heal: Callable
+
+
 class Faults:
     def __init__(self, job):
         self._job = job
         self._ids = itertools.count(1)
+        self._troubles = {}  # The ailments that every node has, with their settings.
+        self._admitting = threading.Lock()
+
+    def admit(self, node):
+        """Adds a node to the job, with the troubles that all nodes have."""
+        with self._admitting:
+            self._job.nodes[node.name] = node
+            for ailment, setting in self._troubles.items():
+                node.chart.afflict(ailment, setting)
+
+    def sicken(self, name, ailment, setting=1):
+        """One node is sick, though all others are well. chart.py lists the ailments."""
+        chart = self._job.nodes[name].chart
+
+        def afflict():
+            chart.afflict(ailment, setting)
+            return lambda: chart.cure(ailment)
+
+        return self._charted("sickness", ailment, afflict, lambda: [chart], nodes=[name])
+
+    def trouble(self, ailment, setting=1, names=None):
+        """A fault of the program or the site, which makes no node sick. By default all meet it."""
+
+        def charts():
+            return [self._job.nodes[name].chart for name in names or list(self._job.nodes)]
+
+        def cure():
+            with self._admitting:
+                self._troubles.pop(ailment, None)
+                for chart in charts():
+                    chart.cure(ailment)
+
+        def afflict():
+            with self._admitting:
+                self._troubles |= {} if names else {ailment: setting}
+                for chart in charts():
+                    chart.afflict(ailment, setting)
+            return cure
+
+        return self._charted("trouble", ailment, afflict, charts, setting=setting)
+
+    def _charted(self, what, ailment, afflict, charts, **details):
+        number = next(self._ids)
+        heal = self._lasting(what, afflict, number, ailment=ailment, **details)
+
+        def hits():
+            return [hits for hits in (chart.hits(ailment) for chart in charts()) if hits[0]]
+
+        @functools.cache
+        def note_and_heal():
+            if met := hits():
+                counts, times = zip(*met)
+                self._job.notes.add("landed", fault=number, hits=sum(counts), first=min(times))
+            heal()
+
+        return Ailment(lambda: bool(hits()), note_and_heal)
 
     def kill(self, *names):
         """Returns a time by which they had all been sent the signal."""
@@ -159,6 +221,9 @@ class Faults:
 
         return self._lasting("full_disk", fill)
 
+    def cut_quota(self):
+        return self._lasting("full_disk", self._job.disk.fill)
+
     def _stop(self, what, send, **details):
         def stop():
             send(signal.SIGSTOP)
@@ -166,8 +231,8 @@ class Faults:
 
         return self._lasting(what, stop, **details)
 
-    def _lasting(self, what, inflict, **details):
-        number = next(self._ids)
+    def _lasting(self, what, inflict, number=None, **details):
+        number = number or next(self._ids)
         self._note(what, id=number, **details)
         cure = inflict()
 

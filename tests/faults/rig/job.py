@@ -13,6 +13,8 @@ from pathlib import Path
 import h5py
 
 from . import clocks, oracles
+from .chart import Chart
+from .disk import Disk
 from .faults import Faults
 from .network import Loopback, Network, Place
 from .processes import Process
@@ -30,10 +32,15 @@ class Node:
     process: Process = None
     rack: str = None
     skew_s: int = 0
+    chart: Chart = None
 
 
 class Job:
-    """`mbit` caps every link; without it nodes share loopback, and nothing needs root."""
+    """`mbit` caps every link; without it nodes share loopback, and nothing needs root.
+
+    With `can_sicken`, every node has a chart, and runs with the library that obeys it. If
+    links are capped too, the job's folder is a disk of its own.
+    """
 
     def __init__(
         self,
@@ -45,18 +52,21 @@ class Job:
         failure_timeout=10,
         threads=1,
         clocks_differ=False,
+        can_sicken=False,
     ):
         self.folder, self.path = folder, folder / "job"
         folder.mkdir(parents=True, exist_ok=True)
         self.program, self._pace, self._threads = PROGRAMS[program], pace, threads
         self.failure_timeout = failure_timeout
         self.network = Network(mbit) if mbit else Loopback()
+        self.disk = Disk(self.path) if can_sicken and mbit else None
         self.notes = Notes(folder / "record.jsonl")
         facts = {"failure_timeout": failure_timeout, "clocks_differ": clocks_differ}
         self.notes.add("job", **facts, program=program, mbit=mbit)
         self.client = Recorder(self.path, self.notes, self.network.core.launcher, clocks_differ)
         self.faults = Faults(self)
         self.nodes, self.ledgers, self.runner = {}, {}, None
+        self.can_sicken, self.wipes_released = can_sicken, True
         self._exported = set()
         self.client.on_event.append(self._wipe_if_released)
 
@@ -93,7 +103,10 @@ class Job:
         for _ in range(count):
             name = f"node{len(self.nodes) + 1}"
             scratch = self.folder / "scratch" / name
-            self.nodes[name] = Node(name, host or name, self.network.place(), scratch, options)
+            node = Node(name, host or name, self.network.place(), scratch, options)
+            if self.can_sicken:
+                node.chart = Chart(self.folder / f"{name}.chart")
+            self.faults.admit(node)
             nodes.append(self.nodes[name])
         for node in nodes:
             if prepare:
@@ -107,6 +120,7 @@ class Job:
 
         node.scratch.mkdir(parents=True, exist_ok=True)
         line = [*node.place.launcher, *(clocks.launcher(node.skew_s) if node.skew_s else ())]
+        line += node.chart.launcher(self.path, node.scratch) if node.chart else []
         line += [BIN / "bellows", "node", self.path, "--name", node.name]
         line += ["--listen", node.place.address, "--host-id", node.host]
         line += ["--threads", self._threads, "--scratch", node.scratch, *node.options]
@@ -140,12 +154,11 @@ class Job:
         """Returns the step whose fields were noted, if the program has an oracle to judge them."""
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
             done = self.client.command("export", f"{folder}/out.h5")
-            if done["code"] != 0 or not self.program.oracle:
+            if done["code"] != 0 or not self.program.fields_to_judge():
                 return None
             step = int(re.search(r"step (\d+)", done["out"])[1])
             with h5py.File(f"{folder}/out.h5") as file:
-                _, wanted = next(self.program.oracle(1))
-                fields = {name: file[name][...] for name in wanted}
+                fields = {name: file[name][...] for name in self.program.fields_to_judge()}
         self._exported.add(step)
         self.notes.add("export", step=step, fields=oracles.fingerprint(fields))
         return step
@@ -225,10 +238,12 @@ class Job:
             if process:
                 process.kill()
         self.network.close()
+        if self.disk:
+            self.disk.close()
         # Each member of the ledger has set aside 128 MB.
         for log in self.path.glob("ledger/*/data/member/wal"):
             shutil.rmtree(log, ignore_errors=True)
 
     def _wipe_if_released(self, event):
-        if event["event"] == "released" and event["node"] in self.nodes:
+        if event["event"] == "released" and event["node"] in self.nodes and self.wipes_released:
             self.faults.wipe(event["node"])

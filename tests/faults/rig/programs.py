@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from . import oracles
+from . import oracles, reef
 
 ROOT = Path(__file__).resolve().parents[3]
 BIN = Path(os.environ.get("BELLOWS_BIN", ROOT / "build" / "bin")).resolve()
@@ -25,6 +25,10 @@ class Program:
         """`pace` is in node-seconds a superstep. It changes no result."""
         name, *args = self.line.format(steps=steps).split()
         return [str(BIN / name), *args, *(["--pace", str(pace)] if pace and self.can_pace else [])]
+
+    def fields_to_judge(self):
+        """The names of those that an export can be judged by."""
+        return list(next(self.oracle(1))[1]) if self.oracle else []
 
     def reference(self, steps, exported=()):
         """The digest and output of one process, with no nodes, network or ledger.
@@ -45,6 +49,30 @@ class Program:
         return {"digest": digest, "output": output, "fields": prints}
 
 
+@dataclass(frozen=True)
+class Reef(Program):
+    """Its last line of output is a checksum of all cells, which has a closed form."""
+
+    edge: int = 0
+
+    @classmethod
+    def of(cls, edge, **more):
+        return cls(f"reef --edge {edge} --steps {{steps}}", edge=edge, **more)
+
+    def fields_to_judge(self):
+        return ["coral", "rock"]
+
+    def reference(self, steps, exported=()):
+        """With no digest if one process would need more than some seconds to compute it."""
+        is_quick = steps * self.edge**3 < 2e9
+        fields = {step: reef.fields(self.edge, min(step, steps - 1)) for step in exported}
+        return {
+            "digest": super().reference(steps)["digest"] if is_quick else None,
+            "output": reef.output(self.edge, steps),
+            "fields": {str(step): oracles.fingerprint(cells) for step, cells in fields.items()},
+        }
+
+
 PROGRAMS = {
     # Dense, incompressible state that all changes in every superstep.
     "kestrel": Program("kestrel --state-mib 12 --noise 7 --steps {steps}"),
@@ -58,5 +86,7 @@ PROGRAMS = {
     "highway": Program("highway --steps {steps}", oracle=oracles.highway, tight_memory="4M"),
     # A thin slab that is changed in place, large globals, and a cost that wanders.
     "glacier": Program("glacier --steps {steps}", oracle=oracles.glacier, tight_memory="3M"),
+    # Real compute in supersteps of some milliseconds, and kernels that can fall sick.
+    "reef": Reef.of(63, tight_memory="4M"),
     "four-tiles": Program("kestrel --grid 32,32,64 --noise 7 --steps {steps}", tile="32,32,16"),
 }

@@ -4,6 +4,7 @@ import json
 import subprocess
 import threading
 import time
+from collections import defaultdict
 
 from .processes import spawn
 from .programs import BIN
@@ -35,9 +36,10 @@ class Recorder:
         self.job = job
         self.notes = notes
         self.on_event = []  # Called from the follower's thread, the moment an event is seen.
+        self.failures_expected = 0  # Any further `failed` event ends all waiting.
         self._launcher = launcher
         self._clocks_differ = clocks_differ
-        self._events = []
+        self._events, self._seen = defaultdict(list), 0
         self._closing = threading.Event()
         self._threads = []
         self._clients = set()
@@ -68,8 +70,8 @@ class Recorder:
         """Those seen so far that happened after a time."""
         return [
             event
-            for event in list(self._events)
-            if event["event"] == kind and event["t"] > after and fields.items() <= event.items()
+            for event in list(self._events[kind])
+            if event["t"] > after and fields.items() <= event.items()
         ]
 
     def wait(self, kind, after=0, **fields):
@@ -86,7 +88,7 @@ class Recorder:
     def wait_until(self, condition, what, every=0.02, timeout=PATIENCE_S):
         deadline = time.monotonic() + timeout
         while not (value := condition()):
-            if time.monotonic() > deadline or self.events("failed"):
+            if time.monotonic() > deadline or len(self.events("failed")) > self.failures_expected:
                 self.notes.add("gave_up", what=what)
                 raise GaveUp(f"gave up waiting for {what}")
             time.sleep(every)
@@ -126,10 +128,12 @@ class Recorder:
         with spawn(self.line("events", "--follow"), stdout=subprocess.PIPE) as client:
             self._clients.add(client)
             for index, line in enumerate(client.stdout):
-                if index == len(self._events) and line.endswith(b"\n"):
+                if index == self._seen and line.endswith(b"\n"):
                     event = json.loads(line)
                     for react in list(self.on_event):
                         react(event)
                     seen = self.notes.add("event", index=index, event=event)["t"]
-                    self._events.append(event | {"t": seen} if self._clocks_differ else event)
+                    timed = event | {"t": seen} if self._clocks_differ else event
+                    self._events[event["event"]].append(timed)
+                    self._seen += 1
             self._clients.discard(client)

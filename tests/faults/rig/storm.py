@@ -16,6 +16,7 @@ SITES = {
     "orchard": {"pace": 0.7, "mbit": 8, "failure_timeout": 4},
     "highway": {"pace": 1.2, "mbit": 6, "failure_timeout": 4},
     "glacier": {"pace": 4, "mbit": 6, "failure_timeout": 4, "threads": 2},
+    "reef": {"pace": 0, "mbit": 200, "failure_timeout": 4},
 }
 
 
@@ -29,11 +30,13 @@ class Storm:
         self._calm = threading.Event()
         self._busy = set()  # Nodes, "network" and "ledger" that are under a lasting fault.
         self._asked_back = set()
+        self._spared = set()  # The scheduler leaves these alone, and does not count on them.
+        self._scheduling = threading.Lock()  # Whoever holds it keeps the scheduler waiting.
         self._choosing = threading.Lock()  # Held while the job chooses who is to leave.
 
     def blow(self, faults):
         """Returns when the job has had so many faults, and has settled again."""
-        self._job.start(6, "--save-every", 2, "--checkpoint-every", 5, prepare=self._furnish)
+        self._job.start(6, *self._job_options(), prepare=self._furnish)
         self._later(self._schedule)
         try:
             while faults:
@@ -45,6 +48,9 @@ class Storm:
                 task.result()
             self._pool.shutdown()
         self._job.settle()
+
+    def _job_options(self):
+        return ["--save-every", 2, "--checkpoint-every", 5]
 
     def _wait_for_the_next(self):
         """Half the faults may fall into the last one's recovery. The rest find the job stepping."""
@@ -58,17 +64,21 @@ class Storm:
         self._tasks.append(self._pool.submit(task, *args))
 
     def _schedule(self):
+        while not self._calm.wait(self._scheduler_draw.uniform(0.3, 3)):
+            with self._scheduling:
+                self._grant_or_reclaim()
+
+    def _grant_or_reclaim(self):
         job, draw = self._job, self._scheduler_draw
-        while not self._calm.wait(draw.uniform(0.3, 3)):
-            staying = [name for name in job.alive() if name not in self._asked_back]
-            choice, count = draw.random(), draw.randint(1, 2)
-            if len(staying) < FEWEST_NODES + count or (choice < 0.4 and len(staying) < MOST_NODES):
-                job.grant(count, prepare=self._furnish)
-            elif choice < 0.5:
-                self._ask_for_output()
-            else:
-                members = [name for name in staying if job.client.events("joined", node=name)]
-                self._reclaim(draw.sample(members, min(count, len(members))), choice < 0.7)
+        staying = [name for name in job.alive() if name not in self._asked_back | self._spared]
+        choice, count = draw.random(), draw.randint(1, 2)
+        if len(staying) < FEWEST_NODES + count or (choice < 0.4 and len(staying) < MOST_NODES):
+            job.grant(count, prepare=self._furnish)
+        elif choice < 0.5:
+            self._ask_for_output()
+        else:
+            members = [name for name in staying if job.client.events("joined", node=name)]
+            self._reclaim(draw.sample(members, min(count, len(members))), choice < 0.7)
 
     def _furnish(self, name):
         """Here all machines are alike."""

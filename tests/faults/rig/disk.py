@@ -1,0 +1,29 @@
+"""A disk of the job's own, which can be made full for every process at once, etcd included."""
+
+import os
+import subprocess
+
+_SIZE = "1g"
+
+
+class Disk:
+    """A tmpfs, so it needs root."""
+
+    def __init__(self, folder):
+        self._folder = folder
+        folder.mkdir()
+        options = f"size={_SIZE},mode=0700"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", options, "job", folder], check=True)
+
+    def fill(self):
+        """Cuts the quota to what is in use, which the job may change meanwhile. Returns a cure."""
+        while os.statvfs(self._folder).f_bfree:
+            room = os.statvfs(self._folder)
+            self._resize((room.f_blocks - room.f_bfree) * room.f_frsize)
+        return lambda: self._resize(_SIZE)
+
+    def close(self):
+        subprocess.run(["umount", "--lazy", self._folder], check=True)
+
+    def _resize(self, size):
+        subprocess.run(["mount", "-o", f"remount,size={size}", self._folder], capture_output=True)
