@@ -33,9 +33,9 @@ class Ailment(NamedTuple):
 
 
 class Faults:
-    def __init__(self, job):
+    def __init__(self, job, machine):
         self._job = job
-        self._ids = itertools.count(1)
+        self._ids = map(f"{machine}#{{}}".format, itertools.count(1))
         self._troubles = {}  # The ailments that every node has, with their settings.
         self._admitting = threading.Lock()
 

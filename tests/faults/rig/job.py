@@ -9,6 +9,7 @@ import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import h5py
 
@@ -35,6 +36,14 @@ class Node:
     chart: Chart = None
 
 
+class Machine(NamedTuple):
+    """One of several that share a job. Each has a `Job` of its own, for its own processes."""
+
+    name: str
+    address: str
+    job: Path
+
+
 class Job:
     """`mbit` caps every link; without it nodes share loopback, and nothing needs root.
 
@@ -53,18 +62,20 @@ class Job:
         threads=1,
         clocks_differ=False,
         can_sicken=False,
+        machine=None,
     ):
-        self.folder, self.path = folder, folder / "job"
+        self.folder, self.path = folder, machine.job if machine else folder / "job"
         folder.mkdir(parents=True, exist_ok=True)
-        self.program, self._pace, self._threads = PROGRAMS[program], pace, threads
+        self.program = PROGRAMS[program] if isinstance(program, str) else program
+        self._pace, self._threads, self._machine = pace, threads, machine
         self.failure_timeout = failure_timeout
-        self.network = Network(mbit) if mbit else Loopback()
+        self.network = Network(mbit) if mbit else Loopback(machine and machine.address)
         self.disk = Disk(self.path) if can_sicken and mbit else None
         self.notes = Notes(folder / "record.jsonl")
         facts = {"failure_timeout": failure_timeout, "clocks_differ": clocks_differ}
-        self.notes.add("job", **facts, program=program, mbit=mbit)
+        self.notes.add("job", **facts, program=self.program.line, mbit=mbit)
         self.client = Recorder(self.path, self.notes, self.network.core.launcher, clocks_differ)
-        self.faults = Faults(self)
+        self.faults = Faults(self, machine.name if machine else "")
         self.nodes, self.ledgers, self.runner = {}, {}, None
         self.can_sicken, self.wipes_released = can_sicken, True
         self._exported = set()
@@ -99,9 +110,9 @@ class Job:
 
     def grant(self, count, *options, host=None, prepare=None):
         """Starts nodes, and returns their names. `prepare` sees each before it starts."""
-        nodes = []
+        nodes, host = [], host or (self._machine and self._machine.name)
         for _ in range(count):
-            name = f"node{len(self.nodes) + 1}"
+            name = f"{self._machine.name if self._machine else ''}node{len(self.nodes) + 1}"
             scratch = self.folder / "scratch" / name
             node = Node(name, host or name, self.network.place(), scratch, options)
             if self.can_sicken:

@@ -37,7 +37,10 @@ def why_no_namespaces():
 
 
 class Loopback:
-    core = Place("127.0.0.1", ())
+    """Or any other address of this machine."""
+
+    def __init__(self, address=None):
+        self.core = Place(address or "127.0.0.1", ())
 
     def place(self):
         return self.core

@@ -36,6 +36,7 @@ class Recorder:
         self.job = job
         self.notes = notes
         self.on_event = []  # Called from the follower's thread, the moment an event is seen.
+        self.patience_s = PATIENCE_S
         self.failures_expected = 0  # Any further `failed` event ends all waiting.
         self._launcher = launcher
         self._clocks_differ = clocks_differ
@@ -85,8 +86,8 @@ class Recorder:
 
         return self.wait_until(met, what, every=0.1)
 
-    def wait_until(self, condition, what, every=0.02, timeout=PATIENCE_S):
-        deadline = time.monotonic() + timeout
+    def wait_until(self, condition, what, every=0.02, timeout=None):
+        deadline = time.monotonic() + (timeout or self.patience_s)
         while not (value := condition()):
             if time.monotonic() > deadline or len(self.events("failed")) > self.failures_expected:
                 self.notes.add("gave_up", what=what)
@@ -110,7 +111,7 @@ class Recorder:
         with spawn(self.line(verb, *args), **pipes) as client:
             self._clients.add(client)
             try:
-                out, err = client.communicate(timeout=2 * PATIENCE_S)
+                out, err = client.communicate(timeout=2 * self.patience_s)
             except subprocess.TimeoutExpired:
                 client.kill()
                 out, err = client.communicate()
