@@ -27,6 +27,7 @@ class Story:
         self._lose_a_newcomer()
         self._lose_a_worker()
         self._release_a_worker()
+        self.last_checkpoint = self.event(299, "checkpoint", step=40)
         self.finished = self.event(300, "finished", step=40, digest="good")
         self.note(301, "reference", digest="good", output=["hello"], fields={"2": "good"})
 
@@ -175,12 +176,49 @@ def release_before_an_unanswered_request(story):
     story.event(42, "released", node="e")
 
 
+def sicken(story, node, ailment, since, until=None):
+    story.fault(since, "sickness", nodes=[node], ailment=ailment, id=node)
+    story.note(290, "landed", fault=node, hits=1, first=since)
+    story.note(until or 290, "healed", fault=node)
+
+
+def retire(story):
+    """b's kernels hang, where in the plain story it is killed."""
+    story.entries.remove(story.kill)
+    sicken(story, "b", "hung_kernels", since=20.1)
+    story.naming = story.event(22.5, "sick", node="b", why="its kernel hung")
+    story.retired = story.note(22.6, "node_exit", node="b", code=1)
+    return story
+
+
+def poison(story):
+    """Superstep 41 crashes a, and the job fails and is resumed."""
+    story.fault(46, "trouble", ailment="poison_abort", setting=41, id="poison")
+    story.note(50, "landed", fault="poison", hits=1, first=46.5)
+    story.note(50, "healed", fault="poison")
+    story.note(46.6, "node_exit", node="a", code=-6)
+    story.event(46.7, "lost", node="a")
+    story.salvage = story.event(47.5, "checkpoint", step=31)
+    why = "SIGABRT in phase 'go', tile 0, superstep 41"
+    story.failure = story.event(48, "failed", why=why)
+    story.note(48.1, "node_exit", node="e", code=1)
+    story.event(60, "rollback", step=31, source="checkpoint", layout=4)
+    return story
+
+
+def checkpoint_every(story, seconds, supersteps):
+    story.entries[0].update(checkpoint_every=seconds)
+    story.steps(46, range(41, 41 + supersteps), layout=3, nodes=2)
+
+
 BREACHES = {
     "result_is_exact": [
         lambda s: s.finished.update(digest="bad"),
         lambda s: s.history.remove(s.finished),
         lambda s: s.entries.pop(),
         lambda s: s.event(50, "failed", why="it broke"),
+        lambda s: poison(s).event(70, "failed", why="it broke again"),
+        lambda s: s.entries[-1].update(digest=None, output=[]),
     ],
     "output_appears_once": [
         lambda s: s.event(22.1, "output", step=1, text="hello"),
@@ -219,6 +257,8 @@ BREACHES = {
     "only_the_faulty_are_lost": [
         lambda s: s.event(25, "lost", node="e"),
         lambda s: s.kill.update(what="pause", nodes=["c"], id=2),
+        lambda s: retire(s).event(25, "lost", node="e"),
+        lambda s: s.kill.update(what="sickness", ailment="failing_reads", id=2),
         lambda s: s.kill.update(what="bad_link", nodes=["a", "c"], id=2),
     ],
     "saves_go_on": [
@@ -234,6 +274,29 @@ BREACHES = {
             s.event(11.25, "rollback", step=11, source="memory", layout=1),
         ),
         lambda s: s.event(39.5, "rollback", step=31, source="memory", layout=4),
+    ],
+    "a_failure_keeps_the_save": [lambda s: poison(s).salvage.update(step=20)],
+    "checkpoints_go_on": [lambda s: checkpoint_every(s, 5, supersteps=40)],
+    "a_finished_job_is_on_disk": [lambda s: s.last_checkpoint.update(step=39)],
+    "only_the_sick_are_blamed": [
+        lambda s: retire(s).naming.update(node="e"),
+        lambda s: retire(s).naming.update(why=""),
+        lambda s: retire(s).naming.update(t=18),
+        lambda s: poison(s).event(47, "sick", node="a", why="it crashed"),
+    ],
+    "the_sick_are_named": [
+        lambda s: s.history.remove(retire(s).naming),
+        lambda s: sicken(s, "e", "failing_writes", since=40),
+    ],
+    "the_sick_leave_with_an_error": [
+        lambda s: retire(s).retired.update(code=0),
+        lambda s: retire(s).retired.update(t=200),
+    ],
+    "wrong_arithmetic_owns_no_tile": [lambda s: sicken(s, "e", "odd_library", since=0)],
+    "a_poison_tile_stops_the_job": [
+        lambda s: s.history.remove(poison(s).failure),
+        lambda s: poison(s).failure.update(why="a node crashed"),
+        lambda s: [poison(s), *(s.note(47, "node_exit", node=n, code=-6) for n in "ef")],
     ],
     "layouts_are_whole": [
         lambda s: s.again.update(owners=[*"abca"]),
@@ -266,11 +329,13 @@ BREACHES = {
     "exit_codes_are_true": [
         lambda s: s.exit.update(code=1),
         lambda s: s.exit.update(t=31),
+        lambda s: retire(s).retired.update(code=-11),
         lambda s: s.note(25, "node_exit", node="e", code=-6),
         lambda s: s.note(25, "node_exit", node="e", code=0),
     ],
     "fallback_needs_two_faults": [
         lambda s: (s.event(20.7, "exposed", step=16), s.rollback.update(source="checkpoint")),
+        lambda s: retire(s).rollback.update(source="checkpoint"),
     ],
     "one_kill_excuses_one_loss": [
         lose_again_before_a_kill,
@@ -387,6 +452,11 @@ EVERY_PROMISE = PROMISES + TIMED_PROMISES
 
 def test_a_good_record_keeps_every_promise():
     assert judge(Story().record(), EVERY_PROMISE) == []
+
+
+@pytest.mark.parametrize("twist", [retire, poison])
+def test_a_good_record_may_have_a_sick_node_or_a_poison_tile(twist):
+    assert judge(twist(Story()).record(), EVERY_PROMISE) == []
 
 
 def test_a_warning_excuses_a_short_deadline():

@@ -2,6 +2,7 @@
 
 import json
 import math
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -27,6 +28,10 @@ class Fault:
     lifted: float  # When the healing began. etcd serves a while before the rig knows of it.
     details: dict
     landed: float | None  # When a node first met a sickness or a trouble, if any did.
+
+
+def _time(event):
+    return event["t"]
 
 
 def _identity(event):
@@ -58,8 +63,8 @@ class Record:
         return [
             event
             for kind in kinds
-            for event in self._by_kind.get(kind, ())
-            if after <= event["t"] <= before and fields.items() <= event.items()
+            for event in self._in_span(kind, after, before)
+            if fields.items() <= event.items()
         ]
 
     def last(self, *kinds, **where):
@@ -104,7 +109,7 @@ class Record:
         A layout that no client saw may have given it one.
         """
         # It can be lost and join, in either order, within one microsecond.
-        at_once = (e["event"] for e in self.history if e["t"] == t and e.get("node") == node)
+        at_once = (e["event"] for e in self._comings_and_goings if (e["t"], e["node"]) == (t, node))
         joined_first = (
             next((kind for kind in at_once if kind in ("joined", "lost")), "") == "joined"
         )
@@ -133,12 +138,23 @@ class Record:
     def when(self, t):
         return f"at {t:.3f} (+{t - self.job['t']:.1f} s)"
 
+    def _in_span(self, kind, after, before):
+        """A job of short supersteps has a great many events."""
+        events = self._by_kind.get(kind, [])
+        return events[
+            bisect_left(events, after, key=_time) : bisect_right(events, before, key=_time)
+        ]
+
     @cached_property
     def _entries_by_kind(self):
         kinds = {}
         for entry in self._entries:
             kinds.setdefault(entry["kind"], []).append(entry)
         return kinds
+
+    @cached_property
+    def _comings_and_goings(self):
+        return [event for event in self.history if event["event"] in ("joined", "lost")]
 
     @cached_property
     def _workers(self):
@@ -153,7 +169,7 @@ class Record:
     @cached_property
     def _by_kind(self):
         kinds = {}
-        for event in self.history:
+        for event in sorted(self.history, key=_time):
             kinds.setdefault(event["event"], []).append(event)
         return kinds
 
