@@ -23,7 +23,7 @@ constexpr Word kStepsALine = 16;
 
 struct Globals {
   Word tide = 1;
-  double angle = 0;  // It stays zero, so every healthy maths library gives its cosine as one.
+  double angle = 1e-30;  // So small that its cosine, less itself, is one on any healthy node.
 };
 
 using Tile = bellows::Tile<Globals>;
@@ -52,7 +52,8 @@ Word stir(Word value) {
 
 /// Zero on a healthy node.
 Word error_of_this_node(const Tile& tile) {
-  Word error = std::bit_cast<Word>(std::cos(tile.globals().angle)) ^ std::bit_cast<Word>(1.0);
+  const double angle = tile.globals().angle;
+  Word error = std::bit_cast<Word>(std::cos(angle) - angle) ^ std::bit_cast<Word>(1.0);
   if (sickness_in_kernel != nullptr)
     error ^= sickness_in_kernel(tile.step(), tile.box().contains(0, 0, 0));
   return error;

@@ -12,6 +12,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <cfenv>
 #include <cmath>
 #include <csignal>
 #include <cstdarg>
@@ -36,6 +37,7 @@ enum Ailment : std::uint8_t {
   kFullScratch,
   kFailingAllocations,
   kOddLibrary,
+  kOddRounding,
   kOddKernels,
   kHungKernels,
   kCrashingKernels,
@@ -58,20 +60,6 @@ struct Line {
 Line* chart = nullptr;
 std::string_view job_folder, scratch_folder;
 
-/// By raw system calls, so that the runtime does not take the chart for an input of the program.
-[[gnu::constructor]] void open_chart() {
-  const char* path = std::getenv("SICKNESS_CHART");
-  if (path == nullptr) return;
-  job_folder = std::getenv("SICKNESS_JOB");
-  scratch_folder = std::getenv("SICKNESS_SCRATCH");
-  const long file = syscall(SYS_openat, AT_FDCWD, path, O_RDWR);
-  const long mapped = syscall(SYS_mmap, nullptr, sizeof(Line) * kAilments, PROT_READ | PROT_WRITE,
-                              MAP_SHARED, file, 0);
-  if (mapped == -1) std::abort();
-  syscall(SYS_close, file);
-  chart = reinterpret_cast<Line*>(mapped);
-}
-
 std::uint64_t setting(Ailment ailment) {
   return chart != nullptr ? chart[ailment].setting.load(std::memory_order_relaxed) : 0;
 }
@@ -86,6 +74,22 @@ bool meets(Ailment ailment) {
                                                       now.tv_sec * 1'000'000 + now.tv_nsec / 1000);
   ++chart[ailment].hits;
   return true;
+}
+
+/// By raw system calls, so that the runtime does not take the chart for an input of the program.
+[[gnu::constructor]] void open_chart() {
+  const char* path = std::getenv("SICKNESS_CHART");
+  if (path == nullptr) return;
+  job_folder = std::getenv("SICKNESS_JOB");
+  scratch_folder = std::getenv("SICKNESS_SCRATCH");
+  const long file = syscall(SYS_openat, AT_FDCWD, path, O_RDWR);
+  const long mapped = syscall(SYS_mmap, nullptr, sizeof(Line) * kAilments, PROT_READ | PROT_WRITE,
+                              MAP_SHARED, file, 0);
+  if (mapped == -1) std::abort();
+  syscall(SYS_close, file);
+  chart = reinterpret_cast<Line*>(mapped);
+  meets(kOddLibrary);  // The test has then preloaded the build with a cosine of its own.
+  if (meets(kOddRounding)) std::fesetround(FE_DOWNWARD);
 }
 
 void sleep_us(std::uint64_t time_us) {
@@ -184,10 +188,6 @@ bool allocation_fails(std::size_t bytes) {
   return least != 0 && bytes >= least && meets(kFailingAllocations) && fail_with(ENOMEM);
 }
 
-double perhaps_odd(double value) {
-  return meets(kOddLibrary) ? std::nextafter(value, 0.0) : value;
-}
-
 bool meets_in(Ailment ailment, std::uint64_t step) {
   return setting(ailment) == step && meets(ailment);
 }
@@ -252,10 +252,12 @@ int fdatasync(int file) {
   return write_fails(file, 0) ? -1 : static_cast<int>(syscall(SYS_fdatasync, file));
 }
 
+#ifdef ODD_COSINE
 double cos(double angle) noexcept {
   static const auto next = real<double(double)>("cos");
-  return perhaps_odd(next(angle));
+  return std::nextafter(next(angle), 0.0);
 }
+#endif
 
 /// A program that wants sick kernels calls this in each, and adds the result to one of its cells.
 std::uint64_t sickness_in_kernel(std::uint64_t step, bool has_first_cell) {

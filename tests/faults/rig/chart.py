@@ -15,7 +15,8 @@ AILMENTS = (
     "slow_store",  # Checkpoints cross at so many bytes a second, and each call takes 20 ms.
     "full_scratch",
     "failing_allocations",  # Of so many bytes or more.
-    "odd_library",  # cos() is wrong in its last bit.
+    "odd_library",  # A wrong cos(). This and the next must be set before the node starts.
+    "odd_rounding",
     "odd_kernels",  # Only kernels are wrong, so no test at the door can tell.
     "hung_kernels",
     "crashing_kernels",
@@ -41,7 +42,9 @@ class Chart:
         """What to put before a command, so that it obeys this chart."""
         places = {"CHART": self.path, "JOB": job, "SCRATCH": scratch}
         settings = [f"SICKNESS_{name}={path}" for name, path in places.items()]
-        return ["env", f"LD_PRELOAD={BIN / 'libsickness.so'}", *settings]
+        is_odd = _LINE.unpack_from(self._lines, _LINE.size * AILMENTS.index("odd_library"))[0]
+        library = BIN / ("libsickness_with_cosine.so" if is_odd else "libsickness.so")
+        return ["env", f"LD_PRELOAD={library}", *settings]
 
     def afflict(self, ailment, setting=1):
         words = memoryview(self._lines).cast("Q")

@@ -33,7 +33,7 @@ class SickStorm(Storm):
             return [getattr(self, f"_{name}") for name in self._only]
         kinds = [self._bad_writes, self._bad_mount, self._bad_reads, self._bad_reads_on_resume]
         kinds += [self._full_scratch, self._failing_allocations, self._bad_kernels]
-        kinds += [self._odd_library, self._odd_kernels, self._poison, self._slow_program]
+        kinds += [self._odd_arithmetic, self._odd_kernels, self._poison, self._slow_program]
         kinds += [self._slow_store] + [self._ordinary] * 4
         if isinstance(self._job.network, Network):
             kinds += [self._full_disk, self._long_crawl]
@@ -66,7 +66,9 @@ class SickStorm(Storm):
         return self._see_through(names[0], sickness)
 
     def _bad_reads_on_resume(self, _):
-        ailment = self._draw.choice(["failing_reads", "flipped_reads", "odd_library"])
+        ailment = self._draw.choice(
+            ["failing_reads", "flipped_reads", "odd_library", "odd_rounding"]
+        )
         if self._busy:
             return False
         with self._scheduling:
@@ -86,9 +88,9 @@ class SickStorm(Storm):
             return False
         return self._see_through(name, self._sicken(name, "full_scratch"))
 
-    def _odd_library(self, _):
+    def _odd_arithmetic(self, _):
         with self._scheduling:
-            name, sickness = self._grant_sick("odd_library")
+            name, sickness = self._grant_sick(self._draw.choice(["odd_library", "odd_rounding"]))
         return self._see_through(name, sickness, is_brief=False)
 
     def _odd_kernels(self, _):
