@@ -101,10 +101,11 @@ class ProgramEngine final : public Engine {
     run.step = step;
     run.phase = Phase{phase};
     run.globals = globals;
-    const auto where = [&] { return fmt::format("between() failed after superstep {}", step); };
-    const Phase next = run_user_code([&] { return definition_.between(run); }, where);
+    const Call call{.function = "between()", .step = step};
+    const Phase next = run_user_code(call, [&] { return definition_.between(run); });
     if (next != stop && next.id >= definition_.phases.size()) {
-      throw Error("{}: it chose a phase that this program did not declare", where());
+      throw Error("{}: it chose a phase that this program did not declare",
+                  describe(call, "failed"));
     }
     Decision decision{.phase = id_of(next), .globals = run.globals, .output = total.lines()};
     for (std::string& line : run.take_output()) decision.output.push_back(std::move(line));

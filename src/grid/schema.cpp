@@ -85,7 +85,7 @@ wire::Schema describe(const Definition& definition, std::optional<Triple> tile_s
                                                          : automatic_counts(definition));
   check_halos(definition, tiling_of(schema));
   for (const auto& preflight : definition.preflights) {
-    run_user_code(preflight, [] { return std::string("the job was refused"); });
+    run_user_code({.function = "the job"}, preflight, "was refused");
   }
   return schema;
 }

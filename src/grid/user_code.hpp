@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "grid/call.hpp"
 
 // The runtime's guards against what a program's own functions throw and say.
 
@@ -16,10 +17,13 @@ namespace bellows::grid {
 /// `text` as one line that the history can hold: valid UTF-8, with no line breaks.
 std::string one_line(std::string_view text);
 
-/// Turns whatever `code` throws into an Error that begins with `where()`.
-template <class Code, class Where>
-auto run_user_code(const Code& code, const Where& where) {
+/// Every call of a program's own function goes through here, so that a crash or a hang in it can be
+/// named. Turns whatever `code` throws into an Error that says which call it was.
+template <class Code>
+auto run_user_code(const Call& call, const Code& code, const char* failed = "failed") {
   constexpr std::size_t kMaxMessageBytes = 1024;
+  const auto where = [&] { return describe(call, failed); };
+  const InCall in_call(call);
   try {
     return code();
   } catch (const std::exception& error) {

@@ -1,7 +1,12 @@
 find_package(prometheus-cpp REQUIRED)
 find_package(spdlog REQUIRED)
 bellows_layer(node bellows_grid bellows_store bellows_protocol bellows_ledger
-              prometheus-cpp::pull spdlog::spdlog)
+              prometheus-cpp::pull spdlog::spdlog backtrace ${CMAKE_DL_LIBS})
+
+# libbacktrace comes with GCC, whose own folder of headers other compilers and linters do not search.
+execute_process(COMMAND g++ -print-file-name=include/backtrace.h
+                OUTPUT_VARIABLE backtrace_header OUTPUT_STRIP_TRAILING_WHITESPACE)
+configure_file(${backtrace_header} ${PROJECT_BINARY_DIR}/generated/backtrace.h COPYONLY)
 
 # What a program links. Contraction into fused multiply-adds would tie results to the processor.
 add_library(bellows_program INTERFACE)

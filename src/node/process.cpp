@@ -15,12 +15,14 @@
 #include "grid/program.hpp"
 #include "net/tcp.hpp"
 #include "node/door.hpp"
+#include "node/crash.hpp"
 #include "node/housekeeper.hpp"
 #include "node/machine.hpp"
 #include "node/process_world.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
 #include "node/spot_checks.hpp"
+#include "protocol/core/view.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
 #include "wire/record_codec.hpp"
@@ -34,7 +36,9 @@ constexpr Seconds kMetricsEvery = 0.5;
 constexpr Seconds kWaitForTasksAtExit = 0.05;
 
 // A fenced node lets its tasks end before it rejoins, so that it never holds two sets of tiles.
-constexpr Seconds kWaitForTasksToRejoin = 600;
+// Meanwhile it looks in the ledger, which may come to say that it is sick.
+constexpr Seconds kWaitForTasksToRejoin = 3600;
+constexpr Seconds kLedgerGapToRejoin = 2;
 
 const char* const kInterrupted = "interrupted again, so this node left without being released";
 
@@ -75,6 +79,7 @@ class Process {
     tcp.listen = options_.listen;
     tcp.bulk_listen = options_.bulk_listen;
     tcp.doorbell = &doorbell_;
+    catch_crashes(options_.job, tcp.id);
     std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
     const auto shelf = std::make_shared<store::Shelf>(store::posix_disk(scratch_.path()),
                                                       tile_budget(options_.memory_bytes));
@@ -91,7 +96,7 @@ class Process {
     world.shut_down();
     if (outcome.kind == Outcome::Kind::kFenced) {
       log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
-      const std::optional<std::string> obstacle = wait_to_rejoin(world);
+      const std::optional<std::string> obstacle = wait_to_rejoin(world, tcp.id);
       if (!obstacle) return std::nullopt;
       outcome = {Outcome::Kind::kFailed, *obstacle};
     }
@@ -150,11 +155,18 @@ class Process {
   }
 
   /// Gives the reason not to, if there is one.
-  static std::optional<std::string> wait_to_rejoin(ProcessWorld& world) {
+  std::optional<std::string> wait_to_rejoin(ProcessWorld& world, NodeId id) const {
     const Seconds give_up = world.now() + kWaitForTasksToRejoin;
-    while (!world.wait_for_tasks(kWaitForTasksAtExit)) {
-      if (interrupted_twice()) return kInterrupted;
-      if (world.now() > give_up)
+    ledger::Etcd etcd(options_.job, settings_);
+    while (!world.wait_for_tasks(kLedgerGapToRejoin)) {
+      if (caught_crash()) return "fenced off after a crash";
+      if (release_demanded_at()) return "this node was counted as lost before it could be released";
+      const auto entry = etcd.read();
+      const auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
+      const auto* retirement = record ? protocol::retirement_of(*record, id) : nullptr;
+      if (retirement != nullptr && !retirement->has_on_trial())
+        return "this node was retired: " + retirement->evidence();
+      if (world.now() > give_up || (record && protocol::has_ended(*record)))
         return "fenced off, and a kernel or a disk hangs; restart the node";
     }
     return std::nullopt;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "node/crash.hpp"
 #include "node/machine.hpp"
 
 namespace bellows::node {
@@ -38,6 +39,7 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
       etcd_(std::move(etcd)),
       pools_{{{"compute", process.threads, kBackgroundNiceness},
               {"copy", std::min(1 + process.threads / kThreadsPerCopier, kMaxCopiers), 0},
+              {"decide", 1, 0},
               {"plan", 1, 0},
               {"checkpoint", 1, kBackgroundNiceness},
               {"history", 1, 0},
@@ -146,6 +148,11 @@ void ProcessWorld::run(protocol::Task task) {
     const bool can_wait = task.pool == protocol::Pool::kCompute;
     complete(std::move(completion), can_wait ? start + kGathering : end, chosen);
   });
+}
+
+std::optional<wire::Fault> ProcessWorld::watch_calls() {
+  if (auto crash = caught_crash()) return crash;
+  return call_timer_.longest(now());
 }
 
 void ProcessWorld::read_ledger(protocol::LedgerCallback callback) {

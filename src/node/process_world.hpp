@@ -13,6 +13,7 @@
 #include "ledger/etcd.hpp"
 #include "net/doorbell.hpp"
 #include "net/transport.hpp"
+#include "node/call_timer.hpp"
 #include "node/thread_pool.hpp"
 #include "node/trace.hpp"
 #include "protocol/node.hpp"
@@ -52,6 +53,7 @@ class ProcessWorld final : public protocol::World {
   void connect(const wire::Peer& to, wire::Lane lane) override;
   void disconnect(NodeId node) override;
   void run(protocol::Task task) override;
+  std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
                    protocol::LedgerCallback callback) override;
@@ -74,6 +76,7 @@ class ProcessWorld final : public protocol::World {
   Seconds heard_at_ = 0;
   std::optional<protocol::Outcome> outcome_;
   std::string last_link_failure_;
+  CallTimer call_timer_;
 
   // For the ledger's thread alone.
   const std::unique_ptr<ledger::Etcd> etcd_;
@@ -85,7 +88,7 @@ class ProcessWorld final : public protocol::World {
   bool has_rung_ = false;
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
-  std::array<ThreadPool, 7> pools_;
+  std::array<ThreadPool, 8> pools_;
 };
 
 }  // namespace bellows::node

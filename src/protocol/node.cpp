@@ -179,6 +179,7 @@ void Node::Parts::advance_parts() {
   follow_view();
   exit_.advance(coordinator_.has_value(), election_ && election_->is_awaited());
   if (context_.has_stopped()) return;
+  context_.watch_calls();
   if (context_.has_view()) {
     if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));
     gather_.advance();

@@ -16,6 +16,7 @@ namespace bellows::protocol {
 enum class Pool : std::uint8_t {
   kCompute,     ///< Kernels. One thread for each of the node's.
   kCopy,        ///< Packing, checksums and the shelf.
+  kDecide,      ///< The program's decision between two supersteps.
   kPlan,        ///< The planner.
   kCheckpoint,  ///< Checkpoints on shared disk.
   kHistory,     ///< The history. One thread, in order.
@@ -73,6 +74,10 @@ class World {
   virtual void disconnect(NodeId node) = 0;
 
   virtual void run(Task task) = 0;
+
+  /// A call of the program's code that has crashed; or else the one that has been running longest.
+  /// A task that has crashed never ends.
+  virtual std::optional<wire::Fault> watch_calls() = 0;
 
   virtual void read_ledger(LedgerCallback callback) = 0;
   virtual void swap_ledger(std::string expected_stamp, LedgerEntry next,

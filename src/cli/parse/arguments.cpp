@@ -58,6 +58,10 @@ void add_durability_options(CLI::App& command, wire::Settings& settings) {
               "How long a node may be silent before it counts as lost (default: 10)")
       ->check(between(0.1, kYear))
       ->option_text("SECONDS");
+  add_setting(command, "--kernel-timeout", settings, &Settings::set_kernel_timeout_s,
+              "How long a kernel may run before a second node tries it (default: 90)")
+      ->check(between(0.1, kYear))
+      ->option_text("SECONDS");
 }
 
 void add_ports_option(CLI::App& command, wire::Settings& settings) {

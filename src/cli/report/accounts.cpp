@@ -13,7 +13,7 @@ void Accounts::add(const wire::Event& event) {
   if (kind == "step") return book_superstep(event);
   if (kind == "joined") {
     held_.insert(event.node());
-  } else if (kind == "released" || kind == "lost") {
+  } else if (kind == "released" || kind == "lost" || kind == "set_aside") {
     held_.erase(event.node());
   } else if (kind == "resize_begin") {
     open_resizes_.insert(event.resize());

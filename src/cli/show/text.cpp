@@ -147,6 +147,9 @@ std::optional<std::string> event_line(const wire::Event& event) {
   if (kind == "sick")
     return fmt::format("{} is sick, and is retired: {}", event.node(), event.why());
   if (kind == "refused") return fmt::format("{} was refused: {}", event.node(), event.why());
+  if (kind == "fault") return fmt::format("on {}, {}", event.node(), event.why());
+  if (kind == "set_aside")
+    return event.node() + " is set aside while another node tries its kernel";
   if (kind == "lost") return event.node() + " is lost";
   if (kind == "exposed") return "warning: some tiles have only one copy until the next save";
   if (kind == "resize_begin") {

@@ -39,12 +39,10 @@ void LiveTile::start() {
   run.box = box_;
   run.tile = id_;
   run.globals = blueprint_->definition->first_globals;
-  run_user_code(
-      [&] {
-        for (const Kernel& kernel : blueprint_->definition->starts) kernel(run);
-        run.finish();
-      },
-      [&] { return fmt::format("the start kernel failed on tile {}", id_); });
+  run_user_code({.function = "the start kernel", .tile = id_}, [&] {
+    for (const Kernel& kernel : blueprint_->definition->starts) kernel(run);
+    run.finish();
+  });
   for (const std::uint32_t field : blueprint_->halo_fields) fill_outside(field);
 }
 
@@ -63,15 +61,10 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
   run.step = step_ + 1;
   run.globals = globals;
   fill_halos(run, blueprint_->phases[phase]);
-  Partial partial = run_user_code(
-      [&] {
-        spec.kernel(run);
-        return run.finish();
-      },
-      [&] {
-        return fmt::format("phase '{}' failed on tile {} in superstep {}", spec.name, id_,
-                           run.step);
-      });
+  Partial partial = run_user_code({"phase", spec.name.c_str(), id_, run.step}, [&] {
+    spec.kernel(run);
+    return run.finish();
+  });
 
   ++step_;
   has_computed_ = true;

@@ -150,7 +150,6 @@ void Coordinator::read_reports() {
     if (report.has_costs()) survey_.observe(node, report.costs());
     report.clear_costs();
     const bool is_current = report.era() == office_.draft().era() && may_change_record();
-    if (is_current && !report.failure().empty()) office_.halt(wire::FAILED, report.failure());
     // Too late to abort: the tile that differs is about to be, or is already, the real one.
     const auto& seeding = report.seeding();
     if (is_current && !seeding.mismatch().empty() && seeding.committed()) {
@@ -190,7 +189,7 @@ void Coordinator::advance() {
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
   const bool is_restoring = !office_.order().has_cursor();
-  if (stepper_.is_barrier_reached()) {
+  if (stepper_.is_barrier_reached() && (is_restoring || stepper_.has_decided())) {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
       resizer_.planning().recovered(context_.record().restore().source() == wire::Restore::MEMORY);
@@ -225,6 +224,7 @@ void Coordinator::review() {
   if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
   reviewed_at_ = context_.now();
   for (const NodeId node : recovery_.overdue()) detector_.probe(node);
+  trials_.review();
   detector_.review();
   recovery_.review();
   if (may_change_record()) {

@@ -6,6 +6,7 @@
 #include "protocol/coordinator/ending.hpp"
 #include "protocol/coordinator/failure/detector.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
+#include "protocol/coordinator/failure/trials.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/release/deadline.hpp"
@@ -75,6 +76,7 @@ class Coordinator {
   Demands demands_;
   Releaser releaser_;
   Recovery recovery_;
+  Trials trials_{office_, survey_};
   Detector detector_;
   Desk desk_;
   Stage stage_ = Stage::kOpening;

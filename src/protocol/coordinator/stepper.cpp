@@ -35,22 +35,35 @@ bool Stepper::is_barrier_reached() {
          office_.context.due(office_.context.now() + order.pace_s() - elapsed);
 }
 
-void Stepper::end_step() {
-  const auto& engine = office_.context.engine();
+/// The decision is the program's own code and may take any time, so it has a thread of its own.
+bool Stepper::has_decided() {
   const auto& tally = office_.total->step();
-  const auto& cursor = office_.order().cursor();
-  const auto partial = grid::Partial::decode(tally.partial());
-  BELLOWS_CHECK(partial.has_value());
-  grid::Decision decision;
-  try {
-    decision = engine.decide(tally.step(), cursor.phase(), cursor.globals(), *partial);
-    if (tally.step() == 1) {
-      const auto first = engine.first_decision().output;
+  const std::pair superstep(office_.order().era(), tally.step());
+  if (std::exchange(deciding_, superstep) == superstep) return decision_.has_value();
+  decision_.reset();
+  const auto decide = [engine = office_.context.config().engine, cursor = office_.order().cursor(),
+                       encoded = tally.partial()] {
+    const auto partial = grid::Partial::decode(encoded);
+    BELLOWS_CHECK(partial.has_value());
+    auto decision = engine->decide(cursor.step() + 1, cursor.phase(), cursor.globals(), *partial);
+    if (cursor.step() == 0) {
+      const auto first = engine->first_decision().output;
       decision.output.insert(decision.output.begin(), first.begin(), first.end());
     }
-  } catch (const std::exception& error) {
-    return office_.halt(wire::FAILED, error.what());
-  }
+    return decision;
+  };
+  tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<grid::Decision> result) {
+    if (!result.value) return office_.context.report_fault(result.error, superstep.second);
+    if (superstep == deciding_) decision_ = std::move(result.value);
+  });
+  return false;
+}
+
+void Stepper::end_step() {
+  const auto& tally = office_.total->step();
+  const auto& cursor = office_.order().cursor();
+  BELLOWS_CHECK(decision_.has_value() && deciding_.second == tally.step());
+  grid::Decision decision = *std::exchange(decision_, std::nullopt);
   log_step(tally, decision.output);
 
   auto& next = office_.next_cursor.emplace();

@@ -5,6 +5,7 @@
 
 #include "protocol/coordinator/head_start.hpp"
 #include "protocol/coordinator/office/office.hpp"
+#include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
 
@@ -16,7 +17,10 @@ class Stepper {
   /// Whether every tile has done the superstep under way, or has been restored.
   bool is_barrier_reached();
 
-  /// Runs the program's decision, and leaves the result in Office::next_cursor.
+  /// Once the barrier is reached: starts the program's decision, and says whether it has been made.
+  bool has_decided();
+
+  /// Logs the superstep, and leaves the decision in Office::next_cursor.
   void end_step();
 
   /// Whether Office::next_cursor is to be issued now. A job that `would_stop` at the boundary must
@@ -33,6 +37,9 @@ class Stepper {
   Seconds usual_step() const;
 
   Office& office_;
+  Tasks tasks_{office_.context.world()};
+  std::pair<std::uint64_t, Step> deciding_;  ///< The era and the superstep.
+  std::optional<grid::Decision> decision_;
   HeadStart head_start_{office_};
   Seconds barrier_before_s_ = 0;  ///< Of the superstep before the last.
   std::uint64_t timed_layout_ = 0;

@@ -1,6 +1,7 @@
 #include "protocol/core/context.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.hpp"
@@ -61,6 +62,7 @@ void Context::set_view(std::shared_ptr<const View> view) {
     fresh.set_serial(report_.serial());
     fresh.set_era(record().era());
     if (report_.has_leave_by()) fresh.set_leave_by(report_.leave_by());
+    if (report_.has_fault()) *fresh.mutable_fault() = report_.fault();
     edit_report() = fresh;
   }
   again();
@@ -131,6 +133,30 @@ wire::Report& Context::edit_report() {
   report_.set_serial(report_.serial() + 1);
   again();
   return report_;
+}
+
+bool Context::has_failed() const {
+  return report_.has_fault() && report_.fault().running_s() == 0;
+}
+
+void Context::report_fault(const std::string& what, Step step) {
+  if (has_failed()) return;
+  auto& fault = *edit_report().mutable_fault() = {};
+  fault.set_what(what);
+  fault.set_step(step);
+}
+
+void Context::watch_calls() {
+  constexpr double kTimesSuperstep = 2;
+  auto call = world_.watch_calls();
+  if (has_failed()) return;
+  const Seconds ordinary_s = std::max(failure_timeout(), kTimesSuperstep * order_.step_s());
+  if (!call || (call->running_s() > 0 && call->running_s() < ordinary_s)) {
+    if (report_.has_fault()) edit_report().clear_fault();
+  } else if (!report_.has_fault() ||
+             std::abs(call->running_s() - report_.fault().running_s()) > 1) {
+    *edit_report().mutable_fault() = std::move(*call);
+  }
 }
 
 void Context::stop(Outcome::Kind kind, std::string why) {

@@ -84,6 +84,10 @@ class Context {
   /// What this node has to tell the coordinator. Editing it sends it.
   const wire::Report& report() const { return report_; }
   wire::Report& edit_report();
+  /// This node has failed at a task of that superstep, which a second node should now try.
+  void report_fault(const std::string& what, Step step);
+  /// Reports a call of the program's that has crashed, or is taking far longer than a superstep.
+  void watch_calls();
   void drop_reported_costs() { report_.clear_costs(); }
 
   wire::Traffic& sent() { return sent_; }
@@ -94,6 +98,7 @@ class Context {
 
  private:
   void forget_old_layouts();
+  bool has_failed() const;
 
   World& world_;
   const NodeConfig config_;

@@ -194,7 +194,7 @@ void Work::count(TileId tile, const Computed& computed) {
 
 void Work::threw(TileId tile, const Run& run, const std::string& error) {
   if (run.as_owner) {
-    context_.edit_report().set_failure(error);
+    context_.report_fault(error, run.cursor->step() + 1);
   } else {
     shadows_.diverged(tile, fmt::format("a shadow failed ({})", error));
   }

@@ -117,7 +117,8 @@ LooseEnds loose_ends(Disk& job) {
     if (name == "joined") ends.nodes.insert(event->node());
     if (name == "joined") ends.released.erase(event->node());
     if (name == "released") ends.released.insert(event->node());
-    if (name == "released" || name == "lost") ends.nodes.erase(event->node());
+    if (name == "released" || name == "lost" || name == "set_aside")
+      ends.nodes.erase(event->node());
     if (name == "receipt") ends.receipts.push_back(*event);
   });
   return ends;

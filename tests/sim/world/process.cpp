@@ -16,6 +16,8 @@ constexpr Seconds kUnixOrigin = 1.8e9;
 /// Callbacks that come this close together are followed by one advance(), as on a busy thread.
 constexpr Seconds kBatch = 2e-4;
 
+constexpr Seconds kDecision = 1e-5;
+
 Seconds processor_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -248,6 +250,8 @@ Seconds Process::price(const protocol::Task& task) {
            std::exchange(machine_.next_kernel_delay, 0);
   }
   switch (task.pool) {
+    case protocol::Pool::kDecide:
+      return kDecision;
     case protocol::Pool::kPlan:
       return scenario.plan_s ? *scenario.plan_s : random.spread(1e-3, 0.5);
     case protocol::Pool::kCheckpoint:
@@ -258,6 +262,10 @@ Seconds Process::price(const protocol::Task& task) {
     default:
       return (scenario.copy_s ? *scenario.copy_s : random.uniform(1e-4, 3e-3)) * machine_.slowdown;
   }
+}
+
+std::optional<wire::Fault> Process::watch_calls() {
+  return std::nullopt;
 }
 
 protocol::LedgerCallback Process::entering(protocol::LedgerCallback callback) {

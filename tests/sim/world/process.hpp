@@ -60,6 +60,7 @@ class Process : public protocol::World, public Endpoint {
   void connect(const wire::Peer& to, wire::Lane lane) override;
   void disconnect(NodeId node) override;
   void run(protocol::Task task) override;
+  std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
                    protocol::LedgerCallback callback) override;
@@ -108,7 +109,7 @@ class Process : public protocol::World, public Endpoint {
   std::shared_ptr<Volume> scratch_ = std::make_shared<Volume>();
   std::shared_ptr<Volume::Mount> job_disk_;
   std::unique_ptr<protocol::Node> node_;
-  std::array<Pool, 6> pools_;
+  std::array<Pool, 7> pools_;
 };
 
 }  // namespace bellows::sim

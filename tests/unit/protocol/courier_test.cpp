@@ -37,6 +37,7 @@ class CourierTest : public ::testing::Test, public World {
   void connect(const wire::Peer&, wire::Lane) override {}
   void disconnect(NodeId) override {}
   void run(Task) override {}
+  std::optional<wire::Fault> watch_calls() override { return {}; }
   void read_ledger(LedgerCallback) override {}
   void swap_ledger(std::string, LedgerEntry, LedgerCallback) override {}
   void log(const std::string&) override {}

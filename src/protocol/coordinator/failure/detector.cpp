@@ -118,7 +118,8 @@ void Detector::evict_the_sick() {
     if (retirement.id() != office_.context.self()) {
       evict(retirement.id(), retirement.evidence(), wire::Departure::LOST);
     } else if (office_.scribe.is_settled()) {
-      office_.context.stop(Outcome::Kind::kFailed,
+      const bool may_rejoin = is_set_aside(office_.draft(), retirement.id());
+      office_.context.stop(may_rejoin ? Outcome::Kind::kFenced : Outcome::Kind::kFailed,
                            "this node was retired: " + retirement.evidence());
     }
   }
@@ -126,7 +127,8 @@ void Detector::evict_the_sick() {
 
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {
   const auto& member = *find_member(office_.draft(), node);
-  auto event = office_.chronicle.event("lost");
+  const bool may_rejoin = is_set_aside(office_.draft(), node);
+  auto event = office_.chronicle.event(may_rejoin ? "set_aside" : "lost");
   event.set_node(member.info().name());
   event.set_why(why);
   office_.scribe.announce(std::move(event));
@@ -135,8 +137,9 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
     recovery_.begin(fmt::format("node {} was lost", member.info().name()));
   }
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;
-  if (retirement_of(office_.draft(), node) != nullptr) how = wire::Departure::REFUSED;
-  if (!contacts_.is_gone(node)) verdicts_.push_back({member, office_.context.now()});
+  if (retirement_of(office_.draft(), node) != nullptr && !may_rejoin)
+    how = wire::Departure::REFUSED;
+  if (!contacts_.is_gone(node) && !may_rejoin) verdicts_.push_back({member, office_.context.now()});
   remove_member(office_.scribe.edit(), node, how);
 }
 

@@ -49,30 +49,78 @@ void forget_old_retirements(Office& office) {
   all.erase(std::remove_if(all.begin(), all.end(), is_old), all.end());
 }
 
+/// Null if no more may be retired.
+wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node) {
+  if (retirements_left(office) == 0 || !has_another_node(office.draft(), node.id())) return nullptr;
+  forget_old_retirements(office);
+  const auto* member = find_member(office.draft(), node.id());
+  auto* retirement = office.scribe.edit().add_retirements();
+  retirement->set_id(node.id());
+  retirement->set_name(node.name());
+  retirement->set_at(office.context.job_time());
+  retirement->set_is_wanted_back(member != nullptr && member->has_deadline());
+  office.needs_review = true;
+  return retirement;
+}
+
+void announce(Office& office, const char* name, const wire::Retirement& retirement) {
+  auto event = office.chronicle.event(name);
+  event.set_node(retirement.name());
+  event.set_why(retirement.evidence());
+  office.scribe.announce(std::move(event));
+}
+
 }  // namespace
 
 bool retire(Office& office, NodeId node, const std::string& evidence, wire::Retirement::How how) {
   const auto* member = find_member(office.draft(), node);
   if (member == nullptr) return true;
-  office.needs_review = true;
   if (const auto* known = retirement_of(office.draft(), node)) {
     if (how > known->how()) edit_retirement(office, node).set_how(how);
     return true;
   }
-  if (retirements_left(office) == 0 || !has_another_node(office.draft(), node)) return false;
-  forget_old_retirements(office);
-  auto& retirement = *office.scribe.edit().add_retirements();
-  retirement.set_id(node);
-  retirement.set_name(member->info().name());
-  retirement.set_evidence(evidence);
-  retirement.set_how(how);
-  retirement.set_at(office.context.job_time());
-  retirement.set_is_wanted_back(member->has_deadline());
-  auto event = office.chronicle.event("sick");
-  event.set_node(retirement.name());
-  event.set_why(evidence);
-  office.scribe.announce(std::move(event));
+  auto* retirement = add_retirement(office, member->info());
+  if (retirement == nullptr) return false;
+  retirement->set_evidence(evidence);
+  retirement->set_how(how);
+  announce(office, "sick", *retirement);
   return true;
+}
+
+bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault) {
+  const bool is_known = retirement_of(office.draft(), node.id()) != nullptr;
+  auto* retirement = is_known ? &edit_retirement(office, node.id()) : add_retirement(office, node);
+  if (retirement == nullptr) return false;
+  retirement->set_evidence(fault.running_s() > 0
+                               ? fmt::format("{} after {:.0f} s", fault.what(), fault.running_s())
+                               : fault.what());
+  retirement->set_how(wire::Retirement::LOSE);
+  *retirement->mutable_on_trial() = fault;
+  retirement->mutable_on_trial()->clear_backtrace();  // Every node is sent the record.
+  return true;
+}
+
+void convict(Office& office, NodeId node) {
+  const bool was_set_aside = is_set_aside(office.draft(), node);
+  auto& retirement = edit_retirement(office, node);
+  BELLOWS_CHECK(retirement.has_on_trial());
+  retirement.clear_on_trial();
+  retirement.set_at(office.context.job_time());
+  retirement.set_evidence(retirement.evidence() + ", which did not happen on another node");
+  announce(office, "sick", retirement);
+  if (was_set_aside) announce(office, "lost", retirement);
+}
+
+void acquit(Office& office, NodeId node) {
+  auto& all = *office.scribe.edit().mutable_retirements();
+  const auto is_its = [&](const auto& one) { return one.id() == node; };
+  all.erase(std::remove_if(all.begin(), all.end(), is_its), all.end());
+}
+
+bool is_set_aside(const wire::Record& record, NodeId node) {
+  const auto* retirement = retirement_of(record, node);
+  return retirement != nullptr && retirement->on_trial().running_s() > 0 &&
+         !retirement->is_wanted_back();
 }
 
 int retirements_left(const Office& office) {

@@ -18,6 +18,17 @@ namespace bellows::protocol {
 /// or if no other node would be left. The caller should then tell the user.
 bool retire(Office& office, NodeId node, const std::string& evidence, wire::Retirement::How how);
 
+/// Takes a node out of the job without blaming it yet, so that another tries what it failed at. The
+/// node may have died already. Returns false as retire() does.
+bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault);
+/// The other node got through, so this one is named as sick.
+void convict(Office& office, NodeId node);
+/// The other node fared no better. If this one is alive, it may come back.
+void acquit(Office& office, NodeId node);
+
+/// Whether it is out only because a call was slow to return. It has not been counted as lost.
+bool is_set_aside(const wire::Record& record, NodeId node);
+
 /// How many more may be retired now.
 int retirements_left(const Office& office);
 

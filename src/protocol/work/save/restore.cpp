@@ -41,7 +41,7 @@ void run(Context& context, Tasks& tasks, Copies& copies, TileId tile, Make make,
                      restore = context.record().restore()](Result<Restored> result) {
     if (result.value) return each(std::move(*result.value));
     if (restore.source() == wire::Restore::START) {
-      return context.edit_report().set_failure(result.error);
+      return context.report_fault(result.error, 0);
     }
     if (restore.source() == wire::Restore::MEMORY) copies.remove(restore.cursor().step(), tile);
     report_failure(context, result);

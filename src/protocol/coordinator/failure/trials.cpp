@@ -1,0 +1,157 @@
+#include "protocol/coordinator/failure/trials.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/office/retirement.hpp"
+#include "store/last_words.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr Seconds kDefaultKernelTimeout = 90;
+
+/// With this share of the timeout, a leaver that was asked for as the hang began still has nearly
+/// half of its two minutes for the recovery and its drain.
+constexpr double kShareWhileLeaversWait = 0.75;
+
+/// A call is not overdue until it has taken this many times a node's whole work in a superstep.
+constexpr double kTimesUsualWork = 10;
+
+/// A second node that needs this share of what the first had used shows the call to be long.
+constexpr double kShareThatAcquits = 0.25;
+
+/// The trial of another node for the same superstep.
+const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, Step step) {
+  const auto found = std::ranges::find_if(record.retirements(), [&](const auto& other) {
+    return other.id() != node && other.has_on_trial() && other.on_trial().step() == step;
+  });
+  return found == record.retirements().end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+void Trials::review() {
+  longest_busy_s_ = std::max(longest_busy_s_, survey_.busiest_s());
+  std::vector<Suspect> failed;
+  std::vector<Suspect> slow;
+  for (const auto& member : office_.draft().members()) {
+    const auto& report = office_.report_of(member.info().id());
+    if (!report.has_fault()) continue;
+    (report.fault().running_s() > 0 ? slow : failed).push_back({member.info(), report.fault()});
+  }
+  for (const Suspect& suspect : failed) hear_failure(suspect);
+  if (!slow.empty()) hear_long_calls(slow);
+  convict_those_passed();
+  read_last_words();
+}
+
+/// Of the nodes whose loss began this era. A node that crashed may not have lived to report.
+void Trials::read_last_words() {
+  const auto era = office_.context.record().era();
+  if (!office_.draft().has_restore() || std::exchange(read_in_era_, era) == era) return;
+  const auto read = [disk = office_.context.config().job_disk] {
+    return store::read_last_words(*disk);
+  };
+  tasks_.run(Pool::kCleanUp, "last words", {}, read, [this](auto words) {
+    if (!words.value) return;
+    const auto departures = office_.draft().departures();
+    for (const auto& gone : departures) {
+      const bool is_unexplained =
+          gone.why() == wire::Departure::LOST || gone.why() == wire::Departure::RECLAIMED;
+      if (!is_unexplained || !words.value->contains(gone.id())) continue;
+      Suspect suspect{.fault = words.value->at(gone.id())};
+      suspect.node.set_id(gone.id());
+      suspect.node.set_name(gone.name());
+      hear_failure(suspect);
+    }
+  });
+}
+
+void Trials::hear_failure(const Suspect& suspect) {
+  const auto& [node, fault] = suspect;
+  const auto& record = office_.draft();
+  const auto* known = retirement_of(record, node.id());
+  if (has_ended(record) || record.has_halt() || (known != nullptr && known->has_on_trial())) return;
+  if (!heard_.insert(node.id()).second) return;
+  auto event = office_.chronicle.event("fault");
+  event.set_node(node.name());
+  event.set_step(fault.step());
+  event.set_why(fault.what());
+  if (!fault.backtrace().empty()) event.set_backtrace(fault.backtrace());
+  office_.scribe.announce(std::move(event));
+
+  if (const auto* first = earlier_trial(record, node.id(), fault.step())) {
+    const auto why = fmt::format("{} (on {} and on {}, so the program is at fault)", fault.what(),
+                                 first->name(), node.name());
+    // If it has yet to be evicted, its copies are of use for the last checkpoint.
+    acquit(office_, first->id());
+    office_.halt(wire::FAILED, why);
+  } else if (!put_on_trial(office_, node, fault)) {
+    office_.halt(wire::FAILED,
+                 fmt::format("{} (on {}, and the job has no node to spare for a second try)",
+                             fault.what(), node.name()));
+  }
+}
+
+void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
+  const auto& record = office_.draft();
+  const auto& some = suspects.front();
+  // Before the first superstep has ended, nothing says how long one should take.
+  if (longest_busy_s_ > 0 && std::exchange(warned_of_, some.fault.step()) != some.fault.step()) {
+    office_.chronicle.warn(fmt::format("{} after {:.0f} s on {}; the last superstep took {:.2g} s",
+                                       some.fault.what(), some.fault.running_s(), some.node.name(),
+                                       office_.order().step_s()));
+  }
+  // Many at once are each other's second opinion.
+  const auto count = std::ssize(suspects);
+  const bool are_few = count <= retirements_left(office_) && 2 * count <= record.members_size();
+  for (const Suspect& suspect : suspects) {
+    const auto* known = retirement_of(record, suspect.node.id());
+    if ((known != nullptr && known->has_on_trial()) || is_long_elsewhere_too(suspect)) continue;
+    if (are_few && suspect.fault.running_s() > timeout() && !record.has_halt())
+      put_on_trial(office_, suspect.node, suspect.fault);
+  }
+}
+
+/// If so, the node that was set aside for the same call is cleared, and the job waits.
+bool Trials::is_long_elsewhere_too(const Suspect& suspect) {
+  const auto& fault = suspect.fault;
+  if (known_long_ == fault.step()) return true;
+  const auto* first = earlier_trial(office_.draft(), suspect.node.id(), fault.step());
+  if (first == nullptr || first->on_trial().tile() != fault.tile()) return false;
+  const Seconds first_s = first->on_trial().running_s();
+  if (first_s == 0 || fault.running_s() < kShareThatAcquits * first_s) return false;
+  office_.chronicle.warn(fmt::format(
+      "{} on {} either, so {} is not at fault and the job waits; if it should not take this long, "
+      "`bellows suspend` keeps the work so far",
+      fault.what(), suspect.node.name(), first->name()));
+  acquit(office_, first->id());
+  known_long_ = fault.step();
+  return true;
+}
+
+Seconds Trials::timeout() const {
+  const Seconds chosen = office_.context.settings().kernel_timeout_s();
+  Seconds timeout = chosen > 0 ? chosen : kDefaultKernelTimeout;
+  if (std::ranges::any_of(office_.draft().members(), &wire::Member::has_deadline))
+    timeout *= kShareWhileLeaversWait;
+  return std::max({timeout, kTimesUsualWork * survey_.busiest_s(), 2 * longest_busy_s_});
+}
+
+void Trials::convict_those_passed() {
+  if (!office_.is_running()) return;
+  std::vector<NodeId> passed;
+  for (const auto& retirement : office_.draft().retirements()) {
+    const bool is_out = find_member(office_.draft(), retirement.id()) == nullptr;
+    if (retirement.has_on_trial() && is_out &&
+        office_.order().cursor().step() >= retirement.on_trial().step()) {
+      passed.push_back(retirement.id());
+    }
+  }
+  for (const NodeId node : passed) convict(office_, node);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// Tells a sick node from a faulty program, when one of the program's functions throws, crashes or
+/// does not return.
+///
+/// Kernels are pure, so a second node can make the very same call. The first is taken out of the
+/// job, which goes back to its last save and comes to that superstep again. If it gets through, the
+/// first node was sick. If the call fails again, the program is at fault, and the job stops before
+/// it loses another node. If the call is just as slow there, it is only a long one.
+class Trials {
+ public:
+  Trials(Office& office, const Survey& survey)
+      : office_(office), survey_(survey), tasks_(office.context.world()) {}
+
+  void review();
+
+ private:
+  /// A node that has reported a fault.
+  struct Suspect {
+    wire::NodeInfo node;
+    wire::Fault fault;
+  };
+
+  void read_last_words();
+  void hear_failure(const Suspect& suspect);
+  void hear_long_calls(const std::vector<Suspect>& suspects);
+  bool is_long_elsewhere_too(const Suspect& suspect);
+  Seconds timeout() const;
+  void convict_those_passed();
+
+  Office& office_;
+  const Survey& survey_;
+  Tasks tasks_;
+  std::set<NodeId> heard_;  ///< Whose failure has been logged. A trial or a halt follows each.
+  std::uint64_t read_in_era_ = 0;
+  std::optional<Step> warned_of_;
+  std::optional<Step> known_long_;  ///< A superstep that a second node has found long too.
+  Seconds longest_busy_s_ = 0;
+};
+
+}  // namespace bellows::protocol
