@@ -166,10 +166,16 @@ class Process {
       const auto* retirement = record ? protocol::retirement_of(*record, id) : nullptr;
       if (retirement != nullptr && !retirement->has_on_trial())
         return "this node was retired: " + retirement->evidence();
-      if (world.now() > give_up || (record && protocol::has_ended(*record)))
+      if (world.now() > give_up || has_job_ended())
         return "fenced off, and a kernel or a disk hangs; restart the node";
     }
     return std::nullopt;
+  }
+
+  bool has_job_ended() const try {
+    return store::read_final_status(*job_disk_).has_value();
+  } catch (const Error&) {
+    return false;
   }
 
   int leave(ProcessWorld& world, const Outcome& outcome) {

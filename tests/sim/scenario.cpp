@@ -103,6 +103,7 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   scenario.fabric.chunk_scale = overrides.chunk_scale.value_or(scenario.fabric.chunk_scale);
   scenario.fabric.late_faces = overrides.late_faces;
   scenario.followed = overrides.followed;
+  scenario.sick_nodes = overrides.sick_nodes;
   scenario.failing_disk = overrides.failing_disk;
   draw_memory(random, scenario);
   scenario.link_rate_known = random.chance(0.5);

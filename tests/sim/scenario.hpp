@@ -26,6 +26,7 @@ struct Overrides {
   std::optional<Weather> weather;
   bool followed = false;              ///< See Scenario.
   bool failing_disk = false;          ///< See Scenario.
+  bool sick_nodes = false;            ///< See Scenario.
   double late_faces = 0;              ///< See Fabric.
   std::optional<double> chunk_scale;  ///< See Fabric.
 };
@@ -56,6 +57,7 @@ struct Scenario {
   /// A client follows the events. That flushes them, so power cuts are harsher without one.
   bool followed = false;
   bool failing_disk = false;  ///< While the shared disk is full, it refuses reads too.
+  bool sick_nodes = false;    ///< One of the faults leaves a node alive, and misbehaving.
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.

@@ -76,7 +76,7 @@ class Coordinator {
   Demands demands_;
   Releaser releaser_;
   Recovery recovery_;
-  Trials trials_{office_, survey_};
+  Trials trials_{office_, survey_, recovery_};
   Detector detector_;
   Desk desk_;
   Stage stage_ = Stage::kOpening;

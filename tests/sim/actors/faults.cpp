@@ -172,6 +172,12 @@ bool apply(Cluster& cluster, Fault& fault) {
     case kCheckpointDamage:
     case kSpillDamage:
       return harm_disk(cluster, fault);
+    case kKernelCrash:
+    case kKernelHang:
+      fault.lasts = 0;
+      fault.machines[0]->process->ail(fault.kind == kKernelCrash ? Ailment::kCrash
+                                                                 : Ailment::kHang);
+      return true;
     case kClockJump:
       fault.lasts = 0;
       fault.machines[0]->clock_skew += cluster.random().uniform(-4000, 4000);

@@ -14,7 +14,7 @@ std::vector<FaultKind> draw_kinds(Random& random, Weather weather) {
   if (weather == Weather::kNewcomers) return {kCrash, kPowerCut, kPause, kCrawl};
   std::vector<FaultKind> kinds{random.one_of({kCrash, kCrash, kPowerCut})};
   for (int count = random.between(1, 5); count > 0; --count) {
-    kinds.push_back(static_cast<FaultKind>(random.below(kFaultNames.size())));
+    kinds.push_back(static_cast<FaultKind>(random.below(kFirstSickness)));
   }
   return kinds;
 }
@@ -47,6 +47,9 @@ void Nemesis::lie_in_wait() {
 Nemesis::Ambush Nemesis::draw_ambush() {
   Random& random = cluster_.random();
   Ambush ambush{random.pick(kinds_), static_cast<Role>(random.between(0, 6))};
+  if (cluster_.scenario().sick_nodes && !has_sickened_ && random.chance(0.6))
+    ambush.kind =
+        static_cast<FaultKind>(kFirstSickness + random.below(kFaultNames.size() - kFirstSickness));
   if (cluster_.scenario().weather == Weather::kNewcomers) {
     ambush.role = Role::kNewcomer;
     ambush.phase = random.one_of({Phase::kSeeding, Phase::kFollowing});
@@ -100,6 +103,7 @@ void Nemesis::strike(const Ambush& ambush) {
   const auto fault = inflict(cluster_, ambush.kind, victim);
   if (!fault) return;
   --faults_left_;
+  has_sickened_ = has_sickened_ || static_cast<std::size_t>(ambush.kind) >= kFirstSickness;
   last_victim_ = victim.id();
   quiet_from_ = std::max(quiet_from_, cluster_.now() + fault->lasts);
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {

@@ -55,6 +55,7 @@ class Nemesis : public Watcher {
   Phases phases_;
   std::vector<FaultKind> kinds_;
   int faults_left_ = 0;
+  bool has_sickened_ = false;
   Seconds mean_gap_ = 0;
   std::optional<Ambush> ambush_;
   std::uint64_t ambushes_ = 0;

@@ -7,8 +7,19 @@ class AnswerCheck : public Watcher {
  public:
   explicit AnswerCheck(Cluster& cluster) : cluster_(cluster) {}
 
+  /// A job may stop, to be resumed, if its program is at fault or a sick node is its only one.
+  void on_record(const wire::Record& before, const wire::Record& /*written*/) override {
+    const auto is_sick = [&](const wire::Member& member) {
+      return cluster_.process(member.info().id()).is_sick();
+    };
+    const bool is_poisoned = cluster_.machines().front().poison != nullptr;
+    may_fail_ =
+        may_fail_ || is_poisoned || (before.members_size() == 1 && is_sick(before.members(0)));
+  }
+
   void on_event(const wire::Event& event) override {
-    if (event.event() == "failed") cluster_.fail("answer: the job failed: {}", event.why());
+    if (event.event() == "failed" && !may_fail_)
+      cluster_.fail("answer: the job failed: {}", event.why());
     // The kernels are pure, so a shadow that differs from its owner was fed wrongly.
     if (event.event() == "resize_abort" && event.why().find("impure") != std::string::npos) {
       cluster_.fail("answer: {}", event.why());
@@ -37,6 +48,7 @@ class AnswerCheck : public Watcher {
 
  private:
   Cluster& cluster_;
+  bool may_fail_ = false;
 };
 
 }  // namespace

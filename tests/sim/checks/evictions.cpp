@@ -15,6 +15,8 @@ class EvictionCheck : public Watcher {
   void on_fault(const Fault& fault) override {
     using enum FaultKind;
     was_disk_full_ = was_disk_full_ || fault.kind == kDiskFull;
+    if (static_cast<std::size_t>(fault.kind) >= kFirstSickness)
+      sickened_.insert(fault.machines[0]->name);
     const bool upsets_ledger = fault.kind == kLedgerAway || fault.kind == kLedgerFailing ||
                                fault.kind == kLedgerRestored || fault.kind == kLedgerWiped;
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
@@ -36,6 +38,9 @@ class EvictionCheck : public Watcher {
     for (const wire::Member& member : before.members()) {
       if (cluster_.member(member.info().id()) == nullptr) evicted_.insert(member.info().id());
     }
+    for (const auto& retirement : written.retirements()) {
+      if (cluster_.process(retirement.id()).is_sick()) sickened_.insert(retirement.name());
+    }
     for (const wire::Departure& departure : written.departures()) evicted_.insert(departure.id());
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) return;
     check_rollback(before, written);
@@ -53,12 +58,18 @@ class EvictionCheck : public Watcher {
     }
   }
 
+  void on_event(const wire::Event& event) override {
+    if (event.event() == "sick" && !sickened_.contains(event.node()))
+      cluster_.fail("evictions: {} was called sick: {}", event.node(), event.why());
+  }
+
   void on_exit(const Process& process, const protocol::Outcome& outcome) override {
     // The nodes of a job that its disk has halted exit with an error, to say so.
     const bool is_halted = outcome.why.starts_with("the job is suspended: ");
     if (is_halted && was_disk_full_) return;
     // An eviction has been judged already.
     if (outcome.kind == protocol::Outcome::Kind::kFailed && !evicted_.contains(process.id()) &&
+        !sickened_.contains(process.machine().name) &&
         !suspect_until_.contains(&process.machine())) {
       cluster_.fail("evictions: {} was healthy, and failed: {}", process.machine().name,
                     outcome.why);
@@ -71,7 +82,8 @@ class EvictionCheck : public Watcher {
     const bool stops = before.state() == wire::RUNNING && written.state() == wire::RECOVERING;
     if (!stops || before.claims() > 0 || written.claims() > 0) return;
     const auto is_loss = [&](const wire::Event& event) {
-      return event.event() == "lost" && event.version() == written.version();
+      return (event.event() == "lost" || event.event() == "set_aside") &&
+             event.version() == written.version();
     };
     if (std::ranges::any_of(written.events(), is_loss)) return;
     const auto was_silent = [&](const wire::Member& member) {
@@ -85,12 +97,14 @@ class EvictionCheck : public Watcher {
   bool healthy(NodeId id) {
     const Process& process = cluster_.process(id);
     const auto suspect = suspect_until_.find(&process.machine());
-    return process.alive() && (suspect == suspect_until_.end() || suspect->second < cluster_.now());
+    return process.alive() && !process.is_sick() &&
+           (suspect == suspect_until_.end() || suspect->second < cluster_.now());
   }
 
   Cluster& cluster_;
   std::map<const Machine*, Seconds> suspect_until_;
   std::set<NodeId> evicted_;
+  std::set<std::string> sickened_;
   bool verdicts_may_lapse_ = false;
   bool was_disk_full_ = false;
 };

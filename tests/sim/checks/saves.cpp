@@ -9,7 +9,7 @@ namespace bellows::sim {
 namespace {
 
 bool takes_a_copy(const wire::Event& event) {
-  return event.event() == "lost" || event.event() == "exposed";
+  return event.event() == "lost" || event.event() == "set_aside" || event.event() == "exposed";
 }
 
 /// It takes nobody's word for where the copies are. Nodes are killed the moment that a save or a
@@ -62,7 +62,12 @@ class SaveCheck : public Watcher {
         departed_.insert(process);
     }
     if (kind == "saved") on_saved(event.step());
-    if (kind == "lost" && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
+    // One that was set aside has been counted already when it is called lost.
+    if (kind == "set_aside") set_aside_.insert(event.node());
+    const bool is_loss =
+        kind == "set_aside" || (kind == "lost" && set_aside_.erase(event.node()) == 0);
+    if (kind == "joined") set_aside_.erase(event.node());
+    if (is_loss && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
     if (kind == "exposed") saved_.reset();
     if (kind == "suspended") saved_.reset();
     if (kind == "rollback") on_rollback(event);
@@ -111,6 +116,7 @@ class SaveCheck : public Watcher {
   std::set<const Process*> damaged_;                          ///< Whose spilled copies may be bad.
   std::set<std::pair<std::string, std::uint64_t>> harmless_;  ///< Newcomers, by when they went.
   std::set<const Process*> departed_;  ///< Of those, as far as the history has come.
+  std::set<std::string> set_aside_;
   std::set<std::uint64_t> on_one_host_;
   std::set<std::uint64_t> layouts_since_save_;
   std::map<Step, std::uint64_t> layout_of_step_;

@@ -18,6 +18,10 @@ constexpr Seconds kBatch = 2e-4;
 
 constexpr Seconds kDecision = 1e-5;
 
+bool is_kernel(const protocol::Task& task) {
+  return task.tile && std::string_view(task.name) == "compute";
+}
+
 Seconds processor_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -162,7 +166,8 @@ void Process::stop(protocol::Outcome outcome) {
   cluster_.network().close(id_, false);
   end();
   cluster_.tell(&Watcher::on_exit, *this, outcome);
-  if (outcome.kind != protocol::Outcome::Kind::kFenced) return;
+  // A real node waits for its kernels before it joins again.
+  if (outcome.kind != protocol::Outcome::Kind::kFenced || stuck_ != nullptr) return;
   cluster_.timeline().after(0.05, [this] { cluster_.start(machine_); });
 }
 
@@ -172,6 +177,7 @@ void Process::end() {
   machine_.process = nullptr;
   cluster_.timeline().after(0, [this] {
     held_.clear();
+    kernels_.clear();
     pools_ = {};
     node_.reset();
   });
@@ -223,12 +229,14 @@ void Process::start_tasks(Pool& pool) {
   while (pool.running.size() < pool.threads && !pool.waiting.empty()) {
     const auto running = pool.running.insert(pool.running.end(), std::move(pool.waiting.front()));
     pool.waiting.pop_front();
+    if (is_kernel(*running) && !begin_kernel(*running)) continue;
     const Seconds took = price(*running);
     if (machine_.slowdown > 1) {
       crawl_ = {std::max(crawl_.slowdown, machine_.slowdown),
                 std::max(crawl_.until, cluster_.now() + took)};
     }
     const auto finish = [this, &pool, running, took] {
+      std::erase_if(kernels_, [&](const Kernel& kernel) { return kernel.task == &*running; });
       const protocol::Task task = std::move(*running);
       pool.running.erase(running);
       timed(task.name, [&] { task.work(); });
@@ -244,7 +252,7 @@ void Process::start_tasks(Pool& pool) {
 Seconds Process::price(const protocol::Task& task) {
   const Scenario& scenario = cluster_.scenario();
   Random& random = cluster_.random();
-  if (task.tile && std::string_view(task.name) == "compute") {
+  if (is_kernel(task)) {
     return scenario.kernel_s.at(*task.tile) / machine_.spec.speed * machine_.slowdown *
                random.uniform(0.98, 1.02) +
            std::exchange(machine_.next_kernel_delay, 0);
@@ -265,7 +273,34 @@ Seconds Process::price(const protocol::Task& task) {
 }
 
 std::optional<wire::Fault> Process::watch_calls() {
-  return std::nullopt;
+  const bool has_crashed = stuck_ != nullptr && ailment_ == Ailment::kCrash;
+  const auto kernel =
+      has_crashed ? std::ranges::find(kernels_, stuck_, &Kernel::task) : kernels_.begin();
+  if (kernel == kernels_.end()) return std::nullopt;
+  // As on a real node, a kernel is not blamed for the time that its process was paused.
+  const Seconds age = cluster_.now() - std::max(kernel->began_at, paused_until_);
+  if (!has_crashed && age < 1) return std::nullopt;
+  seems_hung_ = seems_hung_ || (crawl_.slowdown >= 10 && crawl_.until > cluster_.now() && age > 65);
+  if (!kernel->step) kernel->step = gauges().step + 1;
+  wire::Fault fault;
+  fault.set_what(fmt::format("a kernel {} on tile {} in superstep {}",
+                             has_crashed ? "crashed" : "has not returned", *kernel->task->tile,
+                             *kernel->step));
+  fault.set_step(*kernel->step);
+  fault.set_tile(*kernel->task->tile);
+  if (!has_crashed) fault.set_running_s(age);
+  return fault;
+}
+
+/// Returns whether it will end.
+bool Process::begin_kernel(const protocol::Task& task) {
+  kernels_.push_back({&task, cluster_.now()});
+  if (machine_.poison && !ailment_) ailment_ = machine_.poison(*task.tile, gauges().step + 1);
+  if (!ailment_ || stuck_ != nullptr) return true;
+  stuck_ = &task;
+  kernels_.back().step = gauges().step + 1;
+  log(fmt::format("its kernel for tile {} never ends", *task.tile));
+  return false;
 }
 
 protocol::LedgerCallback Process::entering(protocol::LedgerCallback callback) {

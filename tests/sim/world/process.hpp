@@ -18,6 +18,9 @@ namespace bellows::sim {
 class Cluster;
 class Process;
 
+/// What becomes of a kernel that never ends.
+enum class Ailment : std::uint8_t { kCrash, kHang };
+
 /// A place for one node at a time, and what is wrong with it.
 struct Machine {
   MachineSpec spec;
@@ -26,6 +29,8 @@ struct Machine {
   Process* process = nullptr;  ///< Null while it is free.
   double slowdown = 1;
   Seconds next_kernel_delay = 0;
+  /// What a kernel does here on that tile in that superstep, for a program with a fault of its own.
+  std::function<std::optional<Ailment>(TileId, Step)> poison;
   Seconds clock_skew = 0;
   int ledger_cuts = 0;
 };
@@ -51,6 +56,9 @@ class Process : public protocol::World, public Endpoint {
 
   void demand_release(Seconds within);
   void pause(Seconds duration);
+  /// Strikes the next kernel that it starts.
+  void ail(Ailment ailment) { ailment_ = ailment; }
+  bool is_sick() const { return ailment_.has_value() || seems_hung_; }
   void crash();
   void cut_power();
 
@@ -90,6 +98,7 @@ class Process : public protocol::World, public Endpoint {
 
   void start_tasks(Pool& pool);
   Seconds price(const protocol::Task& task);
+  bool begin_kernel(const protocol::Task& task);
   void die_in_mid_task();
   void end();
 
@@ -101,6 +110,16 @@ class Process : public protocol::World, public Endpoint {
   double clock_rate_;
   bool alive_ = true;
   Crawl crawl_;
+  struct Kernel {
+    const protocol::Task* task;
+    Seconds began_at;
+    std::optional<Step> step;  ///< Looked up only once the kernel is of interest.
+  };
+  std::vector<Kernel> kernels_;  ///< Those that are running, the oldest first.
+  std::optional<Ailment> ailment_;
+  /// A crawl has made one kernel take ten times as long as it should, and over a minute so far.
+  bool seems_hung_ = false;
+  const protocol::Task* stuck_ = nullptr;
   Seconds paused_until_ = 0;
   std::deque<Action> held_;
   Seconds due_;

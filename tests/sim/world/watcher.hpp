@@ -34,12 +34,17 @@ enum class FaultKind : std::uint8_t {
   kCheckpointDamage,
   kSpillDamage,
   kClockJump,
+  // A node lives on, and misbehaves. These are drawn only for Scenario::sick_nodes.
+  kKernelCrash,
+  kKernelHang,
 };
+inline constexpr auto kFirstSickness = static_cast<std::size_t>(FaultKind::kKernelCrash);
 inline constexpr std::array kFaultNames{
     "crash",        "power cut",   "host power cut",    "blackout",       "pause",
     "crawl",        "long kernel", "cut link",          "isolation",      "partition",
     "reset",        "bit flip",    "ledger away",       "ledger failing", "ledger restored",
-    "ledger wiped", "disk full",   "checkpoint damage", "spill damage",   "clock jump"};
+    "ledger wiped", "disk full",   "checkpoint damage", "spill damage",   "clock jump",
+    "kernel crash", "kernel hang"};
 
 struct Fault {
   FaultKind kind = FaultKind::kCrash;

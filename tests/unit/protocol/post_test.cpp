@@ -29,6 +29,7 @@ struct End : World {
   void connect(const wire::Peer&, Lane) override {}
   void disconnect(NodeId) override {}
   void run(Task) override {}
+  std::optional<wire::Fault> watch_calls() override { return {}; }
   void read_ledger(LedgerCallback) override {}
   void swap_ledger(std::string, LedgerEntry, LedgerCallback) override {}
   void log(const std::string&) override {}

@@ -127,6 +127,7 @@ void Detector::evict_the_sick() {
 
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {
   const auto& member = *find_member(office_.draft(), node);
+  const bool is_retired = retirement_of(office_.draft(), node) != nullptr;
   const bool may_rejoin = is_set_aside(office_.draft(), node);
   auto event = office_.chronicle.event(may_rejoin ? "set_aside" : "lost");
   event.set_node(member.info().name());
@@ -137,9 +138,8 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
     recovery_.begin(fmt::format("node {} was lost", member.info().name()));
   }
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;
-  if (retirement_of(office_.draft(), node) != nullptr && !may_rejoin)
-    how = wire::Departure::REFUSED;
-  if (!contacts_.is_gone(node) && !may_rejoin) verdicts_.push_back({member, office_.context.now()});
+  if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
+  if (!contacts_.is_gone(node) && !is_retired) verdicts_.push_back({member, office_.context.now()});
   remove_member(office_.scribe.edit(), node, how);
 }
 

@@ -35,12 +35,16 @@ const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, S
 
 void Trials::review() {
   longest_busy_s_ = std::max(longest_busy_s_, survey_.busiest_s());
+  furthest_ = std::max(furthest_, office_.chronicle.inherited().last_step);
+  if (office_.is_running())
+    furthest_ = std::max(furthest_, std::optional(office_.order().cursor().step()));
   std::vector<Suspect> failed;
   std::vector<Suspect> slow;
   for (const auto& member : office_.draft().members()) {
     const auto& report = office_.report_of(member.info().id());
     if (!report.has_fault()) continue;
-    (report.fault().running_s() > 0 ? slow : failed).push_back({member.info(), report.fault()});
+    (report.fault().running_s() > 0 ? slow : failed)
+        .push_back({member.info(), report.fault(), member.working()});
   }
   for (const Suspect& suspect : failed) hear_failure(suspect);
   if (!slow.empty()) hear_long_calls(slow);
@@ -71,10 +75,10 @@ void Trials::read_last_words() {
 }
 
 void Trials::hear_failure(const Suspect& suspect) {
-  const auto& [node, fault] = suspect;
+  const auto& [node, fault, is_working] = suspect;
   const auto& record = office_.draft();
   const auto* known = retirement_of(record, node.id());
-  if (has_ended(record) || record.has_halt() || (known != nullptr && known->has_on_trial())) return;
+  if (has_ended(record) || (known != nullptr && known->has_on_trial())) return;
   if (!heard_.insert(node.id()).second) return;
   auto event = office_.chronicle.event("fault");
   event.set_node(node.name());
@@ -83,7 +87,10 @@ void Trials::hear_failure(const Suspect& suspect) {
   if (!fault.backtrace().empty()) event.set_backtrace(fault.backtrace());
   office_.scribe.announce(std::move(event));
 
-  if (const auto* first = earlier_trial(record, node.id(), fault.step())) {
+  // A whole rack of newcomers may crash in one superstep that its owners compute well.
+  const bool stops_the_job = is_working && furthest_ < fault.step();
+  const auto* first = earlier_trial(record, node.id(), fault.step());
+  if (first != nullptr && stops_the_job) {
     const auto why = fmt::format("{} (on {} and on {}, so the program is at fault)", fault.what(),
                                  first->name(), node.name());
     // If it has yet to be evicted, its copies are of use for the last checkpoint.
@@ -106,13 +113,15 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
                                        office_.order().step_s()));
   }
   // Many at once are each other's second opinion.
-  const auto count = std::ssize(suspects);
-  const bool are_few = count <= retirements_left(office_) && 2 * count <= record.members_size();
+  const auto working = std::ranges::count_if(suspects, &Suspect::is_working);
+  if (working > 1 && (working > retirements_left(office_) || 2 * working > record.members_size()))
+    known_long_ = std::ranges::find_if(suspects, &Suspect::is_working)->fault.step();
   for (const Suspect& suspect : suspects) {
     const auto* known = retirement_of(record, suspect.node.id());
-    if ((known != nullptr && known->has_on_trial()) || is_long_elsewhere_too(suspect)) continue;
-    if (are_few && suspect.fault.running_s() > timeout() && !record.has_halt())
-      put_on_trial(office_, suspect.node, suspect.fault);
+    if (known != nullptr && known->has_on_trial()) continue;
+    const bool is_only_long = is_long_elsewhere_too(suspect);
+    if (suspect.fault.running_s() <= timeout()) continue;
+    if (!is_only_long) put_on_trial(office_, suspect.node, suspect.fault);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/core/tasks.hpp"
@@ -19,8 +20,8 @@ namespace bellows::protocol {
 /// it loses another node. If the call is just as slow there, it is only a long one.
 class Trials {
  public:
-  Trials(Office& office, const Survey& survey)
-      : office_(office), survey_(survey), tasks_(office.context.world()) {}
+  Trials(Office& office, const Survey& survey, Recovery& recovery)
+      : office_(office), survey_(survey), recovery_(recovery), tasks_(office.context.world()) {}
 
   void review();
 
@@ -29,6 +30,7 @@ class Trials {
   struct Suspect {
     wire::NodeInfo node;
     wire::Fault fault;
+    bool is_working = true;
   };
 
   void read_last_words();
@@ -40,7 +42,9 @@ class Trials {
 
   Office& office_;
   const Survey& survey_;
+  Recovery& recovery_;
   Tasks tasks_;
+  std::optional<Step> furthest_;  ///< That the job is known to have got, in any era.
   std::set<NodeId> heard_;  ///< Whose failure has been logged. A trial or a halt follows each.
   std::uint64_t read_in_era_ = 0;
   std::optional<Step> warned_of_;

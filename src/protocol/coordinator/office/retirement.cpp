@@ -51,12 +51,16 @@ void forget_old_retirements(Office& office) {
 
 /// Null if no more may be retired.
 wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node) {
-  if (retirements_left(office) == 0 || !has_another_node(office.draft(), node.id())) return nullptr;
-  forget_old_retirements(office);
   const auto* member = find_member(office.draft(), node.id());
+  // However many newcomers are turned away, the job keeps the nodes that it has.
+  const bool is_working = member == nullptr || member->working();
+  if (is_working && retirements_left(office) == 0) return nullptr;
+  if (!has_another_node(office.draft(), node.id())) return nullptr;
+  forget_old_retirements(office);
   auto* retirement = office.scribe.edit().add_retirements();
   retirement->set_id(node.id());
   retirement->set_name(node.name());
+  retirement->set_was_working(is_working);
   retirement->set_at(office.context.job_time());
   retirement->set_is_wanted_back(member != nullptr && member->has_deadline());
   office.needs_review = true;
@@ -125,8 +129,9 @@ bool is_set_aside(const wire::Record& record, NodeId node) {
 
 int retirements_left(const Office& office) {
   const auto& record = office.draft();
-  const auto used = std::ranges::count_if(
-      record.retirements(), [&](const auto& one) { return is_remembered(office, one); });
+  const auto used = std::ranges::count_if(record.retirements(), [&](const auto& one) {
+    return one.was_working() && is_remembered(office, one);
+  });
   const int most = std::max(kLeastRetirements, record.members_size() / kNodesPerRetirement);
   return std::max(0, most - static_cast<int>(used));
 }

@@ -1,0 +1,58 @@
+# Telling a sick node from a faulty program
+
+A kernel that throws, crashes or hangs may do so because its node is sick or because the program has a bug, and the
+two need opposite answers: go on without the node, or stop before more nodes are lost. Bellows now gives the same call to a
+second node and lets the result decide. Before, one kernel that segfaulted on one tile killed all 10 nodes that it was offered, with
+empty logs. Now it costs one node, and the job stops with its last save on disk and a backtrace. This still stands.
+
+## How we knew
+
+Four small programs showed it. One node's `std::bad_alloc` failed a job for good. One node's hung thread stopped a job for ever,
+and held a healthy node that the scheduler wanted back. A segfault on one tile killed every node in turn. And a `between()` that
+took 15 s ran on the thread that answers heartbeats, so each coordinator in turn was evicted for its silence.
+
+## The rule
+
+The first node is taken out of the job, which goes back to its last save and comes to the same superstep again.
+
+| What happens on the second node | Verdict |
+|---|---|
+| The superstep ends | The first node was sick. It is named, exits with an error, and its name is refused for ten minutes |
+| The call fails again | The program is at fault. The last save is written as a checkpoint, and the job stops as `failed` |
+| The call is slow there too | It is only long. The job waits, and the first node joins again when its own call returns |
+
+At most two working nodes, or one in twenty, are retired in ten minutes. Beyond that the diagnosis is more likely wrong than right.
+
+## Options
+
+**A second opinion without a rollback** was the first wish. It needs the tile as it was before the kernel began, and only the
+stuck node has that, partly overwritten. Keeping a copy of every tile in every superstep would cost all jobs for the sake of a few.
+
+**Letting a crashed process die,** and leaving a note on the shared disk, is the usual way. It fails when a bug strikes every
+node in the same superstep, as a time step that has grown too long does: nobody is left to write the save that is in their memory.
+So the crashed thread stays in its signal handler for good, and the rest of the process goes on. Saved copies are checked against
+their hashes as they are written, so a wild pointer cannot spoil the checkpoint unnoticed. The note is kept for the crash that does
+take its process along: one on a thread that the program started itself, or one that left the heap locked.
+
+**Catching `exit`** with `atexit` does not work. Each handler runs once, so the second kernel to exit ends the process. The library
+defines `exit` and `_exit` itself instead, which also catches Fortran's `STOP`.
+
+**Telling a hang from a long kernel by its use of the processor** fails both ways: a deadlock may spin, and a healthy kernel
+may wait for a file.
+
+## How long to wait
+
+The default is 90 s, or ten times a node's whole work in a superstep if that is longer. A warning comes after one failure timeout.
+While a leaver waits it is 67 s, which leaves it 53 of its 120 s for the recovery and its drain. Shorter would serve leavers better,
+but then a kernel that is slow once, for a minute, would cost a rollback.
+
+## A wrong guess
+
+The first version called it the program's fault whenever two nodes failed in one superstep. A rack of newcomers with older
+processors would all crash in the same superstep, on their shadows, and stop a healthy job. Now a failure counts against the
+program only if it keeps the job from getting any further, and newcomers do not count against the bound.
+
+## What is left
+
+- A kernel that gets its process killed by SIGKILL, as the out-of-memory killer does, leaves no word. It looks like any other loss.
+- A call that hangs on every node is waited for, with a warning. A leaver cannot be drained meanwhile.

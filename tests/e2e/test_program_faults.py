@@ -1,0 +1,91 @@
+"""Code that crashes, throws or hangs: on one sick node, or on every node that runs it."""
+
+import re
+
+import pytest
+from harness import program, wait_until
+
+NAMES = "abcd"
+
+
+def start(job, place, how, sick=NAMES, **options):
+    """Starts four nodes, of which `a` coordinates. Those in `sick` misbehave in superstep 60."""
+    command = program("fickle", "--in", place)
+    job.create(len(NAMES), command, tile="32,32", save_every=5, **options)
+    job.ledger()
+    for name in NAMES:
+        job.node(name, env={"FICKLE": how} if name in sick else None)
+        job.events.wait("joined", node=name)
+    return command
+
+
+def named(job, kind):
+    return [event["node"] for event in job.events.all(kind)]
+
+
+@pytest.mark.parametrize(
+    "how, sick",
+    [("segfault", "b"), ("exit", "a"), ("bad_alloc", "c"), ("thread", "d")],
+)
+def test_a_node_on_which_a_kernel_fails_is_retired(job, reference, how, sick):
+    command = start(job, "all", how, sick)
+    assert job.digest() == reference(command, tile="32,32")
+    assert named(job, "sick") == named(job, "lost") == [sick]
+    assert [job.nodes[name].wait() == 0 for name in NAMES] == [name != sick for name in NAMES]
+    assert "superstep 60" in job.events.all("sick")[0]["why"]
+
+
+@pytest.mark.parametrize("sick", ["a", "c"])
+def test_a_node_on_which_a_kernel_hangs_is_retired(job, reference, sick):
+    command = start(job, "all", "hang", sick, kernel_timeout=5, failure_timeout=4)
+    job.events.wait("warning", why=lambda why: "has not returned" in why and f"on {sick};" in why)
+    assert job.digest() == reference(command, tile="32,32")
+    assert named(job, "sick") == [sick]
+    assert job.nodes[sick].wait() != 0
+
+
+@pytest.mark.parametrize(
+    "place, how, cause",
+    [
+        ("tile", "segfault", "SIGSEGV"),
+        ("tile", "overflow", "SIGSEGV"),
+        ("all", "abort", "SIGABRT"),
+        ("all", "exit", "exit(0)"),
+        ("tile", "_exit", "exit(3)"),
+        ("between", "segfault", "SIGSEGV"),
+    ],
+)
+def test_a_fault_of_the_program_stops_the_job_and_keeps_its_work(job, reference, place, how, cause):
+    command = start(job, place, how)
+    why = job.events.wait("failed")["why"]
+    assert cause in why and "superstep 60" in why
+    assert ("between()" in why) if place == "between" else re.search(r"'spread'.* tile \d+", why)
+    function = "recurse_without_end" if how == "overflow" else "misbehave"
+    assert function in job.events.all("fault")[-1]["backtrace"]
+    assert len(named(job, "lost")) <= 1 and not named(job, "sick")
+    assert all(node.wait() != 0 for node in job.nodes.values())
+
+    job.run(3)
+    assert job.runner.wait() == 0, job.runner.stderr
+    assert job.events.all("finished")[0]["digest"] == reference(command, tile="32,32")
+
+
+def test_a_crash_that_takes_its_process_along_is_told_from_its_last_words(job):
+    start(job, "tile", "thread")
+    assert "SIGSEGV" in job.events.wait("failed")["why"]
+    assert len(named(job, "lost")) == 2
+
+
+def test_a_slow_decision_blames_nobody(job, reference):
+    command = start(job, "between", "long", failure_timeout=4)
+    assert job.digest() == reference(command, tile="32,32")
+    assert not named(job, "lost") and not job.events.all("rollback")
+
+
+def test_a_kernel_that_is_long_on_a_second_node_too_costs_no_node(job, reference):
+    command = start(job, "tile", "long", kernel_timeout=5, failure_timeout=4)
+    assert job.digest() == reference(command, tile="32,32")
+    assert len(named(job, "set_aside")) == 1
+    assert not named(job, "sick") and not named(job, "lost")
+    wait_until(lambda: not any(node.running for node in job.nodes.values()), "the nodes to exit")
+    assert [node.wait() for node in job.nodes.values()] == [0] * len(NAMES)

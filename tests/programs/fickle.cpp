@@ -1,0 +1,80 @@
+// Diffusion whose kernel, or whose decision between supersteps, misbehaves once. It does so only on
+// a node that has FICKLE set, to one of the words in `misbehave`, so the answer is always the same.
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <bellows/bellows.hpp>
+#include <chrono>
+#include <cstdlib>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace {
+
+using bellows::Index;
+
+void sleep_for(double seconds) {
+  std::this_thread::sleep_for(std::chrono::duration<double>(seconds));
+}
+
+[[gnu::noinline]] int recurse_without_end(int depth) {
+  const volatile int kept = depth;  // Or the compiler would make a loop of it.
+  return kept < 0 ? 0 : recurse_without_end(kept + 1) + kept;
+}
+
+[[gnu::noinline]] void write_through_null() {
+  volatile int* volatile nowhere = nullptr;
+  *nowhere = 1;
+}
+
+[[gnu::noinline]] void misbehave(const std::string& how) {
+  if (how == "segfault") write_through_null();
+  if (how == "overflow") recurse_without_end(0);
+  if (how == "abort") std::abort();
+  if (how == "exit") std::exit(0);
+  if (how == "_exit") _exit(3);
+  if (how == "bad_alloc") throw std::bad_alloc();
+  if (how == "thread") std::jthread(write_through_null).join();  // As in an OpenMP loop.
+  if (how == "long") sleep_for(8);
+  while (how == "hang") pause();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::uint64_t steps = 120;
+  std::string place = "tile";
+  CLI::App app("A program that misbehaves in superstep 60");
+  app.add_option("--steps", steps, "Supersteps to run");
+  app.add_option("--in", place, "Where: one `tile`, `all` tiles, or `between`");
+  CLI11_PARSE(app, argc, argv);
+  const std::string how = std::getenv("FICKLE") != nullptr ? std::getenv("FICKLE") : "";
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+
+  bellows::Program program({.extent = {128, 128}});
+  const auto u = program.field<double>("u");
+  program.start([=](auto& tile) {
+    const auto out = tile.write(u);
+    tile.for_each([&](Index i, Index j, Index) { out(i, j) = (i * 7919 + j * 104729) % 1009; });
+  });
+  const auto spread =
+      program.phase("spread").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
+        const bool is_here = place == "all" || (place == "tile" && tile.box().contains(0, 0, 0));
+        if (is_here && tile.step() == 60) misbehave(how);
+        sleep_for(0.08 * static_cast<double>(tile.box().cells()) / (128 * 128));
+        const auto in = tile.read(u);
+        const auto out = tile.write(u);
+        tile.for_each([&](Index i, Index j, Index) {
+          out(i, j) = 0.2 * (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1));
+        });
+      });
+  program.between([=](auto& step) {
+    if (place == "between" && step.number() == 60) misbehave(how);
+    return step.number() < steps ? spread : bellows::stop;
+  });
+  return program.run();
+}

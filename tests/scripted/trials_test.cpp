@@ -1,0 +1,123 @@
+// Kernels that crash or do not return: on one node, or on whichever node is given their tile.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Trial : public Script {
+ protected:
+  void poison(Ailment ailment, const std::function<bool(TileId)>& is_poisoned) {
+    const Step step = node(0).gauges().step + 3;
+    for (Machine& machine : cluster().machines()) {
+      machine.poison = [=](TileId tile, Step at) {
+        return at == step && is_poisoned(tile) ? std::optional(ailment) : std::nullopt;
+      };
+    }
+  }
+
+  /// Returns the superstep in which those tiles take that much longer, on any node.
+  Step lengthen(Seconds by, const std::function<bool(TileId)>& is_long) {
+    const Step step = node(0).gauges().step + 3;
+    for (Machine& machine : cluster().machines()) {
+      machine.poison = [=, &machine](TileId tile, Step at) {
+        if (at == step && is_long(tile)) machine.next_kernel_delay = by;
+        return std::nullopt;
+      };
+    }
+    return step;
+  }
+
+  /// As a user would, who has mended the program.
+  void expect_failure_and_resume() {
+    run_until_event("failed");
+    run_until([&] { return cluster().alive().empty(); });
+    EXPECT_LE(events("lost").size(), 1);
+    EXPECT_THAT(events("sick"), IsEmpty());
+    for (Machine& machine : cluster().machines()) machine.poison = nullptr;
+    for (int number = 0; number < 4; ++number) start(number);
+    run_until_event("saved");
+  }
+};
+
+TEST_P(Trial, ACrashOnOneNodeRetiresThatNode) {
+  begin(4);
+  const int victim = GetParam() % 4;
+  node(victim).ail(Ailment::kCrash);
+  run_until_event("sick");
+  EXPECT_THAT(events("sick"), ElementsAre(machine(victim).name));
+  EXPECT_THAT(events("lost"), ElementsAre(machine(victim).name));
+  EXPECT_EQ(machine(victim).process, nullptr);
+}
+
+TEST_P(Trial, ANodeThatWasRetiredIsNotTakenBackAsItIs) {
+  begin(4);
+  node(1).ail(Ailment::kCrash);
+  run_until_event("sick");
+  start(1);
+  run_for(10);
+  EXPECT_EQ(machine(1).process, nullptr);
+  EXPECT_EQ(events("joined").size(), 4);
+}
+
+TEST_P(Trial, AHealthyLeaverGoesOnTimeThoughAnotherNodeHangs) {
+  begin(4);
+  const int victim = GetParam() % 3;
+  node(victim).ail(Ailment::kHang);
+  node(3).demand_release(120);
+  const Seconds asked_at = cluster().now();
+  run_until([&] { return machine(3).process == nullptr; });
+  EXPECT_LT(cluster().now() - asked_at, 120);
+  EXPECT_THAT(events("released"), ElementsAre(machine(3).name));
+  run_until([&] { return !events("sick").empty(); });
+  EXPECT_THAT(events("sick"), ElementsAre(machine(victim).name));
+}
+
+TEST_P(Trial, TwoNodesThatHangTogetherAreBothFound) {
+  begin(6);
+  node(2).ail(Ailment::kHang);
+  node(4).ail(Ailment::kHang);
+  run_until([&] { return events("sick").size() == 2; });
+  EXPECT_THAT(events("sick"), ::testing::UnorderedElementsAre(machine(2).name, machine(4).name));
+}
+
+TEST_P(Trial, AKernelThatIsLongOnEveryNodeIsWaitedFor) {
+  begin(4);
+  lengthen(100, [](TileId) { return true; });
+  run_for(250);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("has not returned")));
+  EXPECT_THAT(events("set_aside"), IsEmpty());
+  EXPECT_THAT(events("rollback"), IsEmpty());
+  for (Machine& machine : cluster().machines()) machine.poison = nullptr;
+}
+
+TEST_P(Trial, ATileThatIsLongOnASecondNodeBlamesNobody) {
+  begin(4);
+  const Step step = lengthen(120, [](TileId tile) { return tile == 5; });
+  run_until_event("set_aside");
+  run_until([&] { return cluster().alive().front()->gauges().step > step; });
+  EXPECT_EQ(events("set_aside").size(), 1);
+  EXPECT_THAT(events("sick"), IsEmpty());
+  EXPECT_THAT(events("lost"), IsEmpty());
+  EXPECT_EQ(cluster().alive().size(), 4);
+}
+
+TEST_P(Trial, NewcomersThatAllCrashDoNotStopTheJob) {
+  begin(3, 4);
+  for (int number = 3; number < 7; ++number) {
+    start(number);
+    node(number).ail(Ailment::kCrash);
+  }
+  run_until([&] { return events("sick").size() == 4; });
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Trial, ::testing::Range(0, 6));
+
+}  // namespace
+}  // namespace bellows::sim
