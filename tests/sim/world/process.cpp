@@ -16,8 +16,6 @@ constexpr Seconds kUnixOrigin = 1.8e9;
 /// Callbacks that come this close together are followed by one advance(), as on a busy thread.
 constexpr Seconds kBatch = 2e-4;
 
-constexpr Seconds kDecision = 1e-5;
-
 bool is_kernel(const protocol::Task& task) {
   return task.tile && std::string_view(task.name) == "compute";
 }
@@ -244,6 +242,8 @@ void Process::start_tasks(Pool& pool) {
       if (task.pool == protocol::Pool::kHistory) cluster_.read_history();
       start_tasks(pool);
       if (task.done) timed(nullptr, [&] { task.done(took); });
+      // The decision belongs to the batch that asked for it, and is not charged for a second.
+      if (task.pool == protocol::Pool::kDecide) advance();
     };
     cluster_.timeline().after(took, [this, finish] { enter(finish); });
   }
@@ -259,7 +259,7 @@ Seconds Process::price(const protocol::Task& task) {
   }
   switch (task.pool) {
     case protocol::Pool::kDecide:
-      return kDecision;
+      return 0;
     case protocol::Pool::kPlan:
       return scenario.plan_s ? *scenario.plan_s : random.spread(1e-3, 0.5);
     case protocol::Pool::kCheckpoint:

@@ -23,6 +23,10 @@ constexpr double kTimesUsualWork = 10;
 /// A second node that needs this share of what the first had used shows the call to be long.
 constexpr double kShareThatAcquits = 0.25;
 
+bool is_unexplained(const wire::Departure& gone) {
+  return gone.why() == wire::Departure::LOST || gone.why() == wire::Departure::RECLAIMED;
+}
+
 /// The trial of another node for the same superstep.
 const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, Step step) {
   const auto found = std::ranges::find_if(record.retirements(), [&](const auto& other) {
@@ -56,6 +60,7 @@ void Trials::review() {
 void Trials::read_last_words() {
   const auto era = office_.context.record().era();
   if (!office_.draft().has_restore() || std::exchange(read_in_era_, era) == era) return;
+  if (std::ranges::none_of(office_.draft().departures(), is_unexplained)) return;
   const auto read = [disk = office_.context.config().job_disk] {
     return store::read_last_words(*disk);
   };
@@ -63,9 +68,7 @@ void Trials::read_last_words() {
     if (!words.value) return;
     const auto departures = office_.draft().departures();
     for (const auto& gone : departures) {
-      const bool is_unexplained =
-          gone.why() == wire::Departure::LOST || gone.why() == wire::Departure::RECLAIMED;
-      if (!is_unexplained || !words.value->contains(gone.id())) continue;
+      if (!is_unexplained(gone) || !words.value->contains(gone.id())) continue;
       Suspect suspect{.fault = words.value->at(gone.id())};
       suspect.node.set_id(gone.id());
       suspect.node.set_name(gone.name());
@@ -107,7 +110,8 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
   const auto& record = office_.draft();
   const auto& some = suspects.front();
   // Before the first superstep has ended, nothing says how long one should take.
-  if (longest_busy_s_ > 0 && std::exchange(warned_of_, some.fault.step()) != some.fault.step()) {
+  const bool is_unusual = longest_busy_s_ > 0 && some.fault.running_s() > 2 * survey_.busiest_s();
+  if (is_unusual && std::exchange(warned_of_, some.fault.step()) != some.fault.step()) {
     office_.chronicle.warn(fmt::format("{} after {:.0f} s on {}; the last superstep took {:.2g} s",
                                        some.fault.what(), some.fault.running_s(), some.node.name(),
                                        office_.order().step_s()));
