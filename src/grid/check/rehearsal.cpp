@@ -1,5 +1,6 @@
 #include "grid/check/rehearsal.hpp"
 
+#include <array>
 #include <cstring>
 #include <utility>
 
@@ -10,8 +11,9 @@
 namespace bellows::grid {
 namespace {
 
-// Around a copy that has the real strides: so many rows, or planes, before it and after it.
-constexpr Index kSpareLayers = 16;
+// A read that strays far along any other dimension lands in the margin of another row. Along the
+// last, it would leave the copy: so there are this many more cells, rows or planes at both ends.
+constexpr std::array<Index, 3> kSpareLayers{64, 16, 8};
 
 Bytes as_text(const std::vector<std::byte>& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
@@ -62,8 +64,8 @@ ArrayShape Rehearsal::shape_of(std::uint32_t field) const {
     const RawView real = real_.read(field);
     if (dimensions > 1) size[0] = real.stride_j - 2 * margin[0];
     if (dimensions > 2) size[1] = real.stride_k / real.stride_j - 2 * margin[1];
-    margin[dimensions - 1] += kSpareLayers;
   }
+  margin[dimensions - 1] += kSpareLayers.at(dimensions - 1);
   return {definition_.fields[field].element_bytes, size, margin};
 }
 

@@ -31,9 +31,10 @@ class SpotChecks : public testing::Test {
     program.between([=](auto& step) {
       return step.number() < 29 ? idle : step.number() < steps ? late : stop;
     });
-    return [this, definition = program.definition()] { run(definition); };
+    return [this, definition = program.definition()] { run(definition, tile_shape); };
   }
 
+  Triple tile_shape{4, 4, 4};
   Seconds now = 0;
   int runs = 0;
 };
@@ -49,6 +50,7 @@ TEST_F(SpotChecks, ChangeNoResult) {
 }
 
 TEST_F(SpotChecks, CatchCornersDepthAndMissingHalosInAnyType) {
+  tile_shape = {12, 12, 1};  // The one tile is checked before it can really read out of bounds.
   struct Pair {
     short first, second;
   };
@@ -57,6 +59,43 @@ TEST_F(SpotChecks, CatchCornersDepthAndMissingHalosInAnyType) {
   EXPECT_THAT(late_phase<int>({1, true}, reading(2, 0)), throws_error("depth 1", ".depth"));
   EXPECT_THAT(late_phase<Pair>({2}, reading(0, -3)), throws_error("depth 2"));
   EXPECT_THAT(late_phase<std::uint8_t>({0}, reading(1, 0)), throws_error("no halo"));
+}
+
+TEST_F(SpotChecks, CatchAnEdgeInThreeDimensionsAStartKernelAndAnUnwrittenCell) {
+  const auto running = [this](auto start, auto kernel) {
+    Program<> program({.extent = {8, 8, 8}, .periodic = {true, true, true}});
+    const auto u = program.field<float>("u");
+    program.start([=](auto& tile) {
+      tile.for_each([&](Index i, Index j, Index k) { start(tile.write(u), i, j, k); });
+    });
+    program.phase("p").reads(u, {.depth = 2}).overwrites(u).kernel([=](auto& tile) {
+      tile.for_each(
+          [&](Index i, Index j, Index k) { kernel(tile.read(u), tile.write(u), i, j, k); });
+    });
+    return [this, definition = repeated(program, 1)] { run(definition); };
+  };
+  const auto fill = [](auto u, Index i, Index j, Index k) { u(i, j, k) = 1; };
+  const auto smear = [](auto u, Index i, Index j, Index k) { u(i, j, k) = u(i, j, k - 1) + 1; };
+  const auto copy = [](auto in, auto out, Index i, Index j, Index k) {
+    out(i, j, k) = in(i, j, k - 2);
+  };
+  const auto edge = [](auto in, auto out, Index i, Index j, Index k) {
+    out(i, j, k) = in(i, j + 1, k - 1);
+  };
+  const auto skip = [](auto, auto out, Index i, Index j, Index k) {
+    if (i != j) out(i, j, k) = 1;
+  };
+  EXPECT_NO_THROW(running(fill, copy)());
+  EXPECT_THAT(running(fill, edge), throws_error("no corners"));
+  EXPECT_THAT(running(smear, copy), throws_error("start kernel", "no halo"));
+  EXPECT_THAT(running(fill, skip), throws_error("unwritten"));
+}
+
+TEST_F(SpotChecks, CatchAReadFarBeyondTheHalo) {
+  tile_shape = {12, 12, 1};
+  EXPECT_THAT(late_phase<float>({1, true}, reading(0, -9)), throws_error("declared halo"));
+  EXPECT_THAT(late_phase<float>({1, true}, reading(8, 0)), throws_error("declared halo"));
+  EXPECT_THAT(late_phase<float>({1, true}, reading(0, 12)), throws_error("declared halo"));
 }
 
 TEST_F(SpotChecks, CatchAReadThatOnlyAComparisonSees) {
@@ -68,7 +107,7 @@ TEST_F(SpotChecks, CatchAReadThatOnlyAComparisonSees) {
 
 TEST_F(SpotChecks, CatchAReadOnOneTileThatBeginsLate) {
   const auto cell = [](auto& tile, auto in, Index i, Index j) {
-    return tile.step() > 50 && i == 11 && j == 0 ? in(i - 1, j - 2) : 1.0;
+    return tile.step() > 50 && i == 11 && j == 0 ? in(i + 1, j - 1) : 1.0;
   };
   EXPECT_THAT(late_phase<double>({1}, cell, 1e-6, 100), throws_error("tile 2"));
 }
