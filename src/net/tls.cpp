@@ -1,7 +1,6 @@
 #include "net/tls.hpp"
 
 #include "base/check.hpp"
-#include "net/wide_cipher.hpp"
 
 namespace bellows::net {
 namespace {
@@ -25,8 +24,7 @@ bool derive_secret(const EVP_PKEY* key, std::span<unsigned char> secret) {
 
 }  // namespace
 
-TlsContext::TlsContext(const Credentials& credentials)
-    : context_(SSL_CTX_new_ex(library_with_wide_cipher(), kPreferWideCipher, TLS_method())) {
+TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TLS_method())) {
   SSL_CTX* context = context_.get();
   const bool loaded =
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
