@@ -36,7 +36,7 @@ a mistake is a hole in the job's security. The speed now comes from more threads
 
 These processors can run AES on 512-bit vectors, which OpenSSL 3.0's AES-GCM does not use. Intel's Multi-Buffer library ran it at 8.8 GB/s,
 where OpenSSL managed 2.0 on the same busy machine. OpenSSL's AES-OCB reached 4.3, but TLS 1.3 lacks it, and we would not write
-a record layer of our own. So `net/wide_cipher` gives OpenSSL that library's cipher as a provider. On a quiet machine, alternately:
+a record layer of our own. So we gave OpenSSL that library's cipher as a provider. On a quiet machine, alternately:
 
 | 16 KiB, 16 at a time | µs |
 |---|---|

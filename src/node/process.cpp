@@ -81,8 +81,8 @@ class Process {
     tcp.doorbell = &doorbell_;
     catch_crashes(options_.job, tcp.id);
     std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
-    const auto shelf = std::make_shared<store::Shelf>(store::posix_disk(scratch_.path()),
-                                                      tile_budget(options_.memory_bytes));
+    const auto shelf = std::make_shared<store::Shelf>(
+        store::posix_disk(scratch_.path()), tile_budget(options_.memory_bytes), scratch_.calls());
     housekeeper_.look_after(shelf);
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()), engine_,
                                 job_disk_, shelf};

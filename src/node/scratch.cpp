@@ -21,6 +21,9 @@ namespace fs = std::filesystem;
 // A folder younger than this may be one whose maker has yet to lock it.
 constexpr std::time_t kYoungSeconds = 60;
 
+// For one file. A busy disk can take seconds, but a drain must still fit in a leaver's two minutes.
+constexpr Seconds kPatience = 20;
+
 int open_folder(const fs::path& path) {
   return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
 }
@@ -40,7 +43,8 @@ void remove_if_abandoned(const fs::path& path) {
 
 }  // namespace
 
-ScratchFolder::ScratchFolder(const fs::path& parent) {
+ScratchFolder::ScratchFolder(const fs::path& parent)
+    : calls_("the scratch folder " + parent.string(), kPatience) {
   // Locks may not reach across machines, so each machine looks only at its own folders.
   const std::string prefix = fmt::format("bellows-scratch-{}.", host_name());
   std::error_code error;
@@ -63,9 +67,10 @@ ScratchFolder::~ScratchFolder() {
   close(lock_);
 }
 
-void ScratchFolder::remove() const {
-  std::error_code ignored;
-  fs::remove_all(path_, ignored);
+void ScratchFolder::remove() const try {
+  calls_([path = path_] { fs::remove_all(path); });
+} catch (const std::exception&) {
+  return;  // The next node to start on this machine tries again.
 }
 
 }  // namespace bellows::node

@@ -6,10 +6,12 @@ target_link_libraries(gauntlet_program PUBLIC bellows_grid)
 add_executable(gauntlet gauntlet_main.cpp)
 target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
 
-foreach(program ballast fickle glacier highway orchard reef survey)
+foreach(program ballast fickle frail glacier highway orchard reef survey)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()
+# It stands in for the only function that is used of the hash library, and then calls that.
+target_link_options(frail PRIVATE LINKER:--no-as-needed)
 
 add_library(wrong_clock MODULE wrong_clock.cpp)
 set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -31,7 +31,7 @@ Cargo assemble(const wire::Offer& offer, const std::vector<Bytes>& chunks, store
       left.remove_prefix(copied);
       filled += copied;
     }
-    if (bytes && hash_bytes(*bytes) != listed.hash()) throw Error("a bad checksum");
+    if (bytes && hash_bytes(*bytes) != listed.hash()) throw Damage("a bad checksum");
     cargo.pieces.push_back({listed.version(), listed.hash(), bytes});
   }
   return cargo;

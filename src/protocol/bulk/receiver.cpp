@@ -219,6 +219,10 @@ void Receiver::verify(Transfers::iterator transfer) {
   tasks_.run(Pool::kCopy, "verify", tile, std::move(check), [this, tile, id = id](auto checked) {
     const auto found = transfers_.find(id);
     if (found == transfers_.end()) return;
+    // Damage may come from anywhere on the way. Only if it never stops is this node suspect.
+    constexpr int kBadLuck = 10;
+    if (!checked.is_damage || ++found->second.queued.times_damaged > kBadLuck)
+      context_.tried_to(Chore::kReceive, checked.error);
     if (!checked.value) {
       context_.world().log(
           fmt::format("tile {} came with {}; fetching it again", tile, checked.error));

@@ -50,6 +50,7 @@ class Receiver {
   struct Queued {
     Errand errand;
     std::size_t attempts = 0;
+    int times_damaged = 0;
     Seconds not_before = 0;
     NodeId source() const { return errand.sources[attempts % errand.sources.size()]; }
   };

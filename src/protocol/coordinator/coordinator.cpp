@@ -42,7 +42,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       deadline_(office_, survey_),
       demands_(office_, survey_, resizer_.planning(), deadline_),
       releaser_(office_, saver_, checkpointer_),
-      recovery_(office_, survey_),
+      recovery_(office_, survey_, checkpointer_),
       detector_(office_, tree.contacts, recovery_, checkpointer_),
       desk_({office_, tree.contacts, survey_, detector_, resizer_.planning(), demands_,
              checkpointer_}) {
@@ -228,14 +228,17 @@ void Coordinator::review() {
   detector_.review();
   recovery_.review();
   if (may_change_record()) {
+    triage_.review();
     demands_.review();
     releaser_.review();
     deadline_.review(!resizer_.planning().has_settled());
     hand_over_if_leaving();
   }
   if (may_change_record() && office_.is_running()) {
-    resizer_.review();
-    ending_.review();
+    if (!office_.draft().restore().packed()) {
+      resizer_.review();
+      ending_.review();
+    }
     saver_.review();
   }
   constexpr Seconds kBusyInterval = 0.05;
@@ -246,8 +249,9 @@ bool Coordinator::has_business() const {
   const auto is_in_transit = [](const auto& member) {
     return !member.working() || member.has_deadline();
   };
-  return !office_.is_running() || !detector_.is_idle() || !office_.draft().resizes().empty() ||
-         office_.order().cursor().finished() || office_.draft().suspending() ||
+  return !office_.is_running() || office_.draft().restore().packed() || !detector_.is_idle() ||
+         !office_.draft().resizes().empty() || office_.order().cursor().finished() ||
+         office_.draft().suspending() ||
          std::ranges::any_of(office_.draft().members(), is_in_transit);
 }
 

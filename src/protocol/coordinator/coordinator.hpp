@@ -6,6 +6,7 @@
 #include "protocol/coordinator/ending.hpp"
 #include "protocol/coordinator/failure/detector.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
+#include "protocol/coordinator/failure/triage.hpp"
 #include "protocol/coordinator/failure/trials.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
@@ -75,6 +76,7 @@ class Coordinator {
   Deadline deadline_;
   Demands demands_;
   Releaser releaser_;
+  Triage triage_{office_, survey_};
   Recovery recovery_;
   Trials trials_{office_, survey_, recovery_};
   Detector detector_;

@@ -159,6 +159,14 @@ void Context::watch_calls() {
   }
 }
 
+void Context::tried_to(Chore chore, const std::string& error) {
+  streaks_.note(chore, error, now());
+  const auto fault = streaks_.lasting_fault();
+  if (fault == report_.keeps_failing()) return;
+  edit_report().set_keeps_failing(fault);
+  edit_report().set_cannot_be_drained(streaks_.keeps_failing(Chore::kPack));
+}
+
 void Context::stop(Outcome::Kind kind, std::string why) {
   if (!std::exchange(stopped_, true)) world_.stop({kind, std::move(why)});
 }

@@ -8,6 +8,7 @@
 #include "protocol/core/config.hpp"
 #include "protocol/core/places.hpp"
 #include "protocol/core/post.hpp"
+#include "protocol/core/streaks.hpp"
 #include "protocol/core/view.hpp"
 #include "protocol/world.hpp"
 
@@ -89,6 +90,8 @@ class Context {
   /// Reports a call of the program's that has crashed, or is taking far longer than a superstep.
   void watch_calls();
   void drop_reported_costs() { report_.clear_costs(); }
+  /// How a chore went: `error` is empty if it went well. One that keeps failing is reported.
+  void tried_to(Chore chore, const std::string& error);
 
   wire::Traffic& sent() { return sent_; }
   std::uint64_t unique_number() { return ++last_number_; }
@@ -111,6 +114,7 @@ class Context {
   Places places_{self()};
   std::map<std::uint64_t, std::shared_ptr<const wire::Layout>> layouts_;
   wire::Report report_;
+  Streaks streaks_;
   wire::Traffic sent_;
   std::uint64_t last_number_ = 0;
   bool stopped_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace bellows::protocol {
@@ -14,6 +15,13 @@ inline std::uint64_t memory_for(std::uint64_t live_bytes) {
 /// How many bytes of live tiles a node can own. Saved copies do not count, as they can spill.
 inline std::uint64_t capacity_of(std::uint64_t memory_bytes) {
   return memory_bytes == 0 ? UINT64_MAX : memory_bytes / 5 * 4;
+}
+
+/// What a node can take on after a loss, when the only other way is to stop the job. A tenth is
+/// left for faces, less the few that fit in what the process has set aside for itself.
+inline std::uint64_t capacity_at_a_pinch(std::uint64_t memory_bytes) {
+  constexpr std::uint64_t kFewFaces = 16 << 20;
+  return memory_bytes == 0 ? UINT64_MAX : std::min(memory_bytes, memory_bytes / 10 * 9 + kFewFaces);
 }
 
 }  // namespace bellows::protocol

@@ -102,11 +102,19 @@ void Work::take_stock() {
 void Work::restore() {
   set_layout(context_.layout(context_.record().layout().number()));
   share_.begin(context_.record().restore().cursor().step(), owned_.size());
-  reserve_memory();
-  restore_tiles(context_, tasks_, copies_, owned_, [this](Restored restored) {
-    const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
-    share_.add(replica.step, {}, 0, false);
-    route(restored.faces, true);
+  const auto& restore = context_.record().restore();
+  if (restore.packed()) {
+    for (std::size_t i = 0; i < owned_.size(); ++i)
+      share_.add(restore.cursor().step(), {}, 0, false);
+    return;
+  }
+  // Saved copies make way first, or the tiles and they together might not fit.
+  reserve_memory([this] {
+    restore_tiles(context_, tasks_, copies_, owned_, [this](Restored restored) {
+      const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
+      share_.add(replica.step, {}, 0, false);
+      route(restored.faces, true);
+    });
   });
 }
 
@@ -154,17 +162,19 @@ void Work::prepare_connections(const wire::Layout& layout) {
   for (const NodeId node : neighbours) context_.connect(node, wire::Lane::kHalo);
 }
 
-void Work::reserve_memory() {
+void Work::reserve_memory(const std::function<void()>& then) {
+  if (context_.record().restore().packed()) return;
   std::uint64_t live = shadows_.live_bytes();
   for (const TileId tile : owned_) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
-  if (live == std::exchange(reserved_bytes_, live)) return;
+  if (live == std::exchange(reserved_bytes_, live) && !then) return;
   tasks_.run(
       Pool::kCopy, "reserve", {},
       [shelf = context_.config().shelf, live] { shelf->reserve(memory_for(live)); },
-      [this](auto result) {
+      [this, then](auto result) {
         if (!result.value) context_.world().log("cannot spill saved copies: " + result.error);
+        if (then) then();
       });
 }
 

@@ -48,7 +48,7 @@ class Work : private Replicas::Rules {
   void start_step();
   void set_layout(std::shared_ptr<const wire::Layout> layout);
   void prepare_connections(const wire::Layout& layout);
-  void reserve_memory();
+  void reserve_memory(const std::function<void()>& then = nullptr);
 
   void count(TileId tile, const Computed& computed);
   void receive(NodeId from, wire::Inputs& inputs);

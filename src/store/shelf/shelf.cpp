@@ -1,12 +1,12 @@
 #include "store/shelf/shelf.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
-#include "store/disk/files.hpp"
 #include "store/shelf/spares.hpp"
 
 namespace bellows::store {
@@ -16,8 +16,8 @@ class Shelf::Store {
  public:
   using Key = std::uint64_t;
 
-  Store(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes)
-      : scratch_(std::move(scratch)), budget_bytes_(budget_bytes) {}
+  Store(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller caller)
+      : scratch_(std::move(scratch)), budget_bytes_(budget_bytes), caller_(std::move(caller)) {}
 
   Key add(SharedBytes bytes) {
     const std::lock_guard lock(mutex_);
@@ -44,11 +44,12 @@ class Shelf::Store {
     }
     const File file = spilled_.at(key);
     lock.unlock();
-    Bytes bytes = scratch_->read(file.path, 0, file.size);
-    if (bytes.size() != file.size || hash_bytes(bytes) != hash) {
-      throw Error("the scratch file {} is truncated or damaged", file.path);
+    const auto bytes = std::make_shared<Bytes>();
+    caller_([bytes, file, disk = scratch_] { *bytes = disk->read(file.path, 0, file.size); });
+    if (bytes->size() != file.size || hash_bytes(*bytes) != hash) {
+      throw Damage("the scratch file {} is truncated or damaged", file.path);
     }
-    return share(std::move(bytes));
+    return bytes;
   }
 
   void set_live_bytes(std::uint64_t bytes) {
@@ -69,7 +70,7 @@ class Shelf::Store {
       const File file = std::move(garbage_.back());
       garbage_.pop_back();
       lock.unlock();
-      const bool removed = try_remove(*scratch_, file.path);
+      const bool removed = remove(file);
       lock.lock();
       if (!removed) {
         garbage_.push_back(file);
@@ -119,8 +120,8 @@ class Shelf::Store {
     spilling_.insert(resident_.extract(key));
     lock.unlock();
     try {
-      spill(key, *bytes);
-    } catch (const Error&) {
+      spill(key, bytes);
+    } catch (const std::exception&) {
       lock.lock();
       resident_.insert(spilling_.extract(key));
       throw;
@@ -128,25 +129,41 @@ class Shelf::Store {
     return true;
   }
 
+  bool remove(const File& file) const try {
+    caller_([disk = scratch_, file] { disk->remove(file.path); });
+    return true;
+  } catch (const std::exception&) {
+    return false;
+  }
+
+  /// False if the file exists already.
+  bool write(const File& file, const SharedBytes& bytes) {
+    const auto is_made = std::make_shared<std::atomic<bool>>(false);
+    try {
+      caller_([disk = scratch_, file, bytes, is_made] {
+        const auto writer = disk->create(file.path);
+        *is_made = writer != nullptr;
+        if (writer) writer->append(*bytes);
+      });
+    } catch (const Error&) {
+      const std::lock_guard lock(mutex_);
+      if (*is_made) garbage_.push_back(file);
+      throw;
+    }
+    return *is_made;
+  }
+
   // Nothing is synced: a node that loses power comes back as a newcomer, with no use for its files.
-  void spill(Key key, const Bytes& bytes) {
+  void spill(Key key, const SharedBytes& bytes) {
     // More goes than comes. But removing a whole save's files takes seconds, and a superstep may be
     // waiting for this.
     sweep(2);
     File file;
-    std::unique_ptr<Disk::Writer> writer;
-    for (int copy = 0; !writer; ++copy) {  // An earlier shelf may have used this folder.
-      file.path = fmt::format("spill/{}-{}", key, copy);
-      writer = scratch_->create(file.path);
-    }
-    try {
-      writer->append(bytes);
-    } catch (const Error&) {
-      const std::lock_guard lock(mutex_);
-      garbage_.push_back(std::move(file));
-      throw;
-    }
-    file.size = bytes.size();
+    int copy = 0;
+    do {  // An earlier shelf may have used this folder.
+      file.path = fmt::format("spill/{}-{}", key, copy++);
+    } while (!write(file, bytes));
+    file.size = bytes->size();
     const std::lock_guard lock(mutex_);
     disk_bytes_ += file.size;
     if (spilling_.erase(key) == 0) {  // It was dropped meanwhile.
@@ -159,6 +176,7 @@ class Shelf::Store {
 
   const std::shared_ptr<Disk> scratch_;
   const std::uint64_t budget_bytes_;
+  const Caller caller_;
   const std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
 
   mutable std::mutex mutex_;
@@ -195,8 +213,8 @@ class Shelf::Item final : public Blob {
   Store::Key key_;
 };
 
-Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes)
-    : store_(std::make_shared<Store>(std::move(scratch), budget_bytes)) {}
+Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller caller)
+    : store_(std::make_shared<Store>(std::move(scratch), budget_bytes, std::move(caller))) {}
 
 std::shared_ptr<Bytes> Shelf::blank(std::size_t size) {
   return store_->spares().take(size);

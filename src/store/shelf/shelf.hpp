@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -35,7 +36,13 @@ struct Copy {
 /// Thread-safe. Blobs may outlive it.
 class Shelf {
  public:
-  Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes);
+  /// Makes one use of the disk, and passes on what it throws. It may stop waiting and throw Error,
+  /// so the call owns all that it touches.
+  using Caller = std::function<void(std::function<void()> call)>;
+
+  Shelf(
+      std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes,
+      Caller caller = [](const auto& call) { call(); });
 
   /// Room for a copy on its way to or from a shelf, holding anything. It is reused once its last
   /// holder lets go, as far as the budget allows. May block.

@@ -36,6 +36,8 @@ class SaveCheck : public Watcher {
           cluster_.process(written.layout().nodes(static_cast<int>(owner))).machine().spec.host);
     }
     if (hosts.size() == 1) on_one_host_.insert(written.layout().number());
+    if (written.restore().packed() && overflows(written.layout()))
+      overflowed_.insert(written.restore().cursor().step());
   }
 
   void on_fault(const Fault& fault) override {
@@ -74,6 +76,14 @@ class SaveCheck : public Watcher {
   }
 
  private:
+  bool overflows(const wire::Layout& layout) const {
+    const Scenario& scenario = cluster_.scenario();
+    std::vector<std::uint64_t> held(layout.nodes_size());
+    for (int tile = 0; tile < layout.owners_size(); ++tile)
+      held[layout.owners(tile)] += scenario.workload.engine().live_bytes(tile);
+    return std::ranges::max(held) > scenario.memory_bytes;
+  }
+
   void on_saved(Step step) {
     saved_ = step;
     is_save_untouched_ = std::ranges::none_of(cluster_.record().events(), takes_a_copy);
@@ -102,7 +112,9 @@ class SaveCheck : public Watcher {
 
   void on_rollback(const wire::Event& event) {
     const bool survived = saved_ && event.step() >= *saved_;
-    if (saved_ && one_loss_at_most() && !(survived && event.source() == "memory")) {
+    // A save that its holders have no room to bring to life may go by way of the disk.
+    const bool is_that_save = event.source() == "memory" || overflowed_.contains(event.step());
+    if (saved_ && one_loss_at_most() && !(survived && is_that_save)) {
       cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
                     *saved_, losses_.size(), event.step(), event.source());
     }
@@ -118,6 +130,7 @@ class SaveCheck : public Watcher {
   std::set<const Process*> departed_;  ///< Of those, as far as the history has come.
   std::set<std::string> set_aside_;
   std::set<std::uint64_t> on_one_host_;
+  std::set<Step> overflowed_;
   std::set<std::uint64_t> layouts_since_save_;
   std::map<Step, std::uint64_t> layout_of_step_;
 };

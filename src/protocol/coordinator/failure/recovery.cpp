@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
+#include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -19,7 +20,29 @@ bool is_working(const wire::Member& member) {
   return member.working();
 }
 
+struct Plan {
+  std::optional<wire::Layout> layout;
+  bool fits = true;
+};
+
+bool fits(const plan::Problem& problem, const plan::Assignment& owners,
+          std::vector<std::uint64_t> room) {
+  for (std::size_t tile = 0; tile < owners.size(); ++tile) {
+    if (room[owners[tile]] < problem.live_bytes[tile]) return false;
+    room[owners[tile]] -= problem.live_bytes[tile];
+  }
+  return true;
+}
+
 }  // namespace
+
+void Recovery::stop(wire::JobState state, const std::string& why) {
+  if (has_ended(office_.draft()) || office_.draft().has_halt()) return;
+  auto& halt = *office_.scribe.edit().mutable_halt();
+  halt.set_state(state);
+  halt.set_why(why);
+  begin(why);
+}
 
 void Recovery::begin(const std::string& why) {
   if (has_ended(office_.draft())) return;
@@ -65,16 +88,22 @@ std::vector<NodeId> Recovery::overdue() const {
 
 void Recovery::review() {
   const auto& record = office_.draft();
+  if (record.restore().packed() && office_.is_running()) {
+    if (salvage_.review()) begin("the save has been written");
+    return;
+  }
   if (record.has_restore()) return check_restore();
   if (busy_ || !office_.scribe.is_settled()) return;
-  if (!has_working_members(record)) return start_when_enough_have_joined();
+  if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
   const bool has_stock = std::ranges::all_of(record.members(), [&](const wire::Member& member) {
     return !member.working() || office_.report_of(member.info().id()).has_inventory();
   });
   if (!has_stock || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
   office_.recovered_copies.clear();
-  if (auto save = find_save(situation)) {
+  auto save = find_save(situation);
+  if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
+  if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
     for (const auto& holders : save->holders) {
       auto& copies = office_.recovered_copies.emplace_back();
       for (const auto holder : holders) copies.push_back(situation.ids[holder]);
@@ -83,6 +112,18 @@ void Recovery::review() {
   } else if (!enlist_everyone()) {
     restore_from_disk();
   }
+}
+
+bool Recovery::is_on_disk(const wire::Cursor& cursor) const {
+  return office_.order().checkpoint_step() >= cursor.step();
+}
+
+void Recovery::salvage_or_halt(Situation situation, std::optional<Save> save) {
+  if (save && !is_on_disk(save->cursor) && !salvage_.has_given_up()) {
+    return restore_from_memory(std::move(situation), std::move(*save));
+  }
+  const auto halt = office_.draft().halt();
+  office_.halt(halt.state(), halt.why());
 }
 
 void Recovery::start_when_enough_have_joined() {
@@ -167,22 +208,35 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
 template <class Work>
 void Recovery::commit_when_planned(wire::Restore restore, Work work) {
   busy_ = true;
-  const auto done = [this, restore, era = office_.draft().era()](auto planned) {
+  const auto done = [this, restore, era = office_.draft().era()](auto planned) mutable {
     busy_ = false;
     office_.needs_review = true;
     if (era != office_.draft().era() || has_ended(office_.draft())) return;
-    std::optional<wire::Layout>& layout = planned.value.value();
-    if (!layout) return cannot_fit();
-    layout->set_number(office_.next_layout_number());
-    // Clients are about to see this number, so the history must vouch for it.
-    auto event = office_.chronicle.event("restoring");
-    event.set_layout(layout->number());
-    office_.scribe.announce(std::move(event));
-    *office_.scribe.edit().mutable_layout() = std::move(*layout);
-    *office_.scribe.edit().mutable_restore() = restore;
-    if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();
+    Plan& plan = planned.value.value();
+    if (!plan.layout) return cannot_fit();
+    const Step step = restore.cursor().step();
+    if (!plan.fits && std::exchange(overflowed_at_, step) != step) {
+      office_.chronicle.warn(
+          fmt::format("the save of step {} does not fit in the memory of the nodes that hold it, "
+                      "so it goes by way of a checkpoint",
+                      step));
+    }
+    restore.set_packed(!plan.fits || office_.draft().has_halt());
+    if (plan.fits || !is_on_disk(restore.cursor())) commit(restore, std::move(*plan.layout));
   };
   tasks_.run(Pool::kPlan, "plan", {}, std::move(work), done);
+}
+
+void Recovery::commit(wire::Restore restore, wire::Layout layout) {
+  layout.set_number(office_.next_layout_number());
+  // Clients are about to see this number, so the history must vouch for it.
+  auto event = office_.chronicle.event("restoring");
+  event.set_layout(layout.number());
+  office_.scribe.announce(std::move(event));
+  const bool is_from_memory = restore.source() == wire::Restore::MEMORY;
+  *office_.scribe.edit().mutable_layout() = std::move(layout);
+  *office_.scribe.edit().mutable_restore() = std::move(restore);
+  if (is_from_memory) discharge_the_empty_handed();
 }
 
 /// Those who came after the save have no tiles now. As newcomers they get some in the next wave; as
@@ -206,7 +260,12 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
   wire::Restore restore;
   restore.set_source(wire::Restore::MEMORY);
   *restore.mutable_cursor() = save.cursor;
-  auto work = [situation = std::move(situation), save = std::move(save)]() mutable {
+  std::vector<std::uint64_t> room;
+  for (const auto& member : office_.draft().members()) {
+    if (member.working()) room.push_back(capacity_at_a_pinch(member.info().memory_bytes()));
+  }
+  BELLOWS_CHECK(room.size() == situation.ids.size());
+  auto work = [room, situation = std::move(situation), save = std::move(save)]() mutable {
     auto& problem = situation.problem;
     problem.owners.resize(save.holders.size(), plan::kNobody);
     const auto owners =
@@ -218,7 +277,7 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
         if (holder != owners[tile]) problem.keepers[tile] = holder;
       }
     }
-    return std::optional(make_layout(situation, owners));
+    return Plan{make_layout(situation, owners), fits(problem, owners, room)};
   };
   commit_when_planned(restore, std::move(work));
 }
@@ -252,7 +311,7 @@ void Recovery::lay_out_afresh(wire::Restore restore) {
     situation.problem.owners.clear();
     situation.problem.keepers.clear();
     const auto owners = plan::choose_owners(situation.problem);
-    return owners ? std::optional(make_layout(situation, *owners)) : std::nullopt;
+    return owners ? Plan{make_layout(situation, *owners)} : Plan{};
   });
 }
 
@@ -285,6 +344,9 @@ void Recovery::restored() {
   fallback_.reset();
   const auto& record = office_.context.record();
   const auto& restore = record.restore();
+  office_.next_cursor = restore.cursor();
+  if (restore.packed()) return;
+  overflowed_at_.reset();
   const Step step = restore.cursor().step();
   const auto& history = office_.chronicle.inherited();
   const bool has_run = office_.order().step_s() > 0 || history.last_step || step > 0 ||
@@ -306,7 +368,6 @@ void Recovery::restored() {
   office_.saved_step = is_saved ? std::min(office_.saved_step, step) : 0;
   office_.edit_order().set_saved_step(office_.saved_step);
   if (restore.source() == wire::Restore::CHECKPOINT) office_.edit_order().set_checkpoint_step(step);
-  office_.next_cursor = restore.cursor();
   office_.scribe.edit().set_state(wire::RUNNING);
 }
 

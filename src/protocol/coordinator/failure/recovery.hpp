@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/coordinator/failure/fallback.hpp"
+#include "protocol/coordinator/failure/salvage.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/core/tasks.hpp"
@@ -15,11 +16,19 @@ namespace bellows::protocol {
 /// nodes hold, picks where to start from, and commits a layout to start under.
 class Recovery {
  public:
-  Recovery(Office& office, Survey& survey)
-      : office_(office), survey_(survey), fallback_(office), tasks_(office.context.world()) {}
+  Recovery(Office& office, Survey& survey, Checkpointer& checkpointer)
+      : office_(office),
+        survey_(survey),
+        fallback_(office),
+        salvage_(office, checkpointer),
+        tasks_(office.context.world()) {}
 
   /// Stops the job, and starts a new era.
   void begin(const std::string& why);
+
+  /// Ends the job as SUSPENDED or FAILED, once the last save has been written as a checkpoint. No
+  /// tile has to compute for that, so it works when kernels hang or crash.
+  void stop(wire::JobState state, const std::string& why);
 
   /// Whether the job can go on without a rollback if this member is lost.
   bool can_do_without(const wire::Member& member) const;
@@ -45,21 +54,26 @@ class Recovery {
   std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();
   void restore_from_memory(Situation situation, Save save);
+  void salvage_or_halt(Situation situation, std::optional<Save> save);
   void restore_from_disk();
   void restore_from_start();
   void lay_out_afresh(wire::Restore restore);
   template <class Work>
   void commit_when_planned(wire::Restore restore, Work work);
+  void commit(wire::Restore restore, wire::Layout layout);
+  bool is_on_disk(const wire::Cursor& cursor) const;
   void cannot_fit();
 
   Office& office_;
   Survey& survey_;
   Fallback fallback_;
+  Salvage salvage_;
   Tasks tasks_;
   bool busy_ = false;
   bool has_restored_ = false;  ///< In this term.
   Seconds began_at_ = 0;
-  std::uint64_t enlisted_in_ = 0;  ///< Once an era, or a trickle of newcomers would hold it up.
+  std::optional<Step> overflowed_at_;  ///< The save of this step did not fit where it was held.
+  std::uint64_t enlisted_in_ = 0;      ///< Once an era, or a trickle of newcomers would hold it up.
 };
 
 }  // namespace bellows::protocol

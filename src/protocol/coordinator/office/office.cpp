@@ -143,6 +143,7 @@ void Office::end_job(wire::JobState state, const std::string& outcome) {
   record.set_state(state);
   record.set_outcome(outcome);
   record.set_suspending(false);
+  record.clear_halt();
   for (const auto& member : record.members()) {
     // What the nodes hold may be newer than the checkpoint, if a fault has stopped the job.
     const bool is_released = (state == wire::SUSPENDED && !record.needs_mending()) ||

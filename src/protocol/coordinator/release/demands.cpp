@@ -186,6 +186,8 @@ bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
   const auto is_well_ahead = [&](const wire::Member& member) {
     return is_ahead(office_.draft(), member) && member.deadline() < deadline - kGathering;
   };
+  // A sick node may be the very reason that those before it cannot go.
+  if (retirement_of(office_.draft(), leaver.info().id()) != nullptr) return false;
   return (leaver.working() || receives_in_drain(office_.draft(), leaver.info().id())) &&
          deadline > office_.context.job_time() + kLeastTimeToDrain &&
          std::ranges::any_of(office_.draft().members(), is_well_ahead);

@@ -71,7 +71,8 @@ bool Releaser::release_exposed(NodeId node) {
   if (!has_no_tiles(node) || !office_.are_saves_on()) return false;
   if (is_needed_for_saves(node)) {
     saver_.accept_one_copy();
-    return false;
+    if (!saver_.can_spare_while_failing(node)) return false;
+    saver_.mark_exposed();
   }
   if (office_.order().kept().level() == wire::SAVE_SAFE) saver_.mark_exposed();
   return true;

@@ -21,7 +21,8 @@ void Saver::repair(const wire::Cursor& cursor) {
   save.set_repair(true);
   save.set_level(wire::SAVE_PINNED);
   *save.mutable_cursor() = cursor;
-  *office_.edit_order().mutable_save() = *office_.edit_order().mutable_kept() = save;
+  *office_.edit_order().mutable_kept() = save;
+  if (!is_packed()) *office_.edit_order().mutable_save() = save;
 }
 
 /// The next save mends it, since the node builds on none of its copies any more.
@@ -46,17 +47,33 @@ void Saver::follow() {
   if (!save.has_cursor() && latest.step() == save.step()) {
     *office_.edit_order().mutable_save()->mutable_cursor() = latest;
   }
+  if (failed_ == save.id()) {
+    if (save.has_cursor() && office_.context.due(retry_at_)) drop();
+    return;
+  }
   if (office_.total == nullptr || office_.total->save().id() != save.id()) return;
   const auto& tally = office_.total->save();
-  if (!tally.error().empty()) {
-    office_.chronicle.warn("a save failed on " + tally.error());
-    if (!save.checkpoint().empty()) checkpointer_.fail(tally.error());
-    retry_at_ = office_.context.after(2);
-    return drop();
-  }
+  if (!tally.error().empty()) return failed(tally.error());
   // Until the switch, some holders may be outside the tally, and the plan may yet be aborted.
   const bool counts = save.has_cursor() && save.layout() <= order.cursor().layout();
   if (counts && tally.level() >= wire::SAVE_PINNED) progressed(tally);
+}
+
+/// The save is made afresh, but it stands for a moment first, so that every node has its try and
+/// the first to fail is not taken for the only one. A checkpoint that rode on it waits for the
+/// next, for as long as there is hope: the node at fault may yet mend, or be retired.
+void Saver::failed(const std::string& error) {
+  constexpr Seconds kBetweenTries = 2;
+  constexpr int kTriesToRetire = 6;
+  office_.chronicle.warn("a save failed on " + error);
+  const auto& record = office_.draft();
+  const bool is_retiring = std::ranges::any_of(record.members(), [&](const wire::Member& member) {
+    return retirement_of(record, member.info().id()) != nullptr;
+  });
+  const bool is_hopeless = ++failures_ > kTriesToRetire && !is_retiring;
+  if (is_hopeless && !office_.order().save().checkpoint().empty()) checkpointer_.fail(error);
+  retry_at_ = office_.context.after(kBetweenTries);
+  failed_ = office_.order().save().id();
 }
 
 bool Saver::is_for_aborted_plan(const wire::SaveOrder& save) const {
@@ -74,6 +91,7 @@ void Saver::progressed(const wire::SaveTally& tally) {
   const auto& save = office_.order().save();
   checkpointer_.save_pinned(save);
   if (save.cursor().finished()) final_digest_ = tally.digest();
+  if (!save.replicate() && !office_.are_saves_on()) failures_ = 0;
   if (!save.replicate()) return drop();
   if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
@@ -92,6 +110,7 @@ void Saver::keep(wire::SaveLevel level) {
   auto save = office_.order().save();
   save.set_level(level);
   if (level >= wire::SAVE_SAFE) report_saved(save);
+  failures_ = 0;
   took_ = {took_[1], office_.context.now() - ordered_at_};
   keeping_ = true;
   const auto replace_kept = [this, save] {
@@ -151,6 +170,23 @@ void Saver::report_saved(const wire::SaveOrder& save) {
 
 void Saver::accept_one_copy() {
   one_copy_will_do_ = office_.order().save().id();
+}
+
+bool Saver::can_spare_while_failing(NodeId leaver) {
+  const auto& kept = office_.order().kept();
+  const auto layout = office_.context.layout(kept.layout());
+  if (failures_ == 0 || keeping_ || !layout) return false;
+  if (kept.level() == wire::SAVE_WHOLE) was_whole_ = kept.id();
+  if (was_whole_ != kept.id() || flaw_.save() == kept.id()) return false;
+  const auto stays = [&](NodeId node) {
+    return node != leaver && find_member(office_.draft(), node) != nullptr;
+  };
+  for (TileId tile = 0; tile < office_.context.tile_count(); ++tile) {
+    if (!stays(owner_of(*layout, tile)) && !stays(keeper_of(*layout, tile))) return false;
+  }
+  const auto& save = office_.order().save();
+  if (office_.may_be_in(save.source_layout(), leaver)) drop();
+  return true;
 }
 
 void Saver::mark_exposed() {
@@ -250,7 +286,7 @@ void Saver::review() {
   const auto& save = current.save();
   const auto in_force = current.cursor().layout();
 
-  if (current.cursor().finished() || office_.context.record().suspending()) {
+  if (current.cursor().finished() || office_.context.record().suspending() || is_packed()) {
     if (checkpointer_.is_wanted()) order(in_force, false);
     return;
   }
@@ -308,7 +344,7 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   wire::SaveOrder save;
   save.set_id(office_.next_id());
   // Some tiles are at this step already, and none can pass it before it hears of this.
-  save.set_step(cursor.step() + (cursor.finished() ? 0 : 1));
+  save.set_step(cursor.step() + (cursor.finished() || is_packed() ? 0 : 1));
   save.set_layout(layout);
   save.set_source_layout(cursor.layout());
   save.set_replicate(replicate);

@@ -26,6 +26,9 @@ class Saver {
   /// A deadline has come: the save under way will do with one copy, and the job is exposed.
   void accept_one_copy();
   void mark_exposed();
+  /// When saves keep failing, no new one will free a leaver. It can still go at its deadline, if
+  /// every tile of the kept save has another holder. A save under way that needs it is dropped.
+  bool can_spare_while_failing(NodeId leaver);
   /// If a tile of this save has one copy only, says so, once for each save that was reported.
   bool report_if_exposed(const wire::SaveOrder& save);
 
@@ -40,7 +43,9 @@ class Saver {
   bool is_kept(const wire::SaveOrder& save) const {
     return save.id() == office_.order().kept().id();
   }
+  bool is_packed() const { return office_.context.record().restore().packed(); }
   void note_flaw(const wire::Flaw& flaw);
+  void failed(const std::string& error);
   bool is_for_aborted_plan(const wire::SaveOrder& save) const;
   void progressed(const wire::SaveTally& tally);
   void keep(wire::SaveLevel level);
@@ -69,6 +74,9 @@ class Saver {
   /// The last two saves, each from its order until it could be kept.
   std::array<Seconds, 2> took_{kNever, kNever};
   Seconds retry_at_ = 0;
+  std::uint64_t failed_ = 0;     ///< The last save that did.
+  int failures_ = 0;             ///< Since a save last succeeded.
+  std::uint64_t was_whole_ = 0;  ///< A kept save, before leavers took some of its copies along.
   std::optional<std::uint64_t> final_digest_;
 };
 

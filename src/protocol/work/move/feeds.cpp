@@ -138,7 +138,10 @@ void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
                            [cargo, fields = context_.engine().field_count()](const auto& tile) {
                              *cargo = pack_seed(tile, fields);
                            },
-                           [cargo, loaded](const std::string&) { loaded(std::move(*cargo)); }};
+                           [this, cargo, loaded](const std::string& error) {
+                             context_.tried_to(Chore::kPack, error);
+                             loaded(std::move(*cargo));
+                           }};
   };
   replicas_.visit(pull.tile(), seed);
 }

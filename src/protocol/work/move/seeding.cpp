@@ -218,7 +218,8 @@ void Shadows::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
   tasks_.run(Pool::kCopy, "unpack", tile, std::move(work), [=, this](auto result) {
     done();
     if (!contains(tile) || shadows_.at(tile).transfer != transfer) return;
-    if (!result.value) return diverged(tile, result.error);
+    context_.tried_to(Chore::kUnpack, result.error);
+    if (!result.value) return seed_again({{tile, shadows_.at(tile).source}});
     auto& shadow = shadows_.at(tile);
     const auto& replica = shadow.cost_here > 0
                               ? replicas_.add(tile, result.value->first, shadow.cost_here, 1)

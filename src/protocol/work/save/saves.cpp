@@ -1,6 +1,7 @@
 #include "protocol/work/save/saves.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -28,6 +29,9 @@ void Saves::order_changed() {
   const auto& order = context_.order();
   const auto kept = step_of(order.has_kept(), order.kept());
   if ((duty_ ? duty_->order.id() : 0) != order.save().id()) {
+    const bool was_kept = duty_ && duty_->order.id() == order.kept().id();
+    if (was_kept && duty_->error.empty() && duty_->missing.empty())
+      context_.tried_to(Chore::kSave, "");
     duty_.reset();
     receiver_.cancel_if([](const wire::Pull& pull) { return pull.has_step(); });
     // What an abandoned attempt pinned may have come from a shadow that was never checked.
@@ -46,6 +50,7 @@ void Saves::begin(const wire::SaveOrder& order) {
   // The coordinator names a layout only when all who are in it know it.
   if (!duty.target) return;
   if (!duty.source) duty.source = duty.target;
+  duty.progressed_at = context_.now();
 
   std::vector<TileId> to_pull;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
@@ -95,6 +100,28 @@ void Saves::advance(const LinkUse& link) {
     next_review_ = context_.after(kReviewInterval);
     pull_what_cannot_be_pinned();
   }
+  limit_waiting();
+}
+
+/// A copy may never come: its source has dropped it, say, or hangs. The save then fails, and the
+/// coordinator orders another. The clock runs only once the step has ended and no seeds are
+/// crossing, since until then a wait is no sign of anything.
+void Saves::limit_waiting() {
+  auto& duty = *duty_;
+  if (!duty.error.empty() || (duty.pulling == 0 && duty.given_up.empty())) return;
+  const auto bytes = receiver_.meter().bytes();
+  const bool is_waiting = std::exchange(bytes_received_, bytes) == bytes &&
+                          copies_.has_cursor(duty.order.step()) &&
+                          context_.record().resizes().empty();
+  if (!is_waiting) duty.progressed_at = context_.now();
+  // Long enough for a source that has died, or a link that has broken, to be dealt with as such.
+  // It doubles each time that it runs out, in case the wait is only for a very slow link.
+  const Seconds patience =
+      std::ldexp(2 * context_.failure_timeout() + 10 + context_.order().step_s(), waits_in_vain_);
+  if (!context_.due(duty.progressed_at + patience)) return;
+  ++waits_in_vain_;
+  duty.error =
+      fmt::format("it waited {:.0f} s in vain for tile {}", patience, duty.missing.begin()->first);
 }
 
 void Saves::begin_part_if_pinned() {
@@ -151,11 +178,13 @@ void Saves::pull(TileId tile) {
     auto work = [tile, earlier, cargo = std::move(cargo), shelf = context_.config().shelf] {
       return shelve(tile, cargo, earlier, *shelf);
     };
-    tasks_.run(Pool::kCopy, "shelve", tile, std::move(work), [this, save, done](auto copy) {
+    tasks_.run(Pool::kCopy, "shelve", tile, std::move(work), [=, this](auto copy) {
       done();
-      hold(save, std::move(copy));
+      if (duty_ && duty_->order.id() == save) --duty_->pulling;
+      hold(save, tile, std::move(copy));
     });
   };
+  ++duty_->pulling;
   receiver_.add(std::move(errand));
 }
 
@@ -173,9 +202,10 @@ void Saves::pin_if_wanted(const Replica& replica) {
                  shelf = context_.config().shelf](const grid::Tile& tile) {
       copy->value = shelve(id, tile, fields, earlier, *shelf);
     };
-    return Replicas::Visit{"pin", std::move(work), [this, save, copy](const std::string& error) {
+    return Replicas::Visit{"pin", std::move(work),
+                           [this, save, copy, tile = at_rest->id](const std::string& error) {
                              copy->error = error;
-                             hold(save, std::move(*copy));
+                             hold(save, tile, std::move(*copy));
                            }};
   };
   replicas_.visit(replica.id, pin);
@@ -191,21 +221,41 @@ void Saves::pull_what_cannot_be_pinned() {
   });
 }
 
-void Saves::hold(std::uint64_t save, Result<store::Copy> copy) {
+void Saves::hold(std::uint64_t save, TileId tile, Result<store::Copy> copy) {
   if (!duty_ || duty_->order.id() != save) return;
   if (!copy.value) {
-    duty_->error = copy.error;
-    return;
+    const bool is_needed_here = owner_of(*duty_->target, tile) == context_.self() ||
+                                keeper_of(*duty_->target, tile) == context_.self();
+    return is_needed_here ? fail(copy.error) : give_up(tile);
   }
   BELLOWS_CHECK(copy.value->step == duty_->order.step());
   count_as_held(*copy.value);
   copies_.add(std::move(*copy.value));
 }
 
+/// A leaver's copy only stands in for the keeper's, so the save can do without it and be safe a
+/// little later. Otherwise a node whose disk is full could never be drained.
+void Saves::give_up(TileId tile) {
+  if (!duty_->standing_in.contains(tile)) return cross_off(tile);
+  duty_->given_up.insert(tile);
+}
+
+void Saves::fail(const std::string& error) {
+  if (!duty_ || !duty_->error.empty()) return;
+  duty_->error = error;
+  context_.tried_to(Chore::kSave, error);
+}
+
+void Saves::cross_off(TileId tile) {
+  auto& duty = *duty_;
+  --duty.missing_count[duty.missing.extract(tile).mapped()];
+  duty.progressed_at = context_.now();
+}
+
 void Saves::count_as_held(const store::Copy& copy) {
   auto& duty = *duty_;
-  const auto level = duty.missing.extract(copy.tile).mapped();
-  --duty.missing_count[level];
+  const auto level = duty.missing.at(copy.tile);
+  cross_off(copy.tile);
   if (level == wire::SAVE_PINNED) {
     for (std::uint32_t field = 0; field < copy.fields.size(); ++field) {
       duty.digest += grid::digest_term(copy.tile, field, copy.fields[field].blob->hash());
@@ -222,7 +272,10 @@ void Saves::count_as_held(const store::Copy& copy) {
 
 void Saves::receive(const wire::Kept& kept) {
   if (!duty_ || duty_->order.id() != kept.save()) return;
-  for (const TileId tile : kept.tiles()) duty_->standing_in.erase(tile);
+  for (const TileId tile : kept.tiles()) {
+    duty_->standing_in.erase(tile);
+    if (duty_->given_up.erase(tile) > 0) cross_off(tile);
+  }
 }
 
 // ---- Serving other keepers.
@@ -230,7 +283,8 @@ void Saves::receive(const wire::Kept& kept) {
 Supply::Stock Saves::stock(NodeId /*receiver*/, const wire::Pull& pull) const {
   if (copies_.find(pull.step(), pull.tile()) != nullptr) return Stock::kHere;
   const bool is_coming = duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
-                         duty_->missing.contains(pull.tile());
+                         duty_->missing.contains(pull.tile()) &&
+                         !duty_->given_up.contains(pull.tile());
   return is_coming ? Stock::kComing : Stock::kMissing;
 }
 
@@ -240,9 +294,9 @@ void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
   };
   tasks_.run(Pool::kCopy, "fetch", pull.tile(), work, [this, pull, loaded](Result<Cargo> cargo) {
     if (!cargo.value) {
-      copies_.remove(pull.step(), pull.tile());
-      copies_.distrust(cargo.error);
-      if (duty_) duty_->error = cargo.error;
+      if (cargo.is_damage) copies_.remove(pull.step(), pull.tile());
+      copies_.distrust(cargo.is_damage ? cargo.error : "");
+      fail(cargo.error);
     }
     loaded(std::move(cargo.value));
   });

@@ -49,6 +49,10 @@ class Saves : public Supply {
     std::map<wire::SaveLevel, std::size_t> missing_count;
     std::set<TileId> to_pin;       ///< Expected from a replica here.
     std::set<TileId> standing_in;  ///< Held for a keeper that does not have them yet.
+    /// Those of them that could not be held here. Their keepers get them from the new owners.
+    std::set<TileId> given_up;
+    std::size_t pulling = 0;
+    Seconds progressed_at = 0;
     std::uint64_t digest = 0;
     std::string error;
   };
@@ -59,8 +63,12 @@ class Saves : public Supply {
   std::vector<NodeId> sources_of(TileId tile, bool frees_old_owner) const;
   void pull(TileId tile);
   void pull_what_cannot_be_pinned();
-  void hold(std::uint64_t save, Result<store::Copy> copy);
+  void hold(std::uint64_t save, TileId tile, Result<store::Copy> copy);
   void count_as_held(const store::Copy& copy);
+  void cross_off(TileId tile);
+  void give_up(TileId tile);
+  void fail(const std::string& error);
+  void limit_waiting();
   wire::SaveLevel level() const;
   void begin_part_if_pinned();
 
@@ -72,6 +80,8 @@ class Saves : public Supply {
   std::optional<Duty> duty_;
   std::map<NodeId, wire::Message> kept_notices_;
   Seconds next_review_ = 0;
+  std::uint64_t bytes_received_ = 0;
+  int waits_in_vain_ = 0;
   PartWriting part_;
 };
 

@@ -35,10 +35,12 @@ void Scrubber::check(const store::Copy& copy) {
   const auto work = [old = std::move(old)] {
     for (const auto& field : old.fields) fetch_checked(old.tile, *field.blob);
   };
-  tasks_.run(Pool::kCopy, "scrub", copy.tile, work, [this](auto checked) {
-    next_check_ = context_.after(checked.took / kShareOfTime);
-    if (!checked.value) copies_.distrust(checked.error);
-  });
+  tasks_.run(Pool::kCopy, "scrub", copy.tile, work,
+             [this, step = copy.step, tile = copy.tile](auto checked) {
+               next_check_ = context_.after(checked.took / kShareOfTime);
+               if (checked.is_damage) copies_.remove(step, tile);
+               if (!checked.value) copies_.distrust(checked.error);
+             });
 }
 
 }  // namespace bellows::protocol

@@ -43,7 +43,7 @@ store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, st
 
 SharedBytes fetch_checked(TileId tile, const store::Blob& blob) {
   auto bytes = blob.fetch();
-  if (hash_bytes(*bytes) != blob.hash()) throw Error("the saved copy of tile {} is damaged", tile);
+  if (hash_bytes(*bytes) != blob.hash()) throw Damage("the saved copy of tile {} is damaged", tile);
   return bytes;
 }
 
@@ -52,7 +52,8 @@ Cargo fetch(const store::Copy& copy, const wire::Pull& pull) {
   for (const auto& [version, blob] : copy.fields) {
     const int field = static_cast<int>(cargo.pieces.size());
     const bool has_it = field < pull.have_size() && pull.have(field) == version + 1;
-    cargo.pieces.push_back({version, blob->hash(), has_it ? nullptr : blob->fetch()});
+    cargo.pieces.push_back(
+        {version, blob->hash(), has_it ? nullptr : fetch_checked(copy.tile, *blob)});
   }
   return cargo;
 }

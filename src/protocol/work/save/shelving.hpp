@@ -18,7 +18,7 @@ store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, st
 /// Checks the bytes even if they never left memory.
 SharedBytes fetch_checked(TileId tile, const store::Blob& blob);
 
-/// Leaves out the fields that the pull says it has.
+/// Leaves out the fields that the pull says it has, and checks the others.
 Cargo fetch(const store::Copy& copy, const wire::Pull& pull);
 
 }  // namespace bellows::protocol

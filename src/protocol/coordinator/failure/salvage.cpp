@@ -1,0 +1,28 @@
+#include "protocol/coordinator/failure/salvage.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/failure/fallback.hpp"
+
+namespace bellows::protocol {
+
+bool Salvage::review() {
+  const auto era = office_.draft().era();
+  if (std::exchange(asked_in_, era) == era) return office_.context.due(over_at_);
+  over_at_ = kNever;
+  checkpointer_.request([this, era](Step /*step*/, const std::string& error) {
+    if (era != asked_in_) return;
+    constexpr Seconds kBetweenTries = 10;
+    failing_since_ = error.empty() ? kNever : std::min(failing_since_, office_.context.now());
+    over_at_ = office_.context.after(error.empty() ? 0 : kBetweenTries);
+    office_.needs_review = true;
+  });
+  return false;
+}
+
+bool Salvage::has_given_up() const {
+  return office_.context.now() > failing_since_ + kDiskPatience;
+}
+
+}  // namespace bellows::protocol

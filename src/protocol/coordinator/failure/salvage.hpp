@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/checkpointer.hpp"
+
+namespace bellows::protocol {
+
+/// Gets the last save onto the disk when its tiles cannot be brought to life: they would not fit in
+/// the memory of the nodes that hold them, or the job is being stopped. Such an era is *packed*. It
+/// has a layout, so that each tile has one writer, but no superstep.
+class Salvage {
+ public:
+  Salvage(Office& office, Checkpointer& checkpointer)
+      : office_(office), checkpointer_(checkpointer) {}
+
+  /// To be called while a packed era runs. Returns whether that era has had its try, and the next
+  /// should begin. After a failure it takes stock afresh, and so passes over a damaged copy.
+  bool review();
+
+  /// Whether the disk has refused the save for as long as a job that is to stop should wait.
+  bool has_given_up() const;
+
+ private:
+  Office& office_;
+  Checkpointer& checkpointer_;
+  std::uint64_t asked_in_ = 0;  ///< An era.
+  Seconds over_at_ = kNever;
+  Seconds failing_since_ = kNever;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/types.hpp"
+
+namespace bellows::protocol {
+
+/// The steps of saving and moving tiles that may fail on a sick node.
+enum class Chore : std::uint8_t { kPack, kReceive, kUnpack, kSave };
+
+/// Tells a mishap from a lasting fault. One flipped bit or one failed allocation is mended by
+/// trying again. When every try at the same chore fails for some time, the node is at fault.
+class Streaks {
+ public:
+  /// `error` is empty if it went well.
+  void note(Chore chore, const std::string& error, Seconds now);
+
+  bool keeps_failing(Chore chore) const;
+  /// What is wrong with a chore that keeps failing; empty if none does.
+  std::string lasting_fault() const;
+
+ private:
+  struct Streak {
+    Seconds began = 0;
+    int failures = 0;
+    std::string lasting_fault;
+  };
+  std::map<Chore, Streak> streaks_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,89 @@
+"""One node's memory or scratch disk fails in a save, or the survivors of a loss have no room."""
+
+import pytest
+from harness import Workload, bring_to_an_end, put_end_near
+
+FRAIL = Workload("frail --size 384 --steps {steps}")
+TILE = "64,64"
+
+
+@pytest.fixture
+def switches(job, tmp_path):
+    """Starts four nodes, and gives the switches that make one of them fail. That one spills."""
+    folder = tmp_path / "switches"
+    folder.mkdir()
+    job.create(4, FRAIL.command(pace=0.2), tile=TILE, checkpoint_every=0, save_every=5)
+    job.ledger()
+    for name in "abc":
+        job.node(name)
+    job.node("frail", memory="2M", scratch=tmp_path, env={"FRAIL_SWITCHES": str(folder)})
+    job.events.wait("saved")
+    return folder
+
+
+def assert_saves_go_on_exactly(job, reference):
+    step = job.status()["step"]
+    job.events.wait("saved", step=lambda saved: saved > step)
+    job.command("checkpoint")
+    command = bring_to_an_end(job, FRAIL)
+    assert job.digest() == reference(command, tile=TILE)
+
+
+def test_a_flipped_bit_is_named_and_the_save_made_afresh(job, switches, reference):
+    def is_named():
+        return job.events.all("warning", why=lambda why: "frail" in why and "damaged" in why)
+
+    # It may also strike a copy that this node keeps for another, which the next save replaces.
+    while not is_named():
+        (switches / "flip").touch()
+        step = job.status()["step"]
+        job.events.wait("saved", step=lambda saved, step=step: saved > step + 5)
+        assert not (switches / "flip").exists()
+        assert step < 2000
+    assert not job.events.all("sick") and not job.events.all("rollback")
+    assert_saves_go_on_exactly(job, reference)
+
+
+@pytest.mark.parametrize(
+    "switch, evidence", [("disk-full", "No space"), ("disk-hangs", "has not answered")]
+)
+def test_a_node_whose_scratch_fails_is_drained_and_holds_up_no_leaver(
+    job, switches, reference, switch, evidence
+):
+    (switches / switch).touch()
+    job.events.wait("warning", why=lambda why: "frail" in why and evidence in why)
+    job.release("c")
+    assert evidence in job.events.wait("sick", node="frail")["why"]
+    assert job.nodes["frail"].wait() != 0
+    assert len(job.events.all("sick")) == 1
+    assert not job.events.all("rollback") and not job.events.all("exposed")
+    assert_saves_go_on_exactly(job, reference)
+
+
+def test_a_node_that_has_no_memory_for_copies_is_retired(job, switches, reference):
+    (switches / "no-memory").touch()
+    assert "bad_alloc" in job.events.wait("sick", node="frail")["why"]
+    assert job.nodes["frail"].wait() != 0
+    assert len(job.events.all("sick")) == 1
+    assert_saves_go_on_exactly(job, reference)
+
+
+def test_survivors_that_cannot_hold_the_save_write_it_out_and_suspend(job, tmp_path, reference):
+    job.create(4, FRAIL.command(pace=0.2), tile=TILE, checkpoint_every=0)
+    job.ledger()
+    for name, rack in zip("abcd", "xyxy"):
+        job.node(name, rack=rack, host_id=name, memory="1100K", scratch=tmp_path)
+    saved = job.events.wait("saved", step=lambda step: step > 1)
+    for name in "ac":
+        job.nodes[name].kill()
+    suspended = job.events.wait("suspended")
+    assert "memory" in suspended["why"] and suspended["step"] >= saved["step"]
+    assert not job.events.all("rollback")
+    for name in "bd":
+        job.nodes[name].wait()
+
+    job.run(2)
+    assert job.events.wait("rollback")["step"] == suspended["step"]
+    command = put_end_near(job, FRAIL)
+    job.run(2)
+    assert job.digest() == reference(command, tile=TILE)

@@ -1,0 +1,95 @@
+// Diffusion on a machine that fails on demand. A node with FRAIL_SWITCHES set looks in that folder
+// for these files. None of them changes any result.
+//
+//   flip        once, a bit flips in a copy of a tile, just after that was hashed; the file then
+//   goes no-memory   there is no memory for a copy of a tile disk-full   writing a spilled copy
+//   fails disk-hangs  writing a spilled copy never returns
+
+#include <dlfcn.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <bellows/bellows.hpp>
+#include <cerrno>
+#include <chrono>
+#include <filesystem>
+#include <new>
+#include <thread>
+
+namespace {
+
+using bellows::Index;
+namespace fs = std::filesystem;
+
+// Tests give it tiles of 64 x 64 cells, so that a copy is known by its size.
+constexpr std::size_t kCopyBytes = sizeof(double) * 64 * 64;
+
+fs::path switch_file(const char* name) {
+  static const char* const folder = std::getenv("FRAIL_SWITCHES");
+  return fs::path(folder != nullptr ? folder : "/nonexistent") / name;
+}
+
+bool is_spill_file(int descriptor) {
+  std::error_code gone;
+  const auto path = fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), gone);
+  return path.parent_path().filename() == "spill";
+}
+
+}  // namespace
+
+// Every copy of a tile is hashed, on its way out or in, by the task that has just allocated it.
+extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::size_t size,
+                                                       std::uint64_t seed) {
+  static const auto real = reinterpret_cast<decltype(&XXH3_64bits_withSeed_dispatch)>(
+      dlsym(RTLD_NEXT, "XXH3_64bits_withSeed_dispatch"));
+  const std::uint64_t hash = real(bytes, size, seed);
+  if (size != kCopyBytes) return hash;
+  if (exists(switch_file("no-memory"))) throw std::bad_alloc();
+  if (unlink(switch_file("flip").c_str()) == 0)
+    static_cast<char*>(const_cast<void*>(bytes))[99] ^= 1;
+  return hash;
+}
+
+extern "C" ssize_t write(int descriptor, const void* bytes, std::size_t size) {
+  if (size >= kCopyBytes && is_spill_file(descriptor)) {
+    while (exists(switch_file("disk-hangs"))) std::this_thread::sleep_for(std::chrono::seconds(1));
+    if (exists(switch_file("disk-full"))) {
+      errno = ENOSPC;
+      return -1;
+    }
+  }
+  return syscall(SYS_write, descriptor, bytes, size);
+}
+
+int main(int argc, char** argv) {
+  Index size = 256;
+  std::uint64_t steps = 10;
+  double pace = 0;
+  CLI::App app("Diffusion on a machine that fails on demand");
+  app.add_option("--size", size, "Cells along each side");
+  app.add_option("--steps", steps, "Supersteps to run");
+  app.add_option("--pace", pace, "Node-seconds of sleep in each superstep");
+  CLI11_PARSE(app, argc, argv);
+
+  bellows::Program program({.extent = {size, size}});
+  const auto heat = program.field<double>("heat");
+  program.start([=](auto& tile) {
+    const auto out = tile.write(heat);
+    tile.for_each(
+        [&](Index i, Index j, Index) { out(i, j) = static_cast<double>((i * 31 + j * 17) % 101); });
+  });
+  const auto spread =
+      program.phase("spread").reads(heat, {.depth = 1}).writes(heat).kernel([=](auto& tile) {
+        const double share =
+            static_cast<double>(tile.box().cells()) / static_cast<double>(size * size);
+        std::this_thread::sleep_for(std::chrono::duration<double>(pace * share));
+        const auto in = tile.read(heat);
+        const auto out = tile.write(heat);
+        tile.for_each([&](Index i, Index j, Index) {
+          out(i, j) = (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1)) / 5;
+        });
+      });
+  program.between([=](auto& step) { return step.number() < steps ? spread : bellows::stop; });
+  return program.run();
+}
