@@ -136,9 +136,9 @@ ReleaseEstimate estimate_release(const Drain& drain) {
   // Seeding that ends near a boundary may fall on either side of it.
   Seconds switched = std::sqrt(time_to_switch(drain, 0.9 * drain.seeding_s) *
                                time_to_switch(drain, 1.2 * drain.seeding_s));
-  // A debt comes about every other time, and is paid off a little in each superstep.
-  constexpr Seconds kTolerated = 0.5;
-  constexpr Seconds kPaidEachStep = 0.4;
+  // A debt comes about every other time, and each superstep waits for some of it.
+  constexpr Seconds kTolerated = 2;
+  constexpr Seconds kPaidEachStep = 1.7;
   switched += std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep / 2 * drain.new_step_s;
   // The save is ordered when the seeds have crossed, and counts from the switch on.
   const Seconds saved = kAllowance + drain.seeding_s + drain.saving_s;

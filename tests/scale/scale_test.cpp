@@ -108,18 +108,25 @@ TEST(Scale, ANewCoordinatorDoesNotDrainASkewedJobAsIfItWereEven) {
   EXPECT_LT(figures["acts"][0]["stall_s"], 1);
 }
 
+// The slowest newcomer's wait depends on where the boundaries and the saves happen to fall, so the
+// grant comes at each superstep of the saves' cycle.
 TEST(Scale, NewcomersWithNoTimeToSpareAreInUseSoonAfterTheirSeeds) {
-  const auto figures = play({.nodes = 32,
-                             .tiles = 2048,
-                             .state_bytes = 32.0 * (64 << 20),
-                             .link_mbit = 72,
-                             .plan_s = 0.03,
-                             .rest_steps = 3,
-                             .acts = {{.grant = 16, .over_s = 30}}});
-  ASSERT_EQ(figures["failure"], "");
+  Seconds sum = 0;
+  for (const int rest_steps : {3, 4, 5, 6}) {
+    const auto figures = play({.nodes = 32,
+                               .tiles = 2048,
+                               .state_bytes = 32.0 * (64 << 20),
+                               .link_mbit = 72,
+                               .plan_s = 0.03,
+                               .rest_steps = rest_steps,
+                               .acts = {{.grant = 16, .over_s = 30}}});
+    ASSERT_EQ(figures["failure"], "");
+    EXPECT_LT(figures["acts"][0]["in_use_s"], 15);
+    EXPECT_LT(figures["acts"][0]["stall_s"], 0.1);
+    sum += figures["acts"][0]["in_use_s"].get<Seconds>();
+  }
   // Seeds and their faces need about 10 s on the wire, and the next boundary is up to 4 s away.
-  EXPECT_LT(figures["acts"][0]["in_use_s"], 14);
-  EXPECT_LT(figures["acts"][0]["stall_s"], 0.1);
+  EXPECT_LT(sum / 4, 13.5);
 }
 
 }  // namespace

@@ -79,7 +79,6 @@ void Receiver::start_pulls() {
 Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& full) {
   const Errand& errand = queued.errand;
   if (transfers_.size() + delivering_ >= kMaxTransfers) return Verdict::kAllWait;
-  if (has_enough_coming(errand.ahead_s)) return Verdict::kAllWait;
   if (std::ranges::find(full, queued.source()) != full.end()) return Verdict::kWaits;
   // Those that free their sources come last, but for any that are being tried again.
   const bool must_wait = errand.frees_source && !has_room_to_free_sources();
@@ -112,20 +111,6 @@ bool Receiver::is_uplink_taken(const Queued& queued) const {
          bytes > kAhead * meter().recent_bytes_per_s();
 }
 
-/// A seed grows old from the moment that it is pulled, and its shadow must make up for that. On a
-/// slow link, seeds that share it would all arrive late.
-bool Receiver::has_enough_coming(Seconds ahead_s) const {
-  if (ahead_s == kNever) return false;
-  double coming = 0;
-  for (const auto& [id, transfer] : transfers_) {
-    const Errand& errand = transfer.queued.errand;
-    if (transfer.verifying || errand.ahead_s == kNever) continue;
-    coming += static_cast<double>(context_.engine().packed_bytes(errand.pull.tile()));
-  }
-  const double measured = meter().bytes_per_s();
-  return coming > ahead_s * (measured > 0 ? measured : context_.config().info.link_bytes_per_s());
-}
-
 /// While others are under way, one is enough to fill the gaps that they leave. Even that would take
 /// half the link, as it comes from an idle node, so there must be a gap.
 bool Receiver::has_room_to_free_sources() const {
@@ -148,17 +133,13 @@ bool Receiver::has_room_at(const Queued& next) const {
   const NodeId source = next.source();
   const auto purpose = next.errand.pull.purpose();
   if (context_.view().member(source) == nullptr) return false;
+  if (!next.errand.pull.has_step()) return true;  // A seed has been admitted already.
   const auto count = std::ranges::count_if(transfers_, [&](const auto& entry) {
     const auto& queued = entry.second.queued;
     return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
            !entry.second.verifying;
   });
-  if (std::cmp_less(count, kMaxFromOneSource)) return true;
-  // A seed that need not be fresh is best taken early, before its owner runs the superstep again.
-  constexpr Seconds kEarly = 1.5;
-  const auto bytes = count * context_.engine().packed_bytes(next.errand.pull.tile());
-  return purpose == wire::GROW && next.errand.ahead_s == kNever &&
-         static_cast<double>(bytes) < kEarly * meter().bytes_per_s();
+  return std::cmp_less(count, kMaxFromOneSource);
 }
 
 // ---- One transfer.

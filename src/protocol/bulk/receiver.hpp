@@ -19,8 +19,6 @@ struct Errand {
   /// Its source gains by being done with early. So few such sources are asked at once, and they
   /// give way to the errands before them.
   bool frees_source = false;
-  /// For a seed that must arrive fresh: how long the link may need for those that are before it.
-  Seconds ahead_s = kNever;
   /// Fills in the rest of the pull, each time that it is about to be sent.
   std::function<void(wire::Pull&)> prepare;
   /// Given only cargo that matches its checksums. It must call `done` once it has let go of it.
@@ -70,7 +68,6 @@ class Receiver {
   void start_pulls();
   Verdict judge(Queued& queued, const std::vector<NodeId>& full);
   bool is_uplink_taken(const Queued& queued) const;
-  bool has_enough_coming(Seconds ahead_s) const;
   bool has_room_to_free_sources() const;
   bool has_room_at(const Queued& next) const;
 

@@ -189,7 +189,8 @@ void Coordinator::advance() {
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
   const bool is_restoring = !office_.order().has_cursor();
-  if (stepper_.is_barrier_reached() && (is_restoring || stepper_.has_decided())) {
+  if (stepper_.is_barrier_reached(resizer_.pace().boundary_not_before()) &&
+      (is_restoring || stepper_.has_decided())) {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
       resizer_.planning().recovered(context_.record().restore().source() == wire::Restore::MEMORY);
@@ -199,15 +200,14 @@ void Coordinator::step() {
     } else if (!is_restoring) {
       stepper_.end_step();
       survey_.step_ended(office_.total->step());
-      resizer_.step_ended(office_.total->step());
     }
     office_.needs_review = true;
   }
   if (office_.next_cursor) {
     const bool is_held = !is_restoring && !office_.next_cursor->finished() &&
-                         (context_.record().suspending() || resizer_.wants_job_stopped() ||
+                         (context_.record().suspending() || resizer_.pace().holds_the_job() ||
                           office_.chronicle.is_full());
-    if (stepper_.may_start_step(is_held)) stepper_.start_step();
+    if (!is_held) stepper_.start_step();
   }
   if (!office_.is_running()) return;
   const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());

@@ -78,7 +78,7 @@ class Coordinator {
   Releaser releaser_;
   Triage triage_{office_, survey_};
   Recovery recovery_;
-  Trials trials_{office_, survey_, recovery_};
+  Trials trials_{office_, recovery_};
   Detector detector_;
   Desk desk_;
   Stage stage_ = Stage::kOpening;

@@ -7,11 +7,9 @@
 
 namespace bellows::protocol {
 
-bool Stepper::is_barrier_reached() {
+bool Stepper::is_barrier_reached(Seconds not_before) {
   const auto* total = office_.total;
   const auto& record = office_.context.record();
-  if (std::exchange(committed_, record.layout().number()) != record.layout().number())
-    committed_at_ = office_.context.now();
   if (total == nullptr || !total->has_step() || office_.next_cursor || !record.has_restore()) {
     return false;
   }
@@ -24,15 +22,10 @@ bool Stepper::is_barrier_reached() {
   if (total->step().tiles() < office_.context.tile_count()) return false;
   if (!order.has_cursor()) return true;
   const Seconds elapsed = office_.context.job_time() - order.cursor().issued_at();
-  if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at()) {
-    barrier_before_s_ = std::exchange(office_.barrier_s, elapsed);
-  }
-  // News that is about to have arrived is worth waiting for, or the switch is a superstep later.
-  constexpr Seconds kQuickNews = 0.1;
-  const bool awaits_news = !office_.has_switched() && !office_.do_all_know_the_layouts();
-  if (awaits_news && !office_.context.due(committed_at_ + kQuickNews)) return false;
-  return order.pace_s() == 0 ||
-         office_.context.due(office_.context.now() + order.pace_s() - elapsed);
+  if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at())
+    office_.tempo.barrier_reached(order.cursor().layout(), elapsed, total->step().busy_max_s());
+  if (deciding_ == std::pair(order.era(), awaited)) return true;
+  return office_.context.due(office_.context.now() + (not_before - office_.context.job_time()));
 }
 
 /// The decision is the program's own code and may take any time, so it has a thread of its own.
@@ -72,18 +65,7 @@ void Stepper::end_step() {
   next.set_finished(!decision.phase);
   next.set_globals(std::move(decision.globals));
   office_.layout_handing_over = 0;
-  // A layout's first superstep may have stalled, or run its tiles in a poor order. It has no other
-  // to be held against, but for the time that its kernels took.
-  constexpr Seconds kOverhead = 0.5;
-  if (std::exchange(timed_layout_, cursor.layout()) != cursor.layout())
-    barrier_before_s_ = tally.busy_max_s() + kOverhead;
   office_.edit_order().set_step_s(office_.context.job_time() - cursor.issued_at());
-  head_start_.consider(tally, usual_step());
-}
-
-/// One long superstep says little about the next.
-Seconds Stepper::usual_step() const {
-  return barrier_before_s_ > 0 ? std::min(office_.barrier_s, barrier_before_s_) : office_.barrier_s;
 }
 
 void Stepper::log_step(const wire::StepTally& tally, const std::vector<std::string>& output) {
@@ -111,15 +93,8 @@ void Stepper::start_step() {
   const auto committed = office_.context.record().layout().number();
   const bool switches = !cursor.finished() && office_.can_switch();
   cursor.set_layout(switches || in_force == 0 ? committed : in_force);
-  const auto& order = office_.order();
-  cursor.set_issued_at(order.has_head_start() ? order.head_start().issued_at()
-                                              : office_.context.job_time());
-  const Seconds usual = usual_step();
-  office_.edit_order().set_expected_s(usual);
+  cursor.set_issued_at(office_.context.job_time());
   if (switches && in_force != 0) {
-    const double before = office_.context.layout(in_force)->nodes_size();
-    const double after = office_.context.record().layout().nodes_size();
-    office_.edit_order().set_expected_s(usual * std::min(1.0, before / after));
     office_.layout_handing_over = in_force;
     auto event = office_.chronicle.event("switch");
     event.set_step(cursor.step());
@@ -127,8 +102,6 @@ void Stepper::start_step() {
     office_.chronicle.log(std::move(event));
   }
   *office_.edit_order().mutable_cursor() = std::move(cursor);
-  office_.edit_order().clear_pace_s();
-  office_.edit_order().clear_head_start();
 }
 
 }  // namespace bellows::protocol

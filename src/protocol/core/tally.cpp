@@ -33,7 +33,6 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
     BELLOWS_CHECK(more.has_value());
     partial.merge(*more);
     sum.set_tiles(sum.tiles() + step.tiles());
-    sum.set_followed(sum.followed() + step.followed());
     sum.set_busy_sum_s(sum.busy_sum_s() + step.busy_sum_s());
     sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
     add(*sum.mutable_traffic(), step.traffic());

@@ -32,21 +32,19 @@ Work::Work(Context& context, Copies& copies)
 
 std::optional<wire::Tally> Work::advance() {
   follow_record_and_order();
-  feeds_.advance();
+  feeds_.advance(link_rate(context_, receiver_));
   if (shadows_.has_an_old_tile_gone()) {
     shadows_.update_plan();
     reserve_memory();
   }
-  shadows_.set_holds_barrier(!share_.tally() && context_.view().is_working(context_.self()));
   shadows_.advance();
   saves_.advance({sender_.transfers() > 0, receiver_.meter().bytes_per_s()});
   scrubber_.advance();
   sender_.advance();
   receiver_.advance();
-  choose_closing_tiles();
   replicas_.advance();
   outbox_.flush();
-  if (share_.can_close() && !should_wait_for_shadows()) share_.close();
+  if (share_.can_close()) share_.close();
   report_costs();
   report_idleness();
   return tally();
@@ -77,9 +75,7 @@ void Work::follow_record_and_order() {
   const bool new_step = order.cursor().step() != cursor_step_;
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
-  if (!new_view && !new_step && order.has_head_start() == (head_start_ != nullptr)) return;
-  head_start_ =
-      order.has_head_start() ? std::make_shared<wire::Cursor>(order.head_start()) : nullptr;
+  if (!new_view && !new_step) return;
   set_layout(context_.layout_in_force());
   if (new_step) start_step();
   feeds_.update_plan();
@@ -104,15 +100,14 @@ void Work::restore() {
   share_.begin(context_.record().restore().cursor().step(), owned_.size());
   const auto& restore = context_.record().restore();
   if (restore.packed()) {
-    for (std::size_t i = 0; i < owned_.size(); ++i)
-      share_.add(restore.cursor().step(), {}, 0, false);
+    for (std::size_t i = 0; i < owned_.size(); ++i) share_.add(restore.cursor().step(), {}, 0);
     return;
   }
   // Saved copies make way first, or the tiles and they together might not fit.
   reserve_memory([this] {
     restore_tiles(context_, tasks_, copies_, owned_, [this](Restored restored) {
       const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
-      share_.add(replica.step, {}, 0, false);
+      share_.add(replica.step, {}, 0);
       route(restored.faces, true);
     });
   });
@@ -133,11 +128,8 @@ void Work::start_step() {
   cursor_step_ = cursor.step();
   agenda_.begin([&](TileId tile) { return is_owned(tile) || shadows_.contains(tile); });
   if (!cursor.finished()) share_.begin(cursor_step_ + 1, owned_.size());
-  shadow_deadline_.reset();
-  next_closing_review_ = 0;
   learn(cursor);
   feeds_.forward(cursor);
-  for (const auto& [tile, computed] : std::exchange(early_, {})) count(tile, computed);
   cursors_.erase(cursors_.begin(),
                  cursors_.lower_bound(std::min(cursor_step_, shadows_.oldest_step())));
   inbox_.prune([&](TileId tile) {
@@ -184,20 +176,17 @@ void Work::computed(const Replica& replica, Computed computed) {
   saves_.pin_if_wanted(replica);
   if (!computed.run.as_owner) {
     shadows_.replayed(replica, computed);
-    if (replica.samples == 1) shadow_deadline_.reset();  // It rested on a guess at this one's cost.
     route(computed.faces, false);
-  } else if (computed.run.cursor->step() == cursor_step_) {
-    count(replica.id, computed);
   } else {
-    early_.emplace(replica.id, std::move(computed));
+    count(replica.id, computed);
   }
 }
 
 /// Makes what an owned tile has computed a part of the superstep under way.
 void Work::count(TileId tile, const Computed& computed) {
-  BELLOWS_CHECK(is_owned(tile));
+  BELLOWS_CHECK(is_owned(tile) && computed.run.cursor->step() == cursor_step_);
   const Step step = computed.run.cursor->step() + 1;
-  share_.add(step, computed.partial, computed.took, computed.run.hashed);
+  share_.add(step, computed.partial, computed.took);
   if (computed.run.hashed) feeds_.forward_hash(tile, step, computed);
   route(computed.faces, true);
 }

@@ -59,9 +59,6 @@ class Work : private Replicas::Rules {
   bool is_owned(TileId tile) const {
     return layout_ && owner_of(*layout_, tile) == context_.self();
   }
-  Seconds end_of_waiting() const;
-  void choose_closing_tiles();
-  bool should_wait_for_shadows();
   void report_costs();
   void report_idleness();
   std::optional<wire::Tally> tally();
@@ -88,14 +85,6 @@ class Work : private Replicas::Rules {
   std::vector<TileId> owned_;
   Step cursor_step_ = kNoStep;  ///< Of the order.
   std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
-  std::shared_ptr<const wire::Cursor> head_start_;
-  /// What came of it. Where the faces go depends on the layout, which is not known yet.
-  std::map<TileId, Computed> early_;
-  std::optional<Seconds> shadow_deadline_;
-  static constexpr TileId kNoneClosing = ~TileId{0};
-  TileId first_closing_ =
-      kNoneClosing;  ///< Owned tiles from this one on run after unchecked shadows.
-  Seconds next_closing_review_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t prepared_for_ = 0;
   std::uint64_t census_ = 0;

@@ -38,7 +38,7 @@ const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, S
 }  // namespace
 
 void Trials::review() {
-  longest_busy_s_ = std::max(longest_busy_s_, survey_.busiest_s());
+  longest_busy_s_ = std::max(longest_busy_s_, office_.tempo.busiest_s());
   furthest_ = std::max(furthest_, office_.chronicle.inherited().last_step);
   if (office_.is_running())
     furthest_ = std::max(furthest_, std::optional(office_.order().cursor().step()));
@@ -110,7 +110,8 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
   const auto& record = office_.draft();
   const auto& some = suspects.front();
   // Before the first superstep has ended, nothing says how long one should take.
-  const bool is_unusual = longest_busy_s_ > 0 && some.fault.running_s() > 2 * survey_.busiest_s();
+  const bool is_unusual =
+      longest_busy_s_ > 0 && some.fault.running_s() > 2 * office_.tempo.busiest_s();
   if (is_unusual && std::exchange(warned_of_, some.fault.step()) != some.fault.step()) {
     office_.chronicle.warn(fmt::format("{} after {:.0f} s on {}; the last superstep took {:.2g} s",
                                        some.fault.what(), some.fault.running_s(), some.node.name(),
@@ -151,7 +152,7 @@ Seconds Trials::timeout() const {
   Seconds timeout = chosen > 0 ? chosen : kDefaultKernelTimeout;
   if (std::ranges::any_of(office_.draft().members(), &wire::Member::has_deadline))
     timeout *= kShareWhileLeaversWait;
-  return std::max({timeout, kTimesUsualWork * survey_.busiest_s(), 2 * longest_busy_s_});
+  return std::max({timeout, kTimesUsualWork * office_.tempo.busiest_s(), 2 * longest_busy_s_});
 }
 
 void Trials::convict_those_passed() {

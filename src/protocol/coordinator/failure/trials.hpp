@@ -6,7 +6,6 @@
 
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -20,8 +19,8 @@ namespace bellows::protocol {
 /// it loses another node. If the call is just as slow there, it is only a long one.
 class Trials {
  public:
-  Trials(Office& office, const Survey& survey, Recovery& recovery)
-      : office_(office), survey_(survey), recovery_(recovery), tasks_(office.context.world()) {}
+  Trials(Office& office, Recovery& recovery)
+      : office_(office), recovery_(recovery), tasks_(office.context.world()) {}
 
   void review();
 
@@ -41,7 +40,6 @@ class Trials {
   void convict_those_passed();
 
   Office& office_;
-  const Survey& survey_;
   Recovery& recovery_;
   Tasks tasks_;
   std::optional<Step> furthest_;  ///< That the job is known to have got, in any era.

@@ -8,6 +8,7 @@
 
 #include "protocol/coordinator/office/chronicle.hpp"
 #include "protocol/coordinator/office/scribe.hpp"
+#include "protocol/coordinator/office/tempo.hpp"
 #include "protocol/core/context.hpp"
 
 namespace bellows::protocol {
@@ -56,8 +57,7 @@ class Office {
 
   /// The cursor of a superstep that has ended, while the job is held at that boundary.
   std::optional<wire::Cursor> next_cursor;
-  /// How long the last superstep took to reach the barrier, which may then have kept to a pace.
-  Seconds barrier_s = 0;
+  Tempo tempo;
   /// The layout before the last switch, until the first superstep after it has ended.
   std::uint64_t layout_handing_over = 0;
 

@@ -90,7 +90,6 @@ Situation Survey::situation(const std::function<bool(const wire::Member&)>& coun
 void Survey::step_ended(const wire::StepTally& tally) {
   const auto layout = office_.context.layout(office_.order().cursor().layout());
   const Seconds mean = tally.busy_sum_s() / layout->nodes_size();
-  busiest_s_ = tally.busy_max_s();
   const bool looks_uneven = tally.busy_max_s() > 1.06 * mean + 0.01;
   const Seconds age = office_.context.now() - census_at_;
   // A census brings every tile's cost to this node, so a large job takes them less often.

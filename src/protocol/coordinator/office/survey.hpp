@@ -43,7 +43,6 @@ class Survey {
   bool is_informed() const;
   bool is_current() const;
   Seconds busy_s(NodeId node) const;
-  Seconds busiest_s() const { return busiest_s_; }  ///< In the last superstep.
 
   /// A newcomer's shadows took `factor` times longer than it can afford. Returns its speed now.
   double handicap(NodeId node, double factor);
@@ -73,7 +72,6 @@ class Survey {
   std::uint64_t censuses_ = 0;
   std::uint64_t census_layout_ = 0;
   Seconds census_at_ = -kNever;
-  Seconds busiest_s_ = 0;
   Step census_step_ = 0;
   double link_bytes_per_s_ = 0;
   double best_link_bytes_per_s_ = 0;

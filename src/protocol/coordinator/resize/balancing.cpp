@@ -20,7 +20,9 @@ bool Balancing::is_due() {
 }
 
 bool Balancing::accept(const Proposal& proposal) {
-  const double gain = 1 - proposal.step_after / proposal.step_before;
+  // The model may find fault with a layout that does well enough.
+  const Seconds measured = std::max(office_.tempo.usual_s(), office_.tempo.mean_busiest_s());
+  const double gain = 1 - proposal.step_after / std::min(proposal.step_before, measured);
   const bool is_noticeable = gain * office_.order().step_s() > 0.02;
   // Whoever granted a node expects to see it used, and costs are only estimates.
   const bool employs = proposal.resize.to_count() > proposal.resize.from_count();

@@ -6,19 +6,17 @@
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
-#include "protocol/coordinator/resize/pace.hpp"
+#include "protocol/coordinator/resize/controller.hpp"
 
 namespace bellows::protocol {
 
-/// Finds the newcomers that hold up a resize, and sets them aside for a while, so that the others
-/// can join.
+/// Sets aside the newcomers that hold up a resize, for a while, so that the others can join.
 class Laggards {
  public:
-  Laggards(Office& office, Survey& survey, const Pace& pace)
-      : office_(office), survey_(survey), pace_(pace) {}
+  Laggards(Office& office, Survey& survey) : office_(office), survey_(survey) {}
 
   /// Gives the reason, if the resize should be planned again.
-  std::optional<std::string> review(const wire::Resize& resize);
+  std::optional<std::string> review(const wire::Resize& resize, const Ruling& ruling);
 
   /// If the node has been found slow, sets it aside with a clean slate, as it may yet recover.
   bool try_again_later(NodeId node);
@@ -26,43 +24,37 @@ class Laggards {
   /// For longer each time.
   void set_aside(NodeId node, Seconds first_time);
   bool is_set_aside(NodeId node) const;
-
-  /// It has just been found slow, so what it measured before then cannot be trusted.
-  bool is_on_trial(NodeId node) const;
+  bool has_a_past(NodeId node) const { return is_set_aside(node) || aside_.contains(node); }
+  bool is_known_slow(NodeId node) const;
 
   void forget_old();
 
  private:
-  /// A future owner that has its seeds.
-  struct Follower {
-    Seconds seeded_at = 0;
-    Seconds gained_at = 0;  ///< When it was last seen to be catching up.
-    Seconds behind_s = kNever;
+  /// The least debt that a future owner has had since its last seed came.
+  struct Best {
+    Seconds debt_s = kNever;
+    Seconds at = 0;
   };
-  struct Progress {
-    std::map<NodeId, Follower> followers;
-    std::optional<Seconds> most_ready_at;
+  struct Race {
+    std::map<NodeId, Best> seeded;
+    std::optional<Seconds> half_ready_at;
   };
   struct Aside {
     Seconds until = 0;
     int times = 0;
   };
 
-  bool is_crawling(const wire::Resize& resize, NodeId node) const;
-  bool cannot_keep_up(const wire::Resize& resize, NodeId node);
-  std::optional<std::string> find_stragglers(const wire::Resize& resize);
-  bool must_make_do_with(const wire::Resize& resize, NodeId node) const;
-  std::string blame(const wire::Resize& resize, NodeId node);
+  bool has_stopped_gaining(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled);
+  bool is_time_up_for_seeds(const wire::Resize& resize, const Ruling& ruling);
+  void give_less_to(NodeId node, const wire::Resize& resize, const Ruling& ruling);
 
   Office& office_;
   Survey& survey_;
-  const Pace& pace_;
-  std::map<std::uint64_t, Progress> progress_;
+  std::map<std::uint64_t, Race> races_;  ///< For each resize.
   /// The longest that half of a resize's nodes have needed to be ready. It outlasts a plan, as
   /// those who keep their shadows are ready at once in the next.
   Seconds seeding_s_ = 0;
   std::map<NodeId, Aside> aside_;
-  std::map<NodeId, Seconds> slow_at_;
 };
 
 }  // namespace bellows::protocol

@@ -1,138 +1,194 @@
 #include "protocol/coordinator/resize/pace.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <set>
+#include <cmath>
 #include <utility>
 
 #include "plan/planner.hpp"
-#include "protocol/core/stall.hpp"
+#include "protocol/coordinator/resize/premise.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
-namespace {
 
-/// Its commit may then come at any moment.
-bool counts_on_the_pace(const wire::Seeding& seeding) {
-  return seeding.ready() && seeding.pace_s() > seeding.load_s();
-}
-
-}  // namespace
-
-/// It falls too, since what was asked for may have been timed in a crawl that is over. But a node
-/// whose resize is committed says no more, and has counted on it until the switch.
 void Pace::review() {
-  std::erase_if(seeded_at_, [&](const auto& entry) {
-    return office_.report_of(entry.first).seeding().resize() != entry.second.wave;
-  });
   const auto& resizes = office_.context.record().resizes();
-  const Seconds before = office_.order().pace_s();
-  Seconds pace = office_.has_switched() ? 0 : before;
-  if (const Seconds braked = brake_.pace(); !resizes.empty()) pace = std::max(pace, braked);
+  const auto& order = office_.order();
+  std::erase_if(courses_, [&](const auto& entry) {
+    return std::ranges::find(resizes, entry.first, &wire::Resize::id) == resizes.end();
+  });
+  if (order.cursor().layout() == office_.draft().layout().number()) promise_ = {};
+  if (stop_ && stop_->layout != order.cursor().layout()) stop_.reset();
+
+  Seconds waited = is_promise_open() ? promise_.longest_step_s : 0;
+  bool wants_stop = false;
   for (const auto& resize : resizes) {
-    if (!resize.wave()) time_the_trusted(resize);
-    for (const NodeId node : resize.nodes()) {
-      if (is_worth_waiting_for(resize, node)) pace = std::max(pace, pace_for(resize, node));
-    }
+    const Ruling& ruling = rule_on(resize);
+    if (ruling.waits) waited = std::max(waited, ruling.longest_step_s);
+    wants_stop |= ruling.stands_still && office_.has_switched();
   }
-  // Every change goes down the whole tree.
-  if (pace > 1.03 * before || pace < before - 0.2) office_.edit_order().set_pace_s(pace);
+  const Seconds not_before = order.cursor().issued_at() + waited;
+  if (std::exchange(not_before_, not_before) > not_before) office_.context.again();
+  // The job has stopped if it was asked to when its superstep ended.
+  if (std::exchange(wants_stop_, wants_stop) && office_.next_cursor && !stop_) stand_still();
+  tell_the_nodes();
 }
 
-bool Pace::is_worth_waiting_for(const wire::Resize& resize, NodeId node) {
-  const auto& seeding = office_.seeding_of(resize, node);
-  if (seeding.pace_s() == 0 || !office_.has_just_reported(node)) return false;
-  // It would not catch up anyway.
-  if (is_suspect(node) && seeding.full_load_s() > 1.05 * usual_step(resize, node) + 0.3)
+/// Every change goes down the whole tree, so times are rounded down, and rise only by a good step.
+void Pace::tell_the_nodes() {
+  wire::Steering next;
+  next.set_longest_step_s(promise_.longest_step_s);
+  for (const auto& [id, course] : courses_) {
+    const Ruling& ruling = course.ruling;
+    next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_step_s));
+    next.set_seed_age_s(std::max(next.seed_age_s(), ruling.seed_age_s));
+    next.set_seeds_first_s(std::max(next.seeds_first_s(), ruling.seeds_first_s));
+    if (ruling.seeding_outlasts_step) next.add_still_seeding(id);
+  }
+  const Seconds grain = tuning::kLeastLeftOver * stall_budget(office_.context.settings());
+  const auto differs = [&](Seconds time, Seconds told) {
+    return time < told || time > told + 2 * grain;
+  };
+  const auto& told = office_.order().steering();
+  if (!differs(next.longest_step_s(), told.longest_step_s()) &&
+      !differs(next.seeds_first_s(), told.seeds_first_s()) &&
+      next.seed_age_s() == told.seed_age_s() &&
+      std::ranges::equal(next.still_seeding(), told.still_seeding()))
+    return;
+  next.set_longest_step_s(grain * std::floor(next.longest_step_s() / grain));
+  next.set_seeds_first_s(grain * std::floor(next.seeds_first_s() / grain));
+  *office_.edit_order().mutable_steering() = std::move(next);
+}
+
+// ---- What the rule needs to know.
+
+const Ruling& Pace::rule_on(const wire::Resize& resize) {
+  std::vector<Follower> followers;
+  for (const NodeId node : resize.nodes())
+    followers.push_back(follower_of(node, office_.seeding_of(resize, node)));
+  auto& course = courses_[resize.id()];
+  const Seconds now = office_.context.now();
+  if (std::ranges::all_of(followers, &Follower::is_seeded))
+    course.seeded_at = std::min(course.seeded_at, now);
+  Conditions conditions = conditions_of(resize);
+  conditions.seeded_for_s = std::max(0.0, now - course.seeded_at);
+  conditions.seeding_left_s =
+      now >= course.seeded_at
+          ? 0
+          : std::max(0.0, office_.seeded_at(resize).value_or(kNever) - office_.context.job_time());
+  conditions.needs_every_node =
+      !resize.wave() && std::ranges::any_of(followers, is_suspect) && !do_others_suffice(course);
+  course.ruling = rule(conditions, followers);
+  return course.ruling;
+}
+
+const Ruling& Pace::ruling_on(const wire::Resize& resize) const {
+  BELLOWS_CHECK(courses_.contains(resize.id()));
+  return courses_.at(resize.id()).ruling;
+}
+
+Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
+  const Seconds issued_at = office_.order().cursor().issued_at();
+  // A node that wakes from a pause repeats what it said before, until it has caught up on news.
+  const bool is_informed = seeding.as_of() > issued_at - tuning::kReportLife;
+  const bool is_heard = seeding.resize() != 0 && office_.has_just_reported(node);
+  return {.is_newcomer = !office_.context.view().is_working(node),
+          .is_heard = is_heard,
+          .is_current = seeding.as_of() == issued_at,
+          .is_seeded = seeding.seeded(),
+          .is_checked = seeding.checked() && is_informed && seeding.mismatch().empty(),
+          .is_caught_up = seeding.caught_up(),
+          .is_known_slow = laggards_.is_known_slow(node),
+          .slowdown = seeding.slowdown(),
+          .load_s = seeding.load_s(),
+          .settled_load_s = seeding.settled_load_s(),
+          .finish_s = seeding.finish_s(),
+          .lag_s = seeding.lag_s(),
+          .missed_s = seeding.missed_s()};
+}
+
+Conditions Pace::conditions_of(const wire::Resize& resize) const {
+  const auto& context = office_.context;
+  const auto& order = office_.order();
+  const auto bytes_left =
+      static_cast<double>(resize.bytes() - std::min(resize.bytes(), office_.bytes_done(resize)));
+  const bool has_deadline = !resize.wave() && order.release_by() > 0 &&
+                            has_tiles_on_leavers(context.view(), context.record().layout());
+  return {
+      .stall_budget_s = stall_budget(context.settings()),
+      .release_within_s = release_within(context.settings()),
+      .step_s = office_.tempo.usual_s(),
+      .busiest_s = office_.tempo.busiest_s(),
+      .mean_busiest_s = office_.tempo.mean_busiest_s(),
+      .is_layout_new = office_.layout_handing_over != 0,
+      .elapsed_s = context.job_time() - order.cursor().issued_at(),
+      .is_wave = resize.wave(),
+      .has_time_to_spare = resize.leaves_time_to_spare(),
+      .planned_step_s = resize.step_s(),
+      .began_in_this_step = resize.began_at() > order.cursor().issued_at(),
+      .least_seeding_left_s = bytes_left / resize.nodes_size() / survey_.pulse().link_bytes_per_s,
+      .time_left_s = has_deadline ? order.release_by() - context.job_time() : kNever,
+      .stands_still = stop_ && office_.next_cursor && holds_the_job()};
+}
+
+/// Whether the tiles would fit on the members against whom nothing is known.
+bool Pace::do_others_suffice(Course& course) const {
+  const auto counts = [&](const wire::Member& member) {
+    const NodeId node = member.info().id();
+    if (member.working() || is_draining(member)) return !is_draining(member);
+    return !laggards_.has_a_past(node) &&
+           !is_suspect(follower_of(node, office_.report_of(node).seeding()));
+  };
+  const std::size_t candidates = std::ranges::count_if(office_.draft().members(), counts);
+  if (std::exchange(course.candidates, candidates) == candidates) return course.others_suffice;
+  auto problem = survey_.situation(counts).problem;
+  // A leaver that is queued has its part in this drain's layout.
+  for (auto& node : problem.nodes) node.leaving = false;
+  return course.others_suffice = plan::fits(problem);
+}
+
+// ---- From the commit to the switch.
+
+void Pace::committed(const wire::Resize& resize) {
+  const Ruling& ruling = ruling_on(resize);
+  promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
+  promise_.nodes.insert(promise_.nodes.end(), resize.nodes().begin(), resize.nodes().end());
+  if (!stop_) return;
+  auto event = office_.chronicle.event("warning");
+  event.set_layout(office_.draft().layout().number());
+  event.set_why("a deadline cannot be met gently, so the next superstep may stall");
+  office_.scribe.announce(std::move(event));
+}
+
+bool Pace::is_promise_open() const {
+  const auto is_done = [&](NodeId node) {
+    const auto follower = follower_of(node, office_.report_of(node).seeding());
+    return follower.is_current && follower.is_caught_up;
+  };
+  return !promise_.nodes.empty() &&
+         (!office_.can_switch() || !std::ranges::all_of(promise_.nodes, is_done));
+}
+
+// ---- When the budget and the deadline cannot both be kept.
+
+/// A leaver that misses its deadline is killed with its tiles, which is worse than any stall.
+void Pace::stand_still() {
+  // Seeds that never come must not end the job.
+  const Seconds until = office_.context.after(release_within(office_.context.settings()));
+  stop_ = {office_.order().cursor().layout(), until};
+  office_.chronicle.warn("a deadline is near, so the job stands still until its shadows are ready");
+}
+
+bool Pace::holds_the_job() const {
+  if (office_.scribe.is_ledger_away()) return false;
+  if (!stop_) return wants_stop_;
+  if (stop_->layout != office_.order().cursor().layout() || office_.context.now() >= stop_->until)
     return false;
-  // The job may as well slow down to the pace that it will have after a drain. In a wave newcomers
-  // usually have time to spare, and catch up by themselves.
-  if (!resize.wave()) return true;
-  if (counts_on_the_pace(seeding)) return true;
-  const Seconds now = office_.context.job_time();
-  if (seeding.seeded()) seeded_at_.try_emplace(node, Seeded{resize.id(), now});
-  if (!seeded_at_.contains(node) || slowness(resize, node) > 0) return false;
-  return seeding.behind_s() > kDeepDebt ||
-         now > seeded_at_.at(node).time + 2 * seeding.load_s() + 1;
-}
-
-Seconds Pace::pace_for(const wire::Resize& resize, NodeId node) const {
-  const auto& seeding = office_.seeding_of(resize, node);
-  const bool is_working = office_.context.view().is_working(node);
-  const Seconds believed =
-      std::min(seeding.full_load_s(), is_working ? kNever : usual_step(resize, node));
-  const Seconds most = 1.03 * believed < seeding.full_load_s() ? kMostHeld : kMostPaced;
-  constexpr double kLessNoise = 0.98;
-  return std::min(seeding.pace_s(), kLessNoise * std::max(survey_.busiest_s(), believed) + most);
-}
-
-Seconds Pace::shortfall(const wire::Resize& resize, NodeId node) const {
-  constexpr Seconds kHarmless = 0.6;
-  const auto& seeding = office_.seeding_of(resize, node);
-  const Seconds missing = seeding.pace_s() - office_.order().pace_s();
-  return counts_on_the_pace(seeding) && missing > kHarmless ? missing : 0;
-}
-
-// ---- What a newcomer may cost.
-
-bool Pace::is_suspect(NodeId node) const {
-  constexpr double kMuchSlower = 1.4;
-  return !office_.context.view().is_working(node) &&
-         office_.report_of(node).seeding().slowdown() > kMuchSlower;
-}
-
-bool Pace::needs_its_suspects(const wire::Resize& resize) const {
-  return trusted_.drain == resize.id() && !trusted_.suffice;
-}
-
-void Pace::time_the_trusted(const wire::Resize& drain) {
-  if (trusted_.drain != drain.id()) trusted_ = {.drain = drain.id()};
-  std::set<NodeId> nodes(drain.target().nodes().begin(), drain.target().nodes().end());
-  const auto suspects = std::erase_if(nodes, [this](NodeId node) { return is_suspect(node); });
-  if (std::exchange(trusted_.suspects, suspects) != suspects) {
-    const auto counts = [&](const wire::Member& it) { return nodes.contains(it.info().id()); };
-    auto problem = survey_.situation(counts).problem;
-    // A leaver that is queued has its part in this drain's layout.
-    for (auto& node : problem.nodes) node.leaving = false;
-    trusted_.suffice = plan::fits(problem);
-  }
-  trusted_.are_timed = true;
-  trusted_.step_s =
-      trusted_.suffice ? std::max(drain.step_before_s(), survey_.busiest_s()) : kNever;
-  for (const NodeId node : drain.nodes()) {
-    if (is_suspect(node)) continue;
-    const auto& seeding = office_.seeding_of(drain, node);
-    trusted_.are_timed = trusted_.are_timed && seeding.checked();
-    trusted_.step_s = std::max(trusted_.step_s, seeding.full_load_s());
-  }
-}
-
-/// What a superstep takes with no waiting for shadows, before or after the resize. A plan's times
-/// rest on a model, so in a drain a node that is as fast as it was taken to be needs what it needs.
-Seconds Pace::planned_step(const wire::Resize& resize, NodeId node) const {
-  const Seconds planned =
-      resize.step_s() > 0 ? std::max(resize.step_s(), survey_.busiest_s()) : office_.barrier_s;
-  if (resize.wave()) return std::min(planned, office_.barrier_s);
-  const auto& seeding = office_.report_of(node).seeding();
-  const double surprise = seeding.slowdown() * survey_.handicap_of(node);
-  return std::max(planned, surprise > 0 && surprise < 1.1 ? seeding.full_load_s() : 0);
-}
-
-/// A drain goes at a suspect's pace only if there is nobody else.
-Seconds Pace::usual_step(const wire::Resize& resize, NodeId node) const {
-  const bool is_bounded = trusted_.drain == resize.id() && is_suspect(node);
-  return std::min(planned_step(resize, node), is_bounded ? trusted_.step_s : kNever);
-}
-
-Seconds Pace::allowance(const wire::Resize& resize, NodeId node) const {
-  return 1.05 * (trusted_.are_timed ? usual_step(resize, node) : planned_step(resize, node)) + 0.2;
-}
-
-Seconds Pace::slowness(const wire::Resize& resize, NodeId node) const {
-  const auto& seeding = office_.report_of(node).seeding();
-  const bool can_tell = resize.wave() || resize.step_s() > 0 || seeding.slowdown() > 0;
-  if (!can_tell || office_.context.view().is_working(node)) return 0;
-  // A suspect is not waited for, and so may never get as far as timing all its shadows.
-  const Seconds load = std::max(seeding.load_s(), is_suspect(node) ? seeding.full_load_s() : 0);
-  return std::max(0.0, load - allowance(resize, node));
+  // The plan may be replaced meanwhile, but a drain that has come to nothing must not hold it.
+  const bool is_on_its_way =
+      !office_.draft().resizes().empty() || office_.draft().layout().number() != stop_->layout;
+  return office_.has_switched() ? is_on_its_way : !office_.do_all_know_the_layouts();
 }
 
 }  // namespace bellows::protocol

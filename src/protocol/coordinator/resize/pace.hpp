@@ -1,64 +1,71 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
-#include "protocol/coordinator/resize/brake.hpp"
+#include "protocol/coordinator/resize/controller.hpp"
+#include "protocol/coordinator/resize/laggards.hpp"
 
 namespace bellows::protocol {
 
-/// Sets the pace: the least that a superstep may take, so that shadows keep up.
-///
-/// Future owners ask for it, but a newcomer may be crawling. So each gets no more than a promised
-/// stall beyond the undisturbed superstep, and a newcomer's own word for that counts only as far as
-/// the plan, or the other nodes, bear it out.
+/// The one place where the controller's rule is applied. It gathers what the rule needs to know of
+/// each resize, and holds the boundary for as long as the rule says.
 class Pace {
  public:
-  Pace(Office& office, Survey& survey) : office_(office), survey_(survey) {}
+  Pace(Office& office, const Survey& survey, const Laggards& laggards)
+      : office_(office), survey_(survey), laggards_(laggards) {}
 
-  void step_ended(const wire::StepTally& tally) { brake_.step_ended(tally); }
   void review();
-  /// What a node that is ready has counted on, and has not been granted; usually zero.
-  Seconds shortfall(const wire::Resize& resize, NodeId node) const;
+  /// As of the last review.
+  const Ruling& ruling_on(const wire::Resize& resize) const;
 
-  /// A newcomer that is much slower than the owners of its shadows, and so may be crawling.
-  bool is_suspect(NodeId node) const;
-  /// A drain whose other nodes cannot hold the tiles.
-  bool needs_its_suspects(const wire::Resize& resize) const;
+  /// What its readiness counted on must hold until its switch.
+  void committed(const wire::Resize& resize);
 
-  /// The longest superstep that a newcomer may have, and not be slower than the plan took it to be.
-  Seconds allowance(const wire::Resize& resize, NodeId node) const;
-  /// By how much it exceeds that; usually zero.
-  Seconds slowness(const wire::Resize& resize, NodeId node) const;
+  /// In job time. The superstep under way does not end before this.
+  Seconds boundary_not_before() const { return not_before_; }
+  /// Whether the next one is not to begin yet. Only a deadline brings that about.
+  bool holds_the_job() const;
+  /// A stall was announced for a layout, so that must be the one which comes into force.
+  bool awaits_its_switch() const { return stop_ && !office_.has_switched(); }
 
  private:
-  /// What is known of a drain's nodes that are not suspect.
-  struct Trusted {
-    std::uint64_t drain = 0;
-    std::size_t suspects = 0;
-    bool suffice = true;
-    bool are_timed = false;
-    Seconds step_s = kNever;
+  /// Of a resize under way.
+  struct Course {
+    Ruling ruling;
+    Seconds seeded_at = kNever;
+    std::optional<std::size_t> candidates;  ///< How many `others_suffice` was found for.
+    bool others_suffice = true;
+  };
+  /// What is still owed to the resizes that have been committed, and have yet to switch.
+  struct Promise {
+    Seconds longest_step_s = 0;
+    std::vector<NodeId> nodes;
+  };
+  struct Stop {
+    std::uint64_t layout = 0;  ///< That was in force.
+    Seconds until = 0;
   };
 
-  /// When a newcomer first had all its seeds.
-  struct Seeded {
-    std::uint64_t wave = 0;
-    Seconds time = 0;
-  };
-
-  void time_the_trusted(const wire::Resize& drain);
-  Seconds planned_step(const wire::Resize& resize, NodeId node) const;
-  Seconds usual_step(const wire::Resize& resize, NodeId node) const;
-  bool is_worth_waiting_for(const wire::Resize& resize, NodeId node);
-  Seconds pace_for(const wire::Resize& resize, NodeId node) const;
+  Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
+  Conditions conditions_of(const wire::Resize& resize) const;
+  bool do_others_suffice(Course& course) const;
+  const Ruling& rule_on(const wire::Resize& resize);
+  void tell_the_nodes();
+  bool is_promise_open() const;
+  void stand_still();
 
   Office& office_;
-  Survey& survey_;
-  Brake brake_{office_};
-  Trusted trusted_;
-  std::map<NodeId, Seeded> seeded_at_;
+  const Survey& survey_;
+  const Laggards& laggards_;
+  std::map<std::uint64_t, Course> courses_;
+  Promise promise_;
+  bool wants_stop_ = false;
+  std::optional<Stop> stop_;
+  Seconds not_before_ = -kNever;
 };
 
 }  // namespace bellows::protocol

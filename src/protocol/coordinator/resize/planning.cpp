@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
-#include "protocol/core/stall.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -70,7 +70,8 @@ bool Planning::was_misjudged(const wire::Resize& resize) {
   double speed = 0;
   for (const auto node : std::set(owners.begin(), owners.end())) speed += problem.nodes[node].speed;
   const Seconds even = std::reduce(problem.work.begin(), problem.work.end()) / speed;
-  return plan::step_time(problem, owners) > even + kMostHeld;
+  return plan::step_time(problem, owners) >
+         even + tuning::kMostLeftOver * stall_budget(office_.context.settings());
 }
 
 bool Planning::has_settled() {
@@ -211,7 +212,6 @@ void Planning::begin(Proposal proposal) {
   if (!resize.wave()) resize.mutable_target()->set_number(office_.next_layout_number());
   if (survey_.censuses() > 0) {
     resize.set_step_s(std::max(proposal.step_before, proposal.step_after));
-    resize.set_step_before_s(std::min(proposal.step_before, office_.barrier_s));
   }
 
   auto event = office_.chronicle.event("resize_begin");

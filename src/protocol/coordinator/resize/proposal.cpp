@@ -90,7 +90,12 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   if (!owners) return std::nullopt;
   const Seconds before = plan::step_time(problem, problem.owners);
   const Seconds after = plan::step_time(problem, *owners);
-  if (aim == Aim::kWave) return after <= 1.05 * before ? *owners : only_employ(problem);
+  // To put one node to work by making another idle gains nothing, unless the job gets faster.
+  const std::set still_owners(owners->begin(), owners->end());
+  const bool employs =
+      std::ranges::all_of(problem.owners, [&](auto it) { return still_owners.contains(it); });
+  if (aim == Aim::kWave)
+    return after <= (employs ? 1.05 : 0.95) * before ? *owners : only_employ(problem);
   if (aim == Aim::kDrain) return owners;
   limit_overlap(problem, std::max(before, after), *owners);
   return plan::step_time(problem, *owners) < 0.95 * before ? *owners : only_employ(problem);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -19,7 +20,6 @@ void Resizer::review() {
   // From here on the view can stand for the draft.
   if (is_busy() || !office_.scribe.is_settled() || abort_on_mismatch()) return;
   laggards_.forget_old();
-  last_chance_.review();
   if (!planning_.is_replacing()) planning_.replace_resizes_for(find_flaw());
   if (!planning_.is_replacing()) commit_if_ready();
   if (is_busy() || !office_.scribe.is_settled()) return;
@@ -37,7 +37,7 @@ bool Resizer::abort_on_mismatch() {
       office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
       office_.abort_resizes(seeding.mismatch());
       planning_.replace_resizes_for(std::nullopt);
-      if (!office_.context.view().is_working(node)) laggards_.set_aside(node, 30);
+      if (!office_.context.view().is_working(node)) laggards_.set_aside(node, tuning::kAsideIfSlow);
       constexpr int kMaxDoublings = 7;
       planning_.pause(2 << std::min(mismatches_, kMaxDoublings));
       // Leavers cannot wait for ever, and a checkpoint needs no replay.
@@ -61,10 +61,7 @@ std::optional<std::string> Resizer::find_flaw() {
       if (is_draining(*member)) return fmt::format("node {} was reclaimed", name);
       if (office_.cut_off.contains(node)) return fmt::format("a link of node {} fails", name);
     }
-    // There is no time left for another plan.
-    if (last_chance_.has_come(resize, last_chance_.stall_at_switch(resize).value_or(-kNever)))
-      continue;
-    if (auto flaw = laggards_.review(resize)) return flaw;
+    if (auto flaw = laggards_.review(resize, pace_.ruling_on(resize))) return flaw;
     if (planning_.could_newcomers_hasten(resize)) return "it is late, and more nodes have come";
     if (planning_.was_misjudged(resize)) return "it was planned before the tiles had been timed";
   }
@@ -76,13 +73,11 @@ void Resizer::commit_if_ready() {
   if (!office_.has_tree_formed()) return;
   // A commit that waited behind a write would make a rollback of any loss in the meantime.
   if (office_.scribe.is_writing()) return;
-  if (last_chance_.awaits_its_switch()) return;
+  if (pace_.awaits_its_switch()) return;
   if (prepared_) return commit_prepared_wave();
   for (const auto& resize : office_.context.record().resizes()) {
-    const auto stall = last_chance_.stall_at_switch(resize);
-    if (!stall || (*stall > 0 && !last_chance_.has_come(resize, *stall))) continue;
-    if (*stall > 0) last_chance_.warn_of_stall(resize, *stall);
-    if (!resize.wave()) return commit(resize.id(), resize.target());
+    if (!pace_.ruling_on(resize).commits) continue;
+    if (!resize.wave()) return commit(resize, resize.target());
     busy_ = true;
     const auto work = [situation = survey_.situation(), resize] {
       return layout_after(situation, resize);
@@ -101,36 +96,30 @@ void Resizer::commit_if_ready() {
 /// write would cost a rollback.
 void Resizer::commit_prepared_wave() {
   auto [resize, made_for, layout] = *std::exchange(prepared_, std::nullopt);
-  const auto is_ready = [this, &wave = resize](NodeId node) {
-    // Its readiness may flicker, but not by this much.
-    constexpr Seconds kFarBehind = 1.2;
-    const auto& seeding = office_.report_of(node).seeding();
-    return office_.has_just_reported(node) && pace_.shortfall(wave, node) == 0 &&
-           (seeding.ready() || (seeding.checked() && seeding.behind_s() < kFarBehind));
-  };
   if (made_for != Premise(office_.draft()) || !are_receivers_staying(office_.draft(), resize) ||
-      !std::ranges::all_of(resize.nodes(), is_ready))
+      !pace_.ruling_on(resize).commits)
     return;
   layout.set_number(office_.next_layout_number());
-  commit(resize.id(), std::move(layout));
+  commit(resize, std::move(layout));
 }
 
-void Resizer::commit(std::uint64_t id, wire::Layout layout) {
+void Resizer::commit(const wire::Resize& resize, wire::Layout layout) {
   auto& record = office_.scribe.edit();
   auto& resizes = *record.mutable_resizes();
-  const auto resize = std::find_if(resizes.begin(), resizes.end(),
-                                   [&](const auto& other) { return other.id() == id; });
-  for (const NodeId node : resize->nodes()) find_member(record, node)->set_working(true);
+  const auto found = std::ranges::find(std::as_const(resizes), resize.id(), &wire::Resize::id);
+  BELLOWS_CHECK(found != resizes.cend() && layout.number() > record.layout().number());
+  for (const NodeId node : resize.nodes()) find_member(record, node)->set_working(true);
   if (resizes.size() > 1) planning_.waves_overlapped();
-  resizes.erase(resize);
+  resizes.erase(found);
   mismatches_ = 0;
 
   auto event = office_.chronicle.event("resize_commit");
-  event.set_resize(id);
+  event.set_resize(resize.id());
   event.set_layout(layout.number());
   event.set_step(office_.order().cursor().step());
   office_.scribe.announce(std::move(event));
   *record.mutable_layout() = std::move(layout);
+  pace_.committed(resize);
 }
 
 }  // namespace bellows::protocol

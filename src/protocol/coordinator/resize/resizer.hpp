@@ -6,7 +6,6 @@
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/resize/laggards.hpp"
-#include "protocol/coordinator/resize/last_chance.hpp"
 #include "protocol/coordinator/resize/pace.hpp"
 #include "protocol/coordinator/resize/planning.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
@@ -22,11 +21,9 @@ class Resizer {
 
   Planning& planning() { return planning_; }
 
-  void step_ended(const wire::StepTally& tally) { pace_.step_ended(tally); }
+  const Pace& pace() const { return pace_; }
 
   void review();
-
-  bool wants_job_stopped() const { return last_chance_.holds_the_job(); }
 
  private:
   /// A wave that is ready, with the layout that it makes.
@@ -41,15 +38,14 @@ class Resizer {
   std::optional<std::string> find_flaw();
   void commit_if_ready();
   void commit_prepared_wave();
-  void commit(std::uint64_t id, wire::Layout layout);
+  void commit(const wire::Resize& resize, wire::Layout layout);
 
   Office& office_;
   Survey& survey_;
-  Pace pace_{office_, survey_};
-  Laggards laggards_{office_, survey_, pace_};
+  Laggards laggards_{office_, survey_};
+  Pace pace_{office_, survey_, laggards_};
   Uplinks uplinks_{office_};
   Planning planning_{office_, survey_, laggards_, uplinks_};
-  LastChance last_chance_{office_, pace_, laggards_};
   Tasks tasks_;
   bool busy_ = false;  ///< A layout to commit is being made.
   std::optional<Prepared> prepared_;

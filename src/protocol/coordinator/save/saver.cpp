@@ -281,8 +281,7 @@ Seconds Saver::usual_rest() const {
 
 void Saver::review() {
   const auto& current = office_.order();
-  // With a head start, some tiles are past the step that would be saved.
-  if (keeping_ || current.has_head_start() || !office_.context.due(retry_at_)) return;
+  if (keeping_ || !office_.context.due(retry_at_)) return;
   const auto& save = current.save();
   const auto in_force = current.cursor().layout();
 

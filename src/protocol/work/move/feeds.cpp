@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/core/stall.hpp"
+#include "protocol/core/tuning.hpp"
 #include "protocol/work/move/seed.hpp"
 #include "protocol/work/tiles/load.hpp"
 
@@ -21,7 +21,6 @@ void Feeds::update_plan() {
   const auto in_force = context_.layout_in_force();
   if (!in_force || !context_.is_stepping()) return;
   const NodeId self = context_.self();
-  next_look_ = 0;  // A wish may be older than the move or the superstep that it is for.
   switched_.clear();
   for (auto& [tile, move] : moves_) {
     if (move.switched_at == kNoStep && owner_of(*in_force, tile) == move.to) {
@@ -31,6 +30,7 @@ void Feeds::update_plan() {
   }
 
   std::map<TileId, NodeId> planned;
+  std::map<TileId, std::uint64_t> resize_of;
   max_logged_bytes_ = std::uint64_t{32} << 20;
   replicas_.for_each([&](const Replica& replica) {
     if (owner_of(*in_force, replica.id) != self) return;
@@ -40,7 +40,9 @@ void Feeds::update_plan() {
   });
   for (const auto& resize : context_.record().resizes()) {
     for_each_move(resize, [&](TileId tile, NodeId to) {
-      if (owner_of(*in_force, tile) == self && to != self) planned.try_emplace(tile, to);
+      if (owner_of(*in_force, tile) != self || to == self) return;
+      planned.try_emplace(tile, to);
+      resize_of[tile] = resize.id();
     });
   }
 
@@ -52,25 +54,16 @@ void Feeds::update_plan() {
       ++next;
     } else {
       close(move, true);
+      on_their_way_.erase(tile);
       next = moves_.erase(next);
     }
   }
   for (const auto& [tile, to] : planned) {
-    if (!moves_.contains(tile)) presume_wish(to);
     auto& move = moves_.try_emplace(tile, Move{to}).first->second;
+    move.resize = resize_of[tile];
     const auto& committed = context_.record().layout();
     if (owner_of(committed, tile) == move.to) move.committed_in = committed.number();
   }
-}
-
-/// A drain's receiver may need a new connection to make its wish, and a boundary may come first.
-void Feeds::presume_wish(NodeId of) {
-  constexpr Seconds kToHear = 0.5;
-  const auto& resizes = context_.record().resizes();
-  const auto& order = context_.order();
-  if (resizes.empty() || resizes[0].wave() || order.release_by() == 0) return;
-  if (resizes[0].step_s() < order.step_s() + 2 * kToHear) return;
-  wishes_.try_emplace(of, Wish{order.cursor().step() + 1, order.step_s() + kToHear});
 }
 
 bool Feeds::is_fed(TileId tile) const {
@@ -78,57 +71,84 @@ bool Feeds::is_fed(TileId tile) const {
   return found != moves_.end() && found->second.feed;
 }
 
-const Feeds::Wish* Feeds::wish_for(TileId tile) const {
+bool Feeds::awaits_seeding(TileId tile) const {
+  return are_seeds_first_ && is_to_move(tile) && !is_fed(tile);
+}
+
+bool Feeds::is_wanted_later(TileId tile) const {
   const auto move = moves_.find(tile);
-  if (move == moves_.end() || move->second.feed) return nullptr;
-  const auto wish = wishes_.find(move->second.to);
-  return wish == wishes_.end() ? nullptr : &wish->second;
+  return move != moves_.end() && !move->second.feed &&
+         std::ranges::find(still_seeding_, move->second.resize) != still_seeding_.end();
 }
 
-bool Feeds::is_wanted_later(const Replica& replica) const {
-  const auto* wish = wish_for(replica.id);
-  return wish != nullptr && wish->step > replica.step;
-}
-
-bool Feeds::awaits_seeding(const Replica& replica) const {
-  const auto* wish = wish_for(replica.id);
-  return wish != nullptr && wish->step == replica.step && wish->may_last_s > 0 &&
-         waited_enough_in_ != replica.step;
-}
-
-/// Ends the waiting while there is still time to run every tile that is left.
-void Feeds::limit_waiting() {
-  if (wishes_.empty() || !context_.due(next_look_)) return;
-  const auto& cursor = context_.order().cursor();
-  Load left(context_.config().info.threads());
-  Seconds may_last_s = kNever;
-  replicas_.for_each([&](const Replica& replica) {
-    if (replica.step != cursor.step()) return;
-    left.add(replica.cost);
-    if (awaits_seeding(replica))
-      may_last_s = std::min(may_last_s, wish_for(replica.id)->may_last_s);
-  });
-  if (may_last_s == kNever) return void(next_look_ = kNever);
-  const Seconds slack = cursor.issued_at() + may_last_s - left.seconds() - context_.job_time();
-  // While no tile runs, the slack runs out with the clock, and never faster.
-  constexpr Seconds kNone = 0.01;
-  if (slack > kNone) return void(next_look_ = context_.after(slack));
-  waited_enough_in_ = cursor.step();
-  replicas_.reconsider_all();
+/// Tiles wait for their seeds to be taken only while there is still time to run all that are left.
+void Feeds::review_waiting() {
+  const auto& order = context_.order();
+  const auto& cursor = order.cursor();
+  bool may_wait = order.steering().seeds_first_s() > 0 && !moves_.empty();
+  if (may_wait && (std::exchange(reviewed_order_, order.serial()) != order.serial() ||
+                   context_.due(wait_until_))) {
+    Load left(context_.config().info.threads());
+    replicas_.for_each([&](const Replica& replica) {
+      if (replica.step == cursor.step()) left.add(replica.cost);
+    });
+    const Seconds slack = cursor.issued_at() + order.steering().seeds_first_s() - left.seconds() -
+                          context_.job_time();
+    wait_until_ = slack > tuning::kReportGap ? context_.after(slack) : kNever;
+  }
+  may_wait = may_wait && wait_until_ != kNever;
+  const auto& still_seeding = order.steering().still_seeding();
+  if (std::exchange(are_seeds_first_, may_wait) == may_wait &&
+      std::ranges::equal(still_seeding, still_seeding_))
+    return;
+  still_seeding_.assign(still_seeding.begin(), still_seeding.end());
+  if (!moves_.empty()) replicas_.reconsider_all();
 }
 
 Supply::Stock Feeds::stock(NodeId receiver, const wire::Pull& pull) const {
-  const auto move = moves_.find(pull.tile());
+  const Stock stock = stock_of(receiver, pull.tile());
+  // One that is asked for again has not arrived, and never will.
+  const auto others = on_their_way_.size() - on_their_way_.count(pull.tile());
+  const bool must_wait = stock == Stock::kHere && !admission_.has_room(others);
+  return must_wait ? Stock::kComing : stock;
+}
+
+Supply::Stock Feeds::stock_of(NodeId receiver, TileId tile) const {
+  const auto move = moves_.find(tile);
   if (move == moves_.end() || move->second.to != receiver) return Stock::kMissing;
   // A tile that has only just come here may still be catching up.
-  const auto* replica = replicas_.find(pull.tile());
+  const auto* replica = replicas_.find(tile);
   if (replica == nullptr || replica->step < context_.order().cursor().step()) return Stock::kComing;
   return Stock::kHere;
 }
 
+/// A seed that takes far longer than this link needs is held up at its receiver, which may be hung.
+void Feeds::review_admission(double link_bytes_per_s) {
+  const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
+  const Seconds age_s = context_.order().steering().seed_age_s();
+  const Seconds crossing_s = link_bytes_per_s > 0 ? bytes / link_bytes_per_s : quickest_seed_s_;
+  const Seconds patience = crossing_s < kNever
+                               ? 2 * (age_s + crossing_s)
+                               : tuning::kTimeInHand * release_within(context_.settings());
+  std::erase_if(on_their_way_, [&](const auto& entry) {
+    return !moves_.contains(entry.first) || context_.due(entry.second + patience);
+  });
+  admission_.review(context_.now(), age_s, 1 / crossing_s);
+}
+
+void Feeds::seed_arrived(TileId tile) {
+  const auto left = on_their_way_.extract(tile);
+  if (!left) return;
+  admission_.arrived(context_.now());
+  if (context_.now() > left.mapped())
+    quickest_seed_s_ = std::min(quickest_seed_s_, context_.now() - left.mapped());
+}
+
 void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
+  on_their_way_[pull.tile()] = context_.now();
   const auto seed = [=, this](const Replica* replica) -> std::optional<Replicas::Visit> {
-    if (replica == nullptr || stock(receiver, pull) != Stock::kHere) {
+    if (replica == nullptr || stock_of(receiver, pull.tile()) != Stock::kHere) {
+      on_their_way_.erase(pull.tile());
       loaded(std::nullopt);
       return std::nullopt;
     }
@@ -144,17 +164,6 @@ void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
                            }};
   };
   replicas_.visit(pull.tile(), seed);
-}
-
-/// A seed that has waited long for the link is best taken afresh, as none of it has crossed. Not
-/// for ever, since the link may always be that slow to answer.
-bool Feeds::has_grown_old(const wire::Pull& pull) {
-  constexpr int kMostRetakes = 3;
-  const auto move = moves_.find(pull.tile());
-  const Replica* replica = replicas_.find(pull.tile());
-  if (move == moves_.end() || !move->second.feed || replica == nullptr) return false;
-  const double missed = static_cast<double>(replica->step - move->second.feed->step) - 1;
-  return missed * replica->cost > kDeepDebt && move->second.retakes++ < kMostRetakes;
 }
 
 void Feeds::open(TileId tile, Move& move, const wire::Pull& pull, Step step) {
@@ -207,8 +216,6 @@ void Feeds::send_if_needed(NodeId to, const Feed& feed, Logged& logged) {
 
 void Feeds::forward(const wire::Cursor& cursor) {
   limit_logs();
-  std::erase_if(wishes_, [&](const auto& entry) { return entry.second.step < cursor.step(); });
-  next_look_ = 0;
   std::set<NodeId> followers;
   for (const auto& [tile, move] : moves_) {
     if (move.feed) followers.insert(move.to);
@@ -241,13 +248,6 @@ void Feeds::forward_hash(TileId tile, Step step, const Computed& computed) {
 }
 
 void Feeds::receive(NodeId from, const wire::Following& following) {
-  if (following.seeds_at() > 0) {
-    wishes_[from] = {following.seeds_at(), following.may_last_s()};
-    next_look_ = 0;
-    for (const auto& [tile, move] : moves_) {
-      if (move.to == from) replicas_.reconsider(tile);
-    }
-  }
   for (const auto& shadow : following.shadows()) {
     const auto found = moves_.find(shadow.tile());
     if (found == moves_.end() || found->second.to != from) continue;
@@ -255,6 +255,7 @@ void Feeds::receive(NodeId from, const wire::Following& following) {
     if (shadow.done()) move.taken_at = shadow.step();
     if (!move.feed || move.feed->transfer != shadow.transfer()) continue;
     auto& feed = *move.feed;
+    if (shadow.has_step()) seed_arrived(shadow.tile());
     feed.step = std::max(feed.step, shadow.step());
     feed.supplied_from.assign(shadow.supplied_from().begin(), shadow.supplied_from().end());
     while (!feed.log.empty() && feed.log.begin()->first.first < feed.step) {
@@ -264,8 +265,9 @@ void Feeds::receive(NodeId from, const wire::Following& following) {
   }
 }
 
-void Feeds::advance() {
-  limit_waiting();
+void Feeds::advance(double link_bytes_per_s) {
+  review_waiting();
+  if (!moves_.empty() || !on_their_way_.empty()) review_admission(link_bytes_per_s);
   std::erase_if(switched_, [&](TileId tile) {
     auto& move = moves_.at(tile);
     const bool is_taken = (move.taken_at != kNoStep && move.taken_at >= move.switched_at) ||

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/bulk/sender.hpp"
+#include "protocol/work/move/admission.hpp"
 #include "protocol/work/tiles/inbox.hpp"
 #include "protocol/work/tiles/outbox.hpp"
 #include "protocol/work/tiles/replicas.hpp"
@@ -22,20 +23,20 @@ class Feeds : public Supply {
 
   Stock stock(NodeId receiver, const wire::Pull& pull) const override;
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
-  bool has_grown_old(const wire::Pull& pull) override;
 
   void forward(const grid::Face& face);
   void forward(const wire::Cursor& cursor);
   void forward_hash(TileId tile, Step step, const Computed& computed);
   void receive(NodeId from, const wire::Following& following);
-  void advance();
+  /// The rate is zero if it is not known.
+  void advance(double link_bytes_per_s);
 
   bool is_to_move(TileId tile) const { return moves_.contains(tile); }
   bool is_fed(TileId tile) const;
-  /// Whether its future owner would rather have the seed of a later step than this replica's.
-  bool is_wanted_later(const Replica& replica) const;
   /// Whether it should not run yet, so that its seed can still be checked in this superstep.
-  bool awaits_seeding(const Replica& replica) const;
+  bool awaits_seeding(TileId tile) const;
+  /// Whether its future owner would rather have the seed of the next step.
+  bool is_wanted_later(TileId tile) const;
   bool empty() const { return moves_.empty(); }
 
  private:
@@ -53,21 +54,18 @@ class Feeds : public Supply {
   struct Move {
     NodeId to = 0;
     std::optional<Feed> feed;
+    std::uint64_t resize = 0;  ///< Zero once it is committed.
     bool is_cost_told = false;
-    int retakes = 0;
     /// A layout. The record that moves the tile on again may overtake the order that switches it.
     std::uint64_t committed_in = 0;
     Step switched_at = kNoStep;
     Step taken_at = kNoStep;  ///< The new owner has the tile at this step, and its faces.
   };
-  struct Wish {
-    Step step = 0;
-    Seconds may_last_s = 0;
-  };
 
-  const Wish* wish_for(TileId tile) const;
-  void presume_wish(NodeId of);
-  void limit_waiting();
+  Stock stock_of(NodeId receiver, TileId tile) const;
+  void review_waiting();
+  void review_admission(double link_bytes_per_s);
+  void seed_arrived(TileId tile);
   void open(TileId tile, Move& move, const wire::Pull& pull, Step step);
   void tell_costs(NodeId to);
   void close(Move& move, bool tell);
@@ -79,9 +77,13 @@ class Feeds : public Supply {
   const Inbox& inbox_;
   Outbox& outbox_;
   std::map<TileId, Move> moves_;
-  std::map<NodeId, Wish> wishes_;  ///< Of future owners, for the seeds that are still to go.
-  Step waited_enough_in_ = kNoStep;
-  Seconds next_look_ = 0;
+  std::vector<std::uint64_t> still_seeding_;  ///< As the tiles were last ranked.
+  bool are_seeds_first_ = false;
+  Seconds wait_until_ = kNever;
+  std::uint64_t reviewed_order_ = 0;
+  Admission admission_;
+  std::map<TileId, Seconds> on_their_way_;  ///< Seeds, with when they were taken.
+  Seconds quickest_seed_s_ = kNever;
   std::vector<TileId> switched_;
   std::uint64_t logged_bytes_ = 0;
   std::uint64_t max_logged_bytes_ = 0;

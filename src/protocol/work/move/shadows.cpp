@@ -1,7 +1,5 @@
 #include "protocol/work/move/shadows.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -12,174 +10,225 @@ Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Recei
     : context_(context),
       replicas_(replicas),
       inbox_(inbox),
-      receiver_(receiver),
       seeded_(std::move(seeded)),
-      tasks_(context.world()) {}
+      pulls_(context, receiver,
+             {[this](wire::Pull& pull) { pulled(pull); },
+              [this](TileId tile, auto seed) { arrived(tile, std::move(seed)); }}) {}
+
+void Shadows::advance() {
+  pulls_.advance(purpose_);
+  take_over();
+  subscriptions_.flush();
+  progress_.advance(resize_, old_tiles_.empty());
+}
+
+// ---- Which shadows there should be.
+
+void Shadows::update_plan() {
+  if (!context_.is_stepping()) return;
+  const auto in_force = context_.layout_in_force();
+  switched_.clear();
+  for (auto& [tile, shadow] : shadows_) {
+    if (shadow.switched_at == kNoStep && in_force && owner_of(*in_force, tile) == context_.self())
+      shadow.switched_at = context_.order().cursor().step();
+    if (shadow.switched_at != kNoStep) switched_.push_back(tile);
+  }
+
+  auto sources = wanted();
+  std::set<TileId> unwanted;
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto found = sources.find(tile);
+    if (found == sources.end() || found->second != shadow.source) unwanted.insert(tile);
+  }
+  drop(unwanted);
+  const auto& mismatch = comparisons_.mismatch();
+  if (mismatch && unwanted.contains(mismatch->tile)) comparisons_.forgive();
+  follow_record();
+
+  std::erase_if(sources, [&](const auto& entry) { return contains(entry.first); });
+  old_tiles_.clear();
+  for (const auto& [tile, source] : sources) {
+    // A tile that is still here from an earlier layout has to be let go first.
+    replicas_.find(tile) != nullptr ? old_tiles_.push_back(tile) : add(tile, {source});
+  }
+  if (!sources.empty()) expect_seeds();
+  progress_.changed();
+}
+
+/// The tiles that are to come here, each with the node that has it.
+std::map<TileId, NodeId> Shadows::wanted() const {
+  const NodeId self = context_.self();
+  const auto& record = context_.record();
+  std::map<TileId, NodeId> sources;
+  for (const auto& [tile, shadow] : shadows_) {
+    const bool is_ours = shadow.switched_at != kNoStep || owner_of(record.layout(), tile) == self;
+    if (is_ours) sources[tile] = shadow.source;
+  }
+  for (const auto& resize : record.resizes()) {
+    if (std::ranges::find(resize.nodes(), self) == resize.nodes().end()) continue;
+    for_each_move(resize, [&](TileId tile, NodeId to) {
+      if (to == self) sources.try_emplace(tile, owner_of(record.layout(), tile));
+    });
+  }
+  return sources;
+}
+
+void Shadows::follow_record() {
+  if (shadows_.size() == switched_.size()) resize_ = 0;
+  if (shadows_.empty()) has_time_to_spare_ = false;
+  for (const auto& resize : context_.record().resizes()) {
+    if (std::ranges::find(resize.nodes(), context_.self()) == resize.nodes().end()) continue;
+    resize_ = resize.id();
+    purpose_ = resize.wave() ? wire::GROW : wire::RECLAIM;
+    // It never falls, as neighbours' owners may be counting on what was expected.
+    has_time_to_spare_ = has_time_to_spare_ || resize.leaves_time_to_spare();
+  }
+}
+
+bool Shadows::has_an_old_tile_gone() const {
+  const auto has_gone = [&](TileId tile) { return replicas_.find(tile) == nullptr; };
+  return context_.is_stepping() && std::ranges::any_of(old_tiles_, has_gone);
+}
+
+void Shadows::add(TileId tile, Shadow shadow) {
+  BELLOWS_CHECK(!contains(tile) && replicas_.find(tile) == nullptr);
+  shadows_[tile] = shadow;
+  comparisons_.add(tile);
+  subscriptions_.add(tile);
+  pulls_.add(tile, shadow.source);
+}
+
+void Shadows::drop(const std::set<TileId>& tiles) {
+  if (tiles.empty()) return;
+  pulls_.drop(tiles);
+  for (const TileId tile : tiles) {
+    replicas_.remove(tile);
+    comparisons_.remove(tile);
+    subscriptions_.remove(tile);
+    shadows_.erase(tile);
+  }
+}
+
+/// The owner has stopped feeding a shadow, because that fell too far behind.
+void Shadows::seed_again(NodeId source, std::uint64_t transfer) {
+  const auto found = std::ranges::find_if(shadows_, [&](const auto& entry) {
+    return entry.second.transfer == transfer && entry.second.source == source;
+  });
+  if (found == shadows_.end()) return;
+  const TileId tile = found->first;
+  const Step switched_at = found->second.switched_at;
+  // Once it has run as the owner's, it needs the feed no more.
+  const auto* replica = replicas_.find(tile);
+  if (replica != nullptr && switched_at != kNoStep && replica->step >= switched_at &&
+      (replica->step > switched_at || replicas_.is_computing(tile))) {
+    return;
+  }
+  drop({tile});
+  add(tile, {.source = source, .switched_at = switched_at});
+  expect_seeds();
+}
+
+// ---- Seeding.
+
+void Shadows::pulled(wire::Pull& pull) {
+  auto& shadow = shadows_.at(pull.tile());
+  shadow.transfer = pull.transfer();
+  shadow.pulled_at = progress_.latest_step();
+  subscriptions_.fill(pull);
+  if (pulls_.has_asked_for_all()) expect_seeds();
+}
+
+void Shadows::arrived(TileId tile, Result<Pulls::Unpacked> seed) {
+  context_.tried_to(Chore::kUnpack, seed.error);
+  if (!seed.value) return seed_again(shadows_.at(tile).source, shadows_.at(tile).transfer);
+  const auto& replica = replicas_.add(tile, seed.value->tile, comparisons_.of(tile).owners_cost);
+  comparisons_.seeded(tile, replica.step);
+  subscriptions_.set_supplied(tile, replica.step);
+  subscriptions_.moved_on(tile);
+  progress_.changed();
+  seeded_(replica, seed.value->faces);
+}
+
+/// A face from a neighbour that is about to be seeded will be made here, and need not be sent. So
+/// it is asked for only once the superstep has ended without that seed. A working node has its own
+/// tiles to get on with while it comes. A newcomer lets the shadow fall a superstep behind instead,
+/// but only if it has the time to catch up. Nor does it wait for the last seeds, as each would
+/// leave all its neighbours still to be replayed.
+void Shadows::expect_seeds() {
+  const bool is_working = context_.view().is_working(context_.self());
+  if (!is_working && !has_time_to_spare_) return;
+  const Step from = progress_.latest_step() + (is_working || pulls_.has_asked_for_all() ? 1 : 0);
+  for (const auto& [tile, shadow] : shadows_) {
+    if (replicas_.find(tile) == nullptr) subscriptions_.set_supplied(tile, from);
+  }
+}
+
+// ---- Following.
 
 void Shadows::new_cursor(const wire::Cursor& cursor) {
-  if (cursor.step() > latest_.step()) previous_issued_at_ = latest_.issued_at();
-  if (shadows_.empty()) fed_until_.clear();
-  if (cursor.step() >= latest_.step()) latest_ = cursor;
-  changed_ = true;
+  progress_.new_cursor(cursor);
   expect_seeds();
 }
 
 void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
-  for (const auto& cursor : inputs.cursors()) {
-    fed_until_[from] = cursor.issued_at();
-    changed_ = true;
+  for (const auto& cursor : inputs.cursors()) progress_.fed(from, cursor);
+  for (const auto& cost : inputs.costs()) {
+    if (contains(cost.tile())) comparisons_.set_owners_cost(cost.tile(), cost.seconds());
   }
   for (const auto& hash : inputs.hashes()) {
     if (!contains(hash.tile())) continue;
-    shadows_.at(hash.tile()).hashes[hash.step()].owners = {hash.hash(), hash.took_s()};
-    compare(hash.tile(), hash.step());
+    comparisons_.add_owners(hash.tile(), hash.step(), {hash.hash(), hash.took_s()});
+    progress_.changed();
   }
-  for (const auto& cost : inputs.costs()) {
-    if (contains(cost.tile())) shadows_.at(cost.tile()).owners_cost = cost.seconds();
-  }
-  for (const auto transfer : inputs.dropped()) {
-    const auto found = std::ranges::find_if(shadows_, [&](const auto& entry) {
-      return entry.second.transfer == transfer && entry.second.source == from;
-    });
-    if (found == shadows_.end()) continue;
-    const TileId tile = found->first;
-    const Step switched_at = found->second.switched_at;
-    // Once it has run as the owner's, it needs the feed no more.
-    const auto* replica = replicas_.find(tile);
-    if (replica != nullptr && switched_at != kNoStep && replica->step >= switched_at &&
-        (replica->step > switched_at || replicas_.is_computing(tile))) {
-      continue;
-    }
-    seed_again({{tile, from}});
-  }
+  for (const auto transfer : inputs.dropped()) seed_again(from, transfer);
 }
 
 void Shadows::replayed(const Replica& replica, const Computed& computed) {
-  notice_pause();
-  shadows_.at(replica.id).hashes[replica.step].ours = {computed.hash, computed.took,
-                                                       context_.now() - computed.took};
-  compare(replica.id, replica.step);
-  to_tell_.insert(replica.id);
-  changed_ = true;
-}
-
-void Shadows::compare(TileId tile, Step step) {
-  auto& shadow = shadows_.at(tile);
-  const auto [ours, owners] = shadow.hashes.at(step);
-  if (!ours || !owners) return;
-  shadow.hashes.erase(shadow.hashes.begin(), shadow.hashes.upper_bound(step));
-  changed_ = true;
-  if (ours->hash == owners->hash) {
-    follow_speed(tile, ours->took, owners->took);
-    shadow.checked = ours->began_at >= woke_at_;
-  } else {
-    diverged(tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step));
-  }
+  comparisons_.add_ours(replica.id, replica.step, {computed.hash, computed.took});
+  subscriptions_.moved_on(replica.id);
+  progress_.changed();
 }
 
 void Shadows::diverged(TileId tile, const std::string& why) {
-  if (!mismatch_.empty()) return;
-  mismatched_tile_ = tile;
-  mismatch_ = fmt::format("on node {}, {}: the kernel is impure, or a node is faulty",
-                          context_.config().info.name(), why);
-  changed_ = true;
-}
-
-/// What was measured before a pause says nothing of this node now. And its kernels seem to have run
-/// for all of it, until their results have been read.
-void Shadows::notice_pause() {
-  const Seconds now = context_.now();
-  if (now < std::exchange(awake_at_, now) + 2 * context_.heartbeat_interval()) return;
-  woke_at_ = now;
-  next_report_ = now + 0.05;
-  for (auto& [tile, shadow] : shadows_) changed_ |= std::exchange(shadow.checked, false);
-}
-
-void Shadows::advance() {
-  notice_pause();
-  forecast_seeds();
-  const double rate = resize_ == 0 ? 0 : receiver_.meter().recent_bytes_per_s();
-  changed_ = std::exchange(bytes_per_s_, rate) != rate || changed_;
-  // The kernel of a dropped shadow holds a thread, and may be the only sign of a crawl.
-  if (resize_ != 0 && replicas_.has_orphans()) {
-    for (auto& [tile, shadow] : shadows_) changed_ |= std::exchange(shadow.checked, false);
-  }
-  if (resize_ != 0 && context_.report().seeding().ready() && replicas_.is_overrunning())
-    changed_ = true;
-  take_over();
-  tell_owners();
-  // A report looks at every replica, and must leave this thread time to carry the seeds.
-  const Seconds interval = std::max(0.004, 2e-5 * static_cast<double>(replicas_.size()));
-  // A forwarded cursor can overtake the order, which says how long its superstep should take.
-  const bool is_informed = latest_.step() <= context_.order().cursor().step();
-  if (changed_ && is_informed && context_.due(next_report_)) {
-    renew_seeds();
-    changed_ = false;
-    next_report_ = context_.now() + interval;
-    report();
-  }
+  comparisons_.diverged(tile, why);
+  progress_.changed();
 }
 
 /// After the switch, a tile stops being a shadow once it needs nothing more from its old owner.
-void Shadows::take_over() {
-  std::map<NodeId, wire::Message> messages;
-  std::erase_if(switched_, [&](TileId tile) {
-    const auto& shadow = shadows_.at(tile);
-    const auto* replica = replicas_.find(tile);
-    if (replica == nullptr || replica->step < shadow.switched_at) return false;
-    if (replica->step == shadow.switched_at) {
-      const bool has_faces =
-          replicas_.is_computing(tile) || inbox_.is_complete(tile, replica->step);
-      if (!has_faces || !shadow.hashes.empty()) return false;
-    }
-    auto& listed = *messages[shadow.source].mutable_following()->add_shadows();
-    listed.set_tile(tile);
-    listed.set_step(replica->step);
-    listed.set_done(true);
-    to_tell_.erase(tile);
-    shadows_.erase(tile);
-    changed_ = true;
-    return true;
-  });
-  for (auto& [node, message] : messages) context_.send(node, wire::Lane::kHalo, std::move(message));
+bool Shadows::can_take_over(TileId tile) const {
+  const Step switched_at = shadows_.at(tile).switched_at;
+  const auto* replica = replicas_.find(tile);
+  if (replica == nullptr || replica->step != switched_at)
+    return replica != nullptr && replica->step > switched_at;
+  const bool has_faces = replicas_.is_computing(tile) || inbox_.is_complete(tile, replica->step);
+  return has_faces && !comparisons_.is_open(tile);
 }
 
-void Shadows::tell_owners() {
-  std::map<NodeId, wire::Message> messages;
-  for (const TileId tile : std::exchange(to_tell_, {})) {
-    const auto& shadow = shadows_.at(tile);
-    auto& listed = *messages[shadow.source].mutable_following()->add_shadows();
-    listed.set_tile(tile);
-    listed.set_transfer(shadow.transfer);
-    if (const auto* replica = replicas_.find(tile)) listed.set_step(replica->step);
-    listed.mutable_supplied_from()->Assign(shadow.supplied_from.begin(),
-                                           shadow.supplied_from.end());
+void Shadows::take_over() {
+  const auto rest = std::ranges::partition(switched_, [&](TileId it) { return can_take_over(it); });
+  if (rest.begin() == switched_.begin()) return;
+  const std::vector<TileId> taken(switched_.begin(), rest.begin());
+  switched_.erase(switched_.begin(), rest.begin());
+  // A replica's own average may remember a crawl that is over.
+  const Workload workload(context_, shadows_, comparisons_, replicas_);
+  for (const TileId tile : taken) {
+    if (is_checked(tile)) replicas_.restart_cost(tile, workload.cost_of(tile));
+    subscriptions_.end(tile);
+    comparisons_.remove(tile);
+    shadows_.erase(tile);
   }
-  for (auto& [node, message] : messages) context_.send(node, wire::Lane::kHalo, std::move(message));
 }
 
 Step Shadows::oldest_step(TileId tile) const {
   if (const auto* replica = replicas_.find(tile)) return replica->step;
   const auto& shadow = shadows_.at(tile);
-  return shadow.stage == Stage::kPulling ? shadow.pulled_at : latest_.step();
+  return shadow.transfer != 0 ? shadow.pulled_at : progress_.latest_step();
 }
 
 Step Shadows::oldest_step() const {
   Step oldest = kNoStep;
   for (const auto& [tile, shadow] : shadows_) oldest = std::min(oldest, oldest_step(tile));
   return oldest;
-}
-
-/// One that is being seeded again would otherwise be behind again when it came. And a costly one
-/// among a drain's last seeds would leave a debt that takes many supersteps to pay.
-bool Shadows::any_short_of(Step step) const {
-  constexpr Seconds kCostly = 0.5;
-  const bool are_last = purpose_ == wire::RECLAIM && has_pulled_all();
-  return std::ranges::any_of(shadows_, [&](const auto& entry) {
-    const auto& [tile, shadow] = entry;
-    if (shadow.stage == Stage::kSeeded) return replicas_.find(tile)->step < step;
-    return shadow.cost_here > 0 || (are_last && shadow.owners_cost > kCostly);
-  });
 }
 
 std::uint64_t Shadows::live_bytes() const {

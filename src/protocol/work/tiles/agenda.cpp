@@ -37,11 +37,10 @@ void Agenda::begin(const std::function<bool(TileId)>& runs) {
                    : std::min(1.3 * sum / static_cast<double>(count), cheapest + 3 * kShort);
 }
 
-std::int64_t Agenda::place(const Replica& replica, bool is_wanted) const {
+std::int64_t Agenda::place(const Replica& replica) const {
   constexpr Seconds kLongest = 4000;
   if (keeps_order_) return replica.id;
-  const Seconds length = replica.cost + (is_wanted ? std::min(0.3 * replica.cost, 3 * kShort) : 0);
-  return static_cast<std::int64_t>(1e6 * (kLongest - std::min(length, kLongest)));
+  return static_cast<std::int64_t>(1e6 * (kLongest - std::min(replica.cost, kLongest)));
 }
 
 bool Agenda::should_yield(const Replica& replica,

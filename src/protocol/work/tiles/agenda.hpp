@@ -20,9 +20,8 @@ class Agenda {
   void begin(const std::function<bool(TileId)>& runs);
 
   bool is_long(const Replica& replica) const { return replica.cost >= long_cost_; }
-  /// Among the long ones. The lowest goes first, and all fit in 32 bits. One that `is_wanted`
-  /// passes only those that are about as long.
-  std::int64_t place(const Replica& replica, bool is_wanted = false) const;
+  /// Among the long ones. The lowest goes first, and all fit in 32 bits.
+  std::int64_t place(const Replica& replica) const;
 
   /// Whether the free threads are better kept for a moment, for tiles that should go before this
   /// one but are still being copied, or lack a face.

@@ -108,10 +108,6 @@ bool Replicas::has_free_thread() const {
          (running_ < kMaxAhead * threads && running_cost_ < kAhead * static_cast<double>(threads));
 }
 
-bool Replicas::is_overrunning() const {
-  return !overdue_at_.empty() && context_.due(*overdue_at_.begin());
-}
-
 void Replicas::advance() {
   for (auto next = runnable_.begin(); next != runnable_.end() && has_free_thread();) {
     auto& slot = slots_.at((next++)->second);
@@ -133,8 +129,6 @@ void Replicas::compute(Slot& slot, const Run& run) {
   slot.lent = true;
   ++running_;
   running_cost_ += expected;
-  const auto due = overdue_at_.insert(
-      slot.replica.samples > 0 ? context_.now() + 1.5 * expected + 0.45 : kNever);
 
   auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step)]() mutable {
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
@@ -143,8 +137,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     const std::uint64_t hash = run.hashed ? tile->hash() + partial.hash() : 0;
     return Computed{run, std::move(partial), tile->faces(), hash};
   };
-  auto done = [this, id, tile = slot.tile, run, expected, due](Result<Computed> result) {
-    overdue_at_.erase(due);
+  auto done = [this, id, tile = slot.tile, run, expected](Result<Computed> result) {
     --running_;
     running_cost_ -= expected;
     auto* returned = slot_of(id, tile);

@@ -94,10 +94,7 @@ class Replicas {
   void reconsider_all();
 
   void advance();
-  /// Whether a kernel has run for longer than its tile's past would explain.
-  bool is_overrunning() const;
   bool has_orphans() const { return orphans_ > 0; }
-  bool has_work() const { return running_ > 0 || !runnable_.empty(); }
 
  private:
   using Place = std::pair<std::int64_t, TileId>;
@@ -126,7 +123,6 @@ class Replicas {
   std::size_t running_ = 0;
   std::size_t orphans_ = 0;  ///< Those of them whose replica has been removed.
   Seconds running_cost_ = 0;
-  std::multiset<Seconds> overdue_at_;  ///< For each kernel that is running.
 };
 
 }  // namespace bellows::protocol

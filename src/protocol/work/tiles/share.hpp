@@ -19,16 +19,14 @@ class Share {
     tiles_ = tiles_left_ = tiles;
     partial_ = {};
     cost_ = longest_ = 0;
-    followed_ = 0;
     tally_.reset();
   }
 
-  void add(Step step, const grid::Partial& partial, Seconds cost, bool is_followed) {
+  void add(Step step, const grid::Partial& partial, Seconds cost) {
     BELLOWS_CHECK(step == step_ && tiles_left_ > 0);
     partial_.merge(partial);
     cost_ += cost;
     longest_ = std::max(longest_, cost);
-    if (is_followed) ++followed_;
     --tiles_left_;
   }
 
@@ -43,9 +41,6 @@ class Share {
     const Seconds busy = std::max(longest_, cost_ / threads);
     tally.set_step(step_);
     tally.set_tiles(static_cast<std::uint32_t>(tiles_));
-    // A head start changes the order of the tiles, which may cost several threads a whole kernel.
-    constexpr Seconds kHarmless = 0.2;
-    if (threads == 1 || longest_ < kHarmless) tally.set_followed(followed_);
     tally.set_partial(partial_.encode());
     tally.set_busy_sum_s(busy);
     tally.set_busy_max_s(busy);
@@ -68,7 +63,6 @@ class Share {
   grid::Partial partial_;
   Seconds cost_ = 0;
   Seconds longest_ = 0;
-  std::uint32_t followed_ = 0;
   wire::Traffic counted_;
   std::optional<wire::StepTally> tally_;
 };

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "base/types.hpp"
+
+namespace bellows::protocol {
+
+/// How long supersteps take by themselves: until the barrier, before any waiting for shadows.
+class Tempo {
+ public:
+  void barrier_reached(std::uint64_t layout, Seconds took, Seconds busiest_s) {
+    // A layout's first superstep may have stalled. It has no other to be held against, but for the
+    // time that its kernels took.
+    constexpr Seconds kOverhead = 0.5;
+    constexpr int kAveragedSteps = 16;  // As a tile's cost is.
+    if (std::exchange(layout_, layout) != layout) {
+      last_s_ = busiest_s + kOverhead;
+      samples_ = 0;
+    }
+    usual_s_ = std::min(took, std::exchange(last_s_, took));
+    busiest_s_ = busiest_s;
+    samples_ = std::min(samples_ + 1, kAveragedSteps);
+    mean_busiest_s_ += (busiest_s - mean_busiest_s_) / samples_;
+  }
+
+  /// One long superstep says little about the next, so this is the shorter of the last two.
+  Seconds usual_s() const { return usual_s_; }
+  /// What the busiest node computed, in the last one and on average.
+  Seconds busiest_s() const { return busiest_s_; }
+  Seconds mean_busiest_s() const { return mean_busiest_s_; }
+
+ private:
+  std::uint64_t layout_ = 0;
+  int samples_ = 0;
+  Seconds last_s_ = 0;
+  Seconds usual_s_ = 0;
+  Seconds busiest_s_ = 0;
+  Seconds mean_busiest_s_ = 0;
+};
+
+}  // namespace bellows::protocol

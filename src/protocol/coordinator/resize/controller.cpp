@@ -1,0 +1,198 @@
+#include "protocol/coordinator/resize/controller.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "protocol/core/tuning.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+using namespace tuning;
+
+/// What a superstep takes if nobody has a debt.
+struct Baseline {
+  Seconds now_s = 0;         ///< With the shadows that there are so far.
+  Seconds settled_s = 0;     ///< With no resize. A stall is measured from this, so it errs low.
+  Seconds affordable_s = 0;  ///< The most that a newcomer may need, and not slow the job.
+};
+
+/// After a drain the job will run at its receivers' speed, so it may as well do so now. A grow is
+/// to make it faster, and so is never a reason for that.
+bool sets_the_pace(const Conditions& job, const Follower& follower) {
+  if (!follower.is_newcomer) return true;
+  return !job.is_wave && (!is_suspect(follower) || job.needs_every_node);
+}
+
+Baseline baseline_of(const Conditions& job, std::span<const Follower> followers) {
+  Baseline baseline{job.step_s, job.busiest_s};
+  bool is_timed = true;
+  for (const auto& follower : followers) {
+    if (!sets_the_pace(job, follower)) {
+      // Its word counts as far as the barrier bears it out.
+      baseline.settled_s =
+          std::max(baseline.settled_s, std::min(follower.settled_load_s, job.step_s));
+      continue;
+    }
+    is_timed = is_timed && follower.is_checked;
+    if (!follower.is_heard) continue;
+    baseline.now_s = std::max(baseline.now_s, follower.load_s);
+    baseline.settled_s = std::max(baseline.settled_s, follower.settled_load_s);
+  }
+  const Seconds planned = is_timed ? 0 : job.planned_step_s > 0 ? job.planned_step_s : job.kNone;
+  const Seconds expected = std::max({job.step_s, job.mean_busiest_s, baseline.settled_s, planned});
+  baseline.affordable_s = (1 + 2 * kNoise) * expected + kUnnoticed * job.stall_budget_s;
+  return baseline;
+}
+
+Seconds ceiling_of(const Conditions& job, const Baseline& baseline) {
+  return (1 - kNoise) * baseline.settled_s + kMostWait * job.stall_budget_s;
+}
+
+/// A small share can hide a crawl. But once the node works, the barrier waits for it, and for
+/// whatever it is given next.
+bool is_too_slow(const Conditions& job, const Baseline& baseline, const Follower& follower) {
+  if (job.step_s == 0) return false;
+  // Until the switch a node computes both what it gives and what it gets.
+  if (!follower.is_newcomer)
+    return job.time_left_s == job.kNone && follower.is_checked &&
+           follower.load_s > ceiling_of(job, baseline);
+  if (sets_the_pace(job, follower)) return false;
+  const bool crawls = follower.slowdown > kCrawlingSlowdown && !follower.is_known_slow &&
+                      follower.settled_load_s > kUnnoticed * job.stall_budget_s;
+  return crawls || (follower.slowdown > 0 && follower.settled_load_s > baseline.affordable_s);
+}
+
+/// What is left of its debt after a superstep of `step_s`, and so many `more` that wait for
+/// nothing. Spare time is of no use against faces that have yet to come.
+Seconds debt_after(const Conditions& job, const Baseline& baseline, const Follower& follower,
+                   Seconds step_s, double more) {
+  const Seconds usual_s = job.is_layout_new ? 0 : std::min(job.step_s, baseline.settled_s);
+  const Seconds spare = std::max(0.0, usual_s - follower.settled_load_s);
+  // Only a deadline makes it worth slowing the job for a seed, which may never arrive.
+  const Seconds missed = job.time_left_s < job.kNone ? follower.missed_s : 0;
+  const Seconds late = std::max(0.0, follower.finish_s - step_s) + missed;
+  return std::max({0.0, late - more * spare, follower.lag_s});
+}
+
+/// How many supersteps there are to pay a debt in.
+double steps_to_pay(const Conditions& job, const Baseline& baseline) {
+  const Seconds by_deadline = (job.time_left_s - kStepsToLeave * baseline.settled_s) / 2;
+  const Seconds by_patience = kTimeToPay * job.stall_budget_s - job.seeded_for_s;
+  return baseline.now_s > 0 ? std::max(1.0, std::min(by_deadline, by_patience) / baseline.now_s)
+                            : 1;
+}
+
+/// Each of those waits as long as the others, and as long as the first after the switch.
+Seconds instalment(const Conditions& job, Seconds debt, double steps) {
+  return std::max(debt / (steps + 1), (debt - kMostLeftOver * job.stall_budget_s) / steps);
+}
+
+/// A commit that just misses a boundary costs a whole superstep, so it is worth a moment of one.
+Seconds moment_for_commit(const Conditions& job, const Baseline& baseline) {
+  const Seconds least = std::min(baseline.now_s, kNoise * job.stall_budget_s);
+  return std::clamp(kNoise * baseline.now_s, least, kMostWaitForSeeds * job.stall_budget_s);
+}
+
+/// A shadow can be checked in the superstep in which it is seeded only if its owner has yet to run
+/// that one, and that brings the commit a superstep sooner. A drain's last superstep is as long as
+/// those after it, so leavers can spend the difference waiting for their seeds to be taken.
+void time_the_seeds(const Conditions& job, const Baseline& baseline, Ruling& ruling) {
+  const bool is_drain = job.time_left_s < job.kNone;
+  const Seconds step_s = is_drain ? std::max(baseline.settled_s, job.planned_step_s) : job.step_s;
+  const Seconds left =
+      job.seeding_left_s < job.kNone ? job.seeding_left_s : job.least_seeding_left_s;
+  // Every tile of a leaver is to move, so it has run some in the superstep of the plan.
+  ruling.seeding_outlasts_step =
+      left > 0 && (job.elapsed_s + kHope * left > step_s || (is_drain && job.began_in_this_step));
+  if (!is_drain || left == 0 || ruling.seeding_outlasts_step) return;
+  // The receivers' loads are known only once their first seeds have come.
+  const Seconds at_first = std::min(step_s, job.busiest_s + kMostWaitForSeeds * job.stall_budget_s);
+  ruling.seeds_first_s = std::max((1 - 2 * kNoise) * baseline.settled_s, at_first);
+}
+
+/// Whether letting one more boundary pass would make a leaver late. Until its seeds have come, a
+/// debt only grows; but the stop is to be about as long as the stall that it replaces.
+bool must_stand_still(const Conditions& job, const Ruling& ruling, Seconds debt) {
+  const bool is_deep = debt > (kMostWait + kMostLeftOver) * job.stall_budget_s;
+  const Seconds step_s = ruling.longest_step_s;
+  const Seconds to_boundary_after_next = std::max(0.0, step_s - job.elapsed_s) + step_s;
+  const Seconds needed = std::max(to_boundary_after_next, job.seeding_left_s) + debt;
+  return is_deep && job.seeding_left_s <= debt && needed + job.stall_budget_s > job.time_left_s;
+}
+
+/// A node that crawls may yet recover, so it is put to work only when time runs short.
+bool may_commit_to(const Conditions& job, const Ruling& ruling, const Follower& follower) {
+  const Seconds needed =
+      kTimeInHand * job.release_within_s + (kStepsToLeave + 1) * ruling.longest_step_s;
+  const bool is_a_risk = job.needs_every_node && follower.is_newcomer &&
+                         follower.slowdown > kCrawlingSlowdown && !follower.is_known_slow &&
+                         follower.settled_load_s > kUnnoticed * job.stall_budget_s;
+  return !is_a_risk || job.time_left_s < needed;
+}
+
+}  // namespace
+
+bool is_suspect(const Follower& follower) {
+  return follower.is_newcomer && follower.slowdown > kSuspectSlowdown;
+}
+
+Ruling rule(const Conditions& job, std::span<const Follower> followers) {
+  BELLOWS_CHECK(job.stall_budget_s > 0 && !followers.empty());
+  BELLOWS_CHECK(!job.is_wave || job.time_left_s == job.kNone);
+  const Seconds budget = job.stall_budget_s;
+  const Baseline baseline = baseline_of(job, followers);
+  const double steps = steps_to_pay(job, baseline);
+  const bool is_seeded = std::ranges::all_of(followers, &Follower::is_seeded);
+  const auto is_waited_for = [&](const Follower& it) {
+    return it.is_heard && !is_too_slow(job, baseline, it);
+  };
+
+  Ruling ruling{.affordable_load_s = baseline.affordable_s};
+  ruling.seed_age_s = budget * (job.is_wave && !job.has_time_to_spare ? kSeedAge : kSeedAgeInHaste);
+
+  // How long the superstep may take.
+  Seconds wait = 0;
+  for (const auto& follower : followers) {
+    if (!is_waited_for(follower)) continue;
+    const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, steps);
+    const Seconds most =
+        job.is_wave && !follower.is_seeded ? kMostWaitForSeeds * budget : job.kNone;
+    wait = std::max(wait, std::min(instalment(job, debt, steps), most));
+    const bool is_done = follower.is_current && follower.is_caught_up && debt == 0;
+    if (!is_done && (sets_the_pace(job, follower) || debt > 0 || is_seeded)) ruling.waits = true;
+  }
+  if (is_seeded) wait += moment_for_commit(job, baseline);
+  ruling.longest_step_s = std::min(baseline.now_s + wait, ceiling_of(job, baseline));
+
+  time_the_seeds(job, baseline, ruling);
+
+  // Who is ready, given that.
+  const Seconds boundary = std::max({ruling.longest_step_s, job.step_s, job.elapsed_s});
+  const Seconds left_over = std::clamp(wait, kLeastLeftOver * budget, kMostLeftOver * budget);
+  Seconds deepest = 0;
+  ruling.commits = true;
+  for (const auto& follower : followers) {
+    const Seconds stall = debt_after(job, baseline, follower, boundary, 1);
+    // A seed that is taken while the job stands has nothing to replay, and so nothing to check.
+    const bool is_ready = job.stands_still ? follower.is_caught_up && follower.is_current
+                                           : follower.is_checked && stall <= left_over;
+    const Verdict verdict = !follower.is_heard         ? Verdict::kSilent
+                            : !is_waited_for(follower) ? Verdict::kTooSlow
+                            : !follower.is_seeded      ? Verdict::kSeeding
+                            : is_ready                 ? Verdict::kReady
+                                                       : Verdict::kBehind;
+    const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, 1);
+    ruling.followers.push_back({verdict, debt});
+    ruling.commits &= verdict == Verdict::kReady && may_commit_to(job, ruling, follower);
+    ruling.stall_s = std::max(ruling.stall_s, stall);
+    deepest = std::max(deepest, debt);
+  }
+  ruling.waits |= ruling.commits;
+  ruling.stands_still =
+      std::ranges::all_of(followers, is_waited_for) && must_stand_still(job, ruling, deepest);
+  BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);
+  return ruling;
+}
+
+}  // namespace bellows::protocol

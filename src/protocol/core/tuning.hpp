@@ -1,0 +1,92 @@
+#pragma once
+
+#include "base/types.hpp"
+#include "wire/job.pb.h"
+#include "wire/record_codec.hpp"
+
+// The numbers that steer a resize. A job states two promises, its stall budget and its release
+// deadline, and nearly all the rest are shares of those, or counts of supersteps.
+namespace bellows::protocol {
+
+/// The most that a resize may add to one superstep.
+inline Seconds stall_budget(const wire::Settings& settings) {
+  return settings.stall_budget_s() > 0 ? settings.stall_budget_s() : wire::kStallBudget;
+}
+
+/// How long a release may take, unless its request says otherwise.
+inline Seconds release_within(const wire::Settings& settings) {
+  return settings.release_within_s() > 0 ? settings.release_within_s() : wire::kReleaseWithin;
+}
+
+namespace tuning {
+
+// ---- In stall budgets.
+
+/// The most that a boundary waits. The rest is for the tree, and for errors in the estimates.
+inline constexpr double kMostWait = 0.85;
+/// The most while a grow is still seeding. It has no deadline, and its newcomer may never arrive.
+inline constexpr double kMostWaitForSeeds = 0.25;
+/// The least and the most debt that is left for the superstep after a switch. That stall can only
+/// be predicted, where a wait is timed, so it gets less of the budget.
+inline constexpr double kLeastLeftOver = 0.05;
+inline constexpr double kMostLeftOver = 0.5;
+/// A debt is to be paid within this long. Less makes stalls longer, and more keeps nodes idle.
+inline constexpr double kTimeToPay = 4;
+/// How old seeds may grow on their way: without time to spare, each second of that is one of debt.
+inline constexpr double kSeedAge = 0.5;
+/// The same where the receivers have time to spare, or where leavers wait and no link may idle.
+inline constexpr double kSeedAgeInHaste = 1;
+/// Loads that differ by less than this, beside kNoise, count as equal.
+inline constexpr double kUnnoticed = 0.1;
+
+// ---- Ratios.
+
+/// Of a measured superstep: how far it may be from the next one like it.
+inline constexpr double kNoise = 0.025;
+/// A newcomer whose kernels take this many times their owners' is not believed about its load.
+inline constexpr double kSuspectSlowdown = 1.4;
+/// Machines differ twofold. Beyond this a newcomer is sick, however small its share.
+inline constexpr double kCrawlingSlowdown = 2.5;
+/// Of its owner's cost: what a shadow is taken to cost until one from that owner has been timed.
+/// Too high a guess would excuse a stall.
+inline constexpr double kUntimedCost = 0.5;
+/// Of the time that seeds should need: they are expected this soon. Hoping in vain costs a little
+/// debt, where giving up too early costs a whole superstep.
+inline constexpr double kHope = 0.75;
+/// Of the release deadline: kept in hand for a last attempt, or for a loss.
+inline constexpr double kTimeInHand = 1.0 / 3;
+
+/// Of an even share: with less than this a slow newcomer is not worth its place.
+inline constexpr double kLeastShare = 0.15;
+
+// ---- Counts.
+
+/// A newcomer that has been set aside this often is a slow machine, and not a sick one.
+inline constexpr int kTrials = 3;
+
+// ---- In supersteps.
+
+/// From a boundary that is let pass to a leaver's release: the one to the next boundary, and the
+/// first of the new layout.
+inline constexpr double kStepsToLeave = 2;
+/// A future owner whose debt has not fallen for this many, and as many stall budgets, never will.
+inline constexpr double kStepsWithoutGain = 8;
+
+// ---- In seconds. These follow from the speed of messages and of people, not from the promises.
+
+/// Between a future owner's reports of mere progress.
+inline constexpr Seconds kProgressInterval = 0.25;
+/// The least between any two of its reports, and more for each member and for each of its tiles:
+/// the coordinator reads them all, and each is made from all the tiles.
+inline constexpr Seconds kReportGap = 0.004;
+inline constexpr Seconds kReportGapForEach = 2e-5;
+/// A report is about the present if its superstep is the current one, or began this much earlier.
+inline constexpr Seconds kReportLife = 1;
+/// How long a newcomer is first set aside: if it was only late, and if it was found slow or wrong.
+/// It doubles each time, up to the last.
+inline constexpr Seconds kAsideIfLate = 5;
+inline constexpr Seconds kAsideIfSlow = 30;
+inline constexpr Seconds kAsideAtMost = 60;
+
+}  // namespace tuning
+}  // namespace bellows::protocol

@@ -1,0 +1,61 @@
+#include "protocol/work/move/comparisons.hpp"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+
+void Comparisons::add(TileId tile) {
+  const bool is_new = tiles_.try_emplace(tile).second;
+  BELLOWS_CHECK(is_new);
+}
+
+void Comparisons::remove(TileId tile) {
+  const auto removed = tiles_.erase(tile);
+  BELLOWS_CHECK(removed == 1);
+}
+
+void Comparisons::seeded(TileId tile, Step step) {
+  auto& open = tiles_.at(tile).open;
+  open.erase(open.begin(), open.upper_bound(step));
+}
+
+void Comparisons::add_owners(TileId tile, Step step, Outcome outcome) {
+  tiles_.at(tile).open[step].owners = outcome;
+  compare(tile, step);
+}
+
+void Comparisons::add_ours(TileId tile, Step step, Outcome outcome) {
+  auto& entry = tiles_.at(tile);
+  BELLOWS_CHECK(!entry.open[step].ours);
+  entry.open[step].ours = outcome;
+  entry.took_here = outcome.took;
+  entry.took_there = entry.owners_cost;
+  compare(tile, step);
+}
+
+void Comparisons::compare(TileId tile, Step step) {
+  auto& entry = tiles_.at(tile);
+  const auto [ours, owners] = entry.open.at(step);
+  if (!ours || !owners) return;
+  entry.open.erase(entry.open.begin(), entry.open.upper_bound(step));
+  entry.took_here = ours->took;
+  entry.took_there = owners->took;
+  entry.is_checked = ours->hash == owners->hash;
+  if (!entry.is_checked)
+    diverged(tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step));
+}
+
+void Comparisons::diverged(TileId tile, std::string what) {
+  if (!mismatch_) mismatch_ = {tile, std::move(what)};
+}
+
+std::size_t Comparisons::open_before(TileId tile, Step step) const {
+  const auto& open = tiles_.at(tile).open;
+  return open.size() - static_cast<std::size_t>(std::distance(open.upper_bound(step), open.end()));
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,109 @@
+#include "protocol/work/move/progress.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+#include "protocol/core/tuning.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Whether a boundary or a commit may hang on the difference.
+bool matters(const wire::Seeding& news, const wire::Seeding& sent, Seconds unnoticed) {
+  const auto key = [](const wire::Seeding& it) {
+    return std::tuple(it.resize(), it.seeded(), it.checked(), it.caught_up(), it.as_of(),
+                      it.mismatch(), it.committed());
+  };
+  return key(news) != key(sent) || std::abs(news.load_s() - sent.load_s()) > unnoticed;
+}
+
+}  // namespace
+
+void Progress::new_cursor(const wire::Cursor& cursor) {
+  if (cursor.step() > latest_.step()) previous_issued_at_ = latest_.issued_at();
+  if (cursor.step() >= latest_.step()) latest_ = cursor;
+  if (shadows_.empty()) fed_until_.clear();
+  changed();
+}
+
+void Progress::fed(NodeId source, const wire::Cursor& cursor) {
+  fed_until_[source] = cursor.issued_at();
+  changed();
+}
+
+void Progress::advance(std::uint64_t resize, bool has_all_shadows) {
+  if (resize == 0 && !comparisons_.mismatch()) {
+    if (context_.report().has_seeding()) context_.edit_report().clear_seeding();
+    return;
+  }
+  const auto size = replicas_.size() + context_.record().members().size();
+  const Seconds gap = tuning::kReportGap + tuning::kReportGapForEach * static_cast<double>(size);
+  const bool is_time = context_.due(reported_at_ + tuning::kProgressInterval);
+  if (!is_time && !(has_changed_ && context_.due(looked_at_ + gap))) return;
+  has_changed_ = false;
+  looked_at_ = context_.now();
+
+  auto seeding = measure(has_all_shadows);
+  seeding.set_resize(resize);
+  const Seconds unnoticed = tuning::kUnnoticed * stall_budget(context_.settings());
+  if (!is_time && !matters(seeding, context_.report().seeding(), unnoticed)) return;
+  reported_at_ = context_.now();
+  *context_.edit_report().mutable_seeding() = std::move(seeding);
+}
+
+wire::Seeding Progress::measure(bool has_all_shadows) const {
+  const Workload workload(context_, shadows_, comparisons_, replicas_);
+  wire::Seeding seeding;
+  seeding.set_as_of(latest_.issued_at());
+  seeding.set_seeded(has_all_shadows);
+  // The kernel of a dropped shadow holds a thread, and may be the only sign of a crawl.
+  seeding.set_checked(has_all_shadows && !workload.is_overrunning() && !replicas_.has_orphans());
+  describe_shadows(seeding);
+  seeding.set_bytes_per_s(pulls_.recent_bytes_per_s());
+  seeding.set_slowdown(workload.slowdown());
+  seeding.set_load_s(workload.load());
+  seeding.set_settled_load_s(workload.settled_load());
+  seeding.set_missed_s(workload.missed_by_seeds(latest_.step()));
+  if (!seeding.caught_up()) {
+    const Seconds elapsed = std::max(0.0, context_.job_time() - latest_.issued_at());
+    seeding.set_finish_s(elapsed + workload.backlog(latest_.step()));
+    seeding.set_lag_s(feed_lag());
+  }
+  if (const auto& mismatch = comparisons_.mismatch()) {
+    seeding.set_mismatch(fmt::format("on node {}, {}: the kernel is impure, or a node is faulty",
+                                     context_.config().info.name(), mismatch->what));
+    seeding.set_committed(owner_of(context_.record().layout(), mismatch->tile) == context_.self());
+  }
+  return seeding;
+}
+
+void Progress::describe_shadows(wire::Seeding& seeding) const {
+  seeding.set_caught_up(true);
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto bytes = context_.engine().packed_bytes(tile);
+    const auto* replica = replicas_.find(tile);
+    if (!comparisons_.of(tile).is_checked) seeding.set_checked(false);
+    if (replica == nullptr) {
+      seeding.set_seeded(false);
+      continue;
+    }
+    seeding.set_bytes_done(seeding.bytes_done() + bytes);
+    if (replica->step <= latest_.step() || comparisons_.is_open(tile)) seeding.set_caught_up(false);
+  }
+}
+
+/// How far the inputs that owners forward are behind the job, beyond the superstep that is usual.
+Seconds Progress::feed_lag() const {
+  Seconds oldest = previous_issued_at_;
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto fed = fed_until_.find(shadow.source);
+    if (fed != fed_until_.end() && replicas_.find(tile) != nullptr)
+      oldest = std::min(oldest, fed->second);
+  }
+  return previous_issued_at_ - oldest;
+}
+
+}  // namespace bellows::protocol

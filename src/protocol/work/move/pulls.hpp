@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/bulk/receiver.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/work/move/admission.hpp"
+
+namespace bellows::protocol {
+
+/// Fetches the seeds of a future owner's shadows, a few at a time.
+class Pulls {
+ public:
+  /// A live tile, with the faces that it gives to its neighbours.
+  struct Unpacked {
+    std::shared_ptr<grid::Tile> tile;
+    std::vector<grid::Face> faces;
+  };
+  struct Hooks {
+    std::function<void(wire::Pull&)> sending;
+    std::function<void(TileId, Result<Unpacked>)> arrived;
+  };
+
+  Pulls(Context& context, Receiver& receiver, Hooks hooks)
+      : context_(context), receiver_(receiver), hooks_(std::move(hooks)), tasks_(context.world()) {}
+
+  void add(TileId tile, NodeId source);
+  void drop(const std::set<TileId>& tiles);
+  void advance(wire::Purpose purpose);
+
+  bool has_asked_for_all() const { return waiting_.empty(); }
+  double recent_bytes_per_s() const { return receiver_.meter().recent_bytes_per_s(); }
+
+ private:
+  struct Asked {
+    NodeId source = 0;
+    std::uint64_t transfer = 0;  ///< Zero until the bulk lane has sent the pull.
+  };
+
+  std::optional<NodeId> next_source() const;
+  void ask(NodeId source, wire::Purpose purpose);
+  void unpack(TileId tile, Cargo cargo, std::function<void()> done);
+
+  Context& context_;
+  Receiver& receiver_;
+  Hooks hooks_;
+  Tasks tasks_;
+  Admission admission_;
+  std::map<NodeId, std::set<TileId>> waiting_;  ///< In order, so that neighbours come together.
+  std::map<TileId, Asked> asked_;
+};
+
+/// What this node's link carries, by measurement or else by its options; zero if neither says.
+double link_rate(const Context& context, const Receiver& receiver);
+
+}  // namespace bellows::protocol

@@ -1,0 +1,101 @@
+#include "protocol/work/move/workload.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/core/tuning.hpp"
+#include "protocol/work/tiles/load.hpp"
+
+namespace bellows::protocol {
+
+Workload::Workload(const Context& context, const ShadowMap& shadows, const Comparisons& comparisons,
+                   const Replicas& replicas)
+    : context_(context), shadows_(shadows), comparisons_(comparisons), replicas_(replicas) {
+  const Seconds unnoticed = tuning::kUnnoticed * stall_budget(context.settings());
+  for (const auto& [tile, shadow] : shadows) {
+    const auto& standing = comparisons.of(tile);
+    Timing timing{standing.took_here, standing.took_there};
+    // A kernel that is still running is the first sign that this node has begun to crawl.
+    const Replica* replica = replicas.find(tile);
+    if (replica != nullptr && replica->is_running()) {
+      const Seconds so_far = context.now() - replica->running_since;
+      const Seconds expected = std::max(standing.owners_cost, standing.took_here);
+      if (so_far > tuning::kSuspectSlowdown * expected + unnoticed) {
+        timing = {so_far, standing.owners_cost};
+        is_overrunning_ = true;
+      }
+    }
+    if (timing.there == 0) continue;
+    for (Timing* sum : {&by_source_[shadow.source], &all_}) {
+      sum->here += timing.here;
+      sum->there += timing.there;
+    }
+  }
+}
+
+Seconds Workload::cost_of(TileId tile) const {
+  const auto shadow = shadows_.find(tile);
+  if (shadow == shadows_.end()) return replicas_.find(tile)->cost;
+  const auto& standing = comparisons_.of(tile);
+  if (standing.owners_cost == 0) return standing.took_here;
+  const auto timed = by_source_.find(shadow->second.source);
+  if (timed != by_source_.end()) return standing.owners_cost * timed->second.ratio();
+  return standing.owners_cost * tuning::kUntimedCost * (all_.there > 0 ? all_.ratio() : 1);
+}
+
+Seconds Workload::load() const {
+  Load load(threads());
+  replicas_.for_each([&](const Replica& replica) { load.add(cost_of(replica.id)); });
+  return load.seconds();
+}
+
+Seconds Workload::settled_load() const {
+  const auto& record = context_.record();
+  const bool has_target = !record.resizes().empty() && !record.resizes(0).wave();
+  const auto& target = has_target ? record.resizes(0).target() : record.layout();
+  Load before(threads());
+  Load after(threads());
+  replicas_.for_each([&](const Replica& replica) {
+    const bool is_shadow = shadows_.contains(replica.id);
+    if (!is_shadow) before.add(replica.cost);
+    if (is_shadow || owner_of(target, replica.id) == context_.self())
+      after.add(cost_of(replica.id));
+  });
+  for (const auto& [tile, shadow] : shadows_) {
+    if (replicas_.find(tile) == nullptr) after.add(cost_of(tile));
+  }
+  return std::max(before.seconds(), after.seconds());
+}
+
+/// Each replica needs its neighbours' faces, so they go through the supersteps together.
+Seconds Workload::backlog(Step step) const {
+  std::set<Step> stages{step + 1};
+  replicas_.for_each([&](const Replica& replica) {
+    if (replica.step <= step)
+      stages.insert({replica.step, replica.step + (replica.is_running() ? 1 : 0)});
+  });
+  Seconds sum = 0;
+  for (auto stage = stages.begin(); std::next(stage) != stages.end(); ++stage) {
+    Load load(threads());
+    replicas_.for_each([&](const Replica& replica) {
+      if (replica.step > *stage) return;
+      const Seconds cost = cost_of(replica.id);
+      if (replica.step < *stage || !replica.is_running()) return load.add(cost);
+      load.add_running(std::max(0.0, replica.running_since + cost - context_.now()));
+    });
+    sum += load.seconds() * static_cast<double>(*std::next(stage) - *stage);
+  }
+  return sum;
+}
+
+Seconds Workload::missed_by_seeds(Step step) const {
+  Load missed(threads());
+  for (const auto& [tile, shadow] : shadows_) {
+    if (replicas_.find(tile) != nullptr) continue;
+    const auto steps = comparisons_.open_before(tile, step);
+    if (steps > 0) missed.add(comparisons_.of(tile).owners_cost * static_cast<double>(steps));
+  }
+  return missed.seconds();
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/work/move/comparisons.hpp"
+#include "protocol/work/move/shadow.hpp"
+#include "protocol/work/tiles/replicas.hpp"
+
+namespace bellows::protocol {
+
+/// What a future owner has to compute, in seconds, as of the moment that this is made.
+class Workload {
+ public:
+  Workload(const Context& context, const ShadowMap& shadows, const Comparisons& comparisons,
+           const Replicas& replicas);
+
+  /// How long its shadows take this node, over how long they take their owners. Zero if not known.
+  double slowdown() const { return all_.ratio(); }
+  /// Whether a shadow's kernel has run for much longer than its owner's cost would explain.
+  bool is_overrunning() const { return is_overrunning_; }
+  Seconds cost_of(TileId tile) const;
+
+  /// A superstep of the tiles and shadows that are live now.
+  Seconds load() const;
+  /// A superstep without any resize: before this one or after it, whichever is longer.
+  Seconds settled_load() const;
+  /// Until every replica has run the superstep that begins at `step`.
+  Seconds backlog(Step step) const;
+  /// The supersteps before that one which the seeds on their way have missed already.
+  Seconds missed_by_seeds(Step step) const;
+
+ private:
+  struct Timing {
+    Seconds here = 0;
+    Seconds there = 0;
+    double ratio() const { return there > 0 ? here / there : 0; }
+  };
+
+  std::uint32_t threads() const { return context_.config().info.threads(); }
+
+  const Context& context_;
+  const ShadowMap& shadows_;
+  const Comparisons& comparisons_;
+  const Replicas& replicas_;
+  std::map<NodeId, Timing> by_source_;  ///< Owners differ in speed.
+  Timing all_;
+  bool is_overrunning_ = false;
+};
+
+}  // namespace bellows::protocol
