@@ -12,6 +12,7 @@
 #include "protocol/member/exit.hpp"
 #include "protocol/member/gather.hpp"
 #include "protocol/member/relay.hpp"
+#include "protocol/member/speed_test.hpp"
 #include "protocol/member/watch.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/work.hpp"
@@ -43,6 +44,7 @@ class Node::Parts {
   Gather gather_{context_};
   Relay relay_{context_};
   Watch watch_{context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }};
+  SpeedTest speed_test_{context_, contacts_};
   Exit exit_{context_};
   Copies copies_;
   std::optional<Work> work_;
@@ -81,11 +83,15 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
     case Kind::kReports:
       return relay_.receive(std::move(*message.mutable_reports()));
     case Kind::kPing:
-      return contacts_.pong(from, coordinator_.has_value());
+      return contacts_.pong(from, coordinator_.has_value(), &message.ping());
     case Kind::kPong:
       contacts_.heard_pong(from.id, message.pong());
       if (coordinator_) coordinator_->look_again();
       return;
+    case Kind::kEcho:
+      return speed_test_.receive(from, std::move(*message.mutable_echo()));
+    case Kind::kTiming:
+      return speed_test_.receive(from.id, message.timing());
     case Kind::kRefusal:
       if (!context_.has_view()) context_.stop(Outcome::Kind::kFailed, message.refusal().why());
       return;
@@ -185,6 +191,7 @@ void Node::Parts::advance_parts() {
     gather_.advance();
     relay_.advance();
     watch_.advance();
+    speed_test_.advance();
     broadcast_.advance();
   }
   if (coordinator_) {

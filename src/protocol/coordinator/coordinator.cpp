@@ -150,6 +150,7 @@ void Coordinator::read_reports() {
     if (report.has_costs()) survey_.observe(node, report.costs());
     report.clear_costs();
     const bool is_current = report.era() == office_.draft().era() && may_change_record();
+    if (is_current && !report.crawl().empty()) detector_.retire_crawler(node, report.crawl());
     // Too late to abort: the tile that differs is about to be, or is already, the real one.
     const auto& seeding = report.seeding();
     if (is_current && !seeding.mismatch().empty() && seeding.committed()) {

@@ -108,9 +108,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_coordinator(view.member(record.coordinator())->info().name());
   status.set_step_s(order.step_s());
   status.set_expected_steps(office.context.engine().expected_steps());
-  const auto kept_layout = office.context.layout(order.kept().layout());
-  status.set_exposed(order.has_kept() && (order.kept().level() < wire::SAVE_SAFE ||
-                                          (kept_layout && kept_layout->nodes_size() == 1)));
+  status.set_exposed(office.is_exposed());
   status.set_ledger_away(office.scribe.is_ledger_away());
   status.set_suspending(record.suspending());
   status.set_needs_mending(record.needs_mending());

@@ -12,18 +12,20 @@ Contacts::Contact Contacts::find(NodeId node) const {
 void Contacts::heard_pong(NodeId node, const wire::Pong& pong) {
   auto& contact = contacts_[node];
   contact.answered_at = context_.now();
+  if (pong.has_asked_at()) contact.asked_at = std::max(contact.asked_at, pong.asked_at());
   contact.gone = false;
   if (pong.coordinating()) contact.coordinated_at = context_.now();
 }
 
 void Contacts::ping(const wire::Peer& peer) {
   wire::Message message;
-  message.mutable_ping();
+  message.mutable_ping()->set_sent_at(context_.now());
   context_.send_once(peer, message);
 }
 
-void Contacts::pong(const wire::Peer& peer, bool is_coordinating) {
+void Contacts::pong(const wire::Peer& peer, bool is_coordinating, const wire::Ping* ping) {
   wire::Message message;
+  if (ping != nullptr) message.mutable_pong()->set_asked_at(ping->sent_at());
   message.mutable_pong()->set_coordinating(is_coordinating);
   context_.send_once(peer, message);
 }
@@ -55,21 +57,23 @@ Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
 }
 
 std::uint32_t Contacts::support(const Sample& sample, Seconds since) const {
-  const auto has_answered = [&](NodeId node) {
-    return !is_gone(node) && answered_at(node) >= since;
-  };
+  const auto has_answered = [&](NodeId node) { return !is_gone(node) && asked_at(node) >= since; };
   return std::ranges::count_if(sample.nodes, has_answered) + (sample.has_own_vote ? 1 : 0);
 }
 
 bool Contacts::is_in_touch(const Sample& sample, Seconds since) const {
-  const auto is_silent = [&](NodeId node) { return !is_gone(node) && answered_at(node) < since; };
+  const auto is_silent = [&](NodeId node) { return !is_gone(node) && asked_at(node) < since; };
   return support(sample, since) >=
          std::ranges::count_if(sample.nodes, is_silent) + (sample.has_suspect_a_vote ? 1 : 0);
 }
 
+bool Contacts::is_overdue(Seconds last_heartbeat) const {
+  return context_.now() > last_heartbeat + 3 * context_.heartbeat_interval();
+}
+
 void Contacts::note_running() {
   const Seconds now = context_.now();
-  if (now - last_ran_ > 3 * context_.heartbeat_interval()) running_since_ = now;
+  if (is_overdue(last_ran_)) running_since_ = now;
   last_ran_ = now;
 }
 

@@ -33,22 +33,28 @@ class Contacts {
   Seconds heard_at(NodeId node) const { return find(node).heard_at; }
   /// When it last answered a ping: this shows that the way there works, and not only the way back.
   Seconds answered_at(NodeId node) const { return find(node).answered_at; }
+  /// When the newest ping that it has answered was sent. This is recent only if it answers quickly,
+  /// while a link that crawls still brings a steady stream of late answers.
+  Seconds asked_at(NodeId node) const { return find(node).asked_at; }
   Seconds coordinated_at(NodeId node) const { return find(node).coordinated_at; }
   bool is_gone(NodeId node) const { return find(node).gone; }
 
   void ping(const wire::Peer& peer);
-  void pong(const wire::Peer& peer, bool is_coordinating);
+  void pong(const wire::Peer& peer, bool is_coordinating, const wire::Ping* ping = nullptr);
 
   /// Pings working members other than `suspect`: all, or in a large job some from all over the
   /// tree.
   Sample ping_sample(const wire::Record& record, NodeId suspect);
 
-  /// The votes on this node's side, by those who have answered since then.
+  /// The votes on this node's side, by those who have answered a ping that was sent since then.
   std::uint32_t support(const Sample& sample, Seconds since) const;
 
   /// Whether this node's side is no smaller than the other.
   /// If it is, the fault may well be this node's own.
   bool is_in_touch(const Sample& sample, Seconds since) const;
+
+  /// Whether what comes with every heartbeat has been missed, beyond doubt.
+  bool is_overdue(Seconds last_heartbeat) const;
 
   /// Time during which this node did not run is no evidence against anyone else.
   void note_running();
@@ -60,6 +66,7 @@ class Contacts {
   struct Contact {
     Seconds heard_at = -kNever;
     Seconds answered_at = -kNever;
+    Seconds asked_at = -kNever;
     Seconds coordinated_at = -kNever;
     bool gone = false;
   };

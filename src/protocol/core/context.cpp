@@ -120,8 +120,8 @@ void Context::send(const wire::Peer& to, wire::Lane lane, wire::Message message)
   post_.send(to, lane, std::move(message));
 }
 
-void Context::send_once(const wire::Peer& to, const wire::Message& message) {
-  if (!stopped_) world_.send(to, wire::Lane::kControl, message);
+void Context::send_once(const wire::Peer& to, const wire::Message& message, wire::Lane lane) {
+  if (!stopped_) world_.send(to, lane, message);
 }
 
 void Context::connect(NodeId to, wire::Lane lane) {

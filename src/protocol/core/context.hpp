@@ -78,7 +78,8 @@ class Context {
   /// To anyone, but only what goes to a member outlives a broken connection.
   void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
   /// For one that is of use only now, and so is not sent again if its connection breaks.
-  void send_once(const wire::Peer& to, const wire::Message& message);
+  void send_once(const wire::Peer& to, const wire::Message& message,
+                 wire::Lane lane = wire::Lane::kControl);
   Post& post() { return post_; }
   void connect(NodeId to, wire::Lane lane);
 

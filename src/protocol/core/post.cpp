@@ -39,9 +39,11 @@ void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   ++total_sent_;
   message.set_number(++line.sent);
   auto& kept = line.kept.emplace_back(std::move(message));
+  const std::size_t bytes = kept.ByteSizeLong();
+  traffic_ += bytes;
   const auto trouble = troubles_.find({to.id, lane});
   if (trouble != troubles_.end() && !trouble->second.is_resent) return;
-  line.unasked_bytes += kept.ByteSizeLong() + kBookkeepingBytes;
+  line.unasked_bytes += bytes + kBookkeepingBytes;
   kept.set_wants_ack(line.unasked_bytes >= kAskAfterBytes);
   if (kept.wants_ack()) line.unasked_bytes = 0;
   transmit(line, kept);
@@ -73,6 +75,7 @@ bool Post::admit(const wire::Peer& from, const wire::Message& message) {
   const bool is_next = message.number() > line.received &&
                        (message.is_oldest() || message.number() == line.received + 1);
   if (is_next) line.received = message.number();
+  traffic_ += message.ByteSizeLong();
   if (message.number() > line.received) send_ack(line, wire::Ack::GAP);
   if (message.wants_ack()) owed_acks_.insert({from.id, line.lane});
   if (message.ack().why() == wire::Ack::PROBE) send_ack(line, wire::Ack::ANSWER);
@@ -84,6 +87,7 @@ void Post::count_off(Line& line, const wire::Message& message) {
   const auto before = line.kept.size();
   while (!line.kept.empty() && line.kept.front().number() <= message.received())
     line.kept.pop_front();
+  if (line.kept.size() < before) line.counted_at = world_.now();
   if (line.kept.empty()) line.unasked_bytes = 0;
 
   const auto why = message.ack().why();
@@ -144,6 +148,25 @@ std::vector<NodeId> Post::out_of_reach() const {
     if (is_stuck && world_.now() >= trouble.since + failure_timeout_) nodes.push_back(key.first);
   }
   return nodes;
+}
+
+std::optional<Seconds> Post::counted_at(NodeId node) const {
+  const auto line = lines_.find({node, wire::Lane::kControl});
+  return line == lines_.end() ? std::nullopt : line->second.counted_at;
+}
+
+Post::Backlog Post::backlog(wire::Lane lane) const {
+  Backlog backlog;
+  std::uint64_t most = 0;
+  for (const auto& [key, line] : lines_) {
+    if (line.lane != lane) continue;
+    std::uint64_t bytes = 0;
+    for (const auto& kept : line.kept) bytes += kept.ByteSizeLong();
+    backlog.bytes += bytes;
+    if (bytes > most) backlog.mostly_to = line.peer;
+    most = std::max(most, bytes);
+  }
+  return backlog;
 }
 
 }  // namespace bellows::protocol

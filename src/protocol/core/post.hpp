@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -44,6 +45,19 @@ class Post {
   /// A resend that is only slow does not count.
   std::vector<NodeId> out_of_reach() const;
 
+  /// When the peer last counted a new message on the control lane. Like the answer to a ping, that
+  /// shows that the way there works, and not only the way back.
+  std::optional<Seconds> counted_at(NodeId node) const;
+
+  /// What has been sent on a lane, and may still be on its way.
+  struct Backlog {
+    std::uint64_t bytes = 0;
+    std::optional<wire::Peer> mostly_to;
+  };
+  Backlog backlog(wire::Lane lane) const;
+  /// The bytes of all numbered messages so far, sent or received.
+  std::uint64_t traffic() const { return traffic_; }
+
  private:
   using Key = std::pair<NodeId, wire::Lane>;
 
@@ -56,6 +70,7 @@ class Post {
     std::uint64_t transmitted = 0;  ///< Later ones have been held back.
     std::deque<wire::Message> kept;
     std::size_t unasked_bytes = 0;  ///< Sent since an ack last came or was asked for.
+    std::optional<Seconds> counted_at;
   };
   /// Lasts from a break until a message that was sent again has arrived.
   struct Trouble {
@@ -77,6 +92,7 @@ class Post {
   /// Asked for in this turn. A chunk's is usually carried by the grant that answers it.
   std::set<Key> owed_acks_;
   std::uint64_t total_sent_ = 0;
+  std::uint64_t traffic_ = 0;
 };
 
 }  // namespace bellows::protocol

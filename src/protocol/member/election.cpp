@@ -67,7 +67,10 @@ void Election::look_up() {
                                       files.value->head && !files.value->final_status;
     if (tries_without_ledger) return found(std::nullopt, *files.value);
     context_.world().read_ledger(tasks_.guard(
-        [this, files = files.value.value_or(Files{})](const auto& entry) { found(entry, files); }));
+        [this, files = files.value.value_or(Files{}), asked = context_.now()](const auto& entry) {
+          if (context_.now() > asked + kProbePatience) ledger_was_slow_at_ = context_.now();
+          found(entry, files);
+        }));
   });
 }
 
@@ -193,6 +196,9 @@ bool Election::is_sure() const {
   // By the ledger: the news that it has been put to work may be what was cut off.
   const auto* self = find_member(hearsay_.record(), context_.self());
   if (is_joining() || self == nullptr || !self->working()) return false;
+  // With no third node to ask, only the ledger can show that this node's own link is sound.
+  if (sample_->nodes.empty() && context_.now() < ledger_was_slow_at_ + context_.failure_timeout())
+    return false;
   // If most are dead, neither side is in touch with a majority.
   return contacts_.is_in_touch(*sample_, asked_at_) ||
          (hearsay_.record().has_support() &&

@@ -67,6 +67,7 @@ class Election {
   Seconds unanswered_since_ = kNever;
   Seconds asked_at_ = 0;
   Seconds knocked_at_ = kNever;
+  Seconds ledger_was_slow_at_ = -kNever;
   int awaited_rounds_ = 0;
   bool has_claimed_ = false;
   std::optional<Sample> sample_;

@@ -98,6 +98,13 @@ bool reset_connection(Cluster& cluster, Fault& fault) {
   return other != 0;
 }
 
+bool throttle_link(Cluster& cluster, Fault& fault) {
+  const Port port = fault.machines[0]->port;
+  cluster.network().crawl(port, cluster.random().spread(500, 100'000));
+  cluster.timeline().after(fault.lasts, [&cluster, port] { cluster.network().crawl(port, 0); });
+  return true;
+}
+
 bool slow_down(Cluster& cluster, Fault& fault) {
   Machine& machine = *fault.machines[0];
   if (fault.kind == kPause) {
@@ -157,6 +164,8 @@ bool apply(Cluster& cluster, Fault& fault) {
     case kIsolation:
     case kPartition:
       return partition(cluster, fault);
+    case kCrawlingLink:
+      return throttle_link(cluster, fault);
     case kReset:
       return reset_connection(cluster, fault);
     case kBitFlip:

@@ -22,7 +22,7 @@ class EvictionCheck : public Watcher {
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
     verdicts_may_lapse_ = verdicts_may_lapse_ || upsets_ledger || cuts_ledger;
     if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
-        fault.kind != kPartition) {
+        fault.kind != kPartition && fault.kind != kCrawlingLink) {
       return;
     }
     // What was seen during the fault may be acted on a little after it.

@@ -7,6 +7,7 @@ namespace bellows::sim {
 namespace {
 
 constexpr double kHeaderBytes = 80;
+constexpr Seconds kLongestBackOff = 2;
 
 bool has_faces(const wire::Message& message) {
   return !message.inputs().faces().empty();
@@ -198,12 +199,64 @@ void Network::deliver(Connection& connection) {
   }
   if (closed) return fail(connection, wire::Suspicion::GONE);
   connection.stuck = false;
-  while (connection.arrived > 0) {
+  while (connection.arrived > 0 && has_trickled_through(connection)) {
     --connection.arrived;
     wire::Message message = std::move(connection.queue.front());
     connection.queue.pop_front();
     to.endpoint->receive(from.peer, std::move(message));
   }
+}
+
+void Network::crawl(Port port, double bytes_per_s) {
+  ports_[port].crawl_bytes_per_s = bytes_per_s;
+  if (bytes_per_s > 0) {
+    if (!std::exchange(ports_[port].is_trickling, true)) trickle(port);
+    return;
+  }
+  for (Connection* connection : waiting_at(port)) {
+    connection->trickled = -std::numeric_limits<double>::infinity();
+    timeline_.after(random_.uniform(0, kLongestBackOff), [this, connection] {
+      connection->trickled = 0;
+      deliver(*connection);
+    });
+  }
+}
+
+bool Network::starves_a_call(Port port) {
+  constexpr double kLeastBytesPerS = 1000;
+  const double rate = ports_[port].crawl_bytes_per_s;
+  return rate > 0 && rate < kLeastBytesPerS * static_cast<double>(waiting_at(port).size());
+}
+
+bool Network::has_trickled_through(Connection& connection) {
+  const bool crawls = ports_[connection.from->port].crawl_bytes_per_s > 0 ||
+                      ports_[connection.to->port].crawl_bytes_per_s > 0;
+  const double bytes = crawls ? wire_bytes(connection.queue.front()) : 0;
+  if (connection.trickled < bytes) return false;
+  connection.trickled = connection.arrived > 1 ? connection.trickled - bytes : 0;
+  return true;
+}
+
+std::vector<Network::Connection*> Network::waiting_at(Port port) {
+  std::vector<Connection*> waiting;
+  for (auto& [key, connection] : connections_) {
+    const bool crosses = connection.from->port == port || connection.to->port == port;
+    if (crosses && connection.arrived > 0 && !connection.stuck) waiting.push_back(&connection);
+  }
+  return waiting;
+}
+
+void Network::trickle(Port port) {
+  constexpr Seconds kTurn = 0.025;
+  Socket& socket = ports_[port];
+  socket.is_trickling = socket.crawl_bytes_per_s > 0;
+  if (!socket.is_trickling) return;
+  timeline_.after(kTurn, [this, port] { trickle(port); });
+  auto waiting = waiting_at(port);
+  if (waiting.empty()) return;
+  Connection& lucky = *random_.pick(waiting);
+  lucky.trickled += kTurn * socket.crawl_bytes_per_s;
+  deliver(lucky);
 }
 
 void Network::get_stuck(Connection& connection) {
@@ -218,6 +271,7 @@ void Network::drop(Connection& connection) {
   ++connection.generation;
   connection.open = connection.stuck = false;
   connection.arrived = 0;
+  connection.trickled = 0;
   connection.last_arrival = 0;
   connection.queue.clear();
 }

@@ -72,6 +72,13 @@ class Network {
   /// Each face then takes a connection to this port so long, as behind a thin link.
   void throttle_faces(Port to, Seconds each) { ports_[to].face_s = each; }
 
+  /// The port's link carries only this much from now on, to one connection at a time, so that some
+  /// starve while others get through. At zero it is well again, and each connection resumes when
+  /// its own back-off ends.
+  void crawl(Port port, double bytes_per_s);
+  /// Whether a crawl keeps a call to the ledger from being answered in time.
+  bool starves_a_call(Port port);
+
   /// Breaks one of a node's connections, losing what is in it. Gives the other end, or zero.
   NodeId reset_one(NodeId node);
 
@@ -88,6 +95,8 @@ class Network {
     Link out, in;
     Link news;  ///< It is not paced, so unlike bulk data it waits for all of its own kind.
     Seconds face_s = 0;
+    double crawl_bytes_per_s = 0;
+    bool is_trickling = false;
   };
   using Key = std::tuple<NodeId, NodeId, wire::Lane>;
   struct Station {
@@ -109,6 +118,7 @@ class Network {
     Seconds last_arrival = 0;
     std::size_t arrived = 0;  ///< How many at the front of the queue wait only for a cut to mend.
     std::deque<wire::Message> queue;
+    double trickled = 0;  ///< The bytes at the front that a crawling link has let through.
   };
 
   Connection& connection(NodeId from, NodeId to, wire::Lane lane);
@@ -117,6 +127,9 @@ class Network {
   Seconds cross(Link& link, double bytes_per_s, double bytes, wire::Lane lane, Seconds start) const;
   void enter(Connection& connection, double bytes, Seconds waited_to_leave);
   void deliver(Connection& connection);
+  bool has_trickled_through(Connection& connection);
+  std::vector<Connection*> waiting_at(Port port);
+  void trickle(Port port);
   void get_stuck(Connection& connection);
   void drop(Connection& connection);
   void fail(Connection& connection, wire::Suspicion::Sign sign);

@@ -311,7 +311,8 @@ protocol::LedgerCallback Process::entering(protocol::LedgerCallback callback) {
 }
 
 void Process::read_ledger(protocol::LedgerCallback callback) {
-  cluster_.ledger().read(machine_.ledger_cuts == 0, entering(std::move(callback)));
+  const bool is_starved = cluster_.network().starves_a_call(machine_.port);
+  cluster_.ledger().read(machine_.ledger_cuts == 0 && !is_starved, entering(std::move(callback)));
 }
 
 void Process::swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,

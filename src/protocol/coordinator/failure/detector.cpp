@@ -21,8 +21,44 @@ void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
   if (suspicion.sign() == wire::Suspicion::GONE || !find_member(draft, node)->working())
     return probe(node);
   // The accuser has waited already, but so must we if the node has answered us since.
-  const Seconds silence = office_.context.now() - contacts_.answered_at(node);
+  const Seconds silence = office_.context.now() - reached_at(node);
   open(node, std::max(kProbePatience, office_.context.failure_timeout() - silence));
+}
+
+/// Its tiles could leave only over that link, so it is not drained but counted as lost. That must
+/// wait while it may hold the only copy of something saved, or soon will. It will say so again.
+void Detector::retire_crawler(NodeId node, const std::string& evidence) {
+  const auto may_be_dead = [&](const auto& entry) {
+    return entry.first != node && office_.context.now() > contacts_.heard_at(entry.first) +
+                                                              office_.context.failure_timeout() / 2;
+  };
+  if (std::ranges::any_of(cases_, may_be_dead) || !overdue_retirements(office_).empty()) return;
+  const auto* member = find_member(office_.draft(), node);
+  if (member == nullptr) return;
+  const bool may_hold_sole_copy = !recovery_.is_save_whole_without(node);
+  if (!may_hold_sole_copy && retire(office_, node, evidence, wire::Retirement::LOSE)) return;
+  if (!kept_crawlers_.insert(node).second) return;
+  office_.chronicle.warn(
+      fmt::format("node {} slows the job, but stays {}: {}", member->info().name(),
+                  may_hold_sole_copy ? "until the last save has two copies again"
+                                     : "because too many nodes have been retired of late",
+                  evidence));
+}
+
+/// The last sign that what this node sends gets there.
+Seconds Detector::reached_at(NodeId node) const {
+  return std::max(contacts_.answered_at(node),
+                  office_.context.post().counted_at(node).value_or(-kNever));
+}
+
+/// If this node's own link is poor, its children's heartbeats show it long before anyone is
+/// accused. By then the link may be well again, and only a roll call that has begun in time can
+/// tell.
+bool Detector::is_a_child_overdue() const {
+  auto& context = office_.context;
+  return std::ranges::any_of(context.view().children(context.self()), [&](NodeId child) {
+    return contacts_.is_overdue(context.post().counted_at(child).value_or(kNever));
+  });
 }
 
 void Detector::probe(NodeId node) {
@@ -39,7 +75,7 @@ void Detector::review() {
   const auto is_ripe = [&](const auto& entry) {
     return office_.context.due(entry.second.verdict_at - kProbePatience);
   };
-  if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe))) {
+  if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe) || is_a_child_overdue())) {
     for (auto& entry : cases_) {
       if (is_ripe(entry)) press(entry.first, entry.second);
     }
@@ -60,15 +96,30 @@ bool Detector::review(NodeId node, Case& open_case) {
     evict(node, "it has stopped", wire::Departure::LOST);
     return true;
   }
-  if (contacts_.answered_at(node) > open_case.opened_at) return true;
+  // The ping comes first, since whoever asked for a probe may be waiting for a pong.
   if (context.due(open_case.next_ping)) {
     contacts_.ping(peer_of(*member));
     open_case.next_ping = context.after(context.heartbeat_interval() / 2);
   }
+  if (reached_at(node) > open_case.opened_at) return review_the_living(*member, open_case);
   if (!may_convict(node, open_case)) return false;
   const auto neighbours = silent_neighbours_on_host(node, open_case.pressed_at);
   evict(node, "it does not answer", wire::Departure::LOST);
   for (const NodeId other : neighbours) evict(other, "its host is silent", wire::Departure::LOST);
+  return true;
+}
+
+/// A recovery waits for every working member, and one whose link crawls may not even hear of it, or
+/// be able to test itself. So one that never answers quickly, while most others always do, is left
+/// behind if the save can do without it.
+bool Detector::review_the_living(const wire::Member& member, const Case& open_case) {
+  const NodeId node = member.info().id();
+  const bool is_quick = office_.context.now() < contacts_.asked_at(node) + kProbePatience;
+  if (is_quick || office_.is_running() || !member.working()) return true;
+  if (roll_call_.in_touch_for(open_case.pressed_at) < office_.context.failure_timeout() / 2)
+    return false;
+  if (recovery_.is_save_whole_without(node))
+    evict(node, "it answers too slowly for the job to recover", wire::Departure::LOST);
   return true;
 }
 
@@ -112,17 +163,39 @@ std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds sin
   return silent;
 }
 
-/// A coordinator cannot evict itself. It stops once the record says why, and its successor does.
 void Detector::evict_the_sick() {
   for (const auto& retirement : overdue_retirements(office_)) {
-    if (retirement.id() != office_.context.self()) {
+    if (retirement.id() == office_.context.self()) {
+      stand_down(retirement);
+    } else {
       evict(retirement.id(), retirement.evidence(), wire::Departure::LOST);
-    } else if (office_.scribe.is_settled()) {
-      const bool may_rejoin = is_set_aside(office_.draft(), retirement.id());
-      office_.context.stop(may_rejoin ? Outcome::Kind::kFenced : Outcome::Kind::kFailed,
-                           "this node was retired: " + retirement.evidence());
     }
   }
+}
+
+/// A coordinator cannot evict itself. It stops once the record says why, and its successor does.
+/// If a link that crawls keeps it from the ledger, it tells the history, and stops all the same.
+void Detector::stand_down(const wire::Retirement& retirement) {
+  auto& context = office_.context;
+  const bool crawls = !context.report().crawl().empty();
+  const bool has_waited = context.job_time() > retirement.at() + context.failure_timeout() / 2;
+  if (office_.scribe.is_settled() || (crawls && has_waited)) {
+    // Over such a link the others learn of its end only much later, and it must not exit while the
+    // job still counts on it. So it drops everything, and asks its successor for the verdict.
+    const bool asks_again =
+        is_set_aside(office_.draft(), context.self()) || (crawls && !retirement.is_wanted_back());
+    return context.stop(asks_again ? Outcome::Kind::kFenced : Outcome::Kind::kFailed,
+                        "this node was retired: " + retirement.evidence());
+  }
+  const auto is_its_sickness = [&](const wire::Event& event) {
+    return event.event() == "sick" && event.node() == retirement.name();
+  };
+  if (!crawls || !office_.scribe.is_ledger_away() || !office_.scribe.retract(is_its_sickness))
+    return;
+  auto event = office_.chronicle.event("sick");
+  event.set_node(retirement.name());
+  event.set_why(retirement.evidence());
+  office_.chronicle.log(std::move(event));
 }
 
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,9 @@ class Detector {
   /// Finds out whether a member is alive, giving it the whole failure timeout to answer.
   void probe(NodeId node);
 
+  /// A member has found that its own link crawls.
+  void retire_crawler(NodeId node, const std::string& evidence);
+
   void review();
   bool is_idle() const { return cases_.empty() && verdicts_.empty() && links_.is_idle(); }
 
@@ -40,13 +44,17 @@ class Detector {
     Seconds at = 0;
   };
 
+  Seconds reached_at(NodeId node) const;
+  bool is_a_child_overdue() const;
   void open(NodeId node, Seconds patience);
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
+  bool review_the_living(const wire::Member& member, const Case& open_case);
   void press(NodeId node, Case& open_case);
   bool may_convict(NodeId node, const Case& open_case) const;
   std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
   void evict_the_sick();
+  void stand_down(const wire::Retirement& retirement);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
   /// Returns whether the verdict is done with.
   bool review(const Verdict& verdict);
@@ -59,6 +67,7 @@ class Detector {
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Links links_{office_, contacts_};
+  std::set<NodeId> kept_crawlers_;  ///< Each is warned of once.
 };
 
 }  // namespace bellows::protocol

@@ -67,7 +67,7 @@ Seconds Links::try_link(const Ends& ends, Trial& trial) {
   for (const NodeId end : {ends.first, ends.second}) {
     if (end == context.self()) continue;
     if (pings) contacts_.ping(peer_of(*find_member(office_.draft(), end)));
-    answered_at = std::min(answered_at, contacts_.answered_at(end));
+    answered_at = std::min(answered_at, contacts_.asked_at(end));
   }
   const bool has_gap = context.now() > answered_at + kAccusationInterval + kProbePatience ||
                        trial.answering_since < contacts_.running_since();

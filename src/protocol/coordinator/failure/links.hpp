@@ -12,7 +12,8 @@
 namespace bellows::protocol {
 
 /// Tries the links that members complain of. A link is bad only if it goes on failing while both
-/// its ends answer the coordinator. Otherwise the fault is in one node, or is over.
+/// its ends answer the coordinator quickly. Otherwise the fault is in one node, or the whole
+/// network is slow, or the trouble is over.
 class Links {
  public:
   /// The end of a bad link that has to leave the job.

@@ -74,6 +74,25 @@ bool Recovery::can_do_without(const wire::Member& member) const {
                               [&](auto layout) { return office_.may_be_in(layout, node); });
 }
 
+bool Recovery::is_save_whole_without(NodeId node) const {
+  const auto& record = office_.draft();
+  if (office_.saved_step == 0 || (office_.is_running() && !office_.is_exposed())) return true;
+  const auto is_another = [&](NodeId id) {
+    return id != node && find_member(record, id) != nullptr;
+  };
+  if (!record.has_restore()) {
+    const auto stays = [&](const wire::Member& member) {
+      return member.working() && member.info().id() != node;
+    };
+    return find_save(survey_.situation(stays)).has_value();
+  }
+  const auto& copies = office_.recovered_copies;
+  const bool are_copies_known = !office_.is_running() || office_.order().kept().repair();
+  return are_copies_known && !copies.empty() && std::ranges::all_of(copies, [&](const auto& nodes) {
+           return std::ranges::any_of(nodes, is_another);
+         });
+}
+
 std::vector<NodeId> Recovery::overdue() const {
   std::vector<NodeId> overdue;
   const auto& record = office_.draft();

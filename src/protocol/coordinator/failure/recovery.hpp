@@ -33,6 +33,9 @@ class Recovery {
   /// Whether the job can go on without a rollback if this member is lost.
   bool can_do_without(const wire::Member& member) const;
 
+  /// Whether the last save is known to have a copy of every tile on some other member.
+  bool is_save_whole_without(NodeId node) const;
+
   void review();
 
   /// The working members that have not said what they hold, once they should have.

@@ -13,13 +13,13 @@ bool RollCall::advance(bool wanted) {
   if (working > std::exchange(working_, working) || office_.scribe.is_ledger_away())
     upset_at_ = context.now();
 
-  if (sample_ && contacts_.is_in_touch(*sample_, asked_at_)) {
+  const bool has_failed = sample_ && context.due(asked_at_ + kProbePatience);
+  if (sample_ && !has_failed && is_answered()) {
     first_answered_at_ = std::min(first_answered_at_, context.now());
     last_asked_at_ = asked_at_;
     sample_.reset();
   }
-  const bool has_failed = sample_ && context.due(asked_at_ + kProbePatience);
-  if (has_failed) failed_at_ = context.now();
+  if (has_failed && asked_at_ > contacts_.running_since()) failed_at_ = context.now();
   if (!wanted || is_in_touch()) {
     declare(std::nullopt);
   } else if (has_failed && asked_at_ > valid_since()) {
@@ -30,11 +30,28 @@ bool RollCall::advance(bool wanted) {
     sample_.reset();
   }
   if (!wanted || sample_ || !context.due(asked_at_ + kAccusationInterval)) return false;
+  begin_round();
+  return true;
+}
+
+void RollCall::begin_round() {
   // A rival may have won already, and a ledger that went back would not say so.
   office_.chronicle.look_for_successor();
-  asked_at_ = context.now();
+  asked_at_ = office_.context.now();
   sample_ = contacts_.ping_sample(office_.draft(), 0);
-  return true;
+  if (sample_->nodes.size() > 1) return;
+  const auto answered = [this, round = asked_at_](const std::optional<LedgerEntry>& entry) {
+    if (entry) witnessed_ = round;
+    office_.needs_review = true;
+  };
+  office_.context.world().read_ledger(tasks_.guard(answered));
+}
+
+/// Of two working nodes, each is half of the job by its own vote, whichever has the poor link. So
+/// where there is no third to answer, the ledger must.
+bool RollCall::is_answered() const {
+  const bool has_witness = sample_->nodes.size() > 1 || witnessed_ == asked_at_;
+  return has_witness && contacts_.is_in_touch(*sample_, asked_at_);
 }
 
 /// Where most have died no side has a majority, and the sides can compare only through the ledger.
@@ -46,10 +63,10 @@ void RollCall::declare(std::optional<std::uint32_t> support) {
 }
 
 Seconds RollCall::in_touch_for(Seconds since) const {
-  // When a partition heals, connections come back one by one, each as its own back-off ends.
-  constexpr Seconds kLongestBackOff = 1;
-  return last_asked_at_ -
-         std::max({since, first_answered_at_, failed_at_ + kLongestBackOff, valid_since()});
+  // When a link heals, its connections come back one by one, each as its own back-off ends and its
+  // own backlog has crossed. So a suspect's time starts afresh.
+  const Seconds healed_at = failed_at_ + office_.context.failure_timeout();
+  return last_asked_at_ - std::max({since, first_answered_at_, healed_at, valid_since()});
 }
 
 Seconds RollCall::valid_since() const {

@@ -5,14 +5,16 @@
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/core/contacts.hpp"
+#include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
 
 /// Pings the working members in rounds, to tell whether the coordinator is on the larger side of
-/// whatever is wrong. A suspect's silence proves something only while it is.
+/// whatever is wrong, and its own link is sound. A suspect's silence proves something only then.
 class RollCall {
  public:
-  RollCall(Office& office, Contacts& contacts) : office_(office), contacts_(contacts) {}
+  RollCall(Office& office, Contacts& contacts)
+      : office_(office), contacts_(contacts), tasks_(office.context.world()) {}
 
   /// Returns whether a round has just begun. Rounds go on for as long as they are `wanted`.
   bool advance(bool wanted);
@@ -25,17 +27,21 @@ class RollCall {
   Seconds contested_since() const { return std::max(valid_since(), recounted_at_); }
 
  private:
+  void begin_round();
+  bool is_answered() const;
   void declare(std::optional<std::uint32_t> support);
   /// Before this the coordinator did not run, or the ledger was away, or some had no vote yet.
   Seconds valid_since() const;
 
   Office& office_;
   Contacts& contacts_;
+  Tasks tasks_;
   std::optional<Sample> sample_;  ///< Of a round that is waiting for answers.
   Seconds asked_at_ = -kNever;
   Seconds first_answered_at_ = kNever;  ///< Of an unbroken run of rounds,
   Seconds last_asked_at_ = -kNever;     ///< and the beginning of its last.
   Seconds failed_at_ = -kNever;         ///< Of the last round that the larger side did not answer.
+  Seconds witnessed_ = -kNever;  ///< The beginning of the last round that the ledger answered.
   std::ptrdiff_t working_ = 0;
   Seconds recounted_at_ = -kNever;
   Seconds upset_at_ = -kNever;

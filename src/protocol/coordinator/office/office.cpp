@@ -99,6 +99,12 @@ bool Office::are_saves_on() const {
   return !context.settings().has_save_every() || context.settings().save_every() > 0;
 }
 
+bool Office::is_exposed() const {
+  const auto layout = context.layout(order_.kept().layout());
+  return order_.has_kept() &&
+         (order_.kept().level() < wire::SAVE_SAFE || (layout && layout->nodes_size() == 1));
+}
+
 bool Office::may_be_in(std::uint64_t layout, NodeId node) const {
   if (layout == 0) return false;
   const auto known = context.layout(layout);

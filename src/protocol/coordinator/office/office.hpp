@@ -82,6 +82,8 @@ class Office {
   bool has_switched() const;
   bool can_switch() const { return !has_switched() && do_all_know_the_layouts(); }
   bool are_saves_on() const;
+  /// Some tile of the kept save has only one copy.
+  bool is_exposed() const;
 
   /// Whether the node owns tiles in that layout, or may: a successor need not know old layouts.
   bool may_be_in(std::uint64_t layout, NodeId node) const;

@@ -1,0 +1,215 @@
+#include "protocol/member/speed_test.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// A link crawls if it takes this many times as long as the witnesses' would for the same bytes.
+/// That leaves room for traffic that the post does not count, such as checkpoints.
+constexpr double kSlowdown = 4;
+
+/// A sample is a part of the faces that are late: enough to be late itself on a link that crawls,
+/// and little enough to add no stall to a link that is only full.
+constexpr std::uint64_t kSamplesInBacklog = 16;
+constexpr std::uint64_t kLeastSampleBytes = 32 << 10;  // More than a link lets pass in a burst.
+constexpr std::uint64_t kMostSampleBytes = 8 << 20;
+
+/// In failure timeouts. Witnesses that cannot reach each other then make way for others.
+constexpr int kLongestTest = 4;
+
+}  // namespace
+
+// ---- Answering.
+
+void SpeedTest::receive(const wire::Peer& from, wire::Echo echo) {
+  if (!context_.has_view()) return;
+  wire::Message message;
+  if (!echo.is_returning()) {
+    echo.set_is_returning(true);
+    const bool is_sample = !echo.padding().empty();
+    *message.mutable_echo() = std::move(echo);
+    if (is_sample) return context_.send(from.id, wire::Lane::kHalo, std::move(message));
+    return context_.send_once(from, message, wire::Lane::kHalo);
+  }
+  if (echo.padding().empty()) {
+    if (echo.sent_at() == echo_sent_at_) echo_sent_at_ = kNever;
+  } else if (echo.timed_for() != context_.self()) {
+    message.mutable_timing()->set_other(from.id);
+    message.mutable_timing()->set_bytes(echo.padding().size());
+    message.mutable_timing()->set_seconds(context_.now() - echo.sent_at());
+    context_.send(echo.timed_for(), wire::Lane::kControl, std::move(message));
+  } else if (test_) {
+    auto* const witness = std::ranges::find(test_->witnesses, from.id, &Witness::id);
+    if (witness != test_->witnesses.end() && witness->sent_at == echo.sent_at())
+      sample_returned(*witness);
+  }
+}
+
+void SpeedTest::receive(NodeId from, const wire::Timing& timing) {
+  if (!context_.has_view()) return;
+  if (!timing.has_seconds()) {
+    if (timing.other() != context_.self() && timing.bytes() <= kMostSampleBytes)
+      send_echo(timing.other(), timing.bytes(), from);
+  } else if (test_ && from == test_->witnesses[0].id && timing.other() == test_->witnesses[1].id &&
+             timing.bytes() == test_->sample_bytes) {
+    judge(timing.seconds());
+  }
+}
+
+/// Through the post, since one that a broken connection had lost would pass for a slow one.
+Seconds SpeedTest::send_echo(NodeId to, std::uint64_t bytes, NodeId timed_for) {
+  const Seconds now = context_.now();
+  wire::Message message;
+  message.mutable_echo()->set_sent_at(now);
+  message.mutable_echo()->mutable_padding()->resize(bytes);
+  message.mutable_echo()->set_timed_for(timed_for);
+  context_.send(to, wire::Lane::kHalo, std::move(message));
+  return now;
+}
+
+// ---- Testing.
+
+void SpeedTest::advance() {
+  if (!test_) return watch_faces();
+  const auto has_left = [&](const Witness& witness) {
+    return context_.view().member(witness.id) == nullptr;
+  };
+  const bool is_stuck = test_->slow_since == kNever &&
+                        context_.due(test_->began_at + kLongestTest * context_.failure_timeout());
+  const bool was_paused = contacts_.running_since() > test_->began_at;
+  if (is_stuck || was_paused || std::ranges::any_of(test_->witnesses, has_left)) return end();
+  if (!context_.due(test_->next_timing)) return;
+  // Without waiting for the last answer, which a link that crawls may take many seconds to bring.
+  test_->next_timing = context_.after(context_.failure_timeout() / 3);
+  wire::Message message;
+  message.mutable_timing()->set_other(test_->witnesses[1].id);
+  message.mutable_timing()->set_bytes(test_->sample_bytes);
+  context_.send(test_->witnesses[0].id, wire::Lane::kControl, std::move(message));
+}
+
+/// An empty echo queues behind the faces both ways, so it is as late as they are.
+void SpeedTest::watch_faces() {
+  if (contacts_.is_overdue(echo_sent_at_)) return begin();
+  if (echo_sent_at_ != kNever || context_.now() < next_look_) return;
+  next_look_ = context_.now() + context_.heartbeat_interval();
+  if (!context_.view().is_working(context_.self())) return;
+  const auto peer = context_.post().backlog(wire::Lane::kHalo).mostly_to;
+  if (!peer) return;
+  echo_sent_at_ = context_.now();
+  wire::Message message;
+  message.mutable_echo()->set_sent_at(echo_sent_at_);
+  context_.send_once(*peer, message, wire::Lane::kHalo);
+}
+
+void SpeedTest::begin() {
+  BELLOWS_CHECK(!test_);
+  const auto witnesses = choose_witnesses();
+  if (!witnesses) return end();
+  const auto share = context_.post().backlog(wire::Lane::kHalo).bytes / kSamplesInBacklog;
+  test_ = {.witnesses = *witnesses,
+           .sample_bytes = std::clamp(share, kLeastSampleBytes, kMostSampleBytes),
+           .began_at = context_.now()};
+  for (auto& witness : test_->witnesses) send_sample(witness);
+  context_.again();
+}
+
+/// The longer a test has weighed on the links, the longer the rest before the next.
+void SpeedTest::end() {
+  const Seconds took = test_ ? context_.now() - test_->began_at : 0;
+  const Seconds timeout = context_.failure_timeout();
+  next_look_ = context_.now() + std::clamp(2 * took, timeout / 2, 2 * timeout);
+  test_.reset();
+  ++tests_;
+  if (!context_.report().crawl().empty()) context_.edit_report().clear_crawl();
+  echo_sent_at_ = kNever;
+}
+
+/// The first is a neighbour in the tree: a link that crawls may no longer be able to open a
+/// connection, and that one is open. The second is near this node, so that a full uplink is not
+/// held against it, and far from the first, so that their path is not an easier one.
+std::optional<std::array<SpeedTest::Witness, 2>> SpeedTest::choose_witnesses() const {
+  const View& view = context_.view();
+  const auto children = view.children(context_.self());
+  if (view.record().members_size() < 3) return std::nullopt;
+  const NodeId parent = view.parent(context_.self());
+  const auto& first =
+      view.member(parent != 0 ? parent : children[tests_ % children.size()])->info();
+  const auto& own = context_.config().info;
+
+  std::vector<const wire::Member*> others;
+  for (const auto& member : view.record().members()) {
+    const NodeId id = member.info().id();
+    if (id != own.id() && id != first.id()) others.push_back(&member);
+  }
+  // Each node, and each test, prefers another among equals.
+  const auto start = (view.position(own.id()).value_or(0) + tests_) % others.size();
+  std::ranges::rotate(others, others.begin() + static_cast<std::ptrdiff_t>(start));
+  const auto merit = [&](const wire::Member* member) {
+    const auto& info = member->info();
+    return std::tuple(info.host() != first.host(), info.host() != own.host(),
+                      info.rack() == own.rack(), member->working());
+  };
+  const auto& second = std::ranges::max(others, {}, merit)->info();
+  // What stays within one host says nothing of the links between hosts.
+  if (second.host() == first.host() && first.host() != own.host()) return std::nullopt;
+  return std::array{Witness{.id = first.id()}, Witness{.id = second.id()}};
+}
+
+void SpeedTest::send_sample(Witness& witness) {
+  const auto& post = context_.post();
+  witness.carried =
+      post.traffic() - std::min(post.traffic(), post.backlog(wire::Lane::kHalo).bytes);
+  witness.sent_at = send_echo(witness.id, test_->sample_bytes, context_.self());
+}
+
+/// One sample that is back in good time clears this node.
+void SpeedTest::sample_returned(Witness& witness) {
+  witness.last = lap_so_far(witness);
+  is_slow(witness.last) ? send_sample(witness) : end();
+}
+
+SpeedTest::Lap SpeedTest::lap_so_far(const Witness& witness) const {
+  return {context_.now() - witness.sent_at, context_.post().traffic() - witness.carried};
+}
+
+bool SpeedTest::is_slow(const Lap& lap) const {
+  const double crossings =
+      static_cast<double>(lap.bytes) / static_cast<double>(2 * test_->sample_bytes);
+  const Seconds for_witnesses = crossings * test_->reference_s.value_or(0);
+  return lap.seconds > std::max(kProbePatience, kSlowdown * for_witnesses);
+}
+
+/// A crawl is given nearly as long to pass as a silence is: from one timing to the third after it.
+void SpeedTest::judge(Seconds reference_s) {
+  test_->reference_s = reference_s;
+  const bool crawls = std::ranges::all_of(test_->witnesses, [&](const Witness& witness) {
+    return is_slow(witness.last) || is_slow(lap_so_far(witness));
+  });
+  test_->slow_since = crawls ? std::min(test_->slow_since, context_.now()) : kNever;
+  if (context_.now() >= test_->slow_since + 0.9 * context_.failure_timeout()) confess();
+}
+
+void SpeedTest::confess() {
+  Seconds fastest = kNever;
+  std::vector<std::string> names;
+  for (const auto& witness : test_->witnesses) {
+    const auto* member = context_.view().member(witness.id);
+    if (member == nullptr) return;
+    names.push_back(member->info().name());
+    fastest = std::min(fastest, std::max(witness.last.seconds, lap_so_far(witness).seconds));
+  }
+  context_.edit_report().set_crawl(fmt::format(
+      "its link crawls: {} KiB take it at least {:.1f} s to {} or {} and back, and {:.3f} s "
+      "between those two",
+      test_->sample_bytes >> 10, fastest, names[0], names[1], test_->reference_s.value_or(0)));
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,116 @@
+// Links that pass heartbeats and little else, and slowness that must not be taken for them.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Crawls : public Script {
+ protected:
+  static constexpr double kCrawl = 20'000;  ///< Bytes a second: a 450th of a link.
+
+  /// Faces are dear, so that a crawl holds up each superstep for far longer than any timeout.
+  void begin_with_heavy_faces(int nodes, int spare_machines = 0) {
+    adjust_ = [](Scenario& scenario) { scenario.fabric.face_scale = 100; };
+    begin(nodes, spare_machines);
+    run_for(0.13 * GetParam());
+  }
+
+  void crawl(int number, double bytes_per_s) {
+    cluster().network().crawl(machine(number).port, bytes_per_s);
+  }
+
+  Seconds time_for_supersteps(std::size_t count) {
+    const Seconds began = cluster().now();
+    run_until(
+        [&, until = events("step").size() + count] { return events("step").size() >= until; });
+    return cluster().now() - began;
+  }
+
+  void expect_retired(int number) {
+    crawl(number, kCrawl);
+    EXPECT_LT(time_for_supersteps(4), 5 * kTimeout);
+    EXPECT_THAT(events("sick"), ElementsAre(machine(number).name));
+    EXPECT_THAT(events("lost"), ElementsAre(machine(number).name));
+    run_until([&] { return machine(number).process == nullptr; });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Crawls, ::testing::Range(1, 9));
+
+TEST_P(Crawls, AWorkingNodeIsRetired) {
+  begin_with_heavy_faces(3 + GetParam());
+  expect_retired(2);
+}
+
+TEST_P(Crawls, TheCoordinatorIsRetired) {
+  begin_with_heavy_faces(2 + GetParam());
+  expect_retired(0);
+}
+
+TEST_P(Crawls, OneThatPassesSoonCostsNothing) {
+  begin_with_heavy_faces(5);
+  crawl(GetParam() % 2, kCrawl);
+  run_for(kTimeout / 2);
+  crawl(GetParam() % 2, 0);
+  run_for(5 * kTimeout);
+  EXPECT_THAT(events("sick"), IsEmpty());
+  EXPECT_THAT(events("lost"), IsEmpty());
+}
+
+TEST_P(Crawls, ANetworkThatIsSlowForAllBlamesNobody) {
+  begin_with_heavy_faces(5);
+  for (int number = 0; number < 5; ++number) crawl(number, 2 * kCrawl);
+  EXPECT_GT(time_for_supersteps(4), 5 * kTimeout);
+  for (int number = 0; number < 5; ++number) crawl(number, 0);
+  run_for(5 * kTimeout);
+  EXPECT_THAT(events("sick"), IsEmpty());
+  EXPECT_THAT(events("lost"), IsEmpty());
+}
+
+TEST_P(Crawls, OneThatHoldsASoleCopyStaysUntilThatIsRepaired) {
+  begin_with_heavy_faces(5);
+  node(4).crash();
+  run_until_event("rollback");
+  crawl(1, kCrawl);
+  run_until([&] { return !warnings().empty() || !events("sick").empty(); });
+  EXPECT_THAT(warnings(), Contains(HasSubstr("n1 slows the job, but stays until")));
+  run_for(2 * kTimeout);
+  EXPECT_THAT(events("lost"), ElementsAre("n4"));
+  crawl(1, 0);
+  run_until_event("saved");
+}
+
+TEST_P(Crawls, ARecoveryDoesNotWaitForOneThatItCanDoWithout) {
+  begin_with_heavy_faces(5, 1);
+  // The coordinator is slow enough to be deposed, but not to be taken for dead.
+  crawl(0, 100 * GetParam());
+  const Seconds began = cluster().now();
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - began, 10 * kTimeout);
+  EXPECT_THAT(events("lost"), ElementsAre("n0"));
+  crawl(0, 0);
+}
+
+/// Both ends have the same vote, and each finds the other silent now and then.
+TEST_P(Crawls, OfTwoWorkingNodesTheHealthyOneStays) {
+  begin_with_heavy_faces(2, 2);
+  const int crawler = GetParam() % 2;
+  crawl(crawler, 400);
+  if (GetParam() > 4) {
+    start(2);
+    start(3);
+  }
+  run_for(2 * kTimeout);
+  crawl(crawler, 0);
+  run_for(5 * kTimeout);
+  EXPECT_THAT(events("lost"), Each(machine(crawler).name));
+}
+
+}  // namespace
+}  // namespace bellows::sim
