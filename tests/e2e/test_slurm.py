@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import GAUNTLET, children_of, is_alive, put_end_near, wait_until
+from harness import GAUNTLET, children_of, is_alive, program, put_end_near, wait_until
 from harness.programs import ROOT
 from harness.slurm import CPUS, MEMORY_MIB, Slurm
 
@@ -64,9 +64,9 @@ def etcd_among(pids):
     return etcd
 
 
-def wrapped(script):
-    """The gauntlet, after some shell."""
-    return ("bash", "-c", f'{script}; exec "$@"', "-", *GAUNTLET.command(pace=0.4))
+def wrapped(script, command=GAUNTLET.command(pace=0.4)):
+    """The command, after some shell."""
+    return ("bash", "-c", f'{script}; exec "$@"', "-", *command)
 
 
 def options_of(node):
@@ -263,6 +263,25 @@ def test_a_machine_that_cannot_run_the_program_is_replaced_and_not_asked_for(job
     job.events.wait("rollback")
     assert {node["host"] for node in job.wait_steady(3)["nodes"]} == hosts
     assert (tmp_path / "tries").read_text() == "\n" and "n2 failed" in story_of(job)
+
+
+def test_the_machine_of_a_node_that_is_retired_is_marked(job, slurm):
+    script = '[ "$SLURMD_NODENAME" != n2 ] || export FICKLE=segfault'
+    command = wrapped(script, program("fickle", "--in", "all"))
+    job.command("submit", "--nodelist=n[1-3]", "--", *command, nodes=3, tile="32,32")
+    assert job.events.wait("sick")["node"].startswith("n2-")
+    job.events.wait("finished")
+    wait_for_empty_queue(slurm)
+    assert os.listdir(job.path / "slurm" / "sick") == ["n2"]
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_kernel_that_crashes_everywhere_ends_the_job(job, slurm, nodes):
+    command = wrapped("export FICKLE=segfault", program("fickle", "--in", "tile"))
+    job.command("submit", "--", *command, nodes=nodes, tile="32,32")
+    wait_for_empty_queue(slurm)
+    assert job.status()["state"] == "failed" and "SIGSEGV" in story_of(job)
+    assert len(job.events.all("joined")) <= nodes + 2
 
 
 def test_a_program_that_starts_nowhere_is_not_tried_for_ever(job, slurm):
