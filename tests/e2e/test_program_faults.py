@@ -64,9 +64,12 @@ def test_a_fault_of_the_program_stops_the_job_and_keeps_its_work(job, reference,
     assert function in job.events.all("fault")[-1]["backtrace"]
     assert len(named(job, "lost")) <= 1 and not named(job, "sick")
     assert all(node.wait() != 0 for node in job.nodes.values())
+    saved = job.events.all("saved")[-1]["step"]
+    assert job.events.all("checkpoint")[-1]["step"] >= saved > 0
 
     job.run(3)
     assert job.runner.wait() == 0, job.runner.stderr
+    assert job.events.all("rollback")[-1]["source"] == "checkpoint"
     assert job.events.all("finished")[0]["digest"] == reference(command, tile="32,32")
 
 

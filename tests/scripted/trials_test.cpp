@@ -33,12 +33,17 @@ class Trial : public Script {
     return step;
   }
 
-  /// As a user would, who has mended the program.
   void expect_failure_and_resume() {
     run_until_event("failed");
     run_until([&] { return cluster().alive().empty(); });
     EXPECT_LE(events("lost").size(), 1);
     EXPECT_THAT(events("sick"), IsEmpty());
+    EXPECT_THAT(events("checkpoint"), ::testing::SizeIs(1));
+    resume();
+  }
+
+  /// As a user would, who has mended the program.
+  void resume() {
     for (Machine& machine : cluster().machines()) machine.poison = nullptr;
     for (int number = 0; number < 4; ++number) start(number);
     run_until_event("saved");
@@ -105,6 +110,31 @@ TEST_P(Trial, ATileThatIsLongOnASecondNodeBlamesNobody) {
   EXPECT_THAT(events("sick"), IsEmpty());
   EXPECT_THAT(events("lost"), IsEmpty());
   EXPECT_EQ(cluster().alive().size(), 4);
+}
+
+TEST_P(Trial, APoisonTileStopsTheJobWithItsLastSaveOnDisk) {
+  begin(4);
+  poison(Ailment::kCrash, [&](TileId tile) { return tile == 7U * GetParam(); });
+  expect_failure_and_resume();
+}
+
+TEST_P(Trial, SoDoesACrashOnEveryNodeAtOnce) {
+  begin(4);
+  poison(Ailment::kCrash, [](TileId) { return true; });
+  expect_failure_and_resume();
+}
+
+TEST_P(Trial, AJobThatHangsOnEveryNodeCanStillBeSuspended) {
+  begin(4);
+  poison(Ailment::kHang, [](TileId) { return true; });
+  run_for(10);
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_THAT(events("checkpoint"), ::testing::SizeIs(1));
+  EXPECT_THAT(events("released"), ::testing::SizeIs(4));
+  resume();
 }
 
 TEST_P(Trial, NewcomersThatAllCrashDoNotStopTheJob) {

@@ -66,6 +66,8 @@ class EvictionCheck : public Watcher {
   void on_exit(const Process& process, const protocol::Outcome& outcome) override {
     // The nodes of a job that its disk has halted exit with an error, to say so.
     const bool is_halted = outcome.why.starts_with("the job is suspended: ");
+    // Whether the job had reason to fail is for the check of the answer to judge.
+    if (cluster_.record().state() == wire::FAILED) return;
     if (is_halted && was_disk_full_) return;
     // An eviction has been judged already.
     if (outcome.kind == protocol::Outcome::Kind::kFailed && !evicted_.contains(process.id()) &&
@@ -81,6 +83,11 @@ class EvictionCheck : public Watcher {
   void check_rollback(const wire::Record& before, const wire::Record& written) {
     const bool stops = before.state() == wire::RUNNING && written.state() == wire::RECOVERING;
     if (!stops || before.claims() > 0 || written.claims() > 0) return;
+    // It stops, and writes its save, because a kernel on a sick node will not end.
+    const auto is_sick = [&](const auto& member) {
+      return cluster_.process(member.info().id()).is_sick();
+    };
+    if (written.has_halt() && std::ranges::any_of(before.members(), is_sick)) return;
     const auto is_loss = [&](const wire::Event& event) {
       return (event.event() == "lost" || event.event() == "set_aside") &&
              event.version() == written.version();

@@ -71,7 +71,10 @@ class SaveCheck : public Watcher {
     if (kind == "joined") set_aside_.erase(event.node());
     if (is_loss && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
     if (kind == "exposed") saved_.reset();
-    if (kind == "suspended") saved_.reset();
+    if (kind == "checkpoint") on_disk_ = event.step();
+    if (kind == "failed" && saved_ > on_disk_ && one_loss_at_most())
+      cluster_.fail("saves: the job failed without writing step {} to disk", *saved_);
+    if (kind == "suspended" || kind == "failed") saved_.reset();
     if (kind == "rollback") on_rollback(event);
   }
 
@@ -123,6 +126,7 @@ class SaveCheck : public Watcher {
 
   Cluster& cluster_;
   std::optional<Step> saved_;
+  std::optional<Step> on_disk_;
   bool is_save_untouched_ = false;
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.
   std::set<const Process*> damaged_;                          ///< Whose spilled copies may be bad.

@@ -123,10 +123,6 @@ void Recovery::review() {
   auto save = find_save(situation);
   if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
-    for (const auto& holders : save->holders) {
-      auto& copies = office_.recovered_copies.emplace_back();
-      for (const auto holder : holders) copies.push_back(situation.ids[holder]);
-    }
     restore_from_memory(std::move(situation), std::move(*save));
   } else if (!enlist_everyone()) {
     restore_from_disk();
@@ -142,6 +138,8 @@ void Recovery::salvage_or_halt(Situation situation, std::optional<Save> save) {
     return restore_from_memory(std::move(situation), std::move(*save));
   }
   const auto halt = office_.draft().halt();
+  const bool was_wanted = office_.draft().suspending() && halt.state() == wire::SUSPENDED;
+  if (was_wanted && !salvage_.has_given_up()) return office_.end_job(halt.state(), halt.why());
   office_.halt(halt.state(), halt.why());
 }
 
@@ -276,6 +274,10 @@ void Recovery::discharge_the_empty_handed() {
 /// A second copy that survives stays where it is, on a leaver too: the links of those who stay are
 /// needed for the drain, which makes a save of its own.
 void Recovery::restore_from_memory(Situation situation, Save save) {
+  for (const auto& holders : save.holders) {
+    auto& copies = office_.recovered_copies.emplace_back();
+    for (const auto holder : holders) copies.push_back(situation.ids[holder]);
+  }
   wire::Restore restore;
   restore.set_source(wire::Restore::MEMORY);
   *restore.mutable_cursor() = save.cursor;

@@ -51,7 +51,7 @@ void Trials::review() {
         .push_back({member.info(), report.fault(), member.working()});
   }
   for (const Suspect& suspect : failed) hear_failure(suspect);
-  if (!slow.empty()) hear_long_calls(slow);
+  if (!slow.empty() && !office_.draft().has_halt()) hear_long_calls(slow);
   convict_those_passed();
   read_last_words();
 }
@@ -81,7 +81,7 @@ void Trials::hear_failure(const Suspect& suspect) {
   const auto& [node, fault, is_working] = suspect;
   const auto& record = office_.draft();
   const auto* known = retirement_of(record, node.id());
-  if (has_ended(record) || (known != nullptr && known->has_on_trial())) return;
+  if (has_ended(record) || record.has_halt() || (known != nullptr && known->has_on_trial())) return;
   if (!heard_.insert(node.id()).second) return;
   auto event = office_.chronicle.event("fault");
   event.set_node(node.name());
@@ -98,11 +98,11 @@ void Trials::hear_failure(const Suspect& suspect) {
                                  first->name(), node.name());
     // If it has yet to be evicted, its copies are of use for the last checkpoint.
     acquit(office_, first->id());
-    office_.halt(wire::FAILED, why);
+    recovery_.stop(wire::FAILED, why);
   } else if (!put_on_trial(office_, node, fault)) {
-    office_.halt(wire::FAILED,
-                 fmt::format("{} (on {}, and the job has no node to spare for a second try)",
-                             fault.what(), node.name()));
+    recovery_.stop(wire::FAILED,
+                   fmt::format("{} (on {}, and the job has no node to spare for a second try)",
+                               fault.what(), node.name()));
   }
 }
 
@@ -126,6 +126,9 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
     if (known != nullptr && known->has_on_trial()) continue;
     const bool is_only_long = is_long_elsewhere_too(suspect);
     if (suspect.fault.running_s() <= timeout()) continue;
+    // A suspension cannot wait for that boundary, and has no use for a second opinion.
+    if (record.suspending() && suspect.is_working)
+      return recovery_.stop(wire::SUSPENDED, record.outcome());
     if (!is_only_long) put_on_trial(office_, suspect.node, suspect.fault);
   }
 }

@@ -15,6 +15,8 @@ constexpr Seconds kExitMargin = 1;
 }  // namespace
 
 void Releaser::review() {
+  // The job is writing its last save to disk, and then lets every node go.
+  if (office_.draft().has_halt()) return;
   std::vector<NodeId> free;
   for (const auto& member : office_.draft().members()) {
     if (member.has_deadline() && may_go(member)) free.push_back(member.info().id());
