@@ -35,6 +35,7 @@ current ones are in the [README](../README.md).
 - [A second opinion](second-opinion.md): telling a sick node from a faulty program.
 - [Links that crawl](crawling-links.md): a node tests its own link against two others, and a coordinator doubts its own.
 - [Who is evicted](evictions.md): resending instead of evicting, trying a link, and verdicts that lapse.
+- [When a save fails](failing-saves.md): flipped bits, full and hung scratch disks, and a save that does not fit.
 - [Checkpoints](checkpoints.md): which two are the newest, spilling and scrubbing copies, pacing, and export.
 
 ## Processes and the network

@@ -148,6 +148,16 @@ bool harm_disk(Cluster& cluster, Fault& fault) {
   return file.has_value();
 }
 
+/// Only a node that spills can notice.
+bool fill_scratch(Cluster& cluster, Fault& fault) {
+  if (cluster.scenario().shelf_bytes >= cluster.scenario().memory_bytes) return false;
+  Process& process = *fault.machines[0]->process;
+  process.scratch().set_full(true);
+  fault.lasts *= 3;
+  cluster.timeline().after(fault.lasts, [&process] { process.scratch().set_full(false); });
+  return true;
+}
+
 bool apply(Cluster& cluster, Fault& fault) {
   switch (fault.kind) {
     case kCrash:
@@ -181,6 +191,8 @@ bool apply(Cluster& cluster, Fault& fault) {
     case kCheckpointDamage:
     case kSpillDamage:
       return harm_disk(cluster, fault);
+    case kFullScratch:
+      return fill_scratch(cluster, fault);
     case kKernelCrash:
     case kKernelHang:
       fault.lasts = 0;

@@ -17,6 +17,7 @@ class EvictionCheck : public Watcher {
     was_disk_full_ = was_disk_full_ || fault.kind == kDiskFull;
     if (static_cast<std::size_t>(fault.kind) >= kFirstSickness)
       sickened_.insert(fault.machines[0]->name);
+    if (fault.kind == kFullScratch) out_of_scratch_.insert(fault.machines[0]->process);
     const bool upsets_ledger = fault.kind == kLedgerAway || fault.kind == kLedgerFailing ||
                                fault.kind == kLedgerRestored || fault.kind == kLedgerWiped;
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
@@ -104,13 +105,14 @@ class EvictionCheck : public Watcher {
   bool healthy(NodeId id) {
     const Process& process = cluster_.process(id);
     const auto suspect = suspect_until_.find(&process.machine());
-    return process.alive() && !process.is_sick() &&
+    return process.alive() && !process.is_sick() && !out_of_scratch_.contains(&process) &&
            (suspect == suspect_until_.end() || suspect->second < cluster_.now());
   }
 
   Cluster& cluster_;
   std::map<const Machine*, Seconds> suspect_until_;
   std::set<NodeId> evicted_;
+  std::set<const Process*> out_of_scratch_;
   std::set<std::string> sickened_;
   bool verdicts_may_lapse_ = false;
   bool was_disk_full_ = false;

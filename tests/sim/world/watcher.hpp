@@ -37,6 +37,7 @@ enum class FaultKind : std::uint8_t {
   // A node lives on, and misbehaves. These are drawn only for Scenario::sick_nodes.
   kKernelCrash,
   kKernelHang,
+  kFullScratch,
   kCrawlingLink,
 };
 inline constexpr auto kFirstSickness = static_cast<std::size_t>(FaultKind::kKernelCrash);
@@ -45,7 +46,7 @@ inline constexpr std::array kFaultNames{
     "crawl",        "long kernel", "cut link",          "isolation",      "partition",
     "reset",        "bit flip",    "ledger away",       "ledger failing", "ledger restored",
     "ledger wiped", "disk full",   "checkpoint damage", "spill damage",   "clock jump",
-    "kernel crash", "kernel hang", "crawling link"};
+    "kernel crash", "kernel hang", "full scratch",      "crawling link"};
 
 struct Fault {
   FaultKind kind = FaultKind::kCrash;

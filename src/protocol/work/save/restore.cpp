@@ -15,7 +15,7 @@ Make from_memory(const Context& context, const Copies& copies, TileId tile) {
   const Step step = context.record().restore().cursor().step();
   const auto* held = copies.find(step, tile);
   return [engine = context.config().engine, tile, step, copy = held ? *held : store::Copy{}] {
-    if (copy.fields.empty()) throw Error("the saved copy of tile {} is gone", tile);
+    if (copy.fields.empty()) throw Damage("the saved copy of tile {} is gone", tile);
     std::vector<grid::PackedField> fields;
     for (const auto& [version, blob] : copy.fields) {
       fields.push_back({version, fetch_checked(tile, *blob)});
@@ -43,7 +43,11 @@ void run(Context& context, Tasks& tasks, Copies& copies, TileId tile, Make make,
     if (restore.source() == wire::Restore::START) {
       return context.report_fault(result.error, 0);
     }
-    if (restore.source() == wire::Restore::MEMORY) copies.remove(restore.cursor().step(), tile);
+    if (restore.source() == wire::Restore::MEMORY) {
+      // A failed allocation, say, is this node's fault and not the copy's.
+      if (!result.is_damage) return context.report_fault(result.error, restore.cursor().step());
+      copies.remove(restore.cursor().step(), tile);
+    }
     report_failure(context, result);
   };
   tasks.run(Pool::kCompute, "restore", tile, work, done);
