@@ -40,5 +40,16 @@ TEST_P(MuchOutput, WhatDiesWithTheCoordinatorIsComputedAgain) {
   run_until([&] { return step() > held_at + 2; });
 }
 
+TEST_P(MuchOutput, SuperstepsThatTheHistoryLacksAreNamed) {
+  begin(4);
+  cluster().job_volume()->set_full(true);
+  run_for(5);
+  node(0).demand_release(120);
+  run_until([&] { return machine(0).process == nullptr; });
+  cluster().job_volume()->set_full(false);
+  run_for(5);
+  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `step` events from")));
+}
+
 }  // namespace
 }  // namespace bellows::sim

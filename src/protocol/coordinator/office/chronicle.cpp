@@ -1,5 +1,7 @@
 #include "protocol/coordinator/office/chronicle.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -183,10 +185,14 @@ void Chronicle::opened() {
 }
 
 /// A replay gives the same output again. Output follows its `step` event, in the same batch.
+/// Supersteps that had none may be missing, if their coordinator went while the disk was failing.
 void Chronicle::drop_repeated_output() {
   bool is_replay = false;
+  std::optional<std::pair<Step, Step>> missing;
   const auto is_repeated = [&](const wire::Event& event) {
     if (event.event() == "step") {
+      if (last_step_ && event.step() > *last_step_ + 1)
+        missing = {missing ? missing->first : *last_step_ + 1, event.step() - 1};
       is_replay = last_step_ && event.step() <= *last_step_;
       last_step_ = std::max(last_step_.value_or(0), event.step());
     }
@@ -197,6 +203,11 @@ void Chronicle::drop_repeated_output() {
     if (!is_repeated(pending_[i])) std::swap(pending_[kept++], pending_[i]);
   }
   pending_.resize(kept);
+  if (!missing) return;
+  warn(
+      fmt::format("the history lacks `step` events from superstep {} to {}, as they could not be "
+                  "written in time",
+                  missing->first, missing->second));
 }
 
 void Chronicle::write() {
