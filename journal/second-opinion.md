@@ -46,6 +46,14 @@ The default is 90 s, or ten times a node's whole work in a superstep if that is 
 While a leaver waits it is 67 s, which leaves it 53 of its 120 s for the recovery and its drain. Shorter would serve leavers better,
 but then a kernel that is slow once, for a minute, would cost a rollback.
 
+## A node that computes wrongly
+
+A shadow that differs from its owner aborts the resize. That used to be all: the newcomer stayed as a spare, and the next fall back
+to a checkpoint gave it tiles unchecked, so the job finished with a wrong answer. Now the pair is recorded, no recovery uses that
+newcomer, and its next try takes tiles from another owner. A newcomer at odds with two working nodes is retired. A working node at
+odds with two has already touched the answer, so the job stops and says so. A node that miscomputes and never takes part in a move is
+still not noticed: that would need every tile computed twice.
+
 ## A wrong guess
 
 The first version called it the program's fault whenever two nodes failed in one superstep. A rack of newcomers with older

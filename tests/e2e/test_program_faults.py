@@ -92,3 +92,25 @@ def test_a_kernel_that_is_long_on_a_second_node_too_costs_no_node(job, reference
     assert not named(job, "sick") and not named(job, "lost")
     wait_until(lambda: not any(node.running for node in job.nodes.values()), "the nodes to exit")
     assert [node.wait() for node in job.nodes.values()] == [0] * len(NAMES)
+
+
+def start_endless(job, odd=""):
+    job.create(3, program("fickle", "--steps", 10**6), tile="16,16", save_every=5)
+    job.ledger()
+    for name in "abc":
+        job.node(name, env={"FICKLE": "odd"} if name in odd else None)
+    job.events.wait("saved")
+
+
+def test_a_newcomer_that_computes_wrongly_is_retired(job):
+    start_endless(job)
+    odd = job.node("odd", env={"FICKLE": "odd"})
+    assert job.events.wait("sick")["node"] == "odd"
+    assert odd.wait() != 0 and "differ" in odd.stderr
+    assert not job.events.all("rollback")
+
+
+def test_a_working_node_that_computes_wrongly_stops_the_job_once_tiles_move(job):
+    start_endless(job, odd="b")
+    job.release("b", wait=False)
+    assert "node b computes differently" in job.events.wait("failed")["why"]

@@ -1,5 +1,6 @@
 // Diffusion whose kernel, or whose decision between supersteps, misbehaves once. It does so only on
 // a node that has FICKLE set, to one of the words in `misbehave`, so the answer is always the same.
+// The exception is `odd`, which makes every kernel on that node compute wrongly.
 
 #include <sys/resource.h>
 #include <unistd.h>
@@ -69,7 +70,8 @@ int main(int argc, char** argv) {
         const auto in = tile.read(u);
         const auto out = tile.write(u);
         tile.for_each([&](Index i, Index j, Index) {
-          out(i, j) = 0.2 * (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1));
+          out(i, j) = (how == "odd" ? 0.1999 : 0.2) *
+                      (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1));
         });
       });
   program.between([=](auto& step) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/office/succession.hpp"
 #include "protocol/coordinator/status.hpp"
@@ -156,6 +157,9 @@ void Coordinator::read_reports() {
     if (is_current && !seeding.mismatch().empty() && seeding.committed()) {
       office_.chronicle.warn("rolling back, because " + seeding.mismatch());
       recovery_.begin(seeding.mismatch());
+      // It owns the tile by now, and would compute it again with nobody to compare with.
+      if (seeding.has_differing_tile())
+        retire(office_, node, seeding.mismatch(), wire::Retirement::LOSE);
     }
     office_.file(std::move(report));
     // Reports come in proportion to the members, and a review looks at them all.

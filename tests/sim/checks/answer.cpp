@@ -1,3 +1,5 @@
+#include <utility>
+
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -8,17 +10,17 @@ class AnswerCheck : public Watcher {
   explicit AnswerCheck(Cluster& cluster) : cluster_(cluster) {}
 
   /// A job may stop, to be resumed, if its program is at fault or a sick node is its only one.
-  void on_record(const wire::Record& before, const wire::Record& /*written*/) override {
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (before.has_halt() || !written.has_halt()) return;
     const auto is_sick = [&](const wire::Member& member) {
-      return cluster_.process(member.info().id()).is_sick();
+      return cluster_.process(member.info().id()).has_crashed();
     };
     const bool is_poisoned = cluster_.machines().front().poison != nullptr;
-    may_fail_ =
-        may_fail_ || is_poisoned || (before.members_size() == 1 && is_sick(before.members(0)));
+    may_fail_ = is_poisoned || (before.members_size() == 1 && is_sick(before.members(0)));
   }
 
   void on_event(const wire::Event& event) override {
-    if (event.event() == "failed" && !may_fail_)
+    if (event.event() == "failed" && !std::exchange(may_fail_, false))
       cluster_.fail("answer: the job failed: {}", event.why());
     // The kernels are pure, so a shadow that differs from its owner was fed wrongly.
     if (event.event() == "resize_abort" && event.why().find("impure") != std::string::npos) {

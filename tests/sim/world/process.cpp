@@ -273,22 +273,21 @@ Seconds Process::price(const protocol::Task& task) {
 }
 
 std::optional<wire::Fault> Process::watch_calls() {
-  const bool has_crashed = stuck_ != nullptr && ailment_ == Ailment::kCrash;
   const auto kernel =
-      has_crashed ? std::ranges::find(kernels_, stuck_, &Kernel::task) : kernels_.begin();
+      has_crashed() ? std::ranges::find(kernels_, stuck_, &Kernel::task) : kernels_.begin();
   if (kernel == kernels_.end()) return std::nullopt;
   // As on a real node, a kernel is not blamed for the time that its process was paused.
   const Seconds age = cluster_.now() - std::max(kernel->began_at, paused_until_);
-  if (!has_crashed && age < 1) return std::nullopt;
+  if (!has_crashed() && age < 1) return std::nullopt;
   seems_hung_ = seems_hung_ || (crawl_.slowdown >= 10 && crawl_.until > cluster_.now() && age > 65);
   if (!kernel->step) kernel->step = gauges().step + 1;
   wire::Fault fault;
   fault.set_what(fmt::format("a kernel {} on tile {} in superstep {}",
-                             has_crashed ? "crashed" : "has not returned", *kernel->task->tile,
+                             has_crashed() ? "crashed" : "has not returned", *kernel->task->tile,
                              *kernel->step));
   fault.set_step(*kernel->step);
   fault.set_tile(*kernel->task->tile);
-  if (!has_crashed) fault.set_running_s(age);
+  if (!has_crashed()) fault.set_running_s(age);
   return fault;
 }
 

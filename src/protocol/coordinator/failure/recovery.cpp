@@ -166,8 +166,12 @@ void Recovery::start_when_enough_have_joined() {
 
 /// Returns whether there was anyone to enlist.
 bool Recovery::enlist_everyone() {
-  const auto is_wanted = [](const auto& member) {
-    return !member.working() && !member.has_deadline();
+  // Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
+  const auto is_wanted = [&](const wire::Member& member) {
+    const auto& disputes = office_.draft().disputes();
+    return !member.working() && !member.has_deadline() &&
+           retirement_of(office_.draft(), member.info().id()) == nullptr &&
+           std::ranges::count(disputes, member.info().name(), &wire::Dispute::shadow) == 0;
   };
   if (std::ranges::none_of(office_.draft().members(), is_wanted) ||
       enlisted_in_ == office_.draft().era()) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/coordinator/resize/disputes.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -146,10 +147,10 @@ Situation Planning::situation_for(Aim aim) const {
   // Tiles that are about to change owner cannot be seeded until they have.
   const auto in_force = office_.context.layout(office_.order().cursor().layout());
   problem.frozen.resize(problem.owners.size());
+  const auto disputed = owners_to_avoid(office_.draft(), waiting_newcomers());
   for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
-    if (owner_of(*in_force, tile) != owner_of(office_.draft().layout(), tile)) {
-      problem.frozen[tile] = true;
-    }
+    const NodeId owner = owner_of(office_.draft().layout(), tile);
+    if (owner_of(*in_force, tile) != owner || disputed.contains(owner)) problem.frozen[tile] = true;
   }
   return situation;
 }

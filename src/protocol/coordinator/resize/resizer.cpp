@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/resize/disputes.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -37,7 +38,12 @@ bool Resizer::abort_on_mismatch() {
       office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
       office_.abort_resizes(seeding.mismatch());
       planning_.replace_resizes_for(std::nullopt);
-      if (!office_.context.view().is_working(node)) laggards_.set_aside(node, tuning::kAsideIfSlow);
+      if (!office_.context.view().is_working(node)) laggards_.set_aside(node, tuning::kAsideIfLate);
+      if (seeding.has_differing_tile()) {
+        const NodeId owner = owner_of(office_.draft().layout(), seeding.differing_tile());
+        note_dispute(office_, node, owner, seeding.mismatch());
+        if (has_ended(office_.draft())) return true;
+      }
       constexpr int kMaxDoublings = 7;
       planning_.pause(2 << std::min(mismatches_, kMaxDoublings));
       // Leavers cannot wait for ever, and a checkpoint needs no replay.
@@ -108,6 +114,7 @@ void Resizer::commit(const wire::Resize& resize, wire::Layout layout) {
   auto& resizes = *record.mutable_resizes();
   const auto found = std::ranges::find(std::as_const(resizes), resize.id(), &wire::Resize::id);
   BELLOWS_CHECK(found != resizes.cend() && layout.number() > record.layout().number());
+  note_agreement(office_, resize, record.layout());
   for (const NodeId node : resize.nodes()) find_member(record, node)->set_working(true);
   if (resizes.size() > 1) planning_.waves_overlapped();
   resizes.erase(found);

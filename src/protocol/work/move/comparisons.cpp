@@ -45,8 +45,9 @@ void Comparisons::compare(TileId tile, Step step) {
   entry.took_here = ours->took;
   entry.took_there = owners->took;
   entry.is_checked = ours->hash == owners->hash;
-  if (!entry.is_checked)
-    diverged(tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step));
+  if (entry.is_checked || mismatch_) return;
+  mismatch_ = {tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step),
+               true};
 }
 
 void Comparisons::diverged(TileId tile, std::string what) {

@@ -28,6 +28,7 @@ class Comparisons {
   struct Mismatch {
     TileId tile = 0;
     std::string what;
+    bool is_of_results = false;  ///< Otherwise the shadow had none to compare.
   };
 
   void add(TileId tile);

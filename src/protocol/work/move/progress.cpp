@@ -75,6 +75,7 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   if (const auto& mismatch = comparisons_.mismatch()) {
     seeding.set_mismatch(fmt::format("on node {}, {}: the kernel is impure, or a node is faulty",
                                      context_.config().info.name(), mismatch->what));
+    if (mismatch->is_of_results) seeding.set_differing_tile(mismatch->tile);
     seeding.set_committed(owner_of(context_.record().layout(), mismatch->tile) == context_.self());
   }
   return seeding;

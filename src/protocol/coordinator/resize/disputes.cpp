@@ -1,0 +1,117 @@
+#include "protocol/coordinator/resize/disputes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/coordinator/office/retirement.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Enough for a rack of odd nodes. With an impure kernel there is no end of them.
+constexpr int kMaxDisputes = 256;
+
+const wire::Member* member_named(const wire::Record& record, const std::string& name) {
+  const auto found = std::ranges::find_if(
+      record.members(), [&](const auto& member) { return member.info().name() == name; });
+  return found == record.members().end() ? nullptr : &*found;
+}
+
+std::string name_of(const wire::Record& record, NodeId node) {
+  const auto* member = find_member(record, node);
+  return member != nullptr ? member->info().name() : "";
+}
+
+/// The working nodes that this one has differed from. Newcomers do not count, since a whole rack of
+/// them may be wrong in the same way.
+std::set<std::string> opponents_of(const wire::Record& record, const std::string& name) {
+  std::set<std::string> opponents;
+  for (const auto& dispute : record.disputes()) {
+    if (dispute.shadow() != name && dispute.owner() != name) continue;
+    const auto& other = dispute.shadow() == name ? dispute.owner() : dispute.shadow();
+    const auto* member = member_named(record, other);
+    if (member != nullptr && member->working()) opponents.insert(other);
+  }
+  return opponents;
+}
+
+void stop_for(Office& office, const std::string& name, const std::string& what) {
+  office.halt(wire::FAILED,
+              fmt::format("node {} computes differently from other nodes, or the kernel is impure "
+                          "({}); all results since that node began to work are in doubt",
+                          name, what));
+}
+
+/// If two newcomers are at odds with everybody, an impure kernel is the likelier cause.
+bool has_another_been_outvoted(const wire::Record& record, const std::string& name) {
+  return std::ranges::any_of(record.disputes(), [&](const wire::Dispute& dispute) {
+    return dispute.shadow() != name && opponents_of(record, dispute.shadow()).size() > 1;
+  });
+}
+
+void judge(Office& office, const wire::Member& member, const std::string& what) {
+  const auto& name = member.info().name();
+  const auto opponents = opponents_of(office.draft(), name);
+  if (opponents.size() < 2) return;
+  if (member.working()) return stop_for(office, name, what);
+  if (has_another_been_outvoted(office.draft(), name)) return;
+  retire(office, member.info().id(),
+         fmt::format("its results differ from those of {}", fmt::join(opponents, " and of ")),
+         wire::Retirement::LOSE);
+}
+
+}  // namespace
+
+void note_dispute(Office& office, NodeId shadow, NodeId owner, const std::string& what) {
+  const auto& record = office.draft();
+  if (find_member(record, shadow) == nullptr || find_member(record, owner) == nullptr) return;
+  wire::Dispute dispute;
+  dispute.set_shadow(name_of(record, shadow));
+  dispute.set_owner(name_of(record, owner));
+  const auto known = std::ranges::find_if(record.disputes(), [&](const auto& other) {
+    return other.shadow() == dispute.shadow() && other.owner() == dispute.owner();
+  });
+  if (known == record.disputes().end()) {
+    auto& disputes = *office.scribe.edit().mutable_disputes();
+    if (disputes.size() >= kMaxDisputes) disputes.DeleteSubrange(0, 1);
+    *disputes.Add() = std::move(dispute);
+  } else if (known->has_matched_another()) {
+    return stop_for(office, dispute.owner(), what);
+  }
+  judge(office, *find_member(record, shadow), what);
+  judge(office, *find_member(record, owner), what);
+}
+
+void note_agreement(Office& office, const wire::Resize& resize, const wire::Layout& before) {
+  if (office.draft().disputes().empty()) return;
+  auto& record = office.scribe.edit();
+  auto& disputes = *record.mutable_disputes();
+  std::set<std::pair<NodeId, NodeId>> pairs;
+  for_each_move(resize, [&](TileId tile, NodeId to) { pairs.emplace(to, owner_of(before, tile)); });
+  for (const auto& [to, from] : pairs) {
+    const auto shadow = name_of(record, to);
+    const auto owner = name_of(record, from);
+    const auto is_settled = [&](const wire::Dispute& dispute) {
+      return dispute.shadow() == shadow && dispute.owner() == owner;
+    };
+    disputes.erase(std::remove_if(disputes.begin(), disputes.end(), is_settled), disputes.end());
+    for (auto& dispute : disputes) {
+      if (dispute.shadow() == shadow) dispute.set_has_matched_another(true);
+    }
+  }
+}
+
+std::set<NodeId> owners_to_avoid(const wire::Record& record, const std::set<NodeId>& newcomers) {
+  std::set<NodeId> owners;
+  for (const auto& dispute : record.disputes()) {
+    const auto* shadow = member_named(record, dispute.shadow());
+    const auto* owner = member_named(record, dispute.owner());
+    if (shadow != nullptr && owner != nullptr && newcomers.contains(shadow->info().id()))
+      owners.insert(owner->info().id());
+  }
+  if (std::ssize(owners) >= record.layout().nodes_size()) owners.clear();
+  return owners;
+}
+
+}  // namespace bellows::protocol
