@@ -37,6 +37,7 @@ current ones are in the [README](../README.md).
 - [Who is evicted](evictions.md): resending instead of evicting, trying a link, and verdicts that lapse.
 - [When a save fails](failing-saves.md): flipped bits, full and hung scratch disks, and a save that does not fit.
 - [Checkpoints](checkpoints.md): which two are the newest, spilling and scrubbing copies, pacing, and export.
+- [Checkpoints under faults](checkpoint-faults.md): deputies for sick writers and leavers, who is to blame, and room for two.
 
 ## Processes and the network
 

@@ -147,7 +147,7 @@ not fix the races.
 | 41606 | Stalls of 2.7, 2.2 and 3.3 s, on 2 Mbit/s links, while two waves were open | not seen since the brake was extended |
 | 41100 | A spoilt spill file failed a checkpoint, and so `suspend` failed | it now tries again |
 | 44705, 46757 | A damaged manifest was passed over, and never named | mended |
-| 41101 | `checkpoint` succeeded with an old checkpoint, as the job suspended | open |
+| 41101 | `checkpoint` succeeded with an old checkpoint, as the job suspended | mended: it fails unless the history has a new one |
 
 **A wrong guess.** On seed 42756 a newcomer never joined. It repeated 10 times of 10, and only with a clock that was ahead, so we
 blamed job time. It was libfaketime, which refuses a monotonic timer that has already expired. `tests/programs/wrong_clock.cpp`

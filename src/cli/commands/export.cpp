@@ -45,6 +45,7 @@ std::optional<Damage> try_export(const store::Checkpoints& checkpoints, const st
                                  const std::string& out) {
   std::optional<WatchedReader> reader;
   try {
+    const auto held = checkpoints.hold(name);
     hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out);
     return std::nullopt;
   } catch (const Error& error) {

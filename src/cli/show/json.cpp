@@ -56,6 +56,8 @@ Json status_json(const wire::JobStatus& status) {
           {"step", status.step()},
           {"saved_step", status.saved_step()},
           {"checkpoint_step", status.checkpoint_step()},
+          {"checkpoint_s", status.checkpoint_s()},
+          {"late", std::vector<std::string>(status.late().begin(), status.late().end())},
           {"layout", status.layout()},
           {"coordinator", text_or_null(status.coordinator())},
           {"resize", resizes.empty() ? Json() : resizes.front()},

@@ -43,7 +43,10 @@ std::string summary_lines(const wire::JobStatus& status) {
   row("progress", progress);
   row("saved", fmt::format("step {}{}", status.saved_step(),
                            status.exposed() ? ", EXPOSED: some tiles have one copy" : ""));
-  row("checkpoint", fmt::format("step {}", status.checkpoint_step()));
+  const Seconds took = status.checkpoint_s();
+  row("checkpoint", fmt::format("step {}{}", status.checkpoint_step(),
+                                took > 0 ? ", which took " + duration_text(took) : ""));
+  for (const std::string& sentence : status.late()) row("LATE", sentence);
   row("layout", std::to_string(status.layout()));
   if (!status.coordinator().empty()) row("coordinator", status.coordinator());
   if (status.ledger_away() && status.state() != wire::STARTING) {

@@ -18,6 +18,8 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_serial(order.serial());
   next.set_step_s(order.step_s());
   next.set_checkpoint_due(order.checkpoint_due());
+  next.set_checkpointed_at(order.checkpointed_at());
+  next.set_checkpoint_s(order.checkpoint_s());
   next.set_saved_step(order.saved_step());
   next.set_checkpoint_step(order.checkpoint_step());
   return next;
@@ -49,6 +51,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
              checkpointer_}) {
   office_.saved_step = office_.order().saved_step();
   if (succession != nullptr) inherit(office_, *succession);
+  checkpointer_.inherit();
   auto event = office_.chronicle.event("coordinator");
   event.set_node(context.config().info.name());
   office_.chronicle.log(std::move(event));
@@ -217,7 +220,6 @@ void Coordinator::step() {
   if (!office_.is_running()) return;
   const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());
   saver_.follow();
-  checkpointer_.advance();
   survey_.advance();
   if (before != std::pair(office_.order().save().id(), office_.order().kept().id())) {
     office_.needs_review = true;
@@ -232,6 +234,10 @@ void Coordinator::review() {
   trials_.review();
   detector_.review();
   recovery_.review();
+  if (may_change_record() && office_.is_running()) {
+    checkpointer_.review();
+    lateness_.review();
+  }
   if (may_change_record()) {
     triage_.review();
     demands_.review();

@@ -15,6 +15,7 @@
 #include "protocol/coordinator/release/releaser.hpp"
 #include "protocol/coordinator/resize/resizer.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/save/lateness.hpp"
 #include "protocol/coordinator/save/saver.hpp"
 #include "protocol/coordinator/stepper.hpp"
 #include "protocol/core/contacts.hpp"
@@ -70,6 +71,7 @@ class Coordinator {
   Survey survey_;
   Stepper stepper_;
   Checkpointer checkpointer_;
+  Lateness lateness_{office_, checkpointer_};
   Saver saver_;
   Ending ending_;
   Resizer resizer_;

@@ -85,15 +85,22 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
     note_unfit(request.unfit());
     reply_when_published(from, id, {});
   } else if (request.has_checkpoint()) {
-    ++waiting_replies_;
-    parts_.checkpointer.request([this, from, id](Step step, const std::string& error) {
-      --waiting_replies_;
-      wire::Reply answer;
-      answer.set_step(step);
-      answer.set_error(error);
-      reply(from, id, answer);
-    });
+    ask_for_checkpoint(from, id);
   }
+}
+
+/// A client asks again while it waits, and that must not cost a second checkpoint.
+void Desk::ask_for_checkpoint(const wire::Peer& from, std::uint64_t id) {
+  if (id == last_checkpoint_answer_.id()) return reply(from, id, last_checkpoint_answer_);
+  if (!awaits_checkpoint_.insert_or_assign(id, from).second) return;
+  ++waiting_replies_;
+  parts_.checkpointer.request([this, id](Step step, const std::string& error) {
+    --waiting_replies_;
+    last_checkpoint_answer_.set_id(id);
+    last_checkpoint_answer_.set_step(step);
+    last_checkpoint_answer_.set_error(error);
+    reply(awaits_checkpoint_.extract(id).mapped(), id, last_checkpoint_answer_);
+  });
 }
 
 /// A node that a scheduler starts over and over is named once in a term.

@@ -36,13 +36,16 @@ class Desk {
   void refuse(const wire::Peer& from, std::string why);
   bool is_name_free(const wire::Peer& from, const std::string& name);
   void note_unfit(const wire::Request::Unfit& unfit);
+  void ask_for_checkpoint(const wire::Peer& from, std::uint64_t id);
   void answer_status(const wire::Peer& from, const wire::Request& request);
   void reply(const wire::Peer& to, std::uint64_t id, wire::Reply reply);
   void reply_when_published(const wire::Peer& to, std::uint64_t id, wire::Reply reply);
 
   Parts parts_;
   Office& office_;
-  std::map<NodeId, Seconds> first_asked_;  ///< By those whose name was taken.
+  std::map<NodeId, Seconds> first_asked_;                  ///< By those whose name was taken.
+  std::map<std::uint64_t, wire::Peer> awaits_checkpoint_;  ///< By request.
+  wire::Reply last_checkpoint_answer_;
   std::size_t waiting_replies_ = 0;
 };
 

@@ -111,6 +111,8 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_exposed(office.is_exposed());
   status.set_ledger_away(office.scribe.is_ledger_away());
   status.set_suspending(record.suspending());
+  status.set_checkpoint_s(order.checkpoint_s());
+  if (!has_ended(record)) status.mutable_late()->Assign(office.late.begin(), office.late.end());
   status.set_needs_mending(record.needs_mending());
   status.set_outcome(record.outcome());
   for (const auto& resize : record.resizes()) {

@@ -88,7 +88,7 @@ void Context::forget_old_layouts() {
       return save.layout() == entry.first || save.source_layout() == entry.first;
     };
     return entry.first < order_.cursor().layout() && !names_it(order_.save()) &&
-           !names_it(order_.kept());
+           !names_it(order_.kept()) && entry.first != order_.checkpoint().layout();
   });
 }
 

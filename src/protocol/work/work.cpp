@@ -40,6 +40,8 @@ std::optional<wire::Tally> Work::advance() {
   shadows_.advance();
   saves_.advance({sender_.transfers() > 0, receiver_.meter().bytes_per_s()});
   scrubber_.advance();
+  witness_.advance();
+  read_watch_.advance(owned_, replicas_);
   sender_.advance();
   receiver_.advance();
   replicas_.advance();

@@ -12,6 +12,8 @@
 #include "protocol/work/move/feeds.hpp"
 #include "protocol/work/move/shadows.hpp"
 #include "protocol/work/save/copies.hpp"
+#include "protocol/work/save/disk_witness.hpp"
+#include "protocol/work/save/read_watch.hpp"
 #include "protocol/work/save/saves.hpp"
 #include "protocol/work/save/scrubber.hpp"
 #include "protocol/work/tiles/agenda.hpp"
@@ -75,6 +77,8 @@ class Work : private Replicas::Rules {
   Shadows shadows_;
   Saves saves_;
   Scrubber scrubber_;
+  DiskWitness witness_{context_};
+  ReadWatch read_watch_{context_};
   Sender sender_;
   Share share_;
   Tasks tasks_;

@@ -17,7 +17,9 @@ constexpr const char* kFolder = "checkpoints";
 constexpr const char* kManifest = "manifest";
 constexpr const char* kCondemned = "condemned";
 constexpr const char* kAbandoned = "abandoned";
+constexpr const char* kDoubted = "doubted";
 constexpr int kKept = 2;
+constexpr std::size_t kTrialBytes = 4096;
 
 std::string folder_of(const std::string& name) {
   return fmt::format("{}/{}", kFolder, name);
@@ -29,6 +31,10 @@ std::string file_of(const std::string& name, std::string_view file) {
 
 std::string part_name(NodeId writer) {
   return fmt::format("part-{:016x}", writer);
+}
+
+std::string trial_path(NodeId node) {
+  return fmt::format("{}/{}.trial", kFolder, part_name(node));
 }
 
 struct Attempt {
@@ -83,6 +89,7 @@ std::optional<std::string> find_gap(Disk& job, const wire::Manifest& manifest) {
 
 /// Throws Error only if the disk fails, which says nothing about the checkpoint.
 bool is_whole(Disk& job, const std::string& name) {
+  if (job.size(file_of(name, kDoubted))) return false;
   try {
     auto bytes = read_file(job, file_of(name, kManifest));
     return bytes && !find_gap(job, decode_manifest(name, std::move(*bytes)));
@@ -91,13 +98,34 @@ bool is_whole(Disk& job, const std::string& name) {
   }
 }
 
-/// The manifest goes first, so that a crash cannot leave one without its parts.
+/// One that is held stays, until a later checkpoint finds it free. The manifest goes first, so that
+/// a crash cannot leave one without its parts.
 void erase(Disk& job, const std::string& name) {
+  if (job.is_held(file_of(name, kManifest))) return;
   if (is_published(job, name)) {
     job.remove(file_of(name, kManifest));
     job.sync_folder(folder_of(name));
   }
   job.remove(folder_of(name));
+}
+
+/// Those of nodes whose parts a deputy has written.
+void remove_drafts(Disk& job, const std::string& name) {
+  for (const std::string& file : job.list(folder_of(name))) {
+    if (file.starts_with("part-") && file.ends_with(".tmp")) try_remove(job, file_of(name, file));
+  }
+}
+
+void write_verified(Disk& job, const std::string& path, NodeId writer, const Bytes& bytes) {
+  Draft draft(job, path, fmt::format("{:x}", writer));
+  try {
+    draft.file().append(bytes);
+    draft.read_back(0, bytes);
+    draft.commit();
+  } catch (const Error&) {
+    draft.discard();
+    throw;
+  }
 }
 
 class Reader final : public CheckpointReader {
@@ -134,19 +162,19 @@ std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial)
   return fmt::format("{:012}-{:06}-{:06}", step, term, serial);
 }
 
-PartWriter Checkpoints::part_writer(const std::string& name, NodeId writer,
+PartWriter Checkpoints::part_writer(const std::string& name, NodeId owner, NodeId writer,
                                     const std::vector<Copy>& copies) const {
-  return {job_, file_of(name, part_name(writer)), copies};
+  return {job_, file_of(name, part_name(owner)), fmt::format("{:x}", writer), copies};
 }
 
-std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest) const {
+std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest, NodeId publisher) const {
   const std::string& name = manifest.name();
   const std::string path = file_of(name, kManifest);
   if (job_->size(path)) {
     sync_path(*job_, path);
   } else {
     if (const auto gap = find_gap(*job_, manifest)) throw Error("{}", *gap);
-    replace_file(*job_, path, "new", with_checksum(manifest.SerializeAsString(), path));
+    write_verified(*job_, path, publisher, with_checksum(manifest.SerializeAsString(), path));
   }
   // abandon() leaves its mark and then looks for a manifest; we do the reverse. So either it spares
   // the checkpoint, or we learn that it may not.
@@ -156,6 +184,7 @@ std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest) const {
     throw Error("{}", *gap);
   }
   try {
+    remove_drafts(*job_, name);
     return prune(name);
   } catch (const Error&) {
     // The checkpoint stands, and the next one prunes what this one could not.
@@ -186,11 +215,29 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
       sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before it could.
       ++kept;
       others.push_back(step);
-    } else {
+    } else if (step <= own->step || is_whole(*job_, name)) {
+      // One that has come further and looks damaged may look so only from this node.
       erase(*job_, name);
     }
   }
   return others;
+}
+
+void Checkpoints::make_room(const std::string& next) const {
+  const auto numbers = numbers_in(next);
+  const std::pair next_begun(numbers.at(1), numbers.at(2));
+  bool has_whole = false;
+  for (const auto& [step, begun, name] : list_attempts(*job_)) {
+    if (begun >= next_begun) continue;
+    if (!is_published(*job_, name)) {
+      abandon(name);
+    } else if (has_whole) {
+      erase(*job_, name);
+    } else if (is_whole(*job_, name)) {
+      sync_path(*job_, file_of(name, kManifest));
+      has_whole = true;
+    }
+  }
 }
 
 void Checkpoints::abandon(const std::string& name) const {
@@ -218,6 +265,32 @@ void Checkpoints::condemn(const std::string& name) const {
   if (!is_published(*job_, name)) return;
   job_->rename(file_of(name, kManifest), file_of(name, kCondemned));
   job_->sync_folder(folder_of(name));
+}
+
+void Checkpoints::doubt(const std::string& name) const {
+  if (is_published(*job_, name)) job_->create(file_of(name, kDoubted));
+}
+
+void Checkpoints::try_writing(NodeId writer) const {
+  write_verified(*job_, trial_path(writer), writer, Bytes(kTrialBytes, 't'));
+  job_->remove(trial_path(writer));
+}
+
+void Checkpoints::check_own_reading(NodeId reader) const {
+  const Bytes written(kTrialBytes, 't');
+  Bytes read = written;
+  try {
+    replace_file(*job_, trial_path(reader), "new", written);
+    read = job_->read(trial_path(reader), 0, kTrialBytes);
+  } catch (const Error&) {
+    read = written;
+  }
+  try_remove(*job_, trial_path(reader));
+  if (read != written) throw Error("a file in {} does not read back as it was written", kFolder);
+}
+
+std::shared_ptr<void> Checkpoints::hold(const std::string& name) const {
+  return job_->hold(file_of(name, kManifest));
 }
 
 Checkpoints::Listing Checkpoints::list() const {

@@ -38,14 +38,18 @@ class Checkpoints {
 
   explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
 
-  /// For one node's tiles. This call alone does not block.
-  PartWriter part_writer(const std::string& name, NodeId writer,
+  /// For the tiles of `owner`, to be written by `writer`. This call alone does not block.
+  PartWriter part_writer(const std::string& name, NodeId owner, NodeId writer,
                          const std::vector<Copy>& copies) const;
 
   /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
   /// deletes all but it and the two newest, and what abandoned attempts before it left behind.
   /// Gives the steps of the others that are kept, newest first.
-  std::vector<Step> publish(const wire::Manifest& manifest) const;
+  std::vector<Step> publish(const wire::Manifest& manifest, NodeId publisher = 0) const;
+
+  /// For a disk that has no room for a third: deletes all that is older than the newest whole
+  /// checkpoint, and what attempts before `next` left behind.
+  void make_room(const std::string& next) const;
 
   /// Deletes an attempt that was never published. One that was is left alone.
   void abandon(const std::string& name) const;
@@ -54,8 +58,22 @@ class Checkpoints {
   /// the two that are kept.
   void condemn(const std::string& name) const;
 
+  /// For one that only one node has found damaged. It stays listed, and is not deleted until a
+  /// checkpoint has come as far. But it is not relied on as one of the two.
+  void doubt(const std::string& name) const;
+
+  /// Writes a small file among the checkpoints, reads it back and deletes it.
+  void try_writing(NodeId writer) const;
+
+  /// Throws Error if a small file does not read back as it was written. Then this node's word that
+  /// some other file is damaged is worth nothing. A disk that takes no file passes.
+  void check_own_reading(NodeId reader) const;
+
   Listing list() const;
   std::unique_ptr<CheckpointReader> open(const std::string& name) const;
+
+  /// A checkpoint is not deleted for as long as the result is kept.
+  std::shared_ptr<void> hold(const std::string& name) const;
 
  private:
   std::vector<Step> prune(const std::string& published) const;

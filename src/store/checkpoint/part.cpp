@@ -13,10 +13,20 @@ constexpr std::uint64_t kUnpacedPieceBytes = 16 << 20;
 // A damaged length must not make us read a whole part into memory.
 constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{256} << 20;
 
+/// A bit that has flipped in memory would otherwise be found only when the checkpoint is needed.
+SharedBytes fetch_verified(const Blob& blob) try {
+  auto bytes = blob.fetch();
+  if (hash_bytes(*bytes) != blob.hash()) throw Error("a saved copy is damaged");
+  return bytes;
+} catch (const Error& error) {
+  throw Damage("{}", error.what());
+}
+
 }  // namespace
 
-PartWriter::PartWriter(std::shared_ptr<Disk> job, std::string path, const std::vector<Copy>& copies)
-    : job_(std::move(job)), path_(std::move(path)) {
+PartWriter::PartWriter(std::shared_ptr<Disk> job, std::string path, std::string tag,
+                       const std::vector<Copy>& copies)
+    : job_(std::move(job)), path_(std::move(path)), tag_(std::move(tag)) {
   for (const Copy& copy : copies) {
     auto& tile = *index_.add_tiles();
     tile.set_tile(copy.tile);
@@ -35,7 +45,7 @@ PartWriter::PartWriter(std::shared_ptr<Disk> job, std::string path, const std::v
 
 void PartWriter::write(std::optional<std::uint64_t> paced_bytes) {
   try {
-    if (!draft_) remote_ = draft_.emplace(*job_, path_, "new").file().is_remote();
+    if (!draft_) remote_ = draft_.emplace(*job_, path_, tag_).file().is_remote();
     const bool is_paced = remote_ && paced_bytes;
     write_cells(is_paced ? *paced_bytes : kUnpacedPieceBytes);
     if (!unwritten_.empty()) {
@@ -44,20 +54,31 @@ void PartWriter::write(std::optional<std::uint64_t> paced_bytes) {
       return;
     }
     const Bytes tail = with_checksum(index_.SerializeAsString(), path_);
-    draft_->file().append(fmt::format("{}{:0{}}", tail, tail.size(), kLengthDigits));
+    append(fmt::format("{}{:0{}}", tail, tail.size(), kLengthDigits));
     draft_->commit();
     done_ = true;
   } catch (const Error&) {
-    if (draft_) draft_->discard();
+    discard();
     throw;
   }
 }
 
+void PartWriter::discard() {
+  if (draft_ && !done_) draft_->discard();
+  draft_.reset();
+}
+
+void PartWriter::append(std::string_view bytes) {
+  draft_->file().append(bytes);
+  draft_->read_back(written_, bytes);
+  written_ += bytes.size();
+}
+
 void PartWriter::write_cells(std::uint64_t most) {
   while (most > 0 && !unwritten_.empty()) {
-    if (!field_) field_ = unwritten_.front()->fetch();
+    if (!field_) field_ = fetch_verified(*unwritten_.front());
     const auto bytes = std::string_view(*field_).substr(offset_, most);
-    draft_->file().append(bytes);
+    append(bytes);
     most -= bytes.size();
     offset_ += bytes.size();
     if (offset_ < field_->size()) return;

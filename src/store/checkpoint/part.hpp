@@ -20,13 +20,17 @@ namespace bellows::store {
 /// Writes the file a piece at a time, holding one field in memory. For one thread at a time.
 class PartWriter {
  public:
-  /// Touches no disk.
-  PartWriter(std::shared_ptr<Disk> job, std::string path, const std::vector<Copy>& copies);
+  /// Touches no disk. Nodes that write the same part must give different tags.
+  PartWriter(std::shared_ptr<Disk> job, std::string path, std::string tag,
+             const std::vector<Copy>& copies);
 
   /// Writes some more, and with the last piece makes the file exist, atomically and durably. To a
   /// remote disk it writes at most `paced_bytes`, if given, and waits until they have arrived.
-  /// Throws Error, and leaves nothing, if it fails.
+  /// Throws Error, and leaves nothing, if it fails: Damage if one of the copies is at fault.
   void write(std::optional<std::uint64_t> paced_bytes = std::nullopt);
+
+  /// Removes what has been written, unless that is all.
+  void discard();
 
   bool is_done() const { return done_; }
   bool is_remote() const { return remote_; }  ///< Known after the first piece.
@@ -34,15 +38,18 @@ class PartWriter {
 
  private:
   void write_cells(std::uint64_t most);
+  void append(std::string_view bytes);
 
   std::shared_ptr<Disk> job_;
   std::string path_;
+  std::string tag_;
   wire::PartIndex index_;
   std::deque<std::shared_ptr<const Blob>> unwritten_;
   std::uint64_t size_ = 0;
   std::optional<Draft> draft_;
   SharedBytes field_;  ///< Of the first of `unwritten_`, once it is begun.
   std::uint64_t offset_ = 0;
+  std::uint64_t written_ = 0;
   bool remote_ = false;
   bool done_ = false;
 };

@@ -7,9 +7,16 @@
 #include <string_view>
 #include <vector>
 
+#include "base/check.hpp"
 #include "base/types.hpp"
 
 namespace bellows::store {
+
+/// The disk is full, or the user's quota is used up.
+class NoRoom : public Error {
+ public:
+  using Error::Error;
+};
 
 /// A folder, real or simulated. Paths are relative to it. Every call may block, is thread-safe, and
 /// throws Error, naming the file, when it fails. The folder itself is "". An absent folder lists as
@@ -42,6 +49,11 @@ class Disk {
 
   /// Makes the names in a folder durable.
   virtual void sync_folder(const std::string& folder) = 0;
+
+  /// Lets every process see that this one is using a file, until the result is dropped or the
+  /// process dies. Gives null if the file system has no locks.
+  virtual std::shared_ptr<void> hold(const std::string& /*path*/) { return nullptr; }
+  virtual bool is_held(const std::string& /*path*/) { return false; }
 };
 
 }  // namespace bellows::store

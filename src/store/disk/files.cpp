@@ -50,6 +50,11 @@ Draft::Draft(Disk& disk, std::string path, std::string_view tag)
   if (!file_) throw Error("cannot write {}: another process is writing it", path_);
 }
 
+void Draft::read_back(std::uint64_t offset, std::string_view bytes) const {
+  if (disk_->read(draft_, offset, bytes.size()) != bytes)
+    throw Error("{} does not read back as it was written", path_);
+}
+
 void Draft::commit() {
   file_->sync();
   file_.reset();

@@ -31,6 +31,9 @@ class Draft {
   Draft(Disk& disk, std::string path, std::string_view tag);
 
   Disk::Writer& file() const { return *file_; }
+  /// Throws Error unless the draft has these bytes there. A mount or a memory that garbles what it
+  /// writes gives no error of its own.
+  void read_back(std::uint64_t offset, std::string_view bytes) const;
   void commit();
   void discard();
 

@@ -23,7 +23,9 @@ std::error_code last_error() {
 }
 
 [[noreturn]] void fail(const char* verb, const fs::path& path, std::error_code why = last_error()) {
-  throw Error("cannot {} {}: {}", verb, path.native(), why.message());
+  const auto what = fmt::format("cannot {} {}: {}", verb, path.native(), why.message());
+  if (why.value() == ENOSPC || why.value() == EDQUOT) throw NoRoom("{}", what);
+  throw Error("{}", what);
 }
 
 class File final : public Disk::Writer {
@@ -151,6 +153,23 @@ class PosixDisk final : public Disk {
 
   void sync_file(const std::string& path) override { File::open(root_ / path).sync(); }
   void sync_folder(const std::string& folder) override { File::open(root_ / folder).sync(); }
+
+  // A lock needs no room on the disk, and cannot outlive a process that is killed.
+  std::shared_ptr<void> hold(const std::string& path) override {
+    const int descriptor = ::open((root_ / path).c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) fail("open", root_ / path);
+    auto file = std::make_shared<File>(descriptor, root_ / path);
+    struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+    return ::fcntl(descriptor, F_OFD_SETLK, &lock) == 0 ? file : nullptr;
+  }
+
+  bool is_held(const std::string& path) override {
+    const int descriptor = ::open((root_ / path).c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return false;
+    const File closer(descriptor, root_ / path);
+    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    return ::fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  }
 
  private:
   fs::path root_;

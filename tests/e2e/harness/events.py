@@ -57,7 +57,10 @@ class History:
             self._reader.join()
 
     def _has_ended(self):
-        return any(event["event"] in ("finished", "failed") for event in self._followed)
+        return any(
+            event["event"] == "finished" or event["event"] == "failed" and "cancel" in event["why"]
+            for event in self._followed
+        )
 
     def _follow(self):
         # Following stops at a suspension, so a job that is resumed needs a new follower.

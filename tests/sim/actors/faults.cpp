@@ -158,6 +158,17 @@ bool fill_scratch(Cluster& cluster, Fault& fault) {
   return true;
 }
 
+bool sicken_mount(Cluster& cluster, Fault& fault) {
+  MountHealth& mount = fault.machines[0]->mount;
+  if (mount.kind != MountHealth::kWell) return false;
+  mount.kind = static_cast<MountHealth::Kind>(cluster.random().between(1, MountHealth::kHangs));
+  fault.lasts *= 2;
+  if (mount.kind == MountHealth::kHangs) mount.hangs_until = cluster.now() + fault.lasts;
+  fault.file = fmt::format("(of kind {})", static_cast<int>(mount.kind));
+  cluster.timeline().after(fault.lasts, [&mount] { mount = {}; });
+  return true;
+}
+
 bool apply(Cluster& cluster, Fault& fault) {
   switch (fault.kind) {
     case kCrash:
@@ -199,6 +210,8 @@ bool apply(Cluster& cluster, Fault& fault) {
       fault.machines[0]->process->ail(fault.kind == kKernelCrash ? Ailment::kCrash
                                                                  : Ailment::kHang);
       return true;
+    case kSickMount:
+      return sicken_mount(cluster, fault);
     case kClockJump:
       fault.lasts = 0;
       fault.machines[0]->clock_skew += cluster.random().uniform(-4000, 4000);

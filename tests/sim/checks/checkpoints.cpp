@@ -15,8 +15,22 @@ class CheckpointCheck : public Watcher {
       : cluster_(cluster), disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), 0)) {}
 
   void on_fault(const Fault& fault) override {
-    if (fault.kind != FaultKind::kCheckpointDamage) return;
-    damaged_.insert(std::stoull(fault.file.substr(fault.file.find('/') + 1)));
+    was_disk_full_ = was_disk_full_ || fault.kind == FaultKind::kDiskFull;
+    if (fault.kind != FaultKind::kCheckpointDamage ||
+        fault.file.find(".trial") != std::string::npos)
+      return;
+    const Step step = std::stoull(fault.file.substr(fault.file.find('/') + 1));
+    damaged_.insert(step);
+    if (fault.file.find("/part-") != std::string::npos) damaged_in_part_.insert(step);
+  }
+
+  /// On a disk that has been full, only the newest is kept while the next is written.
+  void on_task_done(const protocol::Task& task) override {
+    if (std::string_view(task.name) != "make room") return;
+    if (!was_disk_full_) cluster_.fail("checkpoints: one went for want of room, on an empty disk");
+    if (!damaged_.contains(last_.first) || damaged_in_part_.contains(last_.first)) last_.second = 0;
+    if (!damaged_.contains(furthest_.first) || damaged_in_part_.contains(furthest_.first))
+      furthest_.second = 0;
   }
 
   void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) override {
@@ -70,6 +84,8 @@ class CheckpointCheck : public Watcher {
   Two last_;
   Two furthest_;
   std::set<Step> damaged_;
+  std::set<Step> damaged_in_part_;  ///< Which only reading all of it would show.
+  bool was_disk_full_ = false;
   std::set<std::tuple<std::uint64_t, std::uint64_t, Step>> judged_;  ///< Term, era and choice.
 };
 

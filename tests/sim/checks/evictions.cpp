@@ -14,10 +14,13 @@ class EvictionCheck : public Watcher {
   /// Slow kernels, full links, broken connections and a ledger in trouble make nobody suspect.
   void on_fault(const Fault& fault) override {
     using enum FaultKind;
-    was_disk_full_ = was_disk_full_ || fault.kind == kDiskFull;
     if (static_cast<std::size_t>(fault.kind) >= kFirstSickness)
       sickened_.insert(fault.machines[0]->name);
     if (fault.kind == kFullScratch) out_of_scratch_.insert(fault.machines[0]->process);
+    // It takes a node this long to find that a call hangs, and the coordinator to hold a trial.
+    const Seconds to_decide = 6 * cluster_.scenario().settings.failure_timeout_s();
+    if (fault.kind == kDiskFull || fault.kind == kSickMount)
+      may_halt_until_ = std::max(may_halt_until_, cluster_.now() + fault.lasts + to_decide);
     const bool upsets_ledger = fault.kind == kLedgerAway || fault.kind == kLedgerFailing ||
                                fault.kind == kLedgerRestored || fault.kind == kLedgerWiped;
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
@@ -35,12 +38,16 @@ class EvictionCheck : public Watcher {
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (written.needs_mending() && !before.needs_mending() && written.state() == wire::SUSPENDED)
+      has_halted_ = cluster_.now() <= may_halt_until_;
     // Not all have a departure: a ledger that went back may have forgotten them.
     for (const wire::Member& member : before.members()) {
       if (cluster_.member(member.info().id()) == nullptr) evicted_.insert(member.info().id());
     }
     for (const auto& retirement : written.retirements()) {
       if (cluster_.process(retirement.id()).is_sick()) sickened_.insert(retirement.name());
+      // A mount may be well again by the time that its node has been drained.
+      if (sickened_.contains(retirement.name())) retired_.insert(retirement.id());
     }
     for (const wire::Departure& departure : written.departures()) evicted_.insert(departure.id());
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) return;
@@ -55,6 +62,7 @@ class EvictionCheck : public Watcher {
       const auto was = std::ranges::find(before.members(), departure.id(),
                                          [](auto& member) { return member.info().id(); });
       if (departure.why() == wire::Departure::RELEASED || was == before.members().end()) continue;
+      if (retired_.contains(departure.id())) continue;
       if (healthy(departure.id())) cluster_.fail("evictions: {} was healthy", was->info().name());
     }
   }
@@ -69,7 +77,7 @@ class EvictionCheck : public Watcher {
     const bool is_halted = outcome.why.starts_with("the job is suspended: ");
     // Whether the job had reason to fail is for the check of the answer to judge.
     if (cluster_.record().state() == wire::FAILED) return;
-    if (is_halted && was_disk_full_) return;
+    if (is_halted && has_halted_) return;
     // An eviction has been judged already.
     if (outcome.kind == protocol::Outcome::Kind::kFailed && !evicted_.contains(process.id()) &&
         !sickened_.contains(process.machine().name) &&
@@ -111,11 +119,13 @@ class EvictionCheck : public Watcher {
 
   Cluster& cluster_;
   std::map<const Machine*, Seconds> suspect_until_;
+  std::set<NodeId> retired_;
   std::set<NodeId> evicted_;
   std::set<const Process*> out_of_scratch_;
   std::set<std::string> sickened_;
   bool verdicts_may_lapse_ = false;
-  bool was_disk_full_ = false;
+  Seconds may_halt_until_ = 0;
+  bool has_halted_ = false;
 };
 
 }  // namespace

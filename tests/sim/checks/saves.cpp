@@ -70,6 +70,8 @@ class SaveCheck : public Watcher {
         kind == "set_aside" || (kind == "lost" && set_aside_.erase(event.node()) == 0);
     if (kind == "joined") set_aside_.erase(event.node());
     if (is_loss && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
+    if (kind == "warning" && event.why().ends_with("by way of a checkpoint"))
+      is_said_to_overflow_ = true;
     if (kind == "exposed") saved_.reset();
     if (kind == "checkpoint") on_disk_ = event.step();
     if (kind == "failed" && saved_ > on_disk_ && one_loss_at_most())
@@ -116,7 +118,14 @@ class SaveCheck : public Watcher {
   void on_rollback(const wire::Event& event) {
     const bool survived = saved_ && event.step() >= *saved_;
     // A save that its holders have no room to bring to life may go by way of the disk.
-    const bool is_that_save = event.source() == "memory" || overflowed_.contains(event.step());
+    // If the disk has come as far already, no layout is made for it that could be checked.
+    const Scenario& scenario = cluster_.scenario();
+    const auto& engine = scenario.workload.engine();
+    const bool may_overflow =
+        engine.live_bytes(0) * engine.tiling().tile_count() > scenario.memory_bytes;
+    const bool is_that_save = event.source() == "memory" || overflowed_.contains(event.step()) ||
+                              (is_said_to_overflow_ && may_overflow);
+    is_said_to_overflow_ = false;
     if (saved_ && one_loss_at_most() && !(survived && is_that_save)) {
       cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
                     *saved_, losses_.size(), event.step(), event.source());
@@ -128,6 +137,7 @@ class SaveCheck : public Watcher {
   std::optional<Step> saved_;
   std::optional<Step> on_disk_;
   bool is_save_untouched_ = false;
+  bool is_said_to_overflow_ = false;
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.
   std::set<const Process*> damaged_;                          ///< Whose spilled copies may be bad.
   std::set<std::pair<std::string, std::uint64_t>> harmless_;  ///< Newcomers, by when they went.

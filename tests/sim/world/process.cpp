@@ -47,7 +47,7 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id)
       clock_rate_(cluster.random().uniform(0.9999, 1.0001)),
       due_(kNever),
       alarm_(kNever),
-      job_disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), id)) {
+      job_disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), id, &machine.mount)) {
   pools_[static_cast<int>(protocol::Pool::kCompute)].threads = machine.spec.threads;
   pools_[static_cast<int>(protocol::Pool::kCopy)].threads = 2;
   cluster.network().attach({id, machine.name}, machine.port, *this);
@@ -264,7 +264,8 @@ Seconds Process::price(const protocol::Task& task) {
       return scenario.plan_s ? *scenario.plan_s : random.spread(1e-3, 0.5);
     case protocol::Pool::kCheckpoint:
     case protocol::Pool::kCleanUp:
-      return scenario.disk_latency * random.uniform(2, 20);
+      return scenario.disk_latency * random.uniform(2, 20) * machine_.mount.slowdown +
+             std::max(0.0, machine_.mount.hangs_until - cluster_.now());
     case protocol::Pool::kHistory:
       return scenario.disk_latency * random.uniform(0.2, 2);
     default:

@@ -33,6 +33,7 @@ struct Machine {
   std::function<std::optional<Ailment>(TileId, Step)> poison;
   Seconds clock_skew = 0;
   int ledger_cuts = 0;
+  MountHealth mount;
 };
 
 /// One incarnation of a node, and the world as it sees it.

@@ -64,6 +64,14 @@ std::optional<std::string> Volume::damage(const std::string& folder, Random& ran
   return path;
 }
 
+std::size_t Volume::bytes_of_checkpoints() const {
+  std::size_t bytes = 0;
+  for (const auto& [path, file] : entries_) {
+    if (file && path.starts_with("checkpoints")) bytes += file->bytes.size();
+  }
+  return bytes;
+}
+
 Volume::Entries Volume::extract(const std::string& path) {
   Entries taken;
   taken.insert(entries_.extract(path));
@@ -86,11 +94,18 @@ class Volume::Mount::FileWriter : public Writer {
 
   void append(std::string_view bytes) override {
     mount_.spend_call();
-    if (mount_.volume_->full_) {
+    if (mount_.suffers(MountHealth::kFailsWrites, path_))
+      throw Error("cannot write {}: stale file handle", path_);
+    const Volume& volume = *mount_.volume_;
+    const bool is_over_quota = volume.quota_ && path_.starts_with("checkpoints") &&
+                               volume.bytes_of_checkpoints() + bytes.size() > *volume.quota_;
+    if (volume.full_ || is_over_quota) {
       file_->bytes.append(bytes.substr(0, bytes.size() / 2));
-      throw Error("cannot write {}: no space left on device", path_);
+      throw store::NoRoom("cannot write {}: no space left on device", path_);
     }
     file_->bytes.append(bytes);
+    if (mount_.suffers(MountHealth::kFlipsWrites, path_) && !bytes.empty())
+      file_->bytes.back() ^= 1;
   }
 
   void sync() override {
@@ -109,7 +124,14 @@ void Volume::Mount::spend_call() {
   --calls_left_;
 }
 
+bool Volume::Mount::suffers(MountHealth::Kind kind, const std::string& path) const {
+  return health_ != nullptr && health_->kind == kind &&
+         path.find(health_->paths) != std::string::npos;
+}
+
 void Volume::Mount::check_readable(const std::string& path) const {
+  if (suffers(MountHealth::kFailsReads, path))
+    throw Error("cannot read {}: stale file handle", path);
   const auto& failing = volume_->failing_;
   if (node_ != 0 && failing && path.find(*failing) != std::string::npos)
     throw Error("cannot read {}: input/output error", path);
@@ -140,7 +162,9 @@ std::unique_ptr<store::Disk::Writer> Volume::Mount::create(const std::string& pa
 Bytes Volume::Mount::read(const std::string& path, std::uint64_t offset, std::uint64_t size) {
   const File* file = find(path);
   if (file == nullptr) throw Error("cannot read {}: no such file", path);
-  return offset < file->bytes.size() ? file->bytes.substr(offset, size) : Bytes();
+  Bytes bytes = offset < file->bytes.size() ? file->bytes.substr(offset, size) : Bytes();
+  if (suffers(MountHealth::kFlipsReads, path) && !bytes.empty()) bytes.front() ^= 1;
+  return bytes;
 }
 
 std::optional<std::uint64_t> Volume::Mount::size(const std::string& path) {

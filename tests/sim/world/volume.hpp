@@ -13,6 +13,15 @@
 
 namespace bellows::sim {
 
+/// What is wrong with one machine's way to the checkpoints.
+struct MountHealth {
+  enum Kind : std::uint8_t { kWell, kFailsReads, kFlipsReads, kFailsWrites, kFlipsWrites, kHangs };
+  Kind kind = kWell;
+  std::string paths = "checkpoints";  ///< Only those that have this in them.
+  double hangs_until = 0;             ///< In the cluster's time.
+  double slowdown = 1;
+};
+
 /// Storage that several nodes may share. As on a cluster's file system, what a node writes stays in
 /// its own cache until it syncs or another node reads it, and then in the server's until it syncs.
 class Volume {
@@ -27,6 +36,10 @@ class Volume {
   void cut_server_power(Random& random);
 
   void set_full(bool full) { full_ = full; }
+
+  /// Checkpoints may take up this much in all.
+  void set_quota(std::size_t bytes) { quota_ = bytes; }
+  std::size_t bytes_of_checkpoints() const;
 
   /// Nodes get errors for whatever has this in its path, until it is set to none.
   void set_failing(std::optional<std::string> text) { failing_ = std::move(text); }
@@ -55,13 +68,15 @@ class Volume {
   Entries entries_;
   std::vector<FreshName> fresh_names_;
   bool full_ = false;
+  std::optional<std::size_t> quota_;
   std::optional<std::string> failing_;
 };
 
 class Volume::Mount : public store::Disk {
  public:
   /// Node zero only watches: it flushes nobody's cache.
-  Mount(std::shared_ptr<Volume> volume, NodeId node) : volume_(std::move(volume)), node_(node) {}
+  Mount(std::shared_ptr<Volume> volume, NodeId node, const MountHealth* health = nullptr)
+      : volume_(std::move(volume)), node_(node), health_(health) {}
 
   /// The node dies in the middle of a task: after so many more calls, none has any effect.
   void die_after(std::uint64_t calls) { calls_left_ = calls; }
@@ -79,11 +94,13 @@ class Volume::Mount : public store::Disk {
   class FileWriter;
 
   void spend_call();
+  bool suffers(MountHealth::Kind kind, const std::string& path) const;
   void check_readable(const std::string& path) const;
   File* find(const std::string& path);
 
   std::shared_ptr<Volume> volume_;
   NodeId node_;
+  const MountHealth* health_;
   std::uint64_t calls_left_ = std::numeric_limits<std::uint64_t>::max();
 };
 

@@ -39,6 +39,7 @@ enum class FaultKind : std::uint8_t {
   kKernelHang,
   kFullScratch,
   kCrawlingLink,
+  kSickMount,
 };
 inline constexpr auto kFirstSickness = static_cast<std::size_t>(FaultKind::kKernelCrash);
 inline constexpr std::array kFaultNames{
@@ -46,7 +47,7 @@ inline constexpr std::array kFaultNames{
     "crawl",        "long kernel", "cut link",          "isolation",      "partition",
     "reset",        "bit flip",    "ledger away",       "ledger failing", "ledger restored",
     "ledger wiped", "disk full",   "checkpoint damage", "spill damage",   "clock jump",
-    "kernel crash", "kernel hang", "full scratch",      "crawling link"};
+    "kernel crash", "kernel hang", "full scratch",      "crawling link",  "sick mount"};
 
 struct Fault {
   FaultKind kind = FaultKind::kCrash;

@@ -24,7 +24,7 @@ struct Outcome {
 };
 
 Outcome write(const Path& path) {
-  PieceSize size(static_cast<std::uint64_t>(path.part_bytes));
+  PieceSize size(static_cast<std::uint64_t>(path.part_bytes), 300);
   std::minstd_rand random(1);
   Outcome outcome;
   for (double left = path.part_bytes; left > 0;) {

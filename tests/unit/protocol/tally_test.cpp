@@ -24,13 +24,6 @@ wire::Tally saving(std::uint64_t id, wire::SaveLevel level, std::uint64_t digest
   return tally;
 }
 
-wire::Tally written(const char* name, const char* error = "") {
-  wire::Tally tally;
-  tally.mutable_checkpoint()->set_name(name);
-  tally.mutable_checkpoint()->set_error(error);
-  return tally;
-}
-
 template <class... Parts>
 wire::Tally combined(const Parts&... parts) {
   return combine_tallies({&parts...});
@@ -68,13 +61,6 @@ TEST(Tally, SaysNothingOfASaveThatOneHasNotHeardOf) {
   }
 }
 
-TEST(Tally, NamesACheckpointOnlyWhenAllAreDoneAndKeepsAnError) {
-  EXPECT_EQ(combined(written("b"), written("a"), written("b")).checkpoint().name(), "");
-  const auto sum = combined(written("b"), written("b", "disk full"), written("b"));
-  EXPECT_EQ(sum.checkpoint().name(), "b");
-  EXPECT_EQ(sum.checkpoint().error(), "disk full");
-}
-
 TEST(Tally, KnowsOnlyTheLayoutsThatAllKnow) {
   wire::Tally ahead;
   wire::Tally behind;
@@ -87,7 +73,6 @@ TEST(Tally, DiffersOnlyInWhatAParentActsOn) {
   EXPECT_TRUE(differs(stepped(0, 0), {}));
   EXPECT_TRUE(differs(stepped(5, 0), stepped(4, 0)));
   EXPECT_TRUE(differs(saving(7, wire::SAVE_SAFE), saving(7, wire::SAVE_PINNED)));
-  EXPECT_TRUE(differs(written("a"), {}));
   EXPECT_FALSE(differs({}, stepped(5, 0))) << "starting the next superstep is no news";
   EXPECT_FALSE(differs(stepped(5, 0), stepped(5, 0)));
 }

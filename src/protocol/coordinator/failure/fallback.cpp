@@ -1,34 +1,99 @@
 #include "protocol/coordinator/failure/fallback.hpp"
 
+#include <algorithm>
 #include <utility>
+
+#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/core/disk_patience.hpp"
 
 namespace bellows::protocol {
 namespace {
 
 constexpr Seconds kRetryInterval = 2;
 
-}  // namespace
+using Finding = DiskTrial::Finding;
 
-void Fallback::choose(std::function<void(const Choice&)> done) {
-  const auto work = [disk = office_.context.config().job_disk] {
-    return store::Checkpoints(disk).list();
-  };
-  const auto listed = [this, done = std::move(done)](auto listing) {
-    if (listing.value) return done(choose_among(*listing.value));
-    // Nothing tells how much a start from the beginning would lose, so this has no time limit.
-    try_later(listing.error);
-    done({});
-  };
-  tasks_.run(Pool::kCheckpoint, "list checkpoints", {}, work, listed);
+bool is_retiring_anyone(const wire::Record& record) {
+  return std::ranges::any_of(record.members(), [&](const wire::Member& member) {
+    const auto* retirement = retirement_of(record, member.info().id());
+    return retirement != nullptr && retirement->how() == wire::Retirement::LOSE;
+  });
 }
 
-Fallback::Choice Fallback::choose_among(const store::Checkpoints::Listing& listing) {
+}  // namespace
+
+// ---- Choosing.
+
+std::optional<Fallback::Choice> Fallback::choose() {
+  if (!office_.context.due(next_try_) || is_retiring_anyone(office_.draft())) return std::nullopt;
+  if (!look_ || look_->era != office_.draft().era()) look();
+  if (!look_->is_confirmed) confirm_look();
+  if (!look_ || !look_->is_confirmed) return std::nullopt;
+  if (!look_->listing) {
+    look_->is_confirmed = false;
+    try_later("the shared disk does not answer");
+    return std::nullopt;
+  }
+  const auto listing = std::move(*look_->listing);
+  look_.reset();
+  if (listing.value) return choose_among(*listing.value);
+  // Nothing tells how much a start from the beginning would lose, so this has no time limit.
+  try_later(listing.error);
+  return std::nullopt;
+}
+
+void Fallback::look() {
+  auto& look = look_.emplace(office_.context.world(), office_.draft().era());
+  look.hangs_at = office_.context.after(hang_time(office_.context));
+  const auto work = [disk = office_.context.config().job_disk, self = office_.context.self()] {
+    auto listing = store::Checkpoints(disk).list();
+    if (!listing.damage.empty()) store::Checkpoints(disk).check_own_reading(self);
+    return listing;
+  };
+  look.tasks.run(Pool::kCheckpoint, "list checkpoints", {}, work, [this](auto listing) {
+    look_->listing = std::move(listing);
+    office_.needs_review = true;
+  });
+}
+
+/// Why this node may not be seeing all that there is. Empty if there is no sign of that.
+std::string Fallback::doubt_about_look() {
+  if (!look_->listing) return "its listing of the checkpoints does not return";
+  if (!look_->listing->value) return look_->listing->error;
+  const auto& [manifests, damage, failures] = *look_->listing->value;
+  if (!damage.empty()) return damage.front();
+  if (!failures.empty()) return failures.begin()->second;
+  const Step newest = manifests.empty() ? 0 : manifests.front().cursor().step();
+  const Step reported = office_.order().checkpoint_step();
+  return newest < reported ? fmt::format("it does not see the checkpoint of step {}", reported)
+                           : "";
+}
+
+void Fallback::confirm_look() {
+  if (const auto verdict = trial_.review()) {
+    if (verdict->finding == Finding::kFailsEverywhere) return void(look_->is_confirmed = true);
+    if (verdict->finding == Finding::kNodeIsSick)
+      retire_reader(verdict->accused, verdict->evidence);
+    return look_.reset();
+  }
+  if (trial_.is_open() || (!look_->listing && !office_.context.due(look_->hangs_at))) return;
+  const std::string doubt = doubt_about_look();
+  if (doubt.empty() || office_.draft().members_size() == 1) return void(look_->is_confirmed = true);
+  wire::DiskTrial task;
+  task.set_task(wire::DiskTrial::FIND);
+  if (look_->listing && look_->listing->value) {
+    for (const auto& manifest : look_->listing->value->manifests) task.add_known(manifest.name());
+  }
+  trial_.open(std::move(task), office_.context.self(), doubt);
+}
+
+std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
   for (const auto& [name, why] : listing.failures) {
     const bool is_older = !listing.manifests.empty() && name < listing.manifests.front().name() &&
                           !is_passed_over(listing.manifests.front().name());
     if (is_older || is_passed_over(name)) continue;
     could_not_read(name, why);
-    return {};
+    return std::nullopt;
   }
   for (const auto& damage : listing.damage) office_.chronicle.warn(damage);
   for (const auto& manifest : listing.manifests) {
@@ -37,19 +102,94 @@ Fallback::Choice Fallback::choose_among(const store::Checkpoints::Listing& listi
     restore.set_source(wire::Restore::CHECKPOINT);
     restore.set_checkpoint(manifest.name());
     *restore.mutable_cursor() = manifest.cursor();
-    return {true, std::move(restore)};
+    return Choice{std::move(restore)};
   }
-  return {true};
+  if (given_up_.empty()) return Choice{};
+  office_.halt(wire::SUSPENDED,
+               "no node can read its checkpoints, so mend the disk: " + given_up_.rbegin()->second);
+  return std::nullopt;
 }
 
 bool Fallback::is_passed_over(const std::string& name) const {
-  return condemned_.contains(name) || given_up_.contains(name);
+  return condemned_.contains(name) || doubted_.contains(name) || given_up_.contains(name);
 }
 
-void Fallback::condemn(const std::string& checkpoint) {
-  condemned_.insert(checkpoint);
-  const auto work = [checkpoint, disk = office_.context.config().job_disk] {
-    store::Checkpoints(disk).condemn(checkpoint);
+// ---- Reading.
+
+std::optional<std::string> Fallback::review_reading() {
+  if (const auto verdict = trial_.review()) return judge_reading(*verdict);
+  const auto& record = office_.draft();
+  if (trial_.is_open() || is_retiring_anyone(record) || !office_.context.due(next_try_)) return {};
+  NodeId accused = 0;
+  for (const NodeId node : record.layout().nodes()) {
+    const auto& report = office_.report_of(node);
+    if (!report.cannot_restore().empty() && (accused == 0 || !report.read_hangs())) accused = node;
+  }
+  if (accused == 0) return {};
+  const auto& report = office_.report_of(accused);
+  wire::DiskTrial task;
+  task.set_task(wire::DiskTrial::READ);
+  task.set_checkpoint(record.restore().checkpoint());
+  if (report.has_unread_tile()) task.set_tile(report.unread_tile());
+  trial_.open(std::move(task), accused, report.cannot_restore());
+  return {};
+}
+
+std::optional<std::string> Fallback::judge_reading(const DiskTrial::Verdict& verdict) {
+  const auto& report = office_.report_of(verdict.accused);
+  const auto& checkpoint = office_.draft().restore().checkpoint();
+  const std::string why = report.cannot_restore();
+  if (why.empty()) return {};  // The read has returned after all.
+  if (verdict.finding == Finding::kNodeIsSick) {
+    retire_reader(verdict.accused, verdict.evidence);
+    return {};
+  }
+  if (verdict.finding == Finding::kWorksNow && has_often_failed_alone(verdict.accused)) {
+    retire_reader(verdict.accused, why + "; it alone has failed at three tries");
+    return {};
+  }
+  if (report.read_hangs()) {
+    try_later(why);
+    return {};
+  }
+  if (verdict.finding == Finding::kFailsEverywhere && verdict.found_damage > 0) {
+    office_.chronicle.warn("cannot restore from a damaged copy: " + why);
+    found_damaged(checkpoint, verdict.found_damage > 1);
+  } else {
+    could_not_read(checkpoint, why);
+  }
+  return why;
+}
+
+/// A fault that comes and goes may spare the trial each time.
+bool Fallback::has_often_failed_alone(NodeId node) {
+  constexpr int kOften = 3;
+  const auto has_failed = [&](NodeId other) {
+    return !office_.report_of(other).cannot_restore().empty();
+  };
+  // A read may only be waiting for a thread, behind a long kernel of the last era.
+  if (office_.report_of(node).read_hangs()) {
+    if (office_.context.now() < next_hang_counts_) return false;
+    next_hang_counts_ =
+        office_.context.now() + std::max(kDiskPatience, 5 * office_.order().step_s());
+  }
+  const auto& nodes = office_.draft().layout().nodes();
+  return nodes.size() > 1 && std::ranges::count_if(nodes, has_failed) == 1 &&
+         ++times_failed_alone_[node] >= kOften;
+}
+
+void Fallback::retire_reader(NodeId node, const std::string& evidence) {
+  if (retire(office_, node, evidence, wire::Retirement::LOSE)) return;
+  office_.halt(wire::SUSPENDED,
+               fmt::format("too many nodes cannot read its checkpoints; node {} is the latest: {}",
+                           find_member(office_.draft(), node)->info().name(), evidence));
+}
+
+void Fallback::found_damaged(const std::string& checkpoint, bool by_two) {
+  (by_two ? condemned_ : doubted_).insert(checkpoint);
+  const auto work = [checkpoint, by_two, disk = office_.context.config().job_disk] {
+    const store::Checkpoints checkpoints(disk);
+    by_two ? checkpoints.condemn(checkpoint) : checkpoints.doubt(checkpoint);
   };
   tasks_.run(Pool::kCheckpoint, "condemn checkpoint", {}, work, [](auto) {});
 }
@@ -57,7 +197,7 @@ void Fallback::condemn(const std::string& checkpoint) {
 void Fallback::could_not_read(const std::string& checkpoint, const std::string& why) {
   const Seconds now = office_.context.now();
   if (now > failing_since_.try_emplace(checkpoint, now).first->second + kDiskPatience) {
-    given_up_.insert(checkpoint);
+    given_up_.emplace(checkpoint, why);
     return office_.chronicle.warn("passing over a checkpoint: " + why);
   }
   try_later(why);
@@ -70,9 +210,12 @@ void Fallback::try_later(const std::string& why) {
 }
 
 void Fallback::reset() {
+  doubted_.clear();
   failing_since_.clear();
   given_up_.clear();
+  times_failed_alone_.clear();
   last_warning_.clear();
+  if (trial_.is_open()) office_.edit_order().clear_trial();
 }
 
 }  // namespace bellows::protocol

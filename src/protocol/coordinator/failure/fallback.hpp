@@ -1,12 +1,12 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/disk_trial.hpp"
 #include "protocol/core/tasks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
@@ -15,41 +15,66 @@ namespace bellows::protocol {
 /// How long a recovery waits for a file that the shared disk will not give.
 constexpr Seconds kDiskPatience = 60;
 
-/// Chooses the checkpoint that a job goes back to when its save is gone.
+/// Chooses the checkpoint that a job goes back to when its save is gone, and deals with one that a
+/// node cannot read. Days of work can be at stake, so nothing is decided on one node's word.
 ///
-/// Only damage condemns a checkpoint. A disk that fails may be well again soon, and days of work
-/// can be at stake. So one that cannot be read is tried for a while, and then only passed over.
+/// If other nodes can read it, that node is retired. If two find it damaged, it is condemned. If
+/// the disk fails for all it is tried for a while, and then passed over for an older one, but kept.
+/// The job never goes back to its start for a disk that may be well again soon.
 class Fallback {
  public:
   struct Choice {
-    bool is_made = false;                  ///< Otherwise the disk is failing: ask again.
     std::optional<wire::Restore> restore;  ///< None if no checkpoint is left.
   };
 
-  explicit Fallback(Office& office) : office_(office), tasks_(office.context.world()) {}
+  explicit Fallback(Office& office)
+      : office_(office), trial_(office), tasks_(office.context.world()) {}
 
-  /// False for a moment after the disk has failed.
-  bool may_choose() const { return office_.context.due(next_try_); }
-  void choose(std::function<void(const Choice&)> done);
+  /// To be called again and again, until it gives a choice.
+  std::optional<Choice> choose();
 
-  void condemn(const std::string& checkpoint);
-  void could_not_read(const std::string& checkpoint, const std::string& why);
+  /// To be called while tiles are read from the chosen one. Gives a reason if a new era is needed.
+  std::optional<std::string> review_reading();
 
   /// The job has been restored. The next recovery gives the unreadable another chance.
   void reset();
 
  private:
-  Choice choose_among(const store::Checkpoints::Listing& listing);
+  using Listing = store::Checkpoints::Listing;
+  /// The coordinator's look at the folder, in one era.
+  struct Look {
+    Look(World& world, std::uint64_t in_era) : tasks(world), era(in_era) {}
+    Tasks tasks;
+    std::uint64_t era;
+    Seconds hangs_at = kNever;
+    std::optional<Result<Listing>> listing;
+    bool is_confirmed = false;  ///< No other node sees more.
+  };
+
+  void look();
+  std::string doubt_about_look();
+  void confirm_look();
+  std::optional<Choice> choose_among(const Listing& listing);
+  std::optional<std::string> judge_reading(const DiskTrial::Verdict& verdict);
+  bool has_often_failed_alone(NodeId node);
+  void retire_reader(NodeId node, const std::string& evidence);
+  void found_damaged(const std::string& checkpoint, bool by_two);
+  void could_not_read(const std::string& checkpoint, const std::string& why);
   bool is_passed_over(const std::string& name) const;
   void try_later(const std::string& why);
 
   Office& office_;
+  DiskTrial trial_;
   Tasks tasks_;
+  std::optional<Look> look_;
   std::set<std::string> condemned_;
+  std::set<std::string> doubted_;  ///< Found damaged when there was no second node to ask.
   std::map<std::string, Seconds> failing_since_;
-  std::set<std::string> given_up_;
+  std::map<std::string, std::string> given_up_;  ///< With why.
+  std::map<NodeId, int> times_failed_alone_;
   std::string last_warning_;
   Seconds next_try_ = 0;
+  Seconds next_hang_counts_ = 0;
 };
 
 }  // namespace bellows::protocol

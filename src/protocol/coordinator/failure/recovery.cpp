@@ -308,14 +308,8 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
 }
 
 void Recovery::restore_from_disk() {
-  if (!fallback_.may_choose()) return;
-  busy_ = true;
-  fallback_.choose([this, era = office_.draft().era()](const Fallback::Choice& choice) {
-    busy_ = false;
-    office_.needs_review = true;
-    if (era != office_.draft().era() || has_ended(office_.draft()) || !choice.is_made) return;
-    choice.restore ? lay_out_afresh(*choice.restore) : restore_from_start();
-  });
+  if (const auto choice = fallback_.choose())
+    choice->restore ? lay_out_afresh(*choice->restore) : restore_from_start();
 }
 
 void Recovery::restore_from_start() {
@@ -349,17 +343,14 @@ void Recovery::cannot_fit() {
 void Recovery::check_restore() {
   const auto& record = office_.draft();
   if (office_.is_running()) return;
+  if (record.restore().source() == wire::Restore::CHECKPOINT) {
+    if (const auto why = fallback_.review_reading()) begin(*why);
+    return;
+  }
   for (const NodeId node : record.layout().nodes()) {
-    const auto& report = office_.report_of(node);
-    const auto why = report.cannot_restore();
+    const auto why = office_.report_of(node).cannot_restore();
     if (why.empty()) continue;
-    const auto& checkpoint = record.restore().checkpoint();
-    if (checkpoint.empty() || report.found_damage()) {
-      office_.chronicle.warn("cannot restore from a damaged copy: " + why);
-      if (!checkpoint.empty()) fallback_.condemn(checkpoint);
-    } else {
-      fallback_.could_not_read(checkpoint, why);
-    }
+    office_.chronicle.warn("cannot restore from a damaged copy: " + why);
     return begin(why);
   }
 }

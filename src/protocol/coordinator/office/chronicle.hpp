@@ -53,6 +53,9 @@ class Chronicle {
   /// There is output that the disk has refused, or has not taken in time.
   bool is_output_at_risk() const;
 
+  /// The disk has failed, or kept us waiting too long, since the last sync.
+  bool is_in_trouble() const { return in_doubt_; }
+
   bool has_tried_to_open() const { return tried_; }
   /// Until then, `inherited` is empty for want of knowing.
   bool has_been_read() const { return read_; }

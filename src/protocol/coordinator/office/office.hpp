@@ -71,6 +71,8 @@ class Office {
   std::set<NodeId> cut_off;
   /// The nodes that have said that they would compute something else, by name.
   std::set<std::string> unfit;
+  /// A sentence for the save, and one for the checkpoint, if it is overdue.
+  std::vector<std::string> late;
   /// Something has happened that the parts which look at every member should see.
   bool needs_review = true;
 

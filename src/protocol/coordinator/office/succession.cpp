@@ -38,7 +38,8 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
     succession.mutable_order()->clear_exposed_after();
   const auto& kept = office.order().kept();
-  for (const auto number : std::set{kept.layout(), kept.source_layout()}) {
+  for (const auto number :
+       std::set{kept.layout(), kept.source_layout(), office.order().checkpoint().layout()}) {
     if (const auto layout = office.context.layout(number)) *succession.add_layouts() = *layout;
   }
   for (const auto& nodes : office.recovered_copies) {
@@ -51,11 +52,10 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   return succession;
 }
 
-/// A predecessor's checkpoint cannot be finished without its manifest, nor its save without knowing
-/// whether it had been reported.
+/// A predecessor's save cannot be finished without knowing whether it had been reported.
 wire::Order inherited_order(const wire::Succession& succession) {
   auto order = succession.order();
-  order.clear_checkpoint();
+  order.clear_trial();
   if (order.save().id() != order.kept().id()) order.clear_save();
   return order;
 }

@@ -3,9 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/core/disk_patience.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
+
+Checkpointer::Attempt::Attempt(Office& office, const wire::CheckpointOrder& order)
+    : parts(office, office.context.layout(order.layout())), began_at(order.began_at()) {
+  const auto layout = office.context.layout(order.layout());
+  manifest.set_job_id(office.context.settings().job_id());
+  manifest.set_name(order.name());
+  *manifest.mutable_schema() = office.context.settings().schema();
+  *manifest.mutable_writers() = layout->nodes();
+  *manifest.mutable_writer_of_tile() = layout->owners();
+  if (order.has_cursor()) *manifest.mutable_cursor() = order.cursor();
+}
+
+// ---- Beginning one.
 
 void Checkpointer::request(Done done) {
   waiting_.push_back(std::move(done));
@@ -13,36 +27,49 @@ void Checkpointer::request(Done done) {
   office_.context.again();
 }
 
-bool Checkpointer::is_wanted() const {
+bool Checkpointer::is_due() const {
   if (attempt_) return false;
   const Seconds due = office_.order().checkpoint_due();
   return !waiting_.empty() || (due > 0 && office_.context.job_time() >= due);
 }
 
-void Checkpointer::schedule_next() {
+bool Checkpointer::is_wanted() const {
+  return is_due() && (room_ == Room::kForThree || room_ == Room::kMade);
+}
+
+/// How long its parts may give way to other traffic: half the interval, and five minutes at most.
+/// Time that earlier attempts have lost comes off that, so that crashes cannot keep it off for
+/// ever.
+Seconds Checkpointer::time_allowed() const {
+  constexpr Seconds kLongest = 300;
+  constexpr double kLeastShare = 0.1;
   const Seconds every = office_.context.settings().checkpoint_every_s();
-  if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every);
+  if (every <= 0) return kLongest;
+  const Seconds usual = std::min(kLongest, every / 2);
+  const Seconds late = office_.context.job_time() - office_.order().checkpointed_at() - every;
+  return std::clamp(usual - late, kLeastShare * usual, usual);
 }
 
 void Checkpointer::ride_on(wire::SaveOrder& save) {
   auto& context = office_.context;
-  const auto layout = context.layout(save.layout());
-  auto& attempt = attempt_.emplace(Attempt{});
-  attempt.waiting = std::exchange(waiting_, {});
-  auto& manifest = attempt.manifest;
-  manifest.set_job_id(context.settings().job_id());
-  manifest.set_name(
+  wire::CheckpointOrder order;
+  order.set_name(
       store::checkpoint_name(save.step(), office_.order().term(), context.unique_number()));
-  *manifest.mutable_schema() = context.settings().schema();
-  *manifest.mutable_writers() = layout->nodes();
-  *manifest.mutable_writer_of_tile() = layout->owners();
-  save.set_checkpoint(manifest.name());
-  office_.edit_order().set_checkpoint(manifest.name());
+  order.set_step(save.step());
+  order.set_layout(save.layout());
+  order.set_began_at(context.job_time());
+  order.set_within_s(time_allowed());
+  *office_.edit_order().mutable_checkpoint() = order;
+  attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
+  save.set_checkpoint(order.name());
 }
 
 void Checkpointer::save_pinned(const wire::SaveOrder& save) {
   if (!attempt_ || save.checkpoint() != attempt_->manifest.name()) return;
+  if (attempt_->manifest.has_cursor()) return;
   *attempt_->manifest.mutable_cursor() = save.cursor();
+  *office_.edit_order().mutable_checkpoint()->mutable_cursor() = save.cursor();
+  office_.needs_review = true;
 }
 
 void Checkpointer::save_dropped(const wire::SaveOrder& save) {
@@ -50,47 +77,115 @@ void Checkpointer::save_dropped(const wire::SaveOrder& save) {
   if (!attempt_->manifest.has_cursor()) abandon();
 }
 
+void Checkpointer::inherit() {
+  const auto& order = office_.order().checkpoint();
+  if (order.has_cursor() && office_.context.layout(order.layout())) {
+    attempt_.emplace(office_, order);
+  } else {
+    office_.edit_order().clear_checkpoint();
+  }
+}
+
+// ---- Giving one up.
+
 bool Checkpointer::is_written_by(NodeId node) const {
-  if (!attempt_ || attempt_->publishing) return false;
-  const auto& writers = attempt_->manifest.writers();
-  return std::ranges::find(writers, node) != writers.end();
+  return attempt_ && !is_publishing() && attempt_->parts.depend_on(node);
+}
+
+void Checkpointer::clear_attempt() {
+  attempt_.reset();
+  publishing_error_.clear();
+  office_.edit_order().clear_checkpoint();
+  office_.needs_review = true;
 }
 
 void Checkpointer::abandon() {
-  if (!attempt_ || attempt_->publishing) return;
+  if (!attempt_ || is_publishing()) return;
   for (auto& done : std::exchange(attempt_->waiting, {})) waiting_.push_back(std::move(done));
   const auto work = [disk = office_.context.config().job_disk, name = attempt_->manifest.name()] {
     store::Checkpoints(disk).abandon(name);
   };
   // What this fails to delete, the next checkpoint to be published will.
   tasks_.run(Pool::kCleanUp, "abandon checkpoint", {}, work, [](auto) {});
-  attempt_.reset();
-  office_.edit_order().clear_checkpoint();
+  clear_attempt();
 }
 
 void Checkpointer::fail(const std::string& error) {
-  if (!attempt_ || attempt_->publishing) return;
+  if (!attempt_ || is_publishing()) return;
   const auto waiting = std::exchange(attempt_->waiting, {});
   abandon();
   office_.chronicle.warn("a checkpoint failed: " + error);
-  schedule_next();
+  const Seconds every = office_.context.settings().checkpoint_every_s();
+  if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every / 4);
   for (const auto& done : waiting) done(0, error);
 }
 
-void Checkpointer::advance() {
-  if (office_.order().checkpoint_due() == 0) schedule_next();
-  if (!attempt_ || attempt_->publishing || !attempt_->manifest.has_cursor()) return;
-  if (office_.total == nullptr) return;
-  const auto& tally = office_.total->checkpoint();
-  if (tally.name() != attempt_->manifest.name()) return;
-  if (!tally.error().empty()) return fail(tally.error());
-  attempt_->publishing = true;
-  office_.edit_order().clear_checkpoint();
+void Checkpointer::run_out_of_room(const std::string& error) {
+  if (room_ == Room::kForThree) {
+    office_.chronicle.warn(
+        "the disk is short of room, so from now on the older checkpoint goes before a new one is "
+        "written: " +
+        error);
+    abandon();
+  } else {
+    fail(error);
+  }
+  room_ = Room::kToBeMade;
+}
+
+void Checkpointer::make_room() {
+  room_ = Room::kBeingMade;
+  const auto next =
+      store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
+  const auto work = [disk = office_.context.config().job_disk, next] {
+    store::Checkpoints(disk).make_room(next);
+  };
+  tasks_.run(Pool::kCleanUp, "make room", {}, work, [this](auto) {
+    room_ = Room::kMade;
+    office_.needs_review = true;
+  });
+}
+
+// ---- Following one.
+
+void Checkpointer::review() {
+  const Seconds every = office_.context.settings().checkpoint_every_s();
+  if (office_.order().checkpointed_at() == 0) {
+    office_.edit_order().set_checkpointed_at(office_.context.job_time());
+    if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every);
+  }
+  triage_.review();
+  if (is_publishing()) {
+    const bool hangs = office_.context.due(attempt_->publishing_since + hang_time(office_.context));
+    if (hangs && attempt_->trouble.empty()) {
+      attempt_->trouble = "the write of its manifest has not returned";
+      triage_.suspect(office_.context.self(), attempt_->trouble);
+    }
+  } else if (!publishing_error_.empty()) {
+    // If the fault is this node's, its successor publishes the checkpoint.
+    const bool is_sick = retirement_of(office_.draft(), office_.context.self()) != nullptr;
+    if (!triage_.is_busy() && !is_sick) fail(std::string(publishing_error_));
+  } else if (attempt_ && attempt_->manifest.has_cursor()) {
+    follow_parts();
+  }
+  if (room_ == Room::kToBeMade && is_due()) make_room();
+}
+
+void Checkpointer::follow_parts() {
+  const auto [kind, trouble] = attempt_->parts.review();
+  attempt_->trouble = trouble;
+  if (kind == Parts::Progress::kLost) return abandon();
+  if (kind == Parts::Progress::kFailed) return fail(trouble);
+  if (kind == Parts::Progress::kOutOfRoom) return run_out_of_room(trouble);
+  if (kind == Parts::Progress::kUnderWay) return;
+  if (attempt_->parts.outdone().empty()) triage_.all_is_well();
+  for (const auto& [node, why] : attempt_->parts.outdone()) triage_.outdone(node, why);
+  attempt_->publishing_since = office_.context.now();
   // A job that resumes from it will not emit the output up to its step again. The ledger will not
   // do for that, as a checkpoint is to outlast it.
   office_.chronicle.after_writing(true, [this] {
     if (!office_.chronicle.is_output_at_risk()) return publish();
-    finish({.error = "the program's output up to it cannot be written to the history"});
+    could_not_publish("the program's output up to it cannot be written to the history");
   });
 }
 
@@ -107,35 +202,51 @@ void Checkpointer::name_damage() {
 
 void Checkpointer::publish() {
   name_damage();
-  const auto work = [disk = office_.context.config().job_disk, manifest = attempt_->manifest] {
-    return store::Checkpoints(disk).publish(manifest);
+  const auto work = [disk = office_.context.config().job_disk, manifest = attempt_->manifest,
+                     self = office_.context.self()] {
+    return store::Checkpoints(disk).publish(manifest, self);
   };
-  tasks_.run(Pool::kCheckpoint, "publish checkpoint", {}, work,
-             [this](auto published) { finish(published); });
+  tasks_.run(Pool::kCheckpoint, "publish checkpoint", {}, work, [this](auto published) {
+    published.value ? finish(*published.value) : could_not_publish(published.error);
+  });
 }
 
-void Checkpointer::report(Step step) {
+void Checkpointer::could_not_publish(const std::string& error) {
+  attempt_->publishing_since = kNever;
+  if (office_.order().checkpoint().name() != attempt_->manifest.name()) return fail(error);
+  publishing_error_ = error;
+  triage_.suspect(office_.context.self(), error);
+}
+
+void Checkpointer::report(Step step, std::optional<Seconds> took) {
   auto event = office_.chronicle.event("checkpoint");
   event.set_step(step);
+  if (took) event.set_took_s(*took);
   office_.chronicle.log(std::move(event));
   office_.edit_order().set_checkpoint_step(step);
   reported_ = step;
 }
 
-void Checkpointer::finish(const Result<std::vector<Step>>& others_kept) {
-  attempt_->publishing = false;
-  if (!others_kept.value) return fail(others_kept.error);
-  office_.needs_review = true;
-  const auto attempt = *std::exchange(attempt_, std::nullopt);
-  const Step step = attempt.manifest.cursor().step();
+void Checkpointer::finish(const std::vector<Step>& others_kept) {
+  const Step step = attempt_->manifest.cursor().step();
+  const Seconds began = attempt_->began_at;
+  const Seconds now = office_.context.job_time();
+  const auto waiting = std::move(attempt_->waiting);
+  clear_attempt();
   const Step last_reported = reported_.value_or(office_.chronicle.inherited().checkpoint);
   // One whose coordinator did not live to report it has now displaced one that was reported.
-  for (const Step other : *others_kept.value) {
-    if (other > last_reported && other < step) report(other);
+  for (const Step other : others_kept) {
+    if (other > last_reported && other < step) report(other, std::nullopt);
   }
-  report(step);
-  schedule_next();
-  office_.chronicle.after_writing(false, [step, waiting = attempt.waiting] {
+  report(step, now - began);
+  auto& order = office_.edit_order();
+  order.set_checkpointed_at(began);
+  order.set_checkpoint_s(now - began);
+  // The interval runs from one beginning to the next, but a slow disk gets a rest.
+  const Seconds every = office_.context.settings().checkpoint_every_s();
+  if (every > 0) order.set_checkpoint_due(std::max(began + every, now + every / 2));
+  if (room_ == Room::kMade) room_ = Room::kToBeMade;
+  office_.chronicle.after_writing(false, [step, waiting] {
     for (const auto& done : waiting) done(step, "");
   });
 }

@@ -6,12 +6,15 @@
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/parts.hpp"
+#include "protocol/coordinator/save/writer_triage.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
 
 /// Sees one checkpoint at a time from its order to its manifest. A checkpoint rides on a save,
-/// whose owners write what they have pinned.
+/// whose owners write what they have pinned. All that a successor needs to finish it is in the
+/// order.
 class Checkpointer {
  public:
   using Done = std::function<void(Step step, const std::string& error)>;
@@ -26,31 +29,56 @@ class Checkpointer {
   void save_pinned(const wire::SaveOrder& save);
   void save_dropped(const wire::SaveOrder& save);
 
+  /// Takes up the one that a predecessor left in the order.
+  void inherit();
+
   /// Gives up the one under way. Whoever waits for it waits for the next.
   void abandon();
   void fail(const std::string& error);
   bool is_written_by(NodeId node) const;
 
-  void advance();
+  void review();
+
+  /// What the checkpoint under way is held up by, if it is.
+  std::string trouble() const { return attempt_ ? attempt_->trouble : ""; }
 
  private:
   struct Attempt {
+    Attempt(Office& office, const wire::CheckpointOrder& order);
+
     wire::Manifest manifest;
+    Parts parts;
+    Seconds began_at;  ///< Job time.
     std::vector<Done> waiting;
-    bool publishing = false;
+    std::string trouble;
+    Seconds publishing_since = kNever;
   };
 
+  bool is_due() const;
+  bool is_publishing() const { return attempt_ && attempt_->publishing_since != kNever; }
+  Seconds time_allowed() const;
+  void follow_parts();
+  void run_out_of_room(const std::string& error);
+  void make_room();
   void name_damage();
   void publish();
-  void report(Step step);
-  void finish(const Result<std::vector<Step>>& others_kept);
-  void schedule_next();
+  void could_not_publish(const std::string& error);
+  void finish(const std::vector<Step>& others_kept);
+  void report(Step step, std::optional<Seconds> took);
+  void clear_attempt();
 
   Office& office_;
   Tasks tasks_;
+  WriterTriage triage_{office_};
   std::vector<Done> waiting_;
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
+  std::string publishing_error_;  ///< Until it is known whose fault that was.
+
+  /// With room for three, the older of two checkpoints goes once a third is durable. Without, it
+  /// has to go first.
+  enum class Room : std::uint8_t { kForThree, kToBeMade, kBeingMade, kMade };
+  Room room_ = Room::kForThree;
 };
 
 }  // namespace bellows::protocol

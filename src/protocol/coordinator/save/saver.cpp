@@ -313,7 +313,7 @@ void Saver::review_in_drain() {
     return order(*target, true);
   // Any other save would be out of date by the time that it was done, and the links are needed.
   const bool carries_checkpoint =
-      !save.checkpoint().empty() && save.checkpoint() == current.checkpoint();
+      !save.checkpoint().empty() && save.checkpoint() == current.checkpoint().name();
   const bool is_in_the_way =
       current.has_save() && !is_kept(save) && save.layout() <= in_force && !carries_checkpoint;
   if (is_in_the_way) drop();

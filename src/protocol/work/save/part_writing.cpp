@@ -1,55 +1,227 @@
 #include "protocol/work/save/part_writing.hpp"
 
+#include <algorithm>
 #include <utility>
 
+#include "protocol/core/disk_patience.hpp"
+#include "protocol/work/save/shelving.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
+namespace {
 
-PartWriting::Part::Part(World& world, store::PartWriter begun)
-    : tasks(world),
-      writer(std::make_shared<store::PartWriter>(std::move(begun))),
-      piece_size(writer->size()) {}
+using Deputy = wire::CheckpointOrder::Deputy;
+using Report = wire::PartReport;
 
-void PartWriting::begin(const std::string& name, Step step, const std::vector<TileId>& tiles) {
-  name_ = name;
-  std::vector<store::Copy> copies;
-  for (const TileId tile : tiles) copies.push_back(*copies_.find(step, tile));
-  const store::Checkpoints checkpoints(context_.config().job_disk);
-  part_.emplace(context_.world(), checkpoints.part_writer(name, context_.self(), copies));
-  if (tiles.empty()) part_->error = "";
+/// A drained leaver writes for this long before it asks for a deputy. If it is nearly done, that is
+/// the cheaper way.
+constexpr Seconds kLeaversTry = 5;
+
+bool is_open(const Report& report) {
+  return report.state() == Report::BUSY || report.state() == Report::SLOW;
+}
+
+}  // namespace
+
+// ---- Which parts are in hand.
+
+void PartWriting::begin(const std::vector<TileId>& tiles) {
+  has_begun_ = true;
+  if (tiles.empty()) return;
+  auto& part = parts_.try_emplace(context_.self(), context_.world(), context_.self()).first->second;
+  const Step step = context_.order().checkpoint().step();
+  for (const TileId tile : tiles) part.copies.push_back(*copies_.find(step, tile));
+  start_writing(part);
 }
 
 void PartWriting::order_changed() {
-  if (context_.order().checkpoint() != name_) part_.reset();
+  const auto& order = context_.order().checkpoint();
+  const bool is_another = std::exchange(name_, order.name()) != order.name();
+  if (is_another) has_begun_ = false;
+  const auto is_wanted = [&](NodeId owner) {
+    bool is_mine = owner == context_.self();
+    for (const auto& deputy : order.deputies()) {
+      if (deputy.part() != owner) continue;
+      if (deputy.stage() == Deputy::DONE) return false;
+      is_mine = is_mine || deputy.to() == context_.self();
+    }
+    return is_mine && !is_another;
+  };
+  for (auto part = parts_.begin(); part != parts_.end();)
+    part = is_wanted(part->first) ? std::next(part) : drop(part);
+  for (const auto& deputy : order.deputies()) {
+    const bool is_mine = deputy.to() == context_.self() && deputy.stage() != Deputy::DONE;
+    if (is_mine && !parts_.contains(deputy.part())) fetch(deputy);
+  }
+}
+
+PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
+  if (part->second.awaited > 0)
+    receiver_.cancel_if([](const wire::Pull& pull) { return pull.for_checkpoint(); });
+  if (const auto writer = part->second.writer) {
+    tasks_.run(Pool::kCheckpoint, "discard part", {}, [writer] { writer->discard(); }, [](auto) {});
+  }
+  const auto next = parts_.erase(part);
+  report();
+  return next;
+}
+
+bool PartWriting::is_needed() const {
+  const auto& deputies = context_.order().checkpoint().deputies();
+  return std::ranges::any_of(parts_, [&](const auto& entry) {
+    const auto has_it = [&](const Deputy& deputy) {
+      return deputy.part() == entry.first && deputy.from() == context_.self() &&
+             deputy.stage() != Deputy::FETCHES;
+    };
+    return entry.second.report.state() != Report::WRITTEN && std::ranges::none_of(deputies, has_it);
+  });
+}
+
+// ---- From one node to its deputy.
+
+void PartWriting::fetch(const Deputy& deputy) {
+  const NodeId owner = deputy.part();
+  auto& part = parts_.try_emplace(owner, context_.world(), owner).first->second;
+  part.awaited = deputy.tiles().size();
+  for (const TileId tile : deputy.tiles()) {
+    Errand errand;
+    errand.pull.set_tile(tile);
+    errand.pull.set_step(context_.order().checkpoint().step());
+    errand.pull.set_purpose(wire::SAVE);
+    errand.pull.set_for_checkpoint(true);
+    errand.sources = {deputy.from()};
+    errand.prepare = [](wire::Pull&) {};
+    errand.deliver = [this, tile, owner, name = name_](Cargo cargo, auto done) {
+      auto work = [tile, cargo = std::move(cargo), shelf = context_.config().shelf] {
+        return shelve(tile, cargo, {}, *shelf);
+      };
+      tasks_.run(Pool::kCopy, "shelve", tile, std::move(work),
+                 [this, owner, name, done](auto copy) {
+                   done();
+                   if (name == name_) fetched(owner, std::move(copy));
+                 });
+    };
+    receiver_.add(std::move(errand));
+  }
+}
+
+void PartWriting::fetched(NodeId owner, Result<store::Copy> copy) {
+  const auto found = parts_.find(owner);
+  if (found == parts_.end() || found->second.awaited == 0) return;
+  auto& part = found->second;
+  if (!copy.value) return set_state(part, Report::FAILED, copy.error);
+  part.copies.push_back(std::move(*copy.value));
+  if (--part.awaited == 0) start_writing(part);
+}
+
+const store::Copy* PartWriting::find(TileId tile) const {
+  for (const auto& [owner, part] : parts_) {
+    const auto copy = std::ranges::find(part.copies, tile, &store::Copy::tile);
+    if (copy != part.copies.end()) return &*copy;
+  }
+  return nullptr;
+}
+
+Supply::Stock PartWriting::stock(NodeId /*receiver*/, const wire::Pull& pull) const {
+  const auto* copy = find(pull.tile());
+  return copy != nullptr && copy->step == pull.step() ? Stock::kHere : Stock::kMissing;
+}
+
+void PartWriting::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
+  const auto work = [pull, copy = *find(pull.tile())] { return protocol::fetch(copy, pull); };
+  const auto done = [this, loaded, name = name_](Result<Cargo> cargo) {
+    for (auto& [owner, part] : parts_) {
+      if (!cargo.value && name == name_) set_state(part, Report::SPOILT, cargo.error);
+    }
+    loaded(std::move(cargo.value));
+  };
+  tasks_.run(Pool::kCopy, "fetch", pull.tile(), work, done);
+}
+
+// ---- To the disk.
+
+void PartWriting::start_writing(Part& part) {
+  const store::Checkpoints checkpoints(context_.config().job_disk);
+  part.writer = std::make_shared<store::PartWriter>(
+      checkpoints.part_writer(name_, part.report.part(), context_.self(), part.copies));
+  part.piece_size.emplace(part.writer->size(), context_.order().checkpoint().within_s());
+  part.report.set_holds(true);
+  // Until an owner has something to say, the coordinator takes it to be busy.
+  if (part.report.part() != context_.self()) report();
 }
 
 void PartWriting::advance(const LinkUse& link) {
-  if (!part_ || part_->is_busy) return;
-  if (!part_->error) return write_piece(*part_, link);
-  if (!part_->error->empty()) copies_.distrust();
-  outcome_.set_name(name_);
-  outcome_.set_error(*part_->error);
-  part_.reset();
+  for (auto& [owner, part] : parts_) {
+    if (part.writer && is_open(part.report)) advance(part, link);
+  }
 }
 
-void PartWriting::write_piece(Part& part, const LinkUse& link) {
-  // A job that has stopped for this has no halos to protect.
-  const bool is_paced = !context_.order().cursor().finished() && !context_.record().suspending();
+void PartWriting::advance(Part& part, const LinkUse& link) {
+  const auto layout = context_.layout_in_force();
+  const bool is_drained = context_.view().member(context_.self())->has_deadline() && layout &&
+                          !takes_part(*layout, context_.self());
+  if (is_drained) part.hurried_since = std::min(part.hurried_since, context_.now());
+  if (context_.due(part.busy_since + hang_time(context_))) {
+    set_state(part, Report::SLOW,
+              fmt::format("a write has not returned for {:.0f} s", hang_time(context_)));
+  } else {
+    set_state(part, context_.due(part.hurried_since + kLeaversTry) ? Report::SLOW : Report::BUSY);
+  }
+  if (part.busy_since != kNever) return;
+  // A job that has stopped for this has no halos to protect, and nor has a leaver.
+  const bool has_stopped = context_.order().cursor().finished() || context_.record().suspending() ||
+                           context_.record().state() != wire::RUNNING;
+  const bool is_paced = !has_stopped && (!is_drained || link.is_sending_tiles);
   if (is_paced && link.is_sending_tiles && !context_.due(part.yields_until)) return;
   const double hint = context_.config().info.link_bytes_per_s();
-  const auto bytes = part.piece_size.next(link.bytes_per_s > 0 ? link.bytes_per_s : hint);
+  write_piece(part, part.piece_size->next(link.bytes_per_s > 0 ? link.bytes_per_s : hint),
+              is_paced);
+}
+
+void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
   const auto work = [writer = part.writer, most = is_paced ? std::optional(bytes) : std::nullopt] {
-    writer->write(most);
+    try {
+      writer->write(most);
+      return std::string();
+    } catch (const store::NoRoom& error) {
+      return std::string(error.what());
+    }
   };
-  part.is_busy = true;
-  part.tasks.run(Pool::kCheckpoint, "checkpoint", {}, work, [this, &part, bytes](auto written) {
-    part.is_busy = false;
-    if (!written.value || part.writer->is_done()) return void(part.error = written.error);
+  const auto done = [this, &part, bytes](Result<std::string> out_of_room) {
+    part.busy_since = kNever;
+    if (!out_of_room.value || !out_of_room.value->empty()) {
+      if (out_of_room.is_damage) copies_.distrust();
+      part.report.set_is_out_of_room(out_of_room.value.has_value());
+      return set_state(part, out_of_room.is_damage ? Report::SPOILT : Report::FAILED,
+                       out_of_room.value.value_or(out_of_room.error));
+    }
+    if (part.writer->is_done()) {
+      part.copies.clear();
+      return set_state(part, Report::WRITTEN);
+    }
     if (!part.writer->is_remote()) return;
-    part.piece_size.arrived(bytes, written.took, !context_.record().resizes().empty());
-    part.yields_until = context_.now() - written.took + part.piece_size.longest_gap(bytes);
-  });
+    part.piece_size->arrived(bytes, out_of_room.took, !context_.record().resizes().empty());
+    part.yields_until = context_.now() - out_of_room.took + part.piece_size->longest_gap(bytes);
+  };
+  part.busy_since = context_.now();
+  context_.due(part.busy_since + hang_time(context_));
+  part.tasks.run(Pool::kCheckpoint, "checkpoint", {}, work, done);
+}
+
+void PartWriting::set_state(Part& part, Report::State state, const std::string& trouble) {
+  if (part.report.state() == state && part.report.trouble() == trouble) return;
+  part.report.set_state(state);
+  part.report.set_trouble(trouble);
+  report();
+}
+
+void PartWriting::report() {
+  auto& parts = *context_.edit_report().mutable_parts();
+  parts.Clear();
+  for (const auto& [owner, part] : parts_) {
+    auto& added = *parts.Add() = part.report;
+    added.set_checkpoint(name_);
+  }
 }
 
 }  // namespace bellows::protocol

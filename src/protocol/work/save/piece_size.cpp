@@ -12,8 +12,6 @@ constexpr Seconds kTargetDelay = 0.01;
 /// Less than seeds tolerate, so that on a shared uplink it is the checkpoint that gives way.
 constexpr Seconds kYieldingDelay = 0.0025;
 
-/// A busy file server looks like a queue, and saves may never pause. A part must still get done.
-constexpr Seconds kLongestPart = 300;
 constexpr Seconds kSlowestServer = 0.25;
 
 constexpr int kRound = 4;
@@ -21,8 +19,8 @@ constexpr double kLargest = 256 << 20;
 
 }  // namespace
 
-PieceSize::PieceSize(std::uint64_t part_bytes)
-    : least_rate_(std::max(static_cast<double>(part_bytes), kSmallest) / kLongestPart) {}
+PieceSize::PieceSize(std::uint64_t part_bytes, Seconds within)
+    : least_rate_(std::max(static_cast<double>(part_bytes), kSmallest) / within) {}
 
 std::uint64_t PieceSize::next(double link_bytes_per_s) const {
   const double most = link_bytes_per_s > 0 ? link_bytes_per_s * kTargetDelay : kLargest;

@@ -11,7 +11,9 @@ namespace bellows::protocol {
 /// its delay beyond the least ever seen is the queue that a halo would meet on the same path.
 class PieceSize {
  public:
-  explicit PieceSize(std::uint64_t part_bytes);
+  /// A busy file server looks like a queue, and saves may never pause. The part must still be done
+  /// `within` this time.
+  PieceSize(std::uint64_t part_bytes, Seconds within);
 
   /// `link_bytes_per_s` is zero if it is not known.
   std::uint64_t next(double link_bytes_per_s) const;

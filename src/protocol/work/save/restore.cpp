@@ -25,8 +25,10 @@ Make from_memory(const Context& context, const Copies& copies, TileId tile) {
 }
 
 template <class T>
-void report_failure(Context& context, const Result<T>& result) {
+void report_failure(Context& context, const Result<T>& result, std::optional<TileId> tile = {}) {
   if (context.report().found_damage()) return;
+  context.edit_report().clear_read_hangs();
+  tile ? context.edit_report().set_unread_tile(*tile) : context.edit_report().clear_unread_tile();
   context.edit_report().set_cannot_restore(result.error);
   context.edit_report().set_found_damage(result.is_damage);
 }
@@ -48,7 +50,7 @@ void run(Context& context, Tasks& tasks, Copies& copies, TileId tile, Make make,
       if (!result.is_damage) return context.report_fault(result.error, restore.cursor().step());
       copies.remove(restore.cursor().step(), tile);
     }
-    report_failure(context, result);
+    report_failure(context, result, tile);
   };
   tasks.run(Pool::kCompute, "restore", tile, work, done);
 }

@@ -23,7 +23,7 @@ Saves::Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& rec
       replicas_(replicas),
       receiver_(receiver),
       tasks_(context.world()),
-      part_(context, copies) {}
+      part_(context, copies, receiver) {}
 
 void Saves::order_changed() {
   const auto& order = context_.order();
@@ -33,7 +33,8 @@ void Saves::order_changed() {
     if (was_kept && duty_->error.empty() && duty_->missing.empty())
       context_.tried_to(Chore::kSave, "");
     duty_.reset();
-    receiver_.cancel_if([](const wire::Pull& pull) { return pull.has_step(); });
+    receiver_.cancel_if(
+        [](const wire::Pull& pull) { return pull.has_step() && !pull.for_checkpoint(); });
     // What an abandoned attempt pinned may have come from a shadow that was never checked.
     copies_.keep_only(kept, std::nullopt);
     if (order.has_save()) begin(order.save());
@@ -127,8 +128,8 @@ void Saves::limit_waiting() {
 void Saves::begin_part_if_pinned() {
   if (!duty_ || !duty_->error.empty()) return;
   const auto& name = duty_->order.checkpoint();
-  if (name.empty() || part_.has_begun(name) || level() < wire::SAVE_PINNED) return;
-  part_.begin(name, duty_->order.step(), duty_->owned);
+  if (name.empty() || name != context_.order().checkpoint().name() || part_.has_begun()) return;
+  if (level() >= wire::SAVE_PINNED) part_.begin(duty_->owned);
 }
 
 // ---- Getting the copies.
@@ -280,7 +281,8 @@ void Saves::receive(const wire::Kept& kept) {
 
 // ---- Serving other keepers.
 
-Supply::Stock Saves::stock(NodeId /*receiver*/, const wire::Pull& pull) const {
+Supply::Stock Saves::stock(NodeId receiver, const wire::Pull& pull) const {
+  if (pull.for_checkpoint()) return part_.stock(receiver, pull);
   if (copies_.find(pull.step(), pull.tile()) != nullptr) return Stock::kHere;
   const bool is_coming = duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
                          duty_->missing.contains(pull.tile()) &&
@@ -288,7 +290,8 @@ Supply::Stock Saves::stock(NodeId /*receiver*/, const wire::Pull& pull) const {
   return is_coming ? Stock::kComing : Stock::kMissing;
 }
 
-void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
+void Saves::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
+  if (pull.for_checkpoint()) return part_.load(receiver, pull, std::move(loaded));
   const auto work = [pull, copy = *copies_.find(pull.step(), pull.tile())] {
     return fetch(copy, pull);
   };
@@ -313,9 +316,9 @@ wire::SaveLevel Saves::level() const {
 }
 
 bool Saves::is_writing_checkpoint() const {
-  const auto& name = context_.order().checkpoint();
-  if (name.empty() || part_.outcome().name() == name) return false;
-  return part_.has_begun(name) || (duty_ && duty_->order.checkpoint() == name);
+  const auto& name = context_.order().checkpoint().name();
+  const bool is_to_begin = !part_.has_begun() && duty_ && duty_->order.checkpoint() == name;
+  return !name.empty() && (is_to_begin || part_.is_needed());
 }
 
 void Saves::fill(wire::Tally& tally) const {
@@ -334,10 +337,6 @@ void Saves::fill(wire::Tally& tally) const {
     tally.mutable_flaw()->set_save(kept.id());
     tally.mutable_flaw()->set_what(on_this_node(damage));
   }
-  const auto& name = context_.order().checkpoint();
-  if (name.empty() || is_writing_checkpoint()) return;
-  tally.mutable_checkpoint()->set_name(name);
-  if (part_.outcome().name() == name) *tally.mutable_checkpoint() = part_.outcome();
 }
 
 std::optional<std::uint64_t> Saves::drained_of() const {

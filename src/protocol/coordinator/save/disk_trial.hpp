@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/coordinator/office/office.hpp"
+
+namespace bellows::protocol {
+
+/// Finds out whose fault it is that a node could not read or write the shared disk, by having every
+/// member try the same thing. A fault of the site may come and go, and meet only some. So a node is
+/// blamed only if it fails in two rounds, in both of which another succeeds.
+class DiskTrial {
+ public:
+  enum class Finding : std::uint8_t {
+    kNodeIsSick,
+    kWorksNow,  ///< The accused has succeeded too.
+    kFailsEverywhere,
+  };
+  struct Verdict {
+    Finding finding = Finding::kWorksNow;
+    NodeId accused = 0;
+    std::string evidence;  ///< For a `sick` event.
+    int found_damage = 0;  ///< By so many nodes.
+  };
+
+  explicit DiskTrial(Office& office) : office_(office) {}
+
+  void open(wire::DiskTrial task, NodeId accused, std::string complaint);
+  /// A new era closes it.
+  bool is_open() const { return id_ != 0 && office_.order().trial().id() == id_; }
+  /// Gives the verdict once, and that closes the trial.
+  std::optional<Verdict> review();
+
+ private:
+  struct Round {
+    const wire::TrialReport* accused = nullptr;
+    const wire::Member* succeeded = nullptr;  ///< The fastest of the others that did.
+    Seconds took = kNever;                    ///< For that one.
+    int found_damage = 0;
+    bool is_whole = true;
+  };
+
+  void begin_round();
+  Round count() const;
+
+  Office& office_;
+  std::uint64_t id_ = 0;
+  NodeId accused_ = 0;
+  std::string complaint_;
+  bool has_failed_alone_ = false;
+  Seconds round_ends_ = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,65 @@
+#include "protocol/coordinator/save/lateness.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+
+void Lateness::review() {
+  office_.late.clear();
+  note(late_save(), save_warned_at_);
+  note(late_checkpoint(), checkpoint_warned_at_);
+}
+
+void Lateness::note(const std::string& sentence, Seconds& warned_at) {
+  constexpr Seconds kBetweenWarnings = 300;
+  if (sentence.empty()) return;
+  office_.late.push_back(sentence);
+  if (office_.context.now() < warned_at + kBetweenWarnings) return;
+  warned_at = office_.context.now();
+  office_.chronicle.warn(sentence);
+}
+
+/// Counted from the first order, so that saves which fail and begin again are late too.
+std::string Lateness::late_save() {
+  const auto& order = office_.order();
+  const Seconds now = office_.context.now();
+  if (std::exchange(kept_step_, order.kept().step()) != order.kept().step()) {
+    if (save_awaited_since_ != kNever) usual_save_s_ = now - save_awaited_since_;
+    save_awaited_since_ = kNever;
+  }
+  if (order.save().replicate() && order.save().step() != kept_step_)
+    save_awaited_since_ = std::min(save_awaited_since_, now);
+  // A save is meant to wait behind the tiles that are moving, but not for ever.
+  constexpr Seconds kLeastPatience = 30;
+  const bool is_moving = !office_.draft().resizes().empty() || !office_.has_switched();
+  has_met_resize_ = save_awaited_since_ != kNever && (has_met_resize_ || is_moving);
+  const Seconds allowed = std::max({kLeastPatience, 3 * usual_save_s_, 3 * order.step_s()}) +
+                          (has_met_resize_ ? wire::kReleaseWithin : 0);
+  const Seconds waited = now - save_awaited_since_;
+  if (waited < allowed) return "";
+  return fmt::format("a save is late: it was ordered {:.0f} s ago, and the last is of step {}",
+                     waited, order.saved_step());
+}
+
+std::string Lateness::late_checkpoint() const {
+  const auto& order = office_.order();
+  const std::string trouble = checkpointer_.trouble();
+  if (!trouble.empty()) return "a checkpoint is late: " + trouble;
+  const Seconds every = office_.context.settings().checkpoint_every_s();
+  const Seconds age = office_.context.job_time() - order.checkpointed_at();
+  // One that begins on time is given half an interval.
+  const Seconds slack =
+      std::max({0.75 * every, 3 * order.step_s(), office_.context.failure_timeout()});
+  if (every <= 0 || age < every + slack) return "";
+  return fmt::format(
+      "a checkpoint is late: one is due every {:g} s, and the last, of step {}, is "
+      "{:.0f} s old",
+      every, order.checkpoint_step(), age);
+}
+
+}  // namespace bellows::protocol

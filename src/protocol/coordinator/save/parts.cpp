@@ -1,0 +1,192 @@
+#include "protocol/coordinator/save/parts.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+namespace {
+
+using Report = wire::PartReport;
+
+/// A part's tiles come last on the links, but a whole drain is over in less than this.
+constexpr Seconds kLongestFetch = 300;
+
+}  // namespace
+
+/// For a successor, a part is written if its node has been released without a deputy.
+Parts::Parts(Office& office, std::shared_ptr<const wire::Layout> layout)
+    : office_(office), layout_(std::move(layout)) {
+  for (const NodeId owner : layout_->nodes()) {
+    if (find_member(office.draft(), owner) != nullptr) unwritten_.insert(owner);
+  }
+  for (const auto& deputy : office.order().checkpoint().deputies()) {
+    if (deputy.stage() == Deputy::HOLDS) unwritten_.insert(deputy.part());
+    if (deputy.stage() == Deputy::DONE) unwritten_.erase(deputy.part());
+  }
+}
+
+const Report& Parts::report_of(NodeId node, NodeId part) const {
+  for (const auto& report : office_.report_of(node).parts()) {
+    if (report.part() == part && report.checkpoint() == office_.order().checkpoint().name())
+      return report;
+  }
+  return Report::default_instance();
+}
+
+/// Those who have had all its tiles, in turn. It is the last one's to write.
+std::vector<NodeId> Parts::carriers(NodeId part) const {
+  std::vector<NodeId> nodes{part};
+  for (const auto& deputy : office_.order().checkpoint().deputies()) {
+    if (deputy.part() == part && deputy.stage() != Deputy::FETCHES) nodes.push_back(deputy.to());
+  }
+  return nodes;
+}
+
+/// The index of the deputy that is fetching it, or -1.
+int Parts::fetching(NodeId part) const {
+  const auto& deputies = office_.order().checkpoint().deputies();
+  for (int i = 0; i < deputies.size(); ++i) {
+    if (deputies[i].part() == part && deputies[i].stage() == Deputy::FETCHES) return i;
+  }
+  return -1;
+}
+
+bool Parts::depend_on(NodeId node) const {
+  return std::ranges::any_of(unwritten_,
+                             [&](NodeId part) { return carriers(part).back() == node; });
+}
+
+Parts::Progress Parts::review() {
+  for (const NodeId part : std::set(unwritten_)) {
+    follow_fetch(part);
+    note_if_written(part);
+  }
+  if (unwritten_.empty()) return {Progress::kWritten};
+  if (2 * std::ssize(unwritten_) <= layout_->nodes_size())
+    half_written_at_ = std::min(half_written_at_, office_.context.job_time());
+  // Two nodes that find no room are opinions enough, and no tiles need be fetched for a third.
+  const auto is_out_of_room = [&](NodeId part) { return report_of(part, part).is_out_of_room(); };
+  const bool is_full = std::ranges::count_if(unwritten_, is_out_of_room) > 1;
+  Progress all;
+  for (const NodeId part : unwritten_) {
+    if (is_full && !is_out_of_room(part)) continue;
+    if (is_full) return {Progress::kOutOfRoom, report_of(part, part).trouble()};
+    auto one = review(part);
+    if (one.kind != Progress::kUnderWay) return one;
+    if (!one.trouble.empty()) all = std::move(one);
+  }
+  return all;
+}
+
+void Parts::follow_fetch(NodeId part) {
+  const int index = fetching(part);
+  if (index < 0) return;
+  const NodeId node = office_.order().checkpoint().deputies(index).to();
+  const auto& report = report_of(node, part);
+  if (report.holds()) {
+    office_.edit_order().mutable_checkpoint()->mutable_deputies(index)->set_stage(Deputy::HOLDS);
+  } else if (report.state() != Report::BUSY || find_member(office_.draft(), node) == nullptr) {
+    unfit_.insert(node);
+    office_.edit_order().mutable_checkpoint()->mutable_deputies()->DeleteSubrange(index, 1);
+  }
+}
+
+void Parts::note_if_written(NodeId part) {
+  const auto nodes = carriers(part);
+  const auto has_written = [&](NodeId node) {
+    return report_of(node, part).state() == Report::WRITTEN;
+  };
+  if (std::ranges::none_of(nodes, has_written)) return;
+  unwritten_.erase(part);
+  for (const NodeId node : nodes) {
+    const auto& trouble = report_of(node, part).trouble();
+    if (!trouble.empty()) outdone_.emplace(node, trouble);
+  }
+  if (nodes.size() == 1 && fetching(part) < 0) return;
+  for (auto& deputy : *office_.edit_order().mutable_checkpoint()->mutable_deputies()) {
+    if (deputy.part() != part) continue;
+    deputy.set_stage(Deputy::DONE);
+    deputy.clear_tiles();
+  }
+}
+
+Parts::Progress Parts::review(NodeId part) {
+  const auto nodes = carriers(part);
+  const auto* carrier = find_member(office_.draft(), nodes.back());
+  if (carrier == nullptr) return {Progress::kLost};
+  const auto& report = report_of(nodes.back(), part);
+  if (report.state() == Report::BUSY) return {};
+  const auto trouble = report.trouble().empty()
+                           ? ""
+                           : fmt::format("node {}: {}", carrier->info().name(), report.trouble());
+  const Progress failure{report.is_out_of_room() ? Progress::kOutOfRoom : Progress::kFailed,
+                         trouble};
+  if (report.state() == Report::SPOILT) return failure;
+  if (const int index = fetching(part); index >= 0) {
+    const Seconds since = office_.order().checkpoint().deputies(index).since();
+    const bool is_stuck = office_.context.job_time() > since + kLongestFetch;
+    if (is_stuck && report.state() == Report::FAILED) return failure;
+  } else if (report.state() == Report::FAILED) {
+    const auto has_failed = [&](NodeId node) {
+      return report_of(node, part).state() == Report::FAILED;
+    };
+    if (std::ranges::count_if(nodes, has_failed) > 1 || !appoint_deputy(part, nodes.back()))
+      return failure;
+  } else if (carrier->has_deadline() || (nodes.size() == 1 && is_far_behind())) {
+    appoint_deputy(part, nodes.back());
+  }
+  return {Progress::kUnderWay, report.state() == Report::SLOW ? trouble : ""};
+}
+
+/// On a disk that is slow for all, a deputy would be no quicker.
+bool Parts::is_far_behind() const {
+  const Seconds began = office_.order().checkpoint().began_at();
+  return office_.context.job_time() - began > 2 * (half_written_at_ - began);
+}
+
+/// A deputy holds one part besides its own. Returns false if there is nobody to wait for.
+bool Parts::appoint_deputy(NodeId part, NodeId from) {
+  std::set<NodeId> engaged;
+  for (const auto& deputy : office_.order().checkpoint().deputies()) {
+    if (deputy.stage() != Deputy::DONE) engaged.insert(deputy.to());
+  }
+  // One that has written its own part has shown that it can. But a leaver cannot wait for that.
+  const bool is_leaving = find_member(office_.draft(), from)->has_deadline();
+  const auto rank = [&](NodeId node) {
+    return std::pair(unwritten_.contains(node), report_of(node, node).state() == Report::SLOW);
+  };
+  bool may_come = false;
+  NodeId best = 0;
+  for (const auto& member : office_.draft().members()) {
+    const NodeId node = member.info().id();
+    if (node == from || node == part || !is_fit(member)) continue;
+    may_come = true;
+    if (engaged.contains(node) || (unwritten_.contains(node) && !is_leaving)) continue;
+    if (best == 0 || rank(node) < rank(best)) best = node;
+  }
+  if (best == 0) return may_come;
+  auto& deputy = *office_.edit_order().mutable_checkpoint()->add_deputies();
+  deputy.set_part(part);
+  deputy.set_from(from);
+  deputy.set_to(best);
+  deputy.set_since(office_.context.job_time());
+  for (TileId tile = 0; tile < office_.context.tile_count(); ++tile) {
+    if (owner_of(*layout_, tile) == part) deputy.add_tiles(tile);
+  }
+  return true;
+}
+
+bool Parts::is_fit(const wire::Member& member) const {
+  const NodeId node = member.info().id();
+  const auto has_failed = [&](const Report& report) {
+    return report.checkpoint() == office_.order().checkpoint().name() &&
+           (report.state() == Report::FAILED || report.state() == Report::SPOILT);
+  };
+  return member.working() && !is_draining(member) && !unfit_.contains(node) &&
+         !outdone_.contains(node) &&
+         std::ranges::none_of(office_.report_of(node).parts(), has_failed);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,70 @@
+#include "protocol/work/save/disk_witness.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/core/disk_patience.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+void read(const wire::DiskTrial& trial, const store::Checkpoints& checkpoints, NodeId self) try {
+  const auto reader = checkpoints.open(trial.checkpoint());
+  if (trial.has_tile()) reader->read(trial.tile());
+} catch (const Damage&) {
+  checkpoints.check_own_reading(self);
+  throw;
+}
+
+void attempt(const wire::DiskTrial& trial, const store::Checkpoints& checkpoints, NodeId self) {
+  if (trial.task() == wire::DiskTrial::WRITE) return checkpoints.try_writing(self);
+  if (trial.task() == wire::DiskTrial::READ) return read(trial, checkpoints, self);
+  const auto is_known = [&](const wire::Manifest& manifest) {
+    return std::ranges::count(trial.known(), manifest.name()) > 0;
+  };
+  if (std::ranges::all_of(checkpoints.list().manifests, is_known))
+    throw Error("it cannot find or read a checkpoint's manifest");
+}
+
+}  // namespace
+
+void DiskWitness::advance() {
+  if (context_.order().era() != context_.record().era()) return;
+  const auto& trial = context_.order().trial();
+  if (std::exchange(id_, trial.id()) != trial.id()) {
+    if (context_.report().has_trial()) context_.edit_report().clear_trial();
+    hangs_at_ = id_ == 0 ? kNever : context_.after(hang_time(context_));
+    has_begun_ = id_ == 0;
+  }
+  if (!has_begun_ && !is_busy_) begin(trial);
+  if (!context_.due(hangs_at_)) return;
+  wire::TrialReport report;
+  report.set_error(fmt::format("the disk has not answered for {:.0f} s", hang_time(context_)));
+  report.set_hangs(true);
+  answer(std::move(report));
+}
+
+void DiskWitness::begin(const wire::DiskTrial& trial) {
+  has_begun_ = is_busy_ = true;
+  const auto work = [trial, disk = context_.config().job_disk, self = context_.self()] {
+    attempt(trial, store::Checkpoints(disk), self);
+  };
+  tasks_.run(Pool::kCheckpoint, "try the disk", {}, work, [this, id = id_](auto result) {
+    is_busy_ = false;
+    if (id != id_) return;
+    wire::TrialReport report;
+    report.set_error(result.error);
+    report.set_found_damage(result.is_damage);
+    report.set_took_s(result.took);
+    answer(std::move(report));
+  });
+}
+
+void DiskWitness::answer(wire::TrialReport report) {
+  hangs_at_ = kNever;
+  report.set_id(id_);
+  *context_.edit_report().mutable_trial() = std::move(report);
+}
+
+}  // namespace bellows::protocol

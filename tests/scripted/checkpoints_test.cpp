@@ -1,0 +1,168 @@
+// Checkpoints while one node's mount is sick, while the disk is small, and while nodes come and go.
+
+#include "store/checkpoint/checkpoints.hpp"
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+struct Checkpoints : Script {
+  void ask_for_checkpoint() {
+    wire::Request request;
+    request.mutable_checkpoint();
+    client().ask(request);
+  }
+
+  void checkpoint() {
+    const auto before = events("checkpoint").size();
+    ask_for_checkpoint();
+    run_until([&] { return !client().waiting() && events("checkpoint").size() > before; });
+    run_for(1);
+  }
+
+  /// The steps of those on disk, newest first. Each must verify.
+  std::vector<Step> on_disk() {
+    const store::Checkpoints folder(std::make_shared<Volume::Mount>(cluster().job_volume(), 0));
+    std::vector<Step> steps;
+    for (const auto& manifest : folder.list().manifests) {
+      const auto reader = folder.open(manifest.name());
+      for (int tile = 0; tile < manifest.writer_of_tile_size(); ++tile) reader->read(tile);
+      steps.push_back(manifest.cursor().step());
+    }
+    return steps;
+  }
+
+  void sicken(int number, MountHealth::Kind kind) {
+    machine(number).mount = {.kind = kind, .hangs_until = kind == MountHealth::kHangs ? 1e5 : 0};
+  }
+
+  /// The first to be started coordinates.
+  void restart(int nodes) {
+    for (Process* process : cluster().alive()) process->crash();
+    start(0);
+    run_for(3);
+    for (int number = 1; number < nodes; ++number) start(number);
+  }
+
+  /// The test's parameter picks the sickness, and whether it is the coordinator's.
+  static MountHealth::Kind sickness(const std::vector<MountHealth::Kind>& kinds) {
+    return kinds.at(GetParam() % kinds.size());
+  }
+  static int victim() { return GetParam() < 3 ? 0 : 2; }
+  static std::string victims_name() { return "n" + std::to_string(victim()); }
+  static MountHealth::Kind bad_writing() {
+    return sickness({MountHealth::kFailsWrites, MountHealth::kFlipsWrites, MountHealth::kHangs});
+  }
+  static MountHealth::Kind bad_reading() {
+    return sickness({MountHealth::kFailsReads, MountHealth::kFlipsReads, MountHealth::kHangs});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Checkpoints, ::testing::Range(0, 6));
+
+TEST_P(Checkpoints, ABadWriterIsRetiredAndItsPartIsWrittenByAnother) {
+  begin(4);
+  sicken(victim(), bad_writing());
+  checkpoint();
+  EXPECT_THAT(warnings(), Contains(HasSubstr("another node has written")));
+  EXPECT_FALSE(on_disk().empty());
+  run_until([&] { return machine(victim()).process == nullptr; });
+  EXPECT_THAT(events("sick"), ElementsAre(victims_name()));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+TEST_P(Checkpoints, TheFinalStateIsWrittenDespiteABadWriter) {
+  begin(4);
+  sicken(victim(), bad_writing());
+  cluster().scenario().workload.end_soon();
+  run_until([&] { return cluster().finished(); });
+  EXPECT_THAT(on_disk(), Contains(cluster().scenario().workload.run_serially().steps));
+  EXPECT_THAT(warnings(), Contains(HasSubstr("another node has written")));
+}
+
+TEST_P(Checkpoints, ABadReaderIsRetiredAndCostsNoCheckpoint) {
+  begin(4);
+  checkpoint();
+  checkpoint();
+  const auto written = on_disk();
+  sicken(victim(), bad_reading());
+  restart(4);
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().cursor().step(), written.at(0));
+  EXPECT_THAT(events("sick"), ElementsAre(victims_name()));
+  EXPECT_EQ(on_disk(), written);
+}
+
+TEST_P(Checkpoints, ALoneBadReaderNeverStartsTheJobAgain) {
+  begin(2);
+  checkpoint();
+  const auto written = on_disk();
+  sicken(0, sickness({MountHealth::kFailsReads, MountHealth::kFlipsReads}));
+  machine(0).mount.paths = "/part-";
+  restart(1);
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_THAT(events("rollback"), IsEmpty());
+  EXPECT_THAT(cluster().record().outcome(), HasSubstr("no node can read its checkpoints"));
+  start(1);
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().cursor().step(), written.at(0));
+}
+
+TEST_P(Checkpoints, NobodyIsBlamedForADiskThatFailsOrHangsForAll) {
+  begin(4);
+  for (int number = 0; number < 4; ++number) sicken(number, bad_writing());
+  for (int number = 0; number < 4; ++number) machine(number).mount.hangs_until *= 1e-3;
+  ask_for_checkpoint();
+  run_for(110);
+  EXPECT_FALSE(warnings().empty());
+  for (int number = 0; number < 4; ++number) machine(number).mount = {};
+  checkpoint();
+  EXPECT_THAT(events("sick"), IsEmpty());
+}
+
+TEST_P(Checkpoints, TheyGoOnWithRoomForLittleMoreThanTwo) {
+  begin(4);
+  checkpoint();
+  cluster().job_volume()->set_quota(cluster().job_volume()->bytes_of_checkpoints() * 21 / 10);
+  for (int count = 0; count < 5; ++count) {
+    const Step last = on_disk().at(0);
+    checkpoint();
+    EXPECT_THAT(on_disk(), ElementsAre(::testing::Gt(last), last));
+  }
+  EXPECT_THAT(warnings(), ElementsAre(HasSubstr("short of room")));
+}
+
+TEST_P(Checkpoints, OneThatIsUnderWayOutlastsALeaver) {
+  begin(4);
+  for (int number = 0; number < 4; ++number)
+    machine(number).mount.hangs_until = cluster().now() + 150;
+  const Step asked_at = node(0).gauges().step;
+  ask_for_checkpoint();
+  run_for(3);
+  const Seconds demanded = cluster().now();
+  node(victim()).demand_release(120);
+  run_until([&] { return machine(victim()).process == nullptr; });
+  EXPECT_LT(cluster().now() - demanded, 60);
+  run_until_event("checkpoint");
+  EXPECT_LE(on_disk().back(), asked_at + 4);
+  EXPECT_THAT(events("sick"), IsEmpty());
+}
+
+TEST_P(Checkpoints, OneThatIsLateIsWarnedOf) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(20); };
+  begin(4);
+  run_for(100);
+  EXPECT_THAT(warnings(), IsEmpty());
+  EXPECT_GE(events("checkpoint").size(), 4);
+  cluster().job_volume()->set_failing("checkpoints");
+  run_for(40);
+  cluster().job_volume()->set_failing(std::nullopt);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("a checkpoint is late")));
+}
+
+}  // namespace
+}  // namespace bellows::sim
