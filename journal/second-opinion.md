@@ -21,7 +21,8 @@ The first node is taken out of the job, which goes back to its last save and com
 | The call fails again | The program is at fault. The last save is written as a checkpoint, and the job stops as `failed` |
 | The call is slow there too | It is only long. The job waits, and the first node joins again when its own call returns |
 
-At most two working nodes, or one in twenty, are retired in ten minutes. Beyond that the diagnosis is more likely wrong than right.
+In ten minutes at most eight working nodes are retired, or one in twenty in a large job, and never more than half. Beyond that the
+diagnosis is more likely wrong than right. The first bound was two, and it stopped a job whose three nodes really had run out of memory.
 
 ## Options
 
@@ -42,7 +43,8 @@ may wait for a file.
 
 ## How long to wait
 
-The default is 90 s, or ten times a node's whole work in a superstep if that is longer. A warning comes after one failure timeout.
+The default is 90 s, or four times the most work that a node has had in a superstep if that is longer. (Ten times left a job with
+55 s supersteps hanging for nine minutes.) A warning comes after one failure timeout.
 While a leaver waits it is 67 s, which leaves it 53 of its 120 s for the recovery and its drain. Shorter would serve leavers better,
 but then a kernel that is slow once, for a minute, would cost a rollback.
 

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <openssl/crypto.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -162,6 +163,28 @@ void catch_crashes(const std::filesystem::path& job, NodeId node) {
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP})
     sigaction(number, &action, nullptr);
+}
+
+void die_for_want_of_memory() {
+  alarm(kWedgedAfterS);
+  Line what;
+  what.add("the node ran out of memory during superstep {}", grid::latest_call_step());
+  write_last_words(grid::latest_call_step(), what);
+  for (;;) syscall(SYS_exit_group, EXIT_FAILURE);
+}
+
+void watch_tls_allocations() {
+  const auto reallocate = [](void* old, std::size_t bytes, const char*, int) {
+    void* memory = std::realloc(old, bytes);
+    if (memory == nullptr && bytes > 0) die_for_want_of_memory();
+    return memory;
+  };
+  const auto allocate = [](std::size_t bytes, const char*, int) {
+    void* memory = std::malloc(bytes);
+    if (memory == nullptr && bytes > 0) die_for_want_of_memory();
+    return memory;
+  };
+  CRYPTO_set_mem_functions(allocate, reallocate, nullptr);
 }
 
 std::optional<wire::Fault> caught_crash() {

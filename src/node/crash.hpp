@@ -15,6 +15,14 @@ namespace bellows::node {
 /// From now on. A node that is too damaged to go on leaves its last words in `job`, and dies.
 void catch_crashes(const std::filesystem::path& job, NodeId node);
 
+/// For a node whose own threads cannot have the memory that they need. It leaves last words, so
+/// that the job can name it, and exits.
+[[noreturn]] void die_for_want_of_memory();
+
+/// Has that happen when the TLS library cannot allocate. It would only fail each connection, and
+/// the node would try to join for ever. To be called before that library is first used.
+void watch_tls_allocations();
+
 /// The first crash, if there has been one. After a crash the process lives only for as long as this
 /// keeps being called, which shows that the protocol's thread still runs.
 std::optional<wire::Fault> caught_crash();

@@ -150,6 +150,8 @@ class Process {
       if (!world.outcome()) world.deliver(node, deadline);
     }
     return *world.outcome();
+  } catch (const std::bad_alloc&) {
+    die_for_want_of_memory();
   } catch (const std::exception& error) {
     return {Outcome::Kind::kFailed, error.what()};
   }
@@ -208,6 +210,7 @@ class Process {
 }  // namespace
 
 int run_node(std::shared_ptr<const grid::Definition> definition, const Options& options) {
+  watch_tls_allocations();
   raise_file_limit();
   return Process(std::move(definition), options).run();
 }

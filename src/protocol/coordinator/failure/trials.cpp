@@ -17,8 +17,9 @@ constexpr Seconds kDefaultKernelTimeout = 90;
 /// half of its two minutes for the recovery and its drain.
 constexpr double kShareWhileLeaversWait = 0.75;
 
-/// A call is not overdue until it has taken this many times a node's whole work in a superstep.
-constexpr double kTimesUsualWork = 10;
+/// A call is not overdue until it has taken this many times the most work that a node has had in a
+/// superstep.
+constexpr double kTimesUsualWork = 4;
 
 /// A second node that needs this share of what the first had used shows the call to be long.
 constexpr double kShareThatAcquits = 0.25;
@@ -155,16 +156,17 @@ Seconds Trials::timeout() const {
   Seconds timeout = chosen > 0 ? chosen : kDefaultKernelTimeout;
   if (std::ranges::any_of(office_.draft().members(), &wire::Member::has_deadline))
     timeout *= kShareWhileLeaversWait;
-  return std::max({timeout, kTimesUsualWork * office_.tempo.busiest_s(), 2 * longest_busy_s_});
+  return std::max(timeout, kTimesUsualWork * longest_busy_s_);
 }
 
 void Trials::convict_those_passed() {
   if (!office_.is_running()) return;
+  const auto& cursor = office_.order().cursor();
   std::vector<NodeId> passed;
   for (const auto& retirement : office_.draft().retirements()) {
     const bool is_out = find_member(office_.draft(), retirement.id()) == nullptr;
     if (retirement.has_on_trial() && is_out &&
-        office_.order().cursor().step() >= retirement.on_trial().step()) {
+        (cursor.step() > retirement.on_trial().step() || cursor.finished())) {
       passed.push_back(retirement.id());
     }
   }

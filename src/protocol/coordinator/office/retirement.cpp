@@ -14,10 +14,10 @@ namespace {
 /// For this long a retirement counts against the bound, and keeps its node's name out.
 constexpr Seconds kRemembered = 600;
 
-/// Nodes fall sick one by one. When more than one in twenty seem to at once, the fault is more
-/// likely the site's or the program's. A small job may still have two.
+/// Nodes fall sick one by one. When many seem to at once, the fault is more likely the site's or
+/// the program's. Many is more than one in twenty and more than a handful, or else half of the job.
 constexpr int kNodesPerRetirement = 20;
-constexpr int kLeastRetirements = 2;
+constexpr int kHandful = 8;
 
 /// A drain that has used this share of a leaver's time is given up. Nearer the deadline it would
 /// begin to cost the job stalls and second copies, which are for the scheduler's sake alone.
@@ -132,7 +132,11 @@ int retirements_left(const Office& office) {
   const auto used = std::ranges::count_if(record.retirements(), [&](const auto& one) {
     return one.was_working() && is_remembered(office, one);
   });
-  const int most = std::max(kLeastRetirements, record.members_size() / kNodesPerRetirement);
+  const auto is_well = [&](const wire::Member& member) {
+    return retirement_of(record, member.info().id()) == nullptr;
+  };
+  const auto nodes = static_cast<int>(std::ranges::count_if(record.members(), is_well) + used);
+  const int most = std::min((nodes + 1) / 2, std::max(kHandful, nodes / kNodesPerRetirement));
   return std::max(0, most - static_cast<int>(used));
 }
 

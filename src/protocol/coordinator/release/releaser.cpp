@@ -1,5 +1,6 @@
 #include "protocol/coordinator/release/releaser.hpp"
 
+#include <algorithm>
 #include <tuple>
 #include <vector>
 
@@ -37,6 +38,10 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (node == office_.context.self()) return false;
   if (!leaver.working()) return !leaver.queued() || !receives_in_drain(office_.draft(), node);
+  // A second node may be about to fail as the first did, and the job then needs every copy.
+  const auto is_open = [](const auto& one) { return one.has_on_trial() && one.was_working(); };
+  const bool has_time = office_.context.job_time() < leaver.deadline() - kDeadlineIsNear;
+  if (has_time && std::ranges::any_of(office_.draft().retirements(), is_open)) return false;
   const bool is_overdue = office_.context.job_time() >= leaver.deadline() - kExitMargin;
   return is_safe_to_release(node) || (is_overdue && release_exposed(node));
 }
