@@ -24,6 +24,8 @@ namespace tuning {
 
 /// The most that a boundary waits. The rest is for the tree, and for errors in the estimates.
 inline constexpr double kMostWait = 0.85;
+/// The most that a node lets shadows hold up its own tiles. That too can only be predicted.
+inline constexpr double kMostHoldUp = 0.6;
 /// The most while a grow is still seeding. It has no deadline, and its newcomer may never arrive.
 inline constexpr double kMostWaitForSeeds = 0.25;
 /// The least and the most debt that is left for the superstep after a switch. That stall can only
@@ -39,6 +41,16 @@ inline constexpr double kSeedAgeInHaste = 1;
 /// Loads that differ by less than this, beside kNoise, count as equal.
 inline constexpr double kUnnoticed = 0.1;
 
+// ---- In release deadlines.
+
+/// Kept in hand for a last attempt, or for a loss.
+inline constexpr double kTimeInHand = 1.0 / 3;
+/// A drain's rate says little until it has run this long. Nor is it worth telling deadlines apart
+/// that differ by less, and with less left a deadline comes before all else.
+inline constexpr double kTimeToTell = 1.0 / 8;
+/// However little a leaver holds, its drain is not put off with less left: a fault may yet come.
+inline constexpr double kLeastTimeToDrain = 0.6;
+
 // ---- Ratios.
 
 /// Of a measured superstep: how far it may be from the next one like it.
@@ -53,15 +65,14 @@ inline constexpr double kUntimedCost = 0.5;
 /// Of the time that seeds should need: they are expected this soon. Hoping in vain costs a little
 /// debt, where giving up too early costs a whole superstep.
 inline constexpr double kHope = 0.75;
-/// Of the release deadline: kept in hand for a last attempt, or for a loss.
-inline constexpr double kTimeInHand = 1.0 / 3;
 
 /// Of an even share: with less than this a slow newcomer is not worth its place.
 inline constexpr double kLeastShare = 0.15;
 
 // ---- Counts.
 
-/// A newcomer that has been set aside this often is a slow machine, and not a sick one.
+/// A newcomer that has been set aside this often is a slow machine, and not a sick one. Nor
+/// does a future owner start afresh more often.
 inline constexpr int kTrials = 3;
 
 // ---- In supersteps.
@@ -69,6 +80,8 @@ inline constexpr int kTrials = 3;
 /// From a boundary that is let pass to a leaver's release: the one to the next boundary, and the
 /// first of the new layout.
 inline constexpr double kStepsToLeave = 2;
+/// Forwarded faces that lag are waited for over this many, so no more than that pile up.
+inline constexpr double kStepsOfLag = 3;
 /// A future owner whose debt has not fallen for this many, and as many stall budgets, never will.
 inline constexpr double kStepsWithoutGain = 8;
 
@@ -87,6 +100,8 @@ inline constexpr Seconds kReportLife = 1;
 inline constexpr Seconds kAsideIfLate = 5;
 inline constexpr Seconds kAsideIfSlow = 30;
 inline constexpr Seconds kAsideAtMost = 60;
+/// Between two rounds of balancing, if there have been many.
+inline constexpr Seconds kLongestPause = 600;
 
 }  // namespace tuning
 }  // namespace bellows::protocol

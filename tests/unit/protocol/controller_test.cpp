@@ -127,12 +127,13 @@ TEST(Controller, ASurvivorThatIsOverloadedIsNoFaultOfTheNewcomer) {
 
 TEST(Controller, ACrawlerThatIsNeededSetsThePaceAndWorksOnlyWhenTimeIsShort) {
   Conditions job = drain(110);
-  job.needs_every_node = true;
-  const auto ruling = rule_on(job, {newcomer(12, 0, 3)});
+  Follower crawler = newcomer(12, 0, 3);
+  crawler.is_needed = true;
+  const auto ruling = rule_on(job, {crawler});
   EXPECT_GE(ruling.longest_step_s, 12);
   EXPECT_FALSE(ruling.commits);
   job.time_left_s = 60;
-  EXPECT_TRUE(rule_on(job, {newcomer(12, 0, 3)}).commits);
+  EXPECT_TRUE(rule_on(job, {crawler}).commits);
 }
 
 TEST(Controller, TheJobStandsStillOnlyForADeepDebtAtTheLastMoment) {
@@ -162,8 +163,9 @@ Seconds any_time() {
 
 Follower any_follower() {
   const auto flag = [] { return *rc::gen::inRange(0, 5) > 0; };
-  return {flag(),         flag(),     flag(),     flag(),     flag(),         flag(),    flag(),
-          any_time() / 8, any_time(), any_time(), any_time(), any_time() / 8, any_time()};
+  return {flag(),         flag(),     flag(),         flag(),     flag(),     flag(),
+          flag(),         flag(),     any_time() / 8, any_time(), any_time(), any_time(),
+          any_time() / 8, any_time(), any_time(),     any_time()};
 }
 
 TEST(Controller, WhateverIsReportedTheBudgetHolds) {
@@ -176,7 +178,7 @@ TEST(Controller, WhateverIsReportedTheBudgetHolds) {
     // A newcomer's word counts only in a drain, and only if it is about as fast as the owners.
     Seconds undisturbed = job.step_s;
     for (const auto& it : followers) {
-      if (!it.is_newcomer || (!job.is_wave && !is_suspect(it)))
+      if (!it.is_newcomer || (!job.is_wave && (it.is_needed || !is_suspect(it))))
         undisturbed = std::max(undisturbed, it.settled_load_s);
     }
     RC_ASSERT(ruling.longest_step_s < undisturbed + job.stall_budget_s);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -54,10 +55,11 @@ std::uint64_t Office::bytes_done(const wire::Resize& resize) const {
 }
 
 std::optional<Seconds> Office::seeded_at(const wire::Resize& resize) const {
-  constexpr Seconds kLongEnough = 15;
+  const Seconds long_enough = tuning::kTimeToTell * release_within(context.settings());
   const Seconds elapsed = context.job_time() - resize.began_at();
   const auto done = static_cast<double>(bytes_done(resize));
-  if (elapsed < kLongEnough || done == 0) return std::nullopt;
+  if (elapsed < long_enough || (done == 0 && resize.tiles_size() > resize.nodes_size()))
+    return std::nullopt;
   // Each receiver has a seed on its way, which is not counted yet.
   const auto bytes = static_cast<double>(resize.bytes());
   const double on_the_wire = bytes * resize.nodes_size() / resize.tiles_size();
@@ -93,6 +95,10 @@ bool Office::do_all_know_the_layouts() const {
 
 bool Office::has_switched() const {
   return order_.cursor().layout() == context.record().layout().number();
+}
+
+Seconds Office::last_moments() const {
+  return tuning::kTimeToTell * release_within(context.settings());
 }
 
 bool Office::are_saves_on() const {

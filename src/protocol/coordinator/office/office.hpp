@@ -13,9 +13,6 @@
 
 namespace bellows::protocol {
 
-/// With less than this left, a deadline comes before all else.
-inline constexpr Seconds kDeadlineIsNear = 15;
-
 /// What the coordinator's parts share.
 ///
 /// Whatever goes into the order rests on the published view. Whatever goes into the record rests on
@@ -86,6 +83,8 @@ class Office {
   bool are_saves_on() const;
   /// Some tile of the kept save has only one copy.
   bool is_exposed() const;
+  /// With less than this left, a deadline comes before all else.
+  Seconds last_moments() const;
 
   /// Whether the node owns tiles in that layout, or may: a successor need not know old layouts.
   bool may_be_in(std::uint64_t layout, NodeId node) const;

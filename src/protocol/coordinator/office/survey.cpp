@@ -170,12 +170,14 @@ void Survey::time_saves() {
 
 plan::Pulse Survey::pulse() const {
   const auto& order = office_.order();
+  // The last superstep may have waited for the shadows of an earlier drain.
+  const Seconds step_s = office_.tempo.usual_s() > 0 ? office_.tempo.usual_s() : order.step_s();
   const Seconds into_step = office_.context.job_time() - order.cursor().issued_at();
   // In a save, nodes share uplinks, hosts and processors. Most have never had their link to
   // themselves, as a few survivors will.
   return {.link_bytes_per_s = std::max(link_bytes_per_s(), kSustained * best_link_bytes_per_s_),
-          .step_s = order.step_s(),
-          .step_left_s = std::clamp(order.step_s() - into_step, 0.0, order.step_s()),
+          .step_s = step_s,
+          .step_left_s = std::clamp(step_s - into_step, 0.0, step_s),
           .saves = office_.are_saves_on(),
           .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size())};
 }

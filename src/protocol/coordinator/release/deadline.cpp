@@ -79,14 +79,14 @@ bool Deadline::is_at_risk(Seconds deadline) const {
   if (!resizes.empty() && !resizes[0].wave() &&
       office_.seeded_at(resizes[0]).value_or(0) > deadline)
     return true;
-  return expected_at_ &&
-         (*expected_at_ > deadline || (now > *expected_at_ && now > deadline - kDeadlineIsNear));
+  return expected_at_ && (*expected_at_ > deadline ||
+                          (now > *expected_at_ && now > deadline - office_.last_moments()));
 }
 
 /// Once for all who are in the same danger.
 void Deadline::warn(const wire::Member& leaver) {
   for (const auto& member : office_.draft().members()) {
-    if (member.has_deadline() && member.deadline() < leaver.deadline() + kDeadlineIsNear)
+    if (member.has_deadline() && member.deadline() < leaver.deadline() + office_.last_moments())
       warned_of_.insert(member.info().id());
   }
   auto event = office_.chronicle.event("warning");

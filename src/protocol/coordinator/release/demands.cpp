@@ -9,13 +9,11 @@
 #include "plan/planner.hpp"
 #include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/core/tuning.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
-
-/// However little a leaver holds, it is not queued with less than this left: a fault may yet come.
-constexpr Seconds kLeastTimeToDrain = 70;
 
 constexpr int kMaxReceipts = 16;
 
@@ -182,14 +180,15 @@ void Demands::set_deadline(NodeId node, Seconds deadline) {
 /// A new leaver that owns tiles, or is to receive some, replaces the drain under way. So in a
 /// trickle of them none would ever end.
 bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
-  constexpr Seconds kGathering = 10;
+  const Seconds within = release_within(office_.context.settings());
   const auto is_well_ahead = [&](const wire::Member& member) {
-    return is_ahead(office_.draft(), member) && member.deadline() < deadline - kGathering;
+    return is_ahead(office_.draft(), member) &&
+           member.deadline() < deadline - tuning::kTimeToTell * within;
   };
   // A sick node may be the very reason that those before it cannot go.
   if (retirement_of(office_.draft(), leaver.info().id()) != nullptr) return false;
   return (leaver.working() || receives_in_drain(office_.draft(), leaver.info().id())) &&
-         deadline > office_.context.job_time() + kLeastTimeToDrain &&
+         deadline > office_.context.job_time() + tuning::kLeastTimeToDrain * within &&
          std::ranges::any_of(office_.draft().members(), is_well_ahead);
 }
 
@@ -205,9 +204,13 @@ void Demands::review_queue() {
   if (is_anyone_ahead && office_.is_running()) {
     if (!office_.context.due(next_queue_estimate_)) return;
     next_queue_estimate_ = office_.context.after(1);
-    const Seconds needed =
-        std::max(kLeastTimeToDrain, 2 * deadline_.time_to_drain().value_or(kNever));
-    if (office_.context.job_time() + needed < earliest) return;
+    const Seconds least = tuning::kLeastTimeToDrain * release_within(office_.context.settings());
+    const Seconds needed = std::max(least, 2 * deadline_.time_to_drain().value_or(kNever));
+    // It is no use waiting for a drain that will still be seeding when the queue must be called.
+    const auto& resizes = office_.context.record().resizes();
+    const bool is_draining = !resizes.empty() && !resizes[0].wave();
+    const Seconds free_at = is_draining ? office_.seeded_at(resizes[0]).value_or(0) : 0;
+    if (std::max(office_.context.job_time(), free_at) + needed < earliest) return;
   }
   for (auto& member : *office_.scribe.edit().mutable_members()) member.clear_queued();
   deadline_.leavers_changed();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 
 bool Balancing::is_due() {
@@ -19,19 +21,32 @@ bool Balancing::is_due() {
   return may_balance && survey_.censuses() != census_ && office_.context.due(next_);
 }
 
+/// A move costs time too, and what looks uneven may be noise. So it is made only once the time that
+/// it would have saved, over censuses that all agree, has added up to its cost.
 bool Balancing::accept(const Proposal& proposal) {
+  const auto& resize = proposal.resize;
   // The model may find fault with a layout that does well enough.
   const Seconds measured = std::max(office_.tempo.usual_s(), office_.tempo.mean_busiest_s());
-  const double gain = 1 - proposal.step_after / std::min(proposal.step_before, measured);
-  const bool is_noticeable = gain * office_.order().step_s() > 0.02;
+  const Seconds before = std::min(proposal.step_before, measured);
+  const Seconds gain = before - proposal.step_after;
   // Whoever granted a node expects to see it used, and costs are only estimates.
-  const bool employs = proposal.resize.to_count() > proposal.resize.from_count();
-  if (!employs && (gain < 0.05 || (!std::exchange(is_uneven_, false) && !is_noticeable)))
+  const bool employs = resize.to_count() > resize.from_count();
+  const bool has_cause = std::exchange(is_uneven_, false);
+  if (resize.tiles().empty() || (!employs && gain < 2 * tuning::kNoise * before)) {
+    uneven_since_.reset();
     return false;
-  // If the measurements are noise, each round brings the next; so each waits longer than the last.
-  constexpr Seconds kLongestPause = 600;
+  }
+  const Step step = office_.order().cursor().step();
+  if (!uneven_since_ || *uneven_since_ > step) uneven_since_ = step;
+  const Seconds lost = gain * static_cast<double>(step - *uneven_since_ + 1);
+  const Seconds cost =
+      stall_budget(office_.context.settings()) +
+      static_cast<double>(resize.bytes()) / resize.nodes_size() / survey_.link_bytes_per_s();
+  if (!employs && !has_cause && lost < cost) return false;
+
+  uneven_since_.reset();
   put_off();
-  pause_ = std::clamp(3 * pause_, 5.0, kLongestPause);
+  pause_ = std::clamp(3 * pause_, tuning::kAsideIfLate, tuning::kLongestPause);
   return true;
 }
 

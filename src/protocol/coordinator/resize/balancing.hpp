@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
@@ -12,7 +14,10 @@ class Balancing {
   Balancing(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
 
   /// The nodes have changed, so what was learnt of noise no longer holds.
-  void start_afresh() { pause_ = next_ = 0; }
+  void start_afresh() {
+    pause_ = next_ = 0;
+    uneven_since_.reset();
+  }
   /// For a reason that is not noise.
   void set_uneven(bool is_uneven) { is_uneven_ = is_uneven; }
   void put_off() { next_ = office_.context.now() + pause_; }
@@ -27,7 +32,8 @@ class Balancing {
   const Survey& survey_;
   std::uint64_t census_ = 0;
   bool is_uneven_ = false;
-  Seconds pause_ = 0;
+  std::optional<Step> uneven_since_;
+  Seconds pause_ = 0;  ///< Each round waits longer than the last, in case each brings on the next.
   Seconds next_ = 0;
 };
 

@@ -21,7 +21,7 @@ struct Baseline {
 /// to make it faster, and so is never a reason for that.
 bool sets_the_pace(const Conditions& job, const Follower& follower) {
   if (!follower.is_newcomer) return true;
-  return !job.is_wave && (!is_suspect(follower) || job.needs_every_node);
+  return !job.is_wave && (!is_suspect(follower) || follower.is_needed);
 }
 
 Baseline baseline_of(const Conditions& job, std::span<const Follower> followers) {
@@ -111,21 +111,34 @@ void time_the_seeds(const Conditions& job, const Baseline& baseline, Ruling& rul
   ruling.seeds_first_s = std::max((1 - 2 * kNoise) * baseline.settled_s, at_first);
 }
 
+/// One that the budget cannot absorb in the supersteps on either side of a switch.
+bool is_deep(const Conditions& job, Seconds debt) {
+  return debt > (kMostWait + kMostLeftOver) * job.stall_budget_s;
+}
+
+/// Admission keeps seeds young, but a node that was paused is behind however young they were.
+bool should_start_afresh(const Conditions& job, const Baseline& baseline, const Follower& follower,
+                         Seconds debt) {
+  const Seconds to_pay = debt / (kMostWait * job.stall_budget_s) * ceiling_of(job, baseline);
+  return !job.stands_still && is_deep(job, debt - 2 * follower.one_seed_s) &&
+         to_pay > 2 * (follower.seeding_s + baseline.now_s);
+}
+
 /// Whether letting one more boundary pass would make a leaver late. Until its seeds have come, a
 /// debt only grows; but the stop is to be about as long as the stall that it replaces.
 bool must_stand_still(const Conditions& job, const Ruling& ruling, Seconds debt) {
-  const bool is_deep = debt > (kMostWait + kMostLeftOver) * job.stall_budget_s;
   const Seconds step_s = ruling.longest_step_s;
   const Seconds to_boundary_after_next = std::max(0.0, step_s - job.elapsed_s) + step_s;
   const Seconds needed = std::max(to_boundary_after_next, job.seeding_left_s) + debt;
-  return is_deep && job.seeding_left_s <= debt && needed + job.stall_budget_s > job.time_left_s;
+  return is_deep(job, debt) && job.seeding_left_s <= debt &&
+         needed + job.stall_budget_s > job.time_left_s;
 }
 
 /// A node that crawls may yet recover, so it is put to work only when time runs short.
 bool may_commit_to(const Conditions& job, const Ruling& ruling, const Follower& follower) {
   const Seconds needed =
       kTimeInHand * job.release_within_s + (kStepsToLeave + 1) * ruling.longest_step_s;
-  const bool is_a_risk = job.needs_every_node && follower.is_newcomer &&
+  const bool is_a_risk = follower.is_needed && follower.is_newcomer &&
                          follower.slowdown > kCrawlingSlowdown && !follower.is_known_slow &&
                          follower.settled_load_s > kUnnoticed * job.stall_budget_s;
   return !is_a_risk || job.time_left_s < needed;
@@ -158,13 +171,17 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
     const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, steps);
     const Seconds most =
         job.is_wave && !follower.is_seeded ? kMostWaitForSeeds * budget : job.kNone;
-    wait = std::max(wait, std::min(instalment(job, debt, steps), most));
+    // Faces that lag are short of the link, and every superstep adds more, however short it is.
+    const Seconds needed = std::max(instalment(job, debt, steps), follower.lag_s / kStepsOfLag);
+    wait = std::max(wait, std::min(needed, most));
     const bool is_done = follower.is_current && follower.is_caught_up && debt == 0;
     if (!is_done && (sets_the_pace(job, follower) || debt > 0 || is_seeded)) ruling.waits = true;
   }
   if (is_seeded) wait += moment_for_commit(job, baseline);
   ruling.longest_step_s = std::min(baseline.now_s + wait, ceiling_of(job, baseline));
 
+  ruling.longest_work_s =
+      std::min(ruling.longest_step_s, baseline.settled_s + kMostHoldUp * budget);
   time_the_seeds(job, baseline, ruling);
 
   // Who is ready, given that.
@@ -183,14 +200,20 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
                             : is_ready                 ? Verdict::kReady
                                                        : Verdict::kBehind;
     const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, 1);
-    ruling.followers.push_back({verdict, debt});
+    const bool starts_afresh =
+        verdict == Verdict::kBehind && should_start_afresh(job, baseline, follower, debt);
+    ruling.followers.push_back({verdict, debt, starts_afresh});
     ruling.commits &= verdict == Verdict::kReady && may_commit_to(job, ruling, follower);
     ruling.stall_s = std::max(ruling.stall_s, stall);
     deepest = std::max(deepest, debt);
   }
   ruling.waits |= ruling.commits;
+  // Seeds that are taken meanwhile go unchecked, so each newcomer must have been timed on others.
+  const auto is_known = [&](const Follower& it) {
+    return is_waited_for(it) && (!it.is_newcomer || it.slowdown > 0 || it.missed_s > 0);
+  };
   ruling.stands_still =
-      std::ranges::all_of(followers, is_waited_for) && must_stand_still(job, ruling, deepest);
+      std::ranges::all_of(followers, is_known) && must_stand_still(job, ruling, deepest);
   BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);
   return ruling;
 }

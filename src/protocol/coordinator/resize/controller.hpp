@@ -22,13 +22,16 @@ struct Follower {
   bool is_seeded = false;
   bool is_checked = false;     ///< Every shadow has matched its owner.
   bool is_caught_up = false;   ///< Those that are seeded have run the superstep.
+  bool is_needed = false;      ///< The tiles do not fit on the nodes that are faster.
   bool is_known_slow = false;  ///< It has been as slow time after time, so it is not sick.
   double slowdown = 0;         ///< Its kernels' times over their owners'. Zero if not known.
   Seconds load_s = 0;          ///< A superstep of all that is live on it now.
   Seconds settled_load_s = 0;  ///< The same before or after the resize, whichever is longer.
   Seconds finish_s = 0;        ///< When it will have caught up.
   Seconds lag_s = 0;           ///< How far the faces that are forwarded to it are behind.
-  Seconds missed_s = 0;        ///< The debt of the seeds that are still on their way.
+  Seconds seeding_s = 0;       ///< What all its seeds would take again, and what one would.
+  Seconds one_seed_s = 0;
+  Seconds missed_s = 0;  ///< The debt of the seeds that are still on their way.
 };
 
 /// The job and the resize, as far as the rule needs to know them.
@@ -45,7 +48,6 @@ struct Conditions {
   bool is_wave = false;            ///< Only newcomers receive tiles, and nobody waits to leave.
   bool has_time_to_spare = false;  ///< By the plan, the receivers will.
   Seconds planned_step_s = 0;      ///< Zero if the plan was made before any tile was timed.
-  bool needs_every_node = false;   ///< The tiles fit nowhere else, so a slow node must do.
   bool began_in_this_step = false;
   Seconds seeding_left_s = kNone;    ///< At the rate so far, once that can be told.
   Seconds least_seeding_left_s = 0;  ///< If the links were full.
@@ -65,7 +67,8 @@ enum class Verdict : std::uint8_t {
 struct Ruling {
   struct Each {
     Verdict verdict = Verdict::kSilent;
-    Seconds debt_s = 0;  ///< Beyond what its spare time will pay in one superstep.
+    Seconds debt_s = 0;          ///< Beyond what its spare time will pay in one superstep.
+    bool starts_afresh = false;  ///< New seeds are quicker than replay.
   };
 
   /// How old a seed may grow on its way, which limits how many are in flight.
@@ -73,6 +76,8 @@ struct Ruling {
   /// How long the superstep under way may take, if its boundary `waits`.
   Seconds longest_step_s = 0;
   bool waits = false;
+  /// How much of that a working node may take over its own tiles, for the sake of its shadows.
+  Seconds longest_work_s = 0;
   /// If so, owners compute a tile before they seed it, and its shadow need not replay that.
   bool seeding_outlasts_step = false;
   /// If not, they seed it first, as far as a superstep this long allows.

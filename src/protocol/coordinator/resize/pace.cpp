@@ -10,6 +10,7 @@
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/core/tuning.hpp"
 
+#include "/tmp/control/trace.hpp"  // TRACE
 namespace bellows::protocol {
 
 void Pace::review() {
@@ -38,13 +39,16 @@ void Pace::review() {
 /// Every change goes down the whole tree, so times are rounded down, and rise only by a good step.
 void Pace::tell_the_nodes() {
   wire::Steering next;
-  next.set_longest_step_s(promise_.longest_step_s);
-  for (const auto& [id, course] : courses_) {
-    const Ruling& ruling = course.ruling;
-    next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_step_s));
+  next.set_longest_step_s(promise_.longest_work_s);
+  for (const auto& resize : office_.context.record().resizes()) {
+    const Ruling& ruling = ruling_on(resize);
+    next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_work_s));
     next.set_seed_age_s(std::max(next.seed_age_s(), ruling.seed_age_s));
     next.set_seeds_first_s(std::max(next.seeds_first_s(), ruling.seeds_first_s));
-    if (ruling.seeding_outlasts_step) next.add_still_seeding(id);
+    if (ruling.seeding_outlasts_step) next.add_still_seeding(resize.id());
+    for (int i = 0; i < resize.nodes_size(); ++i) {
+      if (ruling.followers[i].starts_afresh) next.add_start_afresh(resize.nodes(i));
+    }
   }
   const Seconds grain = tuning::kLeastLeftOver * stall_budget(office_.context.settings());
   const auto differs = [&](Seconds time, Seconds told) {
@@ -54,7 +58,8 @@ void Pace::tell_the_nodes() {
   if (!differs(next.longest_step_s(), told.longest_step_s()) &&
       !differs(next.seeds_first_s(), told.seeds_first_s()) &&
       next.seed_age_s() == told.seed_age_s() &&
-      std::ranges::equal(next.still_seeding(), told.still_seeding()))
+      std::ranges::equal(next.still_seeding(), told.still_seeding()) &&
+      std::ranges::equal(next.start_afresh(), told.start_afresh()))
     return;
   next.set_longest_step_s(grain * std::floor(next.longest_step_s() / grain));
   next.set_seeds_first_s(grain * std::floor(next.seeds_first_s() / grain));
@@ -77,9 +82,9 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
       now >= course.seeded_at
           ? 0
           : std::max(0.0, office_.seeded_at(resize).value_or(kNever) - office_.context.job_time());
-  conditions.needs_every_node =
-      !resize.wave() && std::ranges::any_of(followers, is_suspect) && !do_others_suffice(course);
+  if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
+  trace(office_.context, resize, conditions, followers, course.ruling);  // TRACE
   return course.ruling;
 }
 
@@ -105,6 +110,8 @@ Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
           .settled_load_s = seeding.settled_load_s(),
           .finish_s = seeding.finish_s(),
           .lag_s = seeding.lag_s(),
+          .seeding_s = seeding.seeding_s(),
+          .one_seed_s = seeding.seeding_s() / std::max(1U, seeding.shadows()),
           .missed_s = seeding.missed_s()};
 }
 
@@ -113,8 +120,8 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
   const auto& order = office_.order();
   const auto bytes_left =
       static_cast<double>(resize.bytes() - std::min(resize.bytes(), office_.bytes_done(resize)));
-  const bool has_deadline = !resize.wave() && order.release_by() > 0 &&
-                            has_tiles_on_leavers(context.view(), context.record().layout());
+  const Seconds due_at =
+      resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
   return {
       .stall_budget_s = stall_budget(context.settings()),
       .release_within_s = release_within(context.settings()),
@@ -128,24 +135,44 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
       .planned_step_s = resize.step_s(),
       .began_in_this_step = resize.began_at() > order.cursor().issued_at(),
       .least_seeding_left_s = bytes_left / resize.nodes_size() / survey_.pulse().link_bytes_per_s,
-      .time_left_s = has_deadline ? order.release_by() - context.job_time() : kNever,
+      .time_left_s = due_at - context.job_time(),
       .stands_still = stop_ && office_.next_cursor && holds_the_job()};
 }
 
-/// Whether the tiles would fit on the members against whom nothing is known.
-bool Pace::do_others_suffice(Course& course) const {
-  const auto counts = [&](const wire::Member& member) {
+/// Suspects are taken on, the fastest first, until the tiles fit. Before them come all the members
+/// against whom nothing is known.
+void Pace::mark_the_needed(const wire::Resize& drain, Course& course,
+                           std::vector<Follower>& followers) const {
+  std::multimap<double, int> suspects;
+  for (int i = 0; i < drain.nodes_size(); ++i) {
+    if (is_suspect(followers[i])) suspects.emplace(followers[i].slowdown, i);
+  }
+  if (suspects.empty()) return;
+  std::set<NodeId> nodes;
+  for (const auto& member : office_.draft().members()) {
     const NodeId node = member.info().id();
-    if (member.working() || is_draining(member)) return !is_draining(member);
-    return !laggards_.has_a_past(node) &&
-           !is_suspect(follower_of(node, office_.report_of(node).seeding()));
+    if (!is_draining(member) && (member.working() || !laggards_.has_a_past(node)))
+      nodes.insert(node);
+  }
+  nodes.insert(drain.nodes().begin(), drain.nodes().end());
+  for (const auto& [slowdown, i] : suspects) nodes.erase(drain.nodes(i));
+  for (const auto& [slowdown, i] : suspects) {
+    const auto [known, is_new] = course.suffice.try_emplace(nodes.size());
+    if (is_new) known->second = do_tiles_fit_on(nodes);
+    if (known->second) return;
+    followers[i].is_needed = true;
+    nodes.insert(drain.nodes(i));
+  }
+}
+
+bool Pace::do_tiles_fit_on(const std::set<NodeId>& nodes) const {
+  const auto counts = [&](const wire::Member& member) {
+    return nodes.contains(member.info().id());
   };
-  const std::size_t candidates = std::ranges::count_if(office_.draft().members(), counts);
-  if (std::exchange(course.candidates, candidates) == candidates) return course.others_suffice;
   auto problem = survey_.situation(counts).problem;
   // A leaver that is queued has its part in this drain's layout.
   for (auto& node : problem.nodes) node.leaving = false;
-  return course.others_suffice = plan::fits(problem);
+  return plan::fits(problem);
 }
 
 // ---- From the commit to the switch.
@@ -153,6 +180,7 @@ bool Pace::do_others_suffice(Course& course) const {
 void Pace::committed(const wire::Resize& resize) {
   const Ruling& ruling = ruling_on(resize);
   promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
+  promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
   promise_.nodes.insert(promise_.nodes.end(), resize.nodes().begin(), resize.nodes().end());
   if (!stop_) return;
   auto event = office_.chronicle.event("warning");

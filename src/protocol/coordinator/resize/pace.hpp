@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -37,12 +38,12 @@ class Pace {
   struct Course {
     Ruling ruling;
     Seconds seeded_at = kNever;
-    std::optional<std::size_t> candidates;  ///< How many `others_suffice` was found for.
-    bool others_suffice = true;
+    std::map<std::size_t, bool> suffice;  ///< Whether so many of the best nodes hold the tiles.
   };
   /// What is still owed to the resizes that have been committed, and have yet to switch.
   struct Promise {
     Seconds longest_step_s = 0;
+    Seconds longest_work_s = 0;
     std::vector<NodeId> nodes;
   };
   struct Stop {
@@ -52,7 +53,9 @@ class Pace {
 
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
   Conditions conditions_of(const wire::Resize& resize) const;
-  bool do_others_suffice(Course& course) const;
+  void mark_the_needed(const wire::Resize& drain, Course& course,
+                       std::vector<Follower>& followers) const;
+  bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
   void tell_the_nodes();
   bool is_promise_open() const;

@@ -48,16 +48,21 @@ std::set<NodeId> Planning::waiting_newcomers() const {
   return waiting;
 }
 
-bool Planning::could_newcomers_hasten(const wire::Resize& resize) const {
-  if (resize.wave() || !office_.order().hurry() || 2 * office_.bytes_done(resize) > resize.bytes())
-    return false;
-  const auto& view = office_.context.view();
-  const auto is_sender = [&](NodeId node) { return is_draining(*view.member(node)); };
+/// Only waves run beside each other, so a newcomer would have to wait for any other resize to end.
+/// Balancing gives way to it. A drain takes it on, if it is short of receivers and has far to go.
+bool Planning::should_take_on_newcomers(const wire::Resize& resize) const {
   const auto is_new = [&](NodeId node) {
     return find_member(office_.draft(), node)->joined_at() > resize.began_at();
   };
-  return resize.nodes_size() < std::ranges::count_if(view.record().layout().nodes(), is_sender) &&
-         std::ranges::any_of(waiting_newcomers(), is_new);
+  if (resize.wave() || std::ranges::none_of(waiting_newcomers(), is_new)) return false;
+  const auto& view = office_.context.view();
+  const auto is_sender = [&](NodeId node) { return is_draining(*view.member(node)); };
+  const auto senders = std::ranges::count_if(view.record().layout().nodes(), is_sender);
+  if (senders == 0) return true;
+  // A stream of them must leave each plan some time to get on.
+  const Seconds age = office_.context.job_time() - resize.began_at();
+  return resize.nodes_size() < senders && 2 * office_.bytes_done(resize) <= resize.bytes() &&
+         age > stall_budget(office_.context.settings());
 }
 
 /// A new coordinator learns the costs only after a superstep, and a drain cannot wait for that.
@@ -102,7 +107,6 @@ std::optional<Aim> Planning::choose_aim() {
     return office_.has_switched() ? std::optional(Aim::kDrain) : std::nullopt;
   }
   if (flaw_) return Aim::kWave;
-  if (std::ranges::any_of(record.members(), &wire::Member::queued)) return {};
 
   if (has_room_for_wave() && !waiting_newcomers().empty()) {
     return uplinks_.may_have_room() ? std::optional(Aim::kWave) : std::nullopt;
@@ -200,8 +204,8 @@ void Planning::planned(Aim aim, std::optional<Proposal> proposal) {
     flaw_.reset();
     balancing_.put_off();
   }
-  if (!proposal || proposal->resize.tiles().empty()) return;
-  if (aim != Aim::kBalance || balancing_.accept(*proposal)) begin(std::move(*proposal));
+  if (!proposal || (aim == Aim::kBalance && !balancing_.accept(*proposal))) return;
+  if (!proposal->resize.tiles().empty()) begin(std::move(*proposal));
 }
 
 void Planning::begin(Proposal proposal) {

@@ -41,8 +41,8 @@ class Planning {
   /// Even once the resizes under way are done.
   bool are_leavers_left_with_tiles() const;
 
-  /// A drain that is late for want of receivers, when more have come since it began.
-  bool could_newcomers_hasten(const wire::Resize& resize) const;
+  /// Whether it is better planned again, for those who have come since it began.
+  bool should_take_on_newcomers(const wire::Resize& resize) const;
 
   /// A drain that was planned before any costs were known, and that they now show to be uneven.
   bool was_misjudged(const wire::Resize& resize);

@@ -1,6 +1,8 @@
 #include "protocol/coordinator/resize/premise.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
 namespace bellows::protocol {
 
@@ -16,10 +18,16 @@ bool are_receivers_staying(const wire::Record& record, const wire::Resize& resiz
 }
 
 bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
-  return std::ranges::any_of(layout.nodes(), [&](NodeId node) {
+  return std::isfinite(first_deadline(view, layout));
+}
+
+Seconds first_deadline(const View& view, const wire::Layout& layout) {
+  Seconds first = std::numeric_limits<Seconds>::infinity();
+  for (const NodeId node : layout.nodes()) {
     const auto* member = view.member(node);
-    return member != nullptr && is_draining(*member);
-  });
+    if (member != nullptr && is_draining(*member)) first = std::min(first, member->deadline());
+  }
+  return first;
 }
 
 }  // namespace bellows::protocol

@@ -24,4 +24,7 @@ bool are_receivers_staying(const wire::Record& record, const wire::Resize& resiz
 /// Whether the layout has tiles on a member that is being drained.
 bool has_tiles_on_leavers(const View& view, const wire::Layout& layout);
 
+/// The earliest of those members' deadlines, in job time.
+Seconds first_deadline(const View& view, const wire::Layout& layout);
+
 }  // namespace bellows::protocol

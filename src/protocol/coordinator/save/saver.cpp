@@ -155,7 +155,7 @@ bool Saver::would_expose_needlessly(std::uint64_t layout) const {
 
 bool Saver::is_last_chance_to_save(Seconds deadline) const {
   constexpr double kStepsToSave = 3;
-  const Seconds needed = kDeadlineIsNear + kStepsToSave * office_.order().step_s();
+  const Seconds needed = office_.last_moments() + kStepsToSave * office_.order().step_s();
   return office_.context.job_time() + needed >= deadline;
 }
 

@@ -44,6 +44,7 @@ void Comparisons::compare(TileId tile, Step step) {
   entry.open.erase(entry.open.begin(), entry.open.upper_bound(step));
   entry.took_here = ours->took;
   entry.took_there = owners->took;
+  entry.tried_at = ours->began_at;
   entry.is_checked = ours->hash == owners->hash;
   if (entry.is_checked || mismatch_) return;
   mismatch_ = {tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step),

@@ -15,10 +15,12 @@ class Comparisons {
   struct Outcome {
     std::uint64_t hash = 0;
     Seconds took = 0;
+    Seconds began_at = 0;  ///< In job time. Known only of ours.
   };
   /// What is known of one shadow.
   struct Standing {
     bool is_checked = false;  ///< It has replayed a superstep, and matched.
+    Seconds tried_at = 0;     ///< When that replay began.
     Seconds owners_cost = 0;  ///< Averaged over phases; zero until the owner has said.
     /// Of the last superstep that it replayed; zero before the first. An average would hide a crawl
     /// as it begins, and remember it long after it has ended.

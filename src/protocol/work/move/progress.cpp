@@ -15,7 +15,7 @@ namespace {
 bool matters(const wire::Seeding& news, const wire::Seeding& sent, Seconds unnoticed) {
   const auto key = [](const wire::Seeding& it) {
     return std::tuple(it.resize(), it.seeded(), it.checked(), it.caught_up(), it.as_of(),
-                      it.mismatch(), it.committed());
+                      it.lag_s() > 0, it.mismatch(), it.committed());
   };
   return key(news) != key(sent) || std::abs(news.load_s() - sent.load_s()) > unnoticed;
 }
@@ -63,6 +63,8 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   seeding.set_checked(has_all_shadows && !workload.is_overrunning() && !replicas_.has_orphans());
   describe_shadows(seeding);
   seeding.set_bytes_per_s(pulls_.recent_bytes_per_s());
+  seeding.set_shadows(static_cast<std::uint32_t>(shadows_.size()));
+  seeding.set_seeding_s(pulls_.time_for(seeding.bytes_done()));
   seeding.set_slowdown(workload.slowdown());
   seeding.set_load_s(workload.load());
   seeding.set_settled_load_s(workload.settled_load());
@@ -70,8 +72,8 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   if (!seeding.caught_up()) {
     const Seconds elapsed = std::max(0.0, context_.job_time() - latest_.issued_at());
     seeding.set_finish_s(elapsed + workload.backlog(latest_.step()));
-    seeding.set_lag_s(feed_lag());
   }
+  seeding.set_lag_s(feed_lag());
   if (const auto& mismatch = comparisons_.mismatch()) {
     seeding.set_mismatch(fmt::format("on node {}, {}: the kernel is impure, or a node is faulty",
                                      context_.config().info.name(), mismatch->what));
@@ -82,11 +84,14 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
 }
 
 void Progress::describe_shadows(wire::Seeding& seeding) const {
+  // An older check says nothing of this node now: it may have been paused since, or fallen sick.
+  const Seconds of_late = std::min(previous_issued_at_, context_.job_time()) - tuning::kReportLife;
   seeding.set_caught_up(true);
   for (const auto& [tile, shadow] : shadows_) {
     const auto bytes = context_.engine().packed_bytes(tile);
     const auto* replica = replicas_.find(tile);
-    if (!comparisons_.of(tile).is_checked) seeding.set_checked(false);
+    const auto& standing = comparisons_.of(tile);
+    if (!standing.is_checked || standing.tried_at < of_late) seeding.set_checked(false);
     if (replica == nullptr) {
       seeding.set_seeded(false);
       continue;
@@ -101,8 +106,7 @@ Seconds Progress::feed_lag() const {
   Seconds oldest = previous_issued_at_;
   for (const auto& [tile, shadow] : shadows_) {
     const auto fed = fed_until_.find(shadow.source);
-    if (fed != fed_until_.end() && replicas_.find(tile) != nullptr)
-      oldest = std::min(oldest, fed->second);
+    if (fed != fed_until_.end() && shadow.transfer != 0) oldest = std::min(oldest, fed->second);
   }
   return previous_issued_at_ - oldest;
 }

@@ -21,6 +21,7 @@ class Progress {
   /// From the order or from an owner, whichever comes first.
   void new_cursor(const wire::Cursor& cursor);
   void fed(NodeId source, const wire::Cursor& cursor);
+  void feeds_closed() { fed_until_.clear(); }
   void changed() { has_changed_ = true; }
 
   /// `resize` is zero if there is nothing to report on.

@@ -14,6 +14,11 @@ double link_rate(const Context& context, const Receiver& receiver) {
   return measured > 0 ? measured : context.config().info.link_bytes_per_s();
 }
 
+Seconds Pulls::time_for(std::uint64_t bytes) const {
+  const double rate = link_rate(context_, receiver_);
+  return rate > 0 ? static_cast<double>(bytes) / rate : kNever;
+}
+
 void Pulls::add(TileId tile, NodeId source) {
   BELLOWS_CHECK(source != context_.self() && !asked_.contains(tile));
   waiting_[source].insert(tile);

@@ -33,6 +33,8 @@ class Pulls {
   void advance(wire::Purpose purpose);
 
   bool has_asked_for_all() const { return waiting_.empty(); }
+  /// If this node had its sources to itself.
+  Seconds time_for(std::uint64_t bytes) const;
   double recent_bytes_per_s() const { return receiver_.meter().recent_bytes_per_s(); }
 
  private:

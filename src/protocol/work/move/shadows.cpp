@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 
 Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Receiver& receiver,
@@ -16,6 +18,7 @@ Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Recei
               [this](TileId tile, auto seed) { arrived(tile, std::move(seed)); }}) {}
 
 void Shadows::advance() {
+  start_afresh_if_told();
   pulls_.advance(purpose_);
   take_over();
   subscriptions_.flush();
@@ -76,6 +79,7 @@ std::map<TileId, NodeId> Shadows::wanted() const {
 void Shadows::follow_record() {
   if (shadows_.size() == switched_.size()) resize_ = 0;
   if (shadows_.empty()) has_time_to_spare_ = false;
+  if (shadows_.empty()) fresh_starts_ = 0;
   for (const auto& resize : context_.record().resizes()) {
     if (std::ranges::find(resize.nodes(), context_.self()) == resize.nodes().end()) continue;
     resize_ = resize.id();
@@ -101,6 +105,7 @@ void Shadows::add(TileId tile, Shadow shadow) {
 void Shadows::drop(const std::set<TileId>& tiles) {
   if (tiles.empty()) return;
   pulls_.drop(tiles);
+  progress_.feeds_closed();
   for (const TileId tile : tiles) {
     replicas_.remove(tile);
     comparisons_.remove(tile);
@@ -126,6 +131,31 @@ void Shadows::seed_again(NodeId source, std::uint64_t transfer) {
   drop({tile});
   add(tile, {.source = source, .switched_at = switched_at});
   expect_seeds();
+}
+
+/// Not while a kernel is stuck, as the new seeds would only grow old behind it. And not for ever,
+/// or a node that cannot keep up might never be done with seeds.
+void Shadows::start_afresh_if_told() {
+  const auto& told = context_.order().steering().start_afresh();
+  if (std::ranges::find(told, context_.self()) == told.end() || fresh_starts_ >= tuning::kTrials)
+    return;
+  if (replicas_.has_orphans()) return;
+  std::map<TileId, Shadow> behind;
+  std::set<TileId> tiles;
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto* replica = replicas_.find(tile);
+    if (replica == nullptr) return;
+    if (replica->step >= progress_.latest_step() || shadow.switched_at != kNoStep) continue;
+    behind[tile] = {shadow.source};
+    tiles.insert(tile);
+  }
+  if (tiles.empty() || Workload(context_, shadows_, comparisons_, replicas_).is_overrunning())
+    return;
+  ++fresh_starts_;
+  drop(tiles);
+  for (const auto& [tile, shadow] : behind) add(tile, shadow);
+  expect_seeds();
+  progress_.changed();
 }
 
 // ---- Seeding.
@@ -184,7 +214,8 @@ void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
 }
 
 void Shadows::replayed(const Replica& replica, const Computed& computed) {
-  comparisons_.add_ours(replica.id, replica.step, {computed.hash, computed.took});
+  const Seconds began_at = context_.job_time() - (context_.now() - computed.began_at);
+  comparisons_.add_ours(replica.id, replica.step, {computed.hash, computed.took, began_at});
   subscriptions_.moved_on(replica.id);
   progress_.changed();
 }

@@ -49,6 +49,7 @@ class Shadows {
   void add(TileId tile, Shadow shadow);
   void drop(const std::set<TileId>& tiles);
   void seed_again(NodeId source, std::uint64_t transfer);
+  void start_afresh_if_told();
   void pulled(wire::Pull& pull);
   void arrived(TileId tile, Result<Pulls::Unpacked> seed);
   void expect_seeds();
@@ -69,6 +70,7 @@ class Shadows {
   std::uint64_t resize_ = 0;       ///< From its plan until its switch.
   wire::Purpose purpose_ = wire::GROW;
   bool has_time_to_spare_ = false;
+  int fresh_starts_ = 0;
 };
 
 }  // namespace bellows::protocol

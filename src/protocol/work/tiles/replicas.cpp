@@ -142,7 +142,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     running_cost_ -= expected;
     auto* returned = slot_of(id, tile);
     if (returned == nullptr) return void(--orphans_);
-    returned->replica.running_since = kNever;
+    const Seconds began_at = std::exchange(returned->replica.running_since, kNever);
     returned->replica.ran_until = context_.now();
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
     constexpr std::uint32_t kAveragedSteps = 16;
@@ -152,6 +152,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     ++replica.step;
     BELLOWS_CHECK(replica.step == tile->step());
     result.value->took = result.took;
+    result.value->began_at = began_at;
     rules_.computed(replica, std::move(*result.value));
     if ((returned = slot_of(id, tile)) == nullptr) return;
     returned->lent = false;

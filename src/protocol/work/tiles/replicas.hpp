@@ -42,6 +42,7 @@ struct Computed {
   std::vector<grid::Face> faces;
   std::uint64_t hash = 0;
   Seconds took = 0;
+  Seconds began_at = 0;  ///< When it was handed to a thread.
 };
 
 /// Holds this node's live tiles, and lends each to one task at a time.
