@@ -25,6 +25,7 @@
 #include "protocol/core/view.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
+#include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::node {
@@ -139,7 +140,8 @@ class Process {
     while (!world.outcome()) {
       if (interrupted_twice()) return {Outcome::Kind::kFailed, kInterrupted};
       if (const auto at = release_demanded_at(); at && !std::exchange(demanded, true)) {
-        node.demand_release(std::max(Seconds{0}, *at + wire::kReleaseWithin - world.now()));
+        node.demand_release(
+            std::max(Seconds{0}, *at + wire::release_within(settings_) - world.now()));
         continue;
       }
       const Seconds deadline = node.advance();

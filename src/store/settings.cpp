@@ -42,6 +42,9 @@ void check_settings(const wire::Settings& settings) {
           "the time between checkpoints must be zero or more seconds");
   require(std::isfinite(settings.failure_timeout_s()) && settings.failure_timeout_s() > 0,
           "the failure timeout must be more than zero seconds");
+  require(std::isfinite(settings.stall_budget_s()) && settings.stall_budget_s() >= 0 &&
+              std::isfinite(settings.release_within_s()) && settings.release_within_s() >= 0,
+          "the stall budget and the release deadline must be more than zero seconds");
   require(settings.lowest_port() <= settings.highest_port() && settings.highest_port() <= 65535 &&
               (settings.lowest_port() > 0 || settings.highest_port() == 0),
           "the ports must be LOW-HIGH, in that order, from 1 to 65535");

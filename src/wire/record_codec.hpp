@@ -11,11 +11,6 @@ namespace bellows::wire {
 
 inline constexpr std::size_t kMaxRecordBytes = std::size_t{64} << 20;
 
-/// A leaver's deadline, for SIGTERM and for a request that names none.
-inline constexpr Seconds kReleaseWithin = 120;
-/// The most that a resize may add to one superstep, unless the job says otherwise.
-inline constexpr Seconds kStallBudget = 2;
-
 /// The outcome of a job that a user suspended, as opposed to one that ran out of room.
 inline constexpr const char* kSuspendedOnRequest = "on request";
 inline constexpr const char* kCancelled = "the job was cancelled";

@@ -108,6 +108,22 @@ TEST(Scale, ANewCoordinatorDoesNotDrainASkewedJobAsIfItWereEven) {
   EXPECT_LT(figures["acts"][0]["stall_s"], 1);
 }
 
+// The second request comes while survivors are slowed by the shadows of the first.
+TEST(Scale, ARequestDuringADrainGetsNoFalseWarning) {
+  const auto figures = play({.nodes = 48,
+                             .tiles = 48 * 16,
+                             .state_bytes = 48.0 * (64 << 20),
+                             .link_mbit = 72,
+                             .skew = true,
+                             .plan_s = 0.03,
+                             .rest_steps = 12,
+                             .acts = {{.release = 8, .sigterm = 20, .wait_s = 10, .over_s = 2}}});
+  ASSERT_EQ(figures["failure"], "");
+  const Seconds took = figures["acts"][0]["release_s"];
+  EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, took / 4);
+  EXPECT_EQ(figures["acts"][0]["warnings"], 0);
+}
+
 // The slowest newcomer's wait depends on where the boundaries and the saves happen to fall, so the
 // grant comes at each superstep of the saves' cycle.
 TEST(Scale, NewcomersWithNoTimeToSpareAreInUseSoonAfterTheirSeeds) {

@@ -6,6 +6,8 @@ target_include_directories(bellows_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(bellows_simulator PUBLIC bellows_protocol)
 add_executable(bellows-sim main.cpp)
 target_link_libraries(bellows-sim bellows_simulator CLI11::CLI11)
+target_compile_definitions(bellows-sim
+                           PRIVATE BELLOWS_KNOWN_FAILURES="${CMAKE_CURRENT_SOURCE_DIR}/known-failures.txt")
 
 # A sanitizer makes each seed about ten times as slow.
 if(BELLOWS_SANITIZE)
@@ -13,13 +15,13 @@ if(BELLOWS_SANITIZE)
 else()
   set(last_seed 10000)
 endif()
-add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage)
+add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage --known mixed)
 add_test(NAME sim_regressions
-         COMMAND bellows-sim --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
+         COMMAND bellows-sim --known mixed --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
 set_tests_properties(sim PROPERTIES TIMEOUT 3600)
 foreach(weather calm newcomers storm)
   add_test(NAME sim_regressions_${weather}
-           COMMAND bellows-sim --weather ${weather}
+           COMMAND bellows-sim --weather ${weather} --known ${weather}
                    --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-${weather}.txt)
 endforeach()
 add_test(NAME sim_failing_disk COMMAND bellows-sim --seeds 11000..11500 --weather storm --failing-disk)

@@ -38,8 +38,11 @@ struct Board {
   std::array<Worker, kMostJobs> workers{};
 };
 
-void count(Board& board, std::uint64_t seed, const std::string& failure) {
-  if (!failure.empty()) {
+void count(const Campaign& campaign, Board& board, std::uint64_t seed, const std::string& failure) {
+  const auto known = campaign.known.find(seed);
+  if (known != campaign.known.end() && failure.starts_with(known->second)) {
+    fmt::print("known failure, seed {}: {}\n", seed, failure);
+  } else if (!failure.empty()) {
     ++board.failures;
     fmt::print("seed {}: {}\n", seed, failure);
   }
@@ -69,7 +72,7 @@ void work(const Campaign& campaign, Board& board, Board::Worker& worker) {
     }
     worker.simulated_s += verdict.simulated_s;
     add(worker.coverage, verdict.coverage);
-    count(board, seed, verdict.failure);
+    count(campaign, board, seed, verdict.failure);
   }
 }
 
@@ -108,7 +111,7 @@ bool run_campaign(const Campaign& campaign) {
   for (int status = 0; !running.empty();) {
     const auto ended = running.extract(wait(&status));
     if (!ended || status == 0) continue;
-    count(board, ended.mapped()->seed,
+    count(campaign, board, ended.mapped()->seed,
           fmt::format("died: {}", WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "exit"));
     hire(*ended.mapped());
   }

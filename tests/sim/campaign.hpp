@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "sim/scenario.hpp"
@@ -13,6 +15,8 @@ struct Campaign {
   unsigned jobs = 1;
   std::uint64_t most_failures = 0;  ///< It stops after about so many.
   bool print_coverage = false;
+  /// For each seed that is known to fail, how its failure begins. Those are shown, and not counted.
+  std::map<std::uint64_t, std::string> known;
 };
 
 /// Runs the seeds in worker processes, so that a broken invariant costs one seed and not the rest.

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <fstream>
 #include <map>
+#include <sstream>
 #include <thread>
 
 #include "base/check.hpp"
@@ -34,6 +35,19 @@ void add_file(const std::string& path, std::vector<std::uint64_t>& seeds) {
   }
 }
 
+/// Each line is a mix, a seed, and the check that it fails.
+void add_known(const std::string& mix, Campaign& campaign) {
+  std::ifstream file(BELLOWS_KNOWN_FAILURES);
+  BELLOWS_CHECK(file.is_open());
+  for (std::string line; std::getline(file, line);) {
+    std::string its_mix;
+    std::uint64_t seed = 0;
+    std::string check;
+    if (std::istringstream(line) >> its_mix >> seed >> check && its_mix == mix)
+      campaign.known[seed] = check;
+  }
+}
+
 void add_overrides(CLI::App& app, Overrides& overrides) {
   const std::map<std::string, Weather> weathers{{"calm", Weather::kCalm},
                                                 {"newcomers", Weather::kNewcomers},
@@ -57,6 +71,7 @@ int simulate(int argc, char** argv) {
   Campaign campaign{.jobs = std::thread::hardware_concurrency(), .most_failures = 100};
   std::optional<std::uint64_t> seed;
   int verbose = 0;
+  bool only_known = false;
   auto* which = app.add_option_group("Which seeds")->require_option(1);
   which->add_option("--seed", seed, "One, in this process");
   which->add_option_function<std::string>(
@@ -70,9 +85,16 @@ int simulate(int argc, char** argv) {
   app.add_option("--jobs", campaign.jobs, "Worker processes")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
   app.add_flag("--coverage", campaign.print_coverage, "Print how often each fault met each phase");
+  app.add_option_function<std::string>(
+      "--known", [&](const auto& mix) { add_known(mix, campaign); },
+      "Show, and do not count, what known-failures.txt lists for this mix");
+  which->add_flag("--only-known", only_known, "Those that --known lists");
   add_overrides(app, campaign.overrides);
   CLI11_PARSE(app, argc, argv);
 
+  for (const auto& [known, check] : campaign.known) {
+    if (only_known) campaign.seeds.push_back(known);
+  }
   if (!seed) return run_campaign(campaign) ? 0 : 1;
   const Verdict verdict =
       run_seed(*seed, campaign.overrides, static_cast<Verbosity>(std::min(verbose, 2)));

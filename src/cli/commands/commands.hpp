@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,7 @@
 #include "ledger/private_etcd.hpp"
 #include "node/options.hpp"
 #include "wire/job.pb.h"
-#include "wire/record_codec.hpp"
+#include "wire/promises.hpp"
 
 // What each command does, once its arguments are parsed. All throw Error when they fail.
 namespace bellows::cli {
@@ -23,7 +24,7 @@ struct JobOptions {
 struct ReleaseOptions {
   std::uint32_t any = 0;
   std::vector<std::string> names;
-  Seconds within_s = wire::kReleaseWithin;
+  std::optional<Seconds> within_s;  ///< Unset: the job's own.
   bool wait = false;
   bool json = false;
 };

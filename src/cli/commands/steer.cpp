@@ -114,7 +114,8 @@ void release_nodes(const Job& job, const ReleaseOptions& options) {
   wire::Request request;
   request.mutable_release()->set_any(options.any);
   request.mutable_release()->mutable_names()->Assign(options.names.begin(), options.names.end());
-  request.mutable_release()->set_within_s(options.within_s);
+  request.mutable_release()->set_within_s(
+      options.within_s.value_or(wire::release_within(job.settings)));
 
   // Earlier nodes may have had the same names.
   store::HistoryReader history(*job.disk);

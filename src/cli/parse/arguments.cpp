@@ -158,6 +158,14 @@ void add_job_options(CLI::App& command, JobOptions& job) {
            "Never move tiles only to even out the load");
   add_flag("--saves-within-rack", &wire::Settings::set_saves_within_rack,
            "Keep saves off the uplinks; losing a rack then goes back to a checkpoint");
+  add_setting(command, "--stall-budget", settings, &wire::Settings::set_stall_budget_s,
+              "The most that a resize may add to one superstep (default: 2)")
+      ->check(between(0.01, 3600))
+      ->option_text("SECONDS");
+  add_setting(command, "--release-within", settings, &wire::Settings::set_release_within_s,
+              "The deadline after SIGTERM, and of a release that names none (default: 120)")
+      ->check(between(1, 86400))
+      ->option_text("SECONDS");
   add_setting(command, "--max-waves", settings, &wire::Settings::set_max_waves,
               "How many grows may be under way at once")
       ->check(between(1, 1000))

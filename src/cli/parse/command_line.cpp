@@ -122,7 +122,9 @@ Examples:
       ->allow_extra_args(false)
       ->excludes(any)
       ->option_text("A,B,...");
-  release.add_option("--within", options.within_s, "The deadline (default: 120)")
+  release
+      .add_option("--within", options.within_s,
+                  "The deadline (default: the job's --release-within)")
       ->check(between(0, 1e9))
       ->option_text("SECONDS");
   release.add_flag("--wait", options.wait, "Return only when all are released");

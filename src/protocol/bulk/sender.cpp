@@ -119,6 +119,11 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
 bool Sender::serve_grants(const Key& key, Transfer& transfer) {
   for (; !transfer.grants.empty() && may_send(transfer.pull.purpose());
        transfer.grants.pop_front()) {
+    if (!std::exchange(transfer.has_begun, true) &&
+        supply(transfer.pull).has_grown_old(transfer.pull)) {
+      context_.send(key.first, wire::Lane::kBulk, missing(key.second));
+      return false;
+    }
     if (!send_chunk(key, transfer, transfer.grants.front())) return false;
   }
   return true;

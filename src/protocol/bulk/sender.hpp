@@ -22,6 +22,8 @@ class Supply {
   virtual ~Supply() = default;
   virtual Stock stock(NodeId receiver, const wire::Pull& pull) const = 0;
   virtual void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) = 0;
+  /// Asked when the first byte is about to go. If it has, the receiver is made to pull again.
+  virtual bool has_grown_old(const wire::Pull&) { return false; }
 };
 
 /// The sending half of the bulk lane. It serves a few pulls at a time, the most urgent first, which
@@ -45,6 +47,7 @@ class Sender {
     wire::Pull pull;
     Seconds active_at = 0;
     std::optional<Cargo> cargo;
+    bool has_begun = false;
     std::size_t piece = 0;
     std::size_t offset = 0;
     std::deque<std::uint64_t> grants;  ///< Not served yet. The receiver's window bounds them.

@@ -1,22 +1,14 @@
 #pragma once
 
 #include "base/types.hpp"
-#include "wire/job.pb.h"
-#include "wire/record_codec.hpp"
+#include "wire/promises.hpp"
 
 // The numbers that steer a resize. A job states two promises, its stall budget and its release
 // deadline, and nearly all the rest are shares of those, or counts of supersteps.
 namespace bellows::protocol {
 
-/// The most that a resize may add to one superstep.
-inline Seconds stall_budget(const wire::Settings& settings) {
-  return settings.stall_budget_s() > 0 ? settings.stall_budget_s() : wire::kStallBudget;
-}
-
-/// How long a release may take, unless its request says otherwise.
-inline Seconds release_within(const wire::Settings& settings) {
-  return settings.release_within_s() > 0 ? settings.release_within_s() : wire::kReleaseWithin;
-}
+using wire::release_within;
+using wire::stall_budget;
 
 namespace tuning {
 
@@ -72,7 +64,7 @@ inline constexpr double kLeastShare = 0.15;
 // ---- Counts.
 
 /// A newcomer that has been set aside this often is a slow machine, and not a sick one. Nor
-/// does a future owner start afresh more often.
+/// is a seed taken afresh more often.
 inline constexpr int kTrials = 3;
 
 // ---- In supersteps.

@@ -9,8 +9,6 @@
 namespace bellows::sim {
 namespace {
 
-constexpr Seconds kLongestStall = 2;
-
 /// Applies only while no working node has been struck.
 class StallCheck : public Watcher {
  public:
@@ -61,7 +59,7 @@ class StallCheck : public Watcher {
     // The job learns that a crawl is over from the superstep after it.
     const Seconds since = std::exchange(last_began_, *last_end);
     const Seconds stall = cluster_.now() - *last_end - baseline_.with_crawlers(since);
-    if (stall <= kLongestStall) return;
+    if (stall <= longest_stall_) return;
     const bool is_announced = announced_after_ && ended == *announced_after_ + 1;
     if (!is_announced) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
     if (is_announced && !forced_in_.contains(announced_in_)) {
@@ -89,7 +87,7 @@ class StallCheck : public Watcher {
 
   /// A deadline comes before the 2 s, but only if the two cannot both be kept.
   void on_commit(const wire::Record& written) {
-    const Seconds soonest = drains_.soonest_with(kLongestStall);
+    const Seconds soonest = drains_.soonest_with(longest_stall_);
     const bool is_forced = std::ranges::any_of(written.members(), [&](const wire::Member& member) {
       const Seconds due = cluster_.now() + member.deadline() - written.written_at();
       return member.working() && member.has_deadline() && due < soonest;
@@ -99,6 +97,9 @@ class StallCheck : public Watcher {
 
   Cluster& cluster_;
   const DrainClock& drains_;
+  const Seconds longest_stall_ = cluster_.scenario().settings.stall_budget_s() > 0
+                                     ? cluster_.scenario().settings.stall_budget_s()
+                                     : 2;
   Baseline baseline_{cluster_};
   bool excused_;
   std::uint64_t announced_in_ = 0;  ///< The layout whose first superstep the job said would stall.

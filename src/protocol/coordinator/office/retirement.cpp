@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/check.hpp"
-#include "wire/record_codec.hpp"
+#include "wire/promises.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -144,8 +144,8 @@ std::vector<wire::Retirement> overdue_retirements(const Office& office) {
   std::vector<wire::Retirement> overdue;
   for (const auto& retirement : office.draft().retirements()) {
     const Seconds age = office.context.job_time() - retirement.at();
-    const bool is_due =
-        retirement.how() == wire::Retirement::LOSE || age > kShareOfDeadline * wire::kReleaseWithin;
+    const bool is_due = retirement.how() == wire::Retirement::LOSE ||
+                        age > kShareOfDeadline * release_within(office.context.settings());
     if (is_due && find_member(office.draft(), retirement.id()) != nullptr)
       overdue.push_back(retirement);
   }

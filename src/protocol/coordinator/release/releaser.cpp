@@ -40,7 +40,7 @@ bool Releaser::may_go(const wire::Member& leaver) {
   if (!leaver.working()) return !leaver.queued() || !receives_in_drain(office_.draft(), node);
   // A second node may be about to fail as the first did, and the job then needs every copy.
   const auto is_open = [](const auto& one) { return one.has_on_trial() && one.was_working(); };
-  const bool has_time = office_.context.job_time() < leaver.deadline() - kDeadlineIsNear;
+  const bool has_time = office_.context.job_time() < leaver.deadline() - office_.last_moments();
   if (has_time && std::ranges::any_of(office_.draft().retirements(), is_open)) return false;
   const bool is_overdue = office_.context.job_time() >= leaver.deadline() - kExitMargin;
   return is_safe_to_release(node) || (is_overdue && release_exposed(node));

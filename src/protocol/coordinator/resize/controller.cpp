@@ -83,9 +83,10 @@ double steps_to_pay(const Conditions& job, const Baseline& baseline) {
                             : 1;
 }
 
-/// Each of those waits as long as the others, and as long as the first after the switch.
+/// Each of those waits as long as the others, and as long as the first after the switch. But what
+/// that one could never absorb is paid as fast as it may be.
 Seconds instalment(const Conditions& job, Seconds debt, double steps) {
-  return std::max(debt / (steps + 1), (debt - kMostLeftOver * job.stall_budget_s) / steps);
+  return std::max(debt / (steps + 1), debt - kMostLeftOver * job.stall_budget_s);
 }
 
 /// A commit that just misses a boundary costs a whole superstep, so it is worth a moment of one.
@@ -171,14 +172,17 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
     const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, steps);
     const Seconds most =
         job.is_wave && !follower.is_seeded ? kMostWaitForSeeds * budget : job.kNone;
-    // Faces that lag are short of the link, and every superstep adds more, however short it is.
-    const Seconds needed = std::max(instalment(job, debt, steps), follower.lag_s / kStepsOfLag);
-    wait = std::max(wait, std::min(needed, most));
+    wait = std::max(wait, std::min(instalment(job, debt, steps), most));
     const bool is_done = follower.is_current && follower.is_caught_up && debt == 0;
     if (!is_done && (sets_the_pace(job, follower) || debt > 0 || is_seeded)) ruling.waits = true;
   }
   if (is_seeded) wait += moment_for_commit(job, baseline);
-  ruling.longest_step_s = std::min(baseline.now_s + wait, ceiling_of(job, baseline));
+  // Faces that lag are short of the link, and every superstep adds more, however short it is.
+  const Seconds lag_s = std::min(job.recent_lag_s, kStepsOfLag * kMostWaitForSeeds * budget);
+  const Seconds for_faces = lag_s / kStepsOfLag;
+  ruling.waits |= for_faces > baseline.now_s;
+  ruling.longest_step_s =
+      std::min(std::max(baseline.now_s + wait, for_faces), ceiling_of(job, baseline));
 
   ruling.longest_work_s =
       std::min(ruling.longest_step_s, baseline.settled_s + kMostHoldUp * budget);
@@ -186,7 +190,8 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
 
   // Who is ready, given that.
   const Seconds boundary = std::max({ruling.longest_step_s, job.step_s, job.elapsed_s});
-  const Seconds left_over = std::clamp(wait, kLeastLeftOver * budget, kMostLeftOver * budget);
+  const Seconds left_over = std::clamp(std::max(wait, for_faces > baseline.now_s ? lag_s : 0),
+                                       kLeastLeftOver * budget, kMostLeftOver * budget);
   Seconds deepest = 0;
   ruling.commits = true;
   for (const auto& follower : followers) {

@@ -54,6 +54,7 @@ struct Conditions {
   Seconds seeded_for_s = 0;          ///< Since the last seed came; zero until then.
   Seconds time_left_s = kNone;       ///< Until a leaver whose tiles these are is due.
   bool stands_still = false;         ///< The job has stopped at a boundary for this resize.
+  Seconds recent_lag_s = 0;          ///< The most that any follower has had of late.
 };
 
 enum class Verdict : std::uint8_t {

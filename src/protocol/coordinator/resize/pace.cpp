@@ -10,7 +10,6 @@
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/core/tuning.hpp"
 
-#include "/tmp/control/trace.hpp"  // TRACE
 namespace bellows::protocol {
 
 void Pace::review() {
@@ -77,6 +76,13 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   if (std::ranges::all_of(followers, &Follower::is_seeded))
     course.seeded_at = std::min(course.seeded_at, now);
   Conditions conditions = conditions_of(resize);
+  // Short supersteps outrun the reports, so a lag that has just gone is forgotten only by degrees.
+  const Step step = office_.order().cursor().step();
+  if (std::exchange(course.step, step) != step) course.lag_s *= 1 - 1 / (tuning::kStepsOfLag + 1);
+  for (const auto& follower : followers) {
+    if (follower.is_heard) course.lag_s = std::max(course.lag_s, follower.lag_s);
+  }
+  conditions.recent_lag_s = course.lag_s;
   conditions.seeded_for_s = std::max(0.0, now - course.seeded_at);
   conditions.seeding_left_s =
       now >= course.seeded_at
@@ -84,7 +90,6 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
           : std::max(0.0, office_.seeded_at(resize).value_or(kNever) - office_.context.job_time());
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
-  trace(office_.context, resize, conditions, followers, course.ruling);  // TRACE
   return course.ruling;
 }
 

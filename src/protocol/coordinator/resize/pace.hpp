@@ -38,6 +38,8 @@ class Pace {
   struct Course {
     Ruling ruling;
     Seconds seeded_at = kNever;
+    Step step = 0;
+    Seconds lag_s = 0;
     std::map<std::size_t, bool> suffice;  ///< Whether so many of the best nodes hold the tiles.
   };
   /// What is still owed to the resizes that have been committed, and have yet to switch.

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "wire/record_codec.hpp"
+#include "wire/promises.hpp"
 
 namespace bellows::protocol {
 
@@ -39,7 +39,7 @@ std::string Lateness::late_save() {
   const bool is_moving = !office_.draft().resizes().empty() || !office_.has_switched();
   has_met_resize_ = save_awaited_since_ != kNever && (has_met_resize_ || is_moving);
   const Seconds allowed = std::max({kLeastPatience, 3 * usual_save_s_, 3 * order.step_s()}) +
-                          (has_met_resize_ ? wire::kReleaseWithin : 0);
+                          (has_met_resize_ ? release_within(office_.context.settings()) : 0);
   const Seconds waited = now - save_awaited_since_;
   if (waited < allowed) return "";
   return fmt::format("a save is late: it was ordered {:.0f} s ago, and the last is of step {}",

@@ -166,8 +166,20 @@ void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
   replicas_.visit(pull.tile(), seed);
 }
 
+/// A seed that has passed its age while it waited for the link is taken afresh, as none of it has
+/// crossed. Not for ever, since the link may always be that slow to answer.
+bool Feeds::has_grown_old(const wire::Pull& pull) {
+  const auto found = moves_.find(pull.tile());
+  const Replica* replica = replicas_.find(pull.tile());
+  if (found == moves_.end() || !found->second.feed || replica == nullptr) return false;
+  auto& move = found->second;
+  return context_.now() > move.taken_since + 2 * context_.order().steering().seed_age_s() &&
+         replica->step > move.feed->step + 1 && move.retakes++ < tuning::kTrials;
+}
+
 void Feeds::open(TileId tile, Move& move, const wire::Pull& pull, Step step) {
   close(move, false);
+  move.taken_since = context_.now();
   move.feed = {pull.transfer(), step, {pull.supplied_from().begin(), pull.supplied_from().end()}};
   const auto& cursor = context_.order().cursor();
   if (cursor.step() >= step) *outbox_.inputs_for(move.to).add_cursors() = cursor;

@@ -23,6 +23,7 @@ class Feeds : public Supply {
 
   Stock stock(NodeId receiver, const wire::Pull& pull) const override;
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
+  bool has_grown_old(const wire::Pull& pull) override;
 
   void forward(const grid::Face& face);
   void forward(const wire::Cursor& cursor);
@@ -56,6 +57,8 @@ class Feeds : public Supply {
     std::optional<Feed> feed;
     std::uint64_t resize = 0;  ///< Zero once it is committed.
     bool is_cost_told = false;
+    Seconds taken_since = 0;  ///< Its seed.
+    int retakes = 0;
     /// A layout. The record that moves the tile on again may overtake the order that switches it.
     std::uint64_t committed_in = 0;
     Step switched_at = kNoStep;
