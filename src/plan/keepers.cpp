@@ -21,6 +21,7 @@ class KeeperPlan {
   KeeperPlan(const Problem& problem, const Assignment& owners)
       : problem_(problem),
         rules_(problem, owners),
+        owner_of_(owners),
         unchanged_(owners == problem.owners),
         keepers_(owners.size(), kNobody),
         owners_(problem.nodes.size()),
@@ -56,6 +57,7 @@ class KeeperPlan {
     }
     even_out();
     cut_pieces();
+    if (!recovering) part_costly_tiles();
     return keepers_;
   }
 
@@ -235,8 +237,32 @@ class KeeperPlan {
     }
   }
 
+  /// A keeper that takes over a tile makes room by passing on its own cheap ones. So where it has
+  /// too few of those for a costly tile, that goes to a node which has more.
+  void part_costly_tiles() {
+    const std::vector<double> costly = work_of_costly_tiles(problem_);
+    std::vector<double> cheap(owners_.size());
+    for (TileId tile = 0; tile < costly.size(); ++tile)
+      cheap[owner_of_[tile]] += problem_.work[tile] - costly[tile];
+    std::vector<double> room = cheap;
+    for (TileId tile = 0; tile < costly.size(); ++tile) {
+      NodeIndex& keeper = keepers_[tile];
+      if (cheap[keeper] >= costly[tile]) continue;
+      NodeIndex best = kNobody;
+      for (const NodeIndex node : rules_.ring()) {
+        if (cheap[node] <= cheap[keeper] + costly[tile] / 2) continue;
+        if (rules_.allows(owner_of_[tile], node) && (best == kNobody || room[node] > room[best]))
+          best = node;
+      }
+      if (best == kNobody) continue;
+      keeper = best;
+      room[best] -= costly[tile];
+    }
+  }
+
   const Problem& problem_;
   const KeeperRules rules_;
+  const Assignment& owner_of_;
   const bool unchanged_;  ///< No tile changes owner.
   Assignment keepers_;
   std::vector<double> bytes_;  ///< Of each tile, never zero.

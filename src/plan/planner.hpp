@@ -30,6 +30,10 @@ Assignment choose_keepers(const Problem& problem, const Assignment& owners);
 Assignment choose_owners_among(const Problem& problem,
                                const std::vector<std::vector<NodeIndex>>& holders);
 
+/// Problem::work, with zero for every tile that is only a small part of a node's share. The others
+/// are what makes it hard to even out the work after a loss.
+std::vector<double> work_of_costly_tiles(const Problem& problem);
+
 /// A few keepers take over all of a lost node's tiles. This passes some of their own tiles on to
 /// the other `holders` of those, which evens out the work without moving a byte.
 Assignment spread_among(const Problem& problem, const std::vector<std::vector<NodeIndex>>& holders,

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <tuple>
@@ -160,9 +161,27 @@ Assignment choose_owners_among(const Problem& problem,
   return owners;
 }
 
+std::vector<double> work_of_costly_tiles(const Problem& problem) {
+  constexpr double kCostly = 0.2;
+  const double share = std::reduce(problem.work.begin(), problem.work.end()) /
+                       static_cast<double>(problem.nodes.size());
+  std::vector<double> work = problem.work;
+  std::ranges::replace_if(work, [&](double tile) { return tile < kCostly * share; }, 0.0);
+  return work;
+}
+
 Assignment spread_among(const Problem& problem, const std::vector<std::vector<NodeIndex>>& holders,
                         Assignment owners) {
-  return Spreading(problem, holders, std::move(owners)).spread();
+  Assignment best = Spreading(problem, holders, owners).spread();
+  // A node that has come by two costly tiles is not relieved by passing one on: the next node would
+  // be as busy, until it had passed on many cheap ones. So costly tiles are also spread as if there
+  // were no others, and the cheap ones then make room for them.
+  Problem coarse = problem;
+  coarse.work = work_of_costly_tiles(problem);
+  if (coarse.work == problem.work || std::ranges::max(coarse.work) == 0) return best;
+  owners = Spreading(coarse, holders, std::move(owners)).spread();
+  owners = Spreading(problem, holders, std::move(owners)).spread();
+  return step_time(problem, owners) < step_time(problem, best) ? owners : best;
 }
 
 }  // namespace bellows::plan

@@ -74,8 +74,19 @@ void Director::signal(const Act& act) {
 
 void Director::crash(const Act& act) {
   // Those who stay come next after the coordinator.
-  cluster_.process(cluster_.record().members(act.crash_coordinator ? 0 : 1).info().id()).crash();
+  Process& victim =
+      cluster_.process(cluster_.record().members(act.crash_coordinator ? 0 : 1).info().id());
+  act.power_cut ? victim.cut_power() : victim.crash();
   scene_->crashed_at = cluster_.now();
+}
+
+void Director::power_off(const std::string& name) {
+  cluster_.timeline().after(0, [this, name] {
+    Process* process = std::ranges::find(cluster_.machines(), name, &Machine::name)->process;
+    if (process == nullptr) return;
+    on_exit(*process, {});
+    process->cut_power();
+  });
 }
 
 // ---- Timing.
@@ -98,6 +109,7 @@ void Director::on_event(const wire::Event& event) {
   if (kind == "resize_begin" && !figures.contains("first_begun_s")) {
     figures["first_begun_s"] = cluster_.now() - scene_->began_at;
   }
+  if (kind == "released" && story_.acts[next_act_ - 1].power_cut) power_off(event.node());
   if (kind == "switch") note_newcomers_in_use(event.layout());
   if (kind != "rollback") return;
   count("rollbacks");

@@ -47,6 +47,7 @@ class Director : public Watcher {
   void grant(const Act& act);
   void signal(const Act& act);
   void crash(const Act& act);
+  void power_off(const std::string& name);
   void step_ended(const wire::Event& event);
   void note_newcomers_in_use(std::uint64_t layout);
   bool is_at_rest(const wire::Event& step) const;

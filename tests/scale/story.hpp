@@ -18,6 +18,7 @@ struct Act {
   Seconds over_s = 0;          ///< Grants and signals are spread over this long.
   Seconds crash_after_s = -1;  ///< A working node is killed, unless this is negative.
   bool crash_coordinator = false;
+  bool power_cut = false;  ///< The crash is a silent one, and so is the end of each released node.
 };
 
 /// A job on a modelled site, and what happens to it. The defaults are the assumed hardware.
@@ -41,7 +42,7 @@ struct Story {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts, sigterm, wait_s,
-                                                over_s, crash_after_s, crash_coordinator)
+                                                over_s, crash_after_s, crash_coordinator, power_cut)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
                                                 link_mbit, oversubscription, rack_nodes, host_nodes,
                                                 skew, latency_s, handshake_s, plan_s, rest_steps,

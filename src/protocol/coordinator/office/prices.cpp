@@ -1,10 +1,16 @@
 #include "protocol/coordinator/office/prices.hpp"
 
+#include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
 namespace bellows::protocol {
 namespace {
+
+/// A byte for each tile: within 2%, over a range of 60,000 to one.
+constexpr double kLevelsInDoubling = 16;
+constexpr double kHighestLevel = 255;
 
 /// Then a costly tile cannot be told from a slow node, and blaming the node would leave it idle.
 bool has_few_tiles(const wire::Record& record) {
@@ -13,11 +19,36 @@ bool has_few_tiles(const wire::Record& record) {
 
 }  // namespace
 
-Prices::Prices(Context& context)
+void note_costs(const grid::Tiling& tiling, const std::vector<double>& work, wire::Layout& layout) {
+  std::vector<double> per_cell;
+  for (TileId tile = 0; tile < work.size(); ++tile) {
+    constexpr double kLeast = 1e-15;  // A kernel can be too short to time.
+    per_cell.push_back(std::max(kLeast, work[tile] / static_cast<double>(tiling.cells(tile))));
+  }
+  const double range = std::exp2(kHighestLevel / kLevelsInDoubling);
+  const double cheapest = std::max(std::ranges::min(per_cell), std::ranges::max(per_cell) / range);
+  Bytes levels;
+  for (const double cost : per_cell) {
+    const double level = kLevelsInDoubling * std::log2(std::max(1.0, cost / cheapest));
+    levels.push_back(static_cast<char>(std::lround(level)));
+  }
+  if (levels.find_first_not_of('\0') == Bytes::npos) return;
+  layout.set_costs(std::move(levels));
+  layout.set_cheapest_cell_s(static_cast<float>(cheapest));
+}
+
+Prices::Prices(Context& context, const wire::Layout& layout)
     : context_(context),
       tasks_(context.world()),
       model_(std::make_shared<plan::CostModel>(context.engine().tiling())),
-      learned_{model_->work()} {}
+      learned_{model_->work()} {
+  if (layout.costs().size() != learned_.work.size()) return;
+  for (TileId tile = 0; tile < learned_.work.size(); ++tile) {
+    const double level = static_cast<unsigned char>(layout.costs()[tile]);
+    learned_.work[tile] = layout.cheapest_cell_s() * std::exp2(level / kLevelsInDoubling) *
+                          static_cast<double>(context.engine().tiling().cells(tile));
+  }
+}
 
 void Prices::learn(std::function<void()> done) {
   if (observed_.empty()) return done();

@@ -11,11 +11,15 @@
 
 namespace bellows::protocol {
 
+/// Writes what each tile costs into a layout, where it outlives the coordinator that measured it.
+void note_costs(const grid::Tiling& tiling, const std::vector<double>& work, wire::Layout& layout);
+
 /// What tiles cost and how fast nodes are. The cost model goes over every tile several times, so
 /// it runs off the protocol's thread, and questions are answered from its last result.
 class Prices {
  public:
-  explicit Prices(Context& context);
+  /// Until the first census it goes by what `layout` was planned with.
+  Prices(Context& context, const wire::Layout& layout);
 
   void observe(NodeId node, const wire::Costs& costs) { observed_[node] = costs; }
   /// Takes in what has been observed, and then calls `done`.

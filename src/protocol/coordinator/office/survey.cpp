@@ -41,10 +41,11 @@ wire::Layout make_layout(const Situation& situation, const plan::Assignment& own
     layout.add_owners(places[owners[tile]]);
     layout.add_keepers(places[keepers[tile]]);
   }
+  note_costs(situation.problem.tiling, situation.problem.work, layout);
   return layout;
 }
 
-Survey::Survey(Office& office) : office_(office), prices_(office.context) {
+Survey::Survey(Office& office) : office_(office), prices_(office.context, office.draft().layout()) {
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     bytes_.push_back(office.context.engine().packed_bytes(tile));
     live_bytes_.push_back(office.context.engine().live_bytes(tile));
