@@ -33,6 +33,7 @@ current ones are in the [README](../README.md).
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
 - [The history](history.md): one story from many coordinators.
 - [A second opinion](second-opinion.md): telling a sick node from a faulty program.
+- [Uneven work after a loss](uneven-recovery.md): costs that outlive a coordinator, and costly tiles that land on one survivor.
 - [Links that crawl](crawling-links.md): a node tests its own link against two others, and a coordinator doubts its own.
 - [Who is evicted](evictions.md): resending instead of evicting, trying a link, and verdicts that lapse.
 - [When a save fails](failing-saves.md): flipped bits, full and hung scratch disks, and a save that does not fit.

@@ -35,15 +35,18 @@ fault until the job had rolled back without the node. Each figure is one run.
 | 0.1 Mbit/s | 40 s | 26, 30 and 39 s |
 | 0.05 and 0.07 Mbit/s | 11 s, as a silence | 24 s, as a silence |
 
-The simulator had passed every one of the following mistakes.
+The simulator had passed most of the following mistakes.
 
 - **Healthy nodes confessed.** A sample was known by the time at which it was sent, and the clock was read twice. The simulator's stands still within a turn.
 - **The witnesses could not be reached.** The transport gives up on a connection that takes over 0.8 s to open, and the queue alone was longer. So the
   first witness is a neighbour in the tree, and the confession goes up the tree: those connections are open already.
-- **Waiting for each timing before asking for the next** took 51 s at 0.1 Mbit/s, where a round trip is 15 s. They are now asked for on a schedule.
+- **Waiting for each timing before asking for the next** took 51 s at 0.1 Mbit/s, where a round trip is 15 s. Waiting for a second timing at all still failed
+  one script in a hundred. Now the first starts the clock, and later ones can only stop it.
 - **A crawling coordinator cannot reach the ledger,** so it could not retire itself. It now writes `sick` to the history, and gives up its role anyway.
 - **A deposed coordinator held up the recovery** for over a minute. It could not open a connection to its new parent, and so could not test
   itself, but it answered pings in the end. A recovery now leaves behind a node that never answers quickly, if the save is whole without it.
+- **The roll call's own pings** clogged a crawling coordinator's link, and delayed its test by up to 10 s (simulated). A round that fails is
+  now followed by a rest, unless a verdict is waiting.
 - **Two retirements at once lost the save.** One now waits for any other loss that is under way, and for the repair.
 
 ## The coordinator that blamed others
@@ -58,3 +61,8 @@ could not fail. Three more flaws would have done the same in a larger job.
   It now gets the failure timeout, and the constant is gone.
 
 A heartbeat that acknowledges an order now counts as an answer too. A plain silence is found as quickly as before.
+
+## What is left
+
+A message that is older than the failure timeout still counts as a sign of life. So a link on which even heartbeats queue up without
+bound is found only when they pause. In one simulated run of 96, with a link ten thousand times too slow, that took 12 timeouts.

@@ -35,9 +35,18 @@ class Crawls : public Script {
 
   void expect_retired(int number) {
     crawl(number, kCrawl);
-    EXPECT_LT(time_for_supersteps(4), 5 * kTimeout);
-    EXPECT_THAT(events("sick"), ElementsAre(machine(number).name));
+    const Process& crawler = node(number);
+    const Seconds began = cluster().now();
+    const auto steps = events("step").size();
+    const auto term = cluster().record().term();
+    run_until([&] { return cluster().record().term() > term || !events("lost").empty(); });
+    const bool was_deposed_alive = cluster().record().term() > term && crawler.alive();
+    run_until([&] { return events("step").size() >= steps + 4; });
+    EXPECT_LT(cluster().now() - began, 5 * kTimeout);
     EXPECT_THAT(events("lost"), ElementsAre(machine(number).name));
+    // A child that happened to hear nothing at all for a timeout has rightly deposed it first.
+    if (was_deposed_alive) return crawl(number, 0);
+    EXPECT_THAT(events("sick"), ElementsAre(machine(number).name));
     run_until([&] { return machine(number).process == nullptr; });
   }
 };

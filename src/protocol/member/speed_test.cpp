@@ -86,9 +86,10 @@ void SpeedTest::advance() {
                         context_.due(test_->began_at + kLongestTest * context_.failure_timeout());
   const bool was_paused = contacts_.running_since() > test_->began_at;
   if (is_stuck || was_paused || std::ranges::any_of(test_->witnesses, has_left)) return end();
+  if (context_.due(test_->slow_since + context_.failure_timeout())) confess();
   if (!context_.due(test_->next_timing)) return;
   // Without waiting for the last answer, which a link that crawls may take many seconds to bring.
-  test_->next_timing = context_.after(context_.failure_timeout() / 3);
+  test_->next_timing = context_.after(context_.failure_timeout() / 2);
   wire::Message message;
   message.mutable_timing()->set_other(test_->witnesses[1].id);
   message.mutable_timing()->set_bytes(test_->sample_bytes);
@@ -187,17 +188,20 @@ bool SpeedTest::is_slow(const Lap& lap) const {
   return lap.seconds > std::max(kProbePatience, kSlowdown * for_witnesses);
 }
 
-/// A crawl is given nearly as long to pass as a silence is: from one timing to the third after it.
+/// A crawl is given as long to pass as a silence is. Later timings can still clear this node, but
+/// the verdict does not wait for them: they too must come over its link.
 void SpeedTest::judge(Seconds reference_s) {
   test_->reference_s = reference_s;
   const bool crawls = std::ranges::all_of(test_->witnesses, [&](const Witness& witness) {
     return is_slow(witness.last) || is_slow(lap_so_far(witness));
   });
   test_->slow_since = crawls ? std::min(test_->slow_since, context_.now()) : kNever;
-  if (context_.now() >= test_->slow_since + 0.9 * context_.failure_timeout()) confess();
 }
 
+/// Again with each heartbeat, as the coordinator may not be able to act at once.
 void SpeedTest::confess() {
+  if (!context_.due(test_->next_confession)) return;
+  test_->next_confession = context_.after(context_.heartbeat_interval());
   Seconds fastest = kNever;
   std::vector<std::string> names;
   for (const auto& witness : test_->witnesses) {

@@ -44,6 +44,7 @@ class SpeedTest {
     Seconds began_at = 0;
     std::optional<Seconds> reference_s;  ///< What the sample last took between the witnesses.
     Seconds next_timing = 0;
+    Seconds next_confession = 0;
     Seconds slow_since = kNever;  ///< By every timing, without a gap.
   };
 

@@ -19,6 +19,13 @@ void Watch::found_gone(NodeId node) {
   if (context_.has_view()) gone_since_.try_emplace(node, context_.now());
 }
 
+bool Watch::misses_coordinator() const {
+  const NodeId coordinator = context_.record().coordinator();
+  const auto since = neighbours_since_.find(coordinator);
+  const Seconds heard = contacts_.heard_at(coordinator);
+  return since != neighbours_since_.end() && heard >= since->second && contacts_.is_overdue(heard);
+}
+
 Watch::Suspects Watch::find_suspects() {
   Suspects suspects;
   for (const auto& [node, since] : neighbours_since_) {

@@ -23,6 +23,9 @@ class Watch {
 
   /// While this is so, the coordinator should be doing something about it.
   bool sees_trouble() const { return !suspects_.empty(); }
+  /// The coordinator is this node's parent, and its heartbeats are late. If this node's own link is
+  /// the cause, it must find that out now: when the timeout is up, the link may be well again.
+  bool misses_coordinator() const;
 
  private:
   using Suspects = std::map<NodeId, wire::Suspicion::Sign>;

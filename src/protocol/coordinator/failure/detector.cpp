@@ -28,9 +28,9 @@ void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
 /// Its tiles could leave only over that link, so it is not drained but counted as lost. That must
 /// wait while it may hold the only copy of something saved, or soon will. It will say so again.
 void Detector::retire_crawler(NodeId node, const std::string& evidence) {
+  const Seconds a_timeout_ago = office_.context.now() - office_.context.failure_timeout();
   const auto may_be_dead = [&](const auto& entry) {
-    return entry.first != node && office_.context.now() > contacts_.heard_at(entry.first) +
-                                                              office_.context.failure_timeout() / 2;
+    return entry.first != node && contacts_.heard_at(entry.first) < a_timeout_ago;
   };
   if (std::ranges::any_of(cases_, may_be_dead) || !overdue_retirements(office_).empty()) return;
   const auto* member = find_member(office_.draft(), node);
@@ -75,7 +75,7 @@ void Detector::review() {
   const auto is_ripe = [&](const auto& entry) {
     return office_.context.due(entry.second.verdict_at - kProbePatience);
   };
-  if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe) || is_a_child_overdue())) {
+  if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe), is_a_child_overdue())) {
     for (auto& entry : cases_) {
       if (is_ripe(entry)) press(entry.first, entry.second);
     }

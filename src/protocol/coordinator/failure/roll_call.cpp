@@ -5,8 +5,10 @@
 
 namespace bellows::protocol {
 
-bool RollCall::advance(bool wanted) {
+bool RollCall::advance(bool is_needed, bool is_in_doubt) {
   auto& context = office_.context;
+  const bool has_rested = context.now() > failed_at_ + context.failure_timeout() / 3;
+  const bool wanted = is_needed || (is_in_doubt && has_rested);
   // Those who have just been put to work have a say, and need time to use it.
   const auto working = std::ranges::count_if(office_.draft().members(), &wire::Member::working);
   if (working != working_) recounted_at_ = context.now();
@@ -20,7 +22,7 @@ bool RollCall::advance(bool wanted) {
     sample_.reset();
   }
   if (has_failed && asked_at_ > contacts_.running_since()) failed_at_ = context.now();
-  if (!wanted || is_in_touch()) {
+  if (!is_needed || is_in_touch()) {
     declare(std::nullopt);
   } else if (has_failed && asked_at_ > valid_since()) {
     declare(contacts_.support(*sample_, asked_at_));

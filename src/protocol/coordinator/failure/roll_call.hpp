@@ -16,8 +16,10 @@ class RollCall {
   RollCall(Office& office, Contacts& contacts)
       : office_(office), contacts_(contacts), tasks_(office.context.world()) {}
 
-  /// Returns whether a round has just begun. Rounds go on for as long as they are `wanted`.
-  bool advance(bool wanted);
+  /// Returns whether a round has just begun. Rounds go on for as long as they are needed for a
+  /// verdict. While this node's link is only in doubt, a round that fails is followed by a rest:
+  /// pings would add to what clogs it.
+  bool advance(bool is_needed, bool is_in_doubt);
 
   bool is_in_touch() const { return first_answered_at_ != kNever; }
   /// For how long after `since` every round has been answered by the larger side.
