@@ -28,7 +28,7 @@ PROMISES = (
     losses.fallback_is_the_newest_checkpoint,
     losses.only_the_faulty_are_lost,
     losses.rollback_has_a_cause,
-    losses.a_failure_keeps_the_save,
+    losses.a_stop_keeps_the_save,
     upkeep.saves_go_on,
     upkeep.checkpoints_go_on,
     upkeep.a_finished_job_is_on_disk,

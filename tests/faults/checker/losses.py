@@ -72,15 +72,17 @@ def _is_owed(record, claim, t):
     return owed and not record.events("exposed", after=claim.t - SLACK_S, before=t)
 
 
-def a_failure_keeps_the_save(record):
-    """A job that fails first writes its last save as a checkpoint, if it still has all of it."""
-    for failed in record.events("failed"):
+def a_stop_keeps_the_save(record):
+    """A job that stops first writes its last save as a checkpoint, if it still has all of it."""
+    for failed in record.events("failed", "suspended"):
         t, claim = failed["t"], _last_claim(record, failed["t"])
-        if not claim or not _is_owed(record, claim, t) or "cancel" in failed["why"]:
+        if not claim or not _is_owed(record, claim, t) or "cancel" in failed.get("why", ""):
+            continue
+        if record.faults("full_disk", after=claim.t, before=t):
             continue
         kept = max((e["step"] for e in record.events("checkpoint", before=t + SLACK_S)), default=0)
         if kept < claim.step:
-            yield f"the job failed {record.when(t)} with save {claim.step}, and kept only {kept}"
+            yield f"the job stopped {record.when(t)} with save {claim.step}, and kept only {kept}"
 
 
 def rollback_keeps_the_save(record):

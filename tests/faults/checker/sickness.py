@@ -78,13 +78,17 @@ def wrong_arithmetic_owns_no_tile(record):
 
 
 def a_poison_tile_stops_the_job(record):
-    """It costs two processes at most, and the job fails with the phase, tile and superstep."""
+    """It costs two processes at most, and the job fails with the phase, tile and superstep.
+
+    A kernel that hangs may only be long. The job then names it in a warning, and can be suspended.
+    """
     for poison in record.poisons():
-        failed = record.first("failed", after=poison.landed - SLACK_S)
+        hangs, met = poison.details["ailment"] == "poison_hang", poison.landed - SLACK_S
+        failed = record.first("suspended" if hangs else "failed", after=met)
         if not failed:
             yield f"the job did not stop for the poison {record.when(poison.landed)}"
             continue
-        span = {"after": poison.landed - SLACK_S, "before": failed["t"]}
+        span = {"after": met, "before": failed["t"]}
         lost = {event["node"] for event in record.events("lost", **span)}
         lost.update(
             e["node"]
@@ -95,5 +99,6 @@ def a_poison_tile_stops_the_job(record):
         if len(cost) > MOST_PROCESSES_FOR_A_POISON:
             yield f"the poison {record.when(poison.landed)} cost {cost}"
         words = ("phase", "tile", f"superstep {poison.details['setting']}")
-        if missing := [word for word in words if word not in failed["why"]]:
-            yield f"the job failed with no word of {missing}: {failed['why']}"
+        told = record.events("warning", **span) if hangs else [failed]
+        if not any(all(word in event["why"] for word in words) for event in told):
+            yield f"the job stopped {record.when(failed['t'])} without naming the {words}"

@@ -12,8 +12,24 @@ from .storm import Storm
 
 KERNEL_TIMEOUT_S = 20
 POISONS = ("poison_segfault", "poison_abort", "poison_exit", "poison_throw", "poison_hang")
+# A job of this size promises to retire only so many nodes in ten minutes.
+MOST_RETIRED = 2
 _LANDS_WITHIN_S = 20
 _NODES_TO_RESUME = 6
+
+
+def see_the_job_stop(job, poison, began):
+    """Returns when it did. A hang may be a long kernel, so the job warns, and its user stops it."""
+
+    def is_warned():
+        return any("not at fault" in event["why"] for event in job.client.events("warning", began))
+
+    if poison == "poison_hang":
+        job.client.wait_until(is_warned, "a warning that the kernel hangs on a second node")
+        job.must("suspend")
+    stopped = job.client.wait("suspended" if poison == "poison_hang" else "failed", began)
+    job.wait_for_exits()
+    return stopped["t"]
 
 
 class SickStorm(Storm):
@@ -29,14 +45,16 @@ class SickStorm(Storm):
         return [*super()._job_options(), "--kernel-timeout", KERNEL_TIMEOUT_S]
 
     def _kinds(self):
-        if self._only:
-            return [getattr(self, f"_{name}") for name in self._only]
-        kinds = [self._bad_writes, self._bad_mount, self._bad_reads, self._bad_reads_on_resume]
-        kinds += [self._full_scratch, self._failing_allocations, self._bad_kernels]
-        kinds += [self._odd_arithmetic, self._odd_kernels, self._poison, self._slow_program]
-        kinds += [self._slow_store] + [self._ordinary] * 4
+        retiring = [self._bad_writes, self._bad_mount, self._bad_reads, self._bad_reads_on_resume]
+        retiring += [self._full_scratch, self._failing_allocations, self._bad_kernels]
+        retiring += [self._odd_kernels]
+        others = [self._odd_arithmetic, self._poison, self._slow_program, self._slow_store]
+        others += [self._ordinary] * 2
         if isinstance(self._job.network, Network):
-            kinds += [self._full_disk, self._long_crawl]
+            retiring, others = [*retiring, self._long_crawl], [*others, self._full_disk]
+        kinds = others + (retiring if len(self._client.events("sick")) < MOST_RETIRED else [])
+        if self._only:
+            return [kind for kind in kinds if kind.__name__[1:] in self._only] or [self._ordinary]
         return kinds
 
     def _ordinary(self, names):
@@ -110,7 +128,7 @@ class SickStorm(Storm):
         self._job.steps(2)
         status = self._client.wait_status(lambda status: status["step_s"], "a superstep's time")
         step, began = status["step"] + 3 + int(1.5 / status["step_s"]), time.time()
-        self._client.failures_expected += 1
+        self._client.failures_expected = len(self._client.events("failed")) + 1
         poison = self._faults.trouble(ailment, step)
         try:
             self._client.wait_until(
@@ -118,13 +136,11 @@ class SickStorm(Storm):
                 "the poisoned superstep",
             )
             if not poison.has_landed():
-                self._client.failures_expected -= 1
                 return False
             with self._scheduling:
-                failed = self._client.wait("failed", began)
-                self._job.wait_for_exits()
+                stopped = see_the_job_stop(self._job, ailment, began)
                 poison.heal()
-                self._resume(failed["t"])
+                self._resume(stopped)
             return True
         finally:
             poison.heal()

@@ -1,0 +1,85 @@
+"""Each sickness and each fault of a program once, in a job that computes, saves and checkpoints.
+
+The checks judge who was named and what it cost. `campaign.py --sick` mixes these with resizes.
+"""
+
+import time
+
+import pytest
+from rig.sick import POISONS, see_the_job_stop
+
+KERNEL_TIMEOUT_S = 10
+
+
+def start(new_job, **site):
+    job = new_job("reef", pace=0.1, failure_timeout=4, can_sicken=True, **site)
+    options = ("--save-every", 4, "--checkpoint-every", 2, "--kernel-timeout", KERNEL_TIMEOUT_S)
+    job.start(5, *options).client.wait("checkpoint")
+    return job
+
+
+def see_it_retired(job, name, sickness):
+    """A healthy node is reclaimed meanwhile. Saves and checkpoints then go on."""
+    job.client.wait_until(sickness.has_landed, "the sickness to be met")
+    leaver = next(other for other in reversed(job.alive()) if other != name)
+    job.sigterm(leaver)
+    job.client.wait_until(lambda: not {name, leaver} & {*job.alive()}, "both to exit")
+    sickness.heal()
+    job.settle()
+    job.client.wait("saved", time.time())
+    job.client.wait("checkpoint", time.time())
+
+
+@pytest.mark.parametrize("victim", ["follower", "coordinator"])
+@pytest.mark.parametrize(
+    "ailment", ["failing_writes", "stale_mount", "hung_mount", "hung_kernels", "crashing_kernels"]
+)
+def test_a_working_node_falls_sick(new_job, victim, ailment):
+    job = start(new_job)
+    name = job.coordinator() if victim == "coordinator" else job.followers()[0]
+    see_it_retired(job, name, job.faults.sicken(name, ailment))
+    assert all(event["source"] == "memory" for event in job.client.events("rollback"))
+
+
+@pytest.mark.parametrize("ailment", ["odd_library", "odd_rounding", "odd_kernels", "hung_kernels"])
+def test_a_newcomer_is_sick(new_job, ailment):
+    job, dealt = start(new_job), []
+    (name,) = job.grant(1, prepare=lambda name: dealt.append(job.faults.sicken(name, ailment)))
+    see_it_retired(job, name, dealt[0])
+    assert not job.client.events("rollback")
+
+
+@pytest.mark.parametrize("ailment", ["failing_reads", "flipped_reads"])
+def test_one_bad_reader_costs_no_checkpoint(new_job, ailment):
+    job, dealt = start(new_job), []
+    job.suspend()
+    suspended = job.client.wait("suspended")
+    (name,) = job.grant(1, prepare=lambda name: dealt.append(job.faults.sicken(name, ailment)))
+    job.grant(4)
+    assert job.resumed_from(suspended["t"]) == ("checkpoint", suspended["step"])
+    see_it_retired(job, name, dealt[0])
+
+
+@pytest.mark.parametrize("ailment", POISONS)
+def test_a_poison_tile_stops_the_job_until_it_is_mended(new_job, ailment):
+    job, began = start(new_job), time.time()
+    job.client.failures_expected = 1
+    # No node may pass the superstep while the charts are being written.
+    wake = job.faults.pause(job.followers()[0])
+    poison = job.faults.trouble(ailment, job.client.poll("status")["step"] + 50)
+    wake()
+    stopped = see_the_job_stop(job, ailment, began)
+    assert poison.has_landed()
+    poison.heal()
+    job.grant(5)
+    assert job.resumed_from(stopped)[0] == "checkpoint"
+
+
+@pytest.mark.parametrize("ailment", ["long_kernel", "slow_between"])
+def test_a_slow_program_is_nobodys_fault(new_job, ailment):
+    job = start(new_job)
+    slowness = job.faults.trouble(ailment, 1.5e6 * job.failure_timeout, [job.coordinator()])
+    job.client.wait_until(slowness.has_landed, "the slow call")
+    job.steps(3)
+    slowness.heal()
+    assert not job.client.events("rollback")
