@@ -206,6 +206,12 @@ def poison(story):
     return story
 
 
+def admit_a_gap(story, span):
+    story.history = [event for event in story.history if event not in story.last_steps[3:5]]
+    story.event(43, "warning", why=f"the history lacks `step` events from superstep {span}")
+    return story.fault(38, "full_disk")
+
+
 def checkpoint_every(story, seconds, supersteps):
     story.entries[0].update(checkpoint_every=seconds)
     story.steps(46, range(41, 41 + supersteps), layout=3, nodes=2)
@@ -228,6 +234,8 @@ BREACHES = {
     "supersteps_run_in_order": [
         lambda s: s.history.remove(s.last_steps[3]),
         lambda s: s.history.remove(s.rollback),
+        lambda s: admit_a_gap(s, "35 to 36"),
+        lambda s: s.entries.remove(admit_a_gap(s, "34 to 35")),
     ],
     "history_is_never_rewritten": [
         lambda s: s.note(1, "event", index=0, event={"t": 0.1, "event": "saved", "step": 9}),
@@ -454,9 +462,11 @@ def test_a_good_record_keeps_every_promise():
     assert judge(Story().record(), EVERY_PROMISE) == []
 
 
-@pytest.mark.parametrize("twist", [retire, poison])
-def test_a_good_record_may_have_a_sick_node_or_a_poison_tile(twist):
-    assert judge(twist(Story()).record(), EVERY_PROMISE) == []
+@pytest.mark.parametrize("twist", [retire, poison, lambda s: admit_a_gap(s, "34 to 35")])
+def test_a_good_record_may_have_a_sick_node_a_poison_tile_or_a_full_disk(twist):
+    story = Story()
+    twist(story)
+    assert judge(story.record(), EVERY_PROMISE) == []
 
 
 def test_a_warning_excuses_a_short_deadline():

@@ -137,10 +137,10 @@ def exit_codes_are_true(record):
 
 
 def _was_made_to_fail(record, node, code, span):
-    """Only a kernel may crash a node. One that is sick, or whose job has failed, exits itself."""
+    """A sick node exits by itself. Only a kernel, or the want of memory, may crash it."""
     t = span["before"] - SLACK_S
     ailments = {f.details["ailment"] for f in record.landed("sickness", **span) if node in f.nodes}
-    if record.poisons(after=t, before=t) or "crashing_kernels" in ailments:
+    if record.poisons(after=t, before=t) or ailments & {"crashing_kernels", "failing_allocations"}:
         return True
     return code > 0 and bool(ailments)
 
