@@ -212,6 +212,12 @@ def admit_a_gap(story, span):
     return story.fault(38, "full_disk")
 
 
+def crawl(story):
+    story.fault(40, "crawl", nodes=["e"], id=2)
+    story.last_steps[5]["nodes"] = 3
+    delay(story.last_steps[6:], 100)
+
+
 def checkpoint_every(story, seconds, supersteps):
     story.entries[0].update(checkpoint_every=seconds)
     story.steps(46, range(41, 41 + supersteps), layout=3, nodes=2)
@@ -451,6 +457,7 @@ BREACHES = {
         )
     ],
     "report_always_works": [lambda s: s.command(25, "report", [], "").update(code=1)],
+    "a_crawler_does_not_hold_the_job": [crawl],
     "status_answers_promptly": [lambda s: s.status.update(began=27)],
     "resize_does_not_stall": [lambda s: delay(s.last_steps, 3), stall_beside_a_paused_spare],
     "recovery_is_prompt": [lambda s: delay([s.rollback, *s.later_steps, *s.last_steps], 3)],

@@ -74,6 +74,7 @@ PROMISES = (
 TIMED_PROMISES = (
     timing.resize_does_not_stall,
     timing.recovery_is_prompt,
+    timing.a_crawler_does_not_hold_the_job,
     agreement.status_answers_promptly,
 )
 

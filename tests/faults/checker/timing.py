@@ -8,6 +8,7 @@ from typing import NamedTuple
 from .record import FATAL
 
 STALL_LIMIT_S = 2
+CRAWL_LIMIT_TIMEOUTS = 5
 RECOVERY_LIMIT_S = {"node": 3, "coordinator": 6, "silent node": 3, "silent coordinator": 6}
 
 
@@ -98,3 +99,17 @@ def recovery_is_prompt(record):
     for kind, t, seconds in recoveries(record):
         if seconds > RECOVERY_LIMIT_S[kind]:
             yield f"{seconds:.1f} s to recover from the loss of a {kind} {record.when(t)}"
+
+
+def a_crawler_does_not_hold_the_job(record):
+    """Among three nodes or more, it goes in a few failure timeouts, or a warning says why not."""
+    steps = record.events("step")
+    for before, step in zip(steps, steps[1:]):
+        took = step["t"] - before["t"]
+        if took <= CRAWL_LIMIT_TIMEOUTS * record.failure_timeout or before["nodes"] < 3:
+            continue
+        span = {"after": before["t"] - record.failure_timeout, "before": step["t"]}
+        faults = [fault.what for fault in record.faults(**span) if fault.what != "wipe"]
+        stays = [e for e in record.events("warning", before=step["t"]) if "but stays" in e["why"]]
+        if faults == ["crawl"] and not stays:
+            yield f"a crawling link held the job for {took:.0f} s {record.when(step['t'])}"
