@@ -58,7 +58,7 @@ class Story:
         others = [{"name": n, "host": n, "state": "active", "tiles": 1} for n in "ae"]
         facts = {"state": "running", "layout": 2, "saved_step": 16, "checkpoint_step": 2}
         facts |= {"note": None, "term": 1, "coordinator": "a", "nodes": [self.leaver, *others]}
-        facts |= {"exposed": False}
+        facts |= {"exposed": False, "step": 28}
         self.status = self.poll(33, "status", **facts)
         self.commit = self.event(34.5, "resize_commit", resize=2, layout=3, step=29)
         self.last_steps = self.steps(36, range(31, 41), layout=3, nodes=2)

@@ -41,22 +41,12 @@ def export_is_exact(record):
                 yield f"the export of superstep {export['step']} differs {record.when(export['t'])}"
 
 
-def _admitted_gaps(record):
-    gaps = []
-    for warning in record.events("warning"):
-        said = re.search(r"lacks `step` events from superstep (\d+) to (\d+)", warning["why"])
-        causes = record.faults("full_disk", before=warning["t"])
-        causes += record.landed("sickness", before=warning["t"])
-        gaps += [(int(said[1]), int(said[2]))] if said and causes else []
-    return gaps
-
-
 def supersteps_run_in_order(record):
     """No superstep is skipped, and none is run again but after a rollback.
 
     A full disk may cost the history some `step` events, if a warning says which.
     """
-    done, gaps = 0, _admitted_gaps(record)
+    done, gaps = 0, record.admitted_gaps()
     for event in record.history:
         is_step = event["event"] == "step"
         if is_step and any(first <= done + 1 < event["step"] <= last + 1 for first, last in gaps):

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cached_property
@@ -91,6 +92,16 @@ class Record:
     def was_sick(self, node, t):
         """Whether it had met a sickness of its own by then."""
         return any(node in f.nodes and f.landed <= t + SLACK_S for f in self.landed("sickness"))
+
+    def admitted_gaps(self):
+        """The spans of supersteps whose events a failing disk kept out of the history."""
+        gaps = []
+        for warning in self.events("warning"):
+            said = re.search(r"the history lacks .* from superstep (\d+) to (\d+)", warning["why"])
+            causes = self.faults("full_disk", before=warning["t"])
+            causes += self.landed("sickness", before=warning["t"])
+            gaps += [(int(said[1]), int(said[2]))] if said and causes else []
+        return gaps
 
     def host_of(self, node):
         return self._hosts.get(node, node)
