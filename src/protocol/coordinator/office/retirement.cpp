@@ -129,15 +129,24 @@ bool is_set_aside(const wire::Record& record, NodeId node) {
 
 int retirements_left(const Office& office) {
   const auto& record = office.draft();
-  const auto used = std::ranges::count_if(record.retirements(), [&](const auto& one) {
-    return one.was_working() && is_remembered(office, one);
-  });
-  const auto is_well = [&](const wire::Member& member) {
-    return retirement_of(record, member.info().id()) == nullptr;
-  };
-  const auto nodes = static_cast<int>(std::ranges::count_if(record.members(), is_well) + used);
-  const int most = std::min((nodes + 1) / 2, std::max(kHandful, nodes / kNodesPerRetirement));
-  return std::max(0, most - static_cast<int>(used));
+  int used = 0;
+  int came_since = 0;
+  Seconds first_at = kNever;
+  for (const auto& one : record.retirements()) {
+    if (!one.was_working() || !is_remembered(office, one)) continue;
+    ++used;
+    first_at = std::min(first_at, one.at());
+  }
+  int well = 0;
+  for (const auto& member : record.members()) {
+    if (retirement_of(record, member.info().id()) != nullptr) continue;
+    ++well;
+    if (member.joined_at() > first_at) ++came_since;
+  }
+  // Those that were replaced have not made the job any smaller.
+  const int gone = std::max(0, used - came_since);
+  const int most = std::max(kHandful, (well + used) / kNodesPerRetirement);
+  return std::max(0, std::min(most - used, (well + gone + 1) / 2 - gone));
 }
 
 std::vector<wire::Retirement> overdue_retirements(const Office& office) {
