@@ -77,6 +77,10 @@ def test_a_crash_that_takes_its_process_along_is_told_from_its_last_words(job):
     start(job, "tile", "thread")
     assert "SIGSEGV" in job.events.wait("failed")["why"]
     assert len(named(job, "lost")) == 2
+    assert all(node.wait() != 0 for node in job.nodes.values())
+    job.run(3)
+    assert job.runner.wait() == 0, job.runner.stderr
+    assert len(named(job, "fault")) == 2, "the resumed job heard the old words again"
 
 
 def test_a_slow_decision_blames_nobody(job, reference):

@@ -70,6 +70,10 @@ void Trials::read_last_words() {
     const auto departures = office_.draft().departures();
     for (const auto& gone : departures) {
       if (!is_unexplained(gone) || !words.value->contains(gone.id())) continue;
+      // So that no later coordinator, and no later run of the job, hears the same words again.
+      for (auto& departure : *office_.scribe.edit().mutable_departures()) {
+        if (departure.id() == gone.id()) departure.set_why(wire::Departure::REFUSED);
+      }
       Suspect suspect{.fault = words.value->at(gone.id())};
       suspect.node.set_id(gone.id());
       suspect.node.set_name(gone.name());
