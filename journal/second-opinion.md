@@ -19,7 +19,7 @@ The first node is taken out of the job, which goes back to its last save and com
 |---|---|
 | The superstep ends | The first node was sick. It is named, exits with an error, and its name is refused for ten minutes |
 | The call fails again | The program is at fault. The last save is written as a checkpoint, and the job stops as `failed` |
-| The call is slow there too | It is only long. The job waits, and the first node joins again when its own call returns |
+| The call is slow there too | It is probably only long. The job waits twice as long before it asks a third, and the first node joins again when its own call returns |
 
 In ten minutes at most eight working nodes are retired, or one in twenty in a large job, and never more than half. Beyond that the
 diagnosis is more likely wrong than right. The first bound was two, and it stopped a job whose three nodes really had run out of memory.

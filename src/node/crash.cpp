@@ -14,6 +14,8 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <exception>
+#include <new>
 #include <vector>
 
 #include "grid/call.hpp"
@@ -50,6 +52,7 @@ class Line {
 };
 
 // A signal handler can reach nothing but globals.
+std::terminate_handler earlier_terminate = nullptr;
 Line folder;
 Line file;
 std::atomic<pid_t> watched_process{0};
@@ -127,6 +130,17 @@ void on_exit_call(int status) {
   crash(cause);
 }
 
+/// Any of the node's own threads may be the one that meets the end of its memory.
+void on_terminate() {
+  try {
+    if (const auto thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const std::bad_alloc&) {
+    if (!grid::own_call()) die_for_want_of_memory();
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the earlier handler says what it was.
+  }
+  earlier_terminate();
+}
+
 /// A kernel that has overflowed its stack leaves no room there for the handler.
 void give_thread_a_signal_stack() {
   struct Stack {
@@ -156,6 +170,7 @@ void catch_crashes(const std::filesystem::path& job, NodeId node) {
   file.add("{}", (job / store::last_words_path(node)).native());
   if (watched_process.exchange(getpid()) != 0) return;
 
+  earlier_terminate = std::set_terminate(on_terminate);
   write_raw_backtrace(-1);  // The first call loads a library.
   grid::before_first_call(give_thread_a_signal_stack);
   struct sigaction action{};

@@ -85,6 +85,12 @@ const wire::Member* find_member(const wire::Record& record, NodeId node) {
   return nullptr;
 }
 
+const wire::Member* member_named(const wire::Record& record, const std::string& name) {
+  const auto found = std::ranges::find_if(
+      record.members(), [&](const auto& member) { return member.info().name() == name; });
+  return found == record.members().end() ? nullptr : &*found;
+}
+
 std::optional<wire::Departure::Why> why_departed(const wire::Record& record, NodeId node) {
   for (const auto& departure : record.departures()) {
     if (departure.id() == node) return departure.why();

@@ -52,6 +52,7 @@ inline bool is_draining(const wire::Member& member) {
 
 bool has_ended(const wire::Record& record);
 const wire::Member* find_member(const wire::Record& record, NodeId node);
+const wire::Member* member_named(const wire::Record& record, const std::string& name);
 std::optional<wire::Departure::Why> why_departed(const wire::Record& record, NodeId node);
 /// Null unless the node is being retired, or was a short while ago.
 const wire::Retirement* retirement_of(const wire::Record& record, NodeId node);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/coordinator/office/retirement.hpp"
@@ -53,7 +54,7 @@ void Trials::review() {
   }
   for (const Suspect& suspect : failed) hear_failure(suspect);
   if (!slow.empty() && !office_.draft().has_halt()) hear_long_calls(slow);
-  convict_those_passed();
+  give_verdicts();
   read_last_words();
 }
 
@@ -129,30 +130,35 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
   for (const Suspect& suspect : suspects) {
     const auto* known = retirement_of(record, suspect.node.id());
     if (known != nullptr && known->has_on_trial()) continue;
-    const bool is_only_long = is_long_elsewhere_too(suspect);
+    const int earlier = hear_second_opinion(suspect);
     if (suspect.fault.running_s() <= timeout()) continue;
     // A suspension cannot wait for that boundary, and has no use for a second opinion.
     if (record.suspending() && suspect.is_working)
       return recovery_.stop(wire::SUSPENDED, record.outcome());
-    if (!is_only_long) put_on_trial(office_, suspect.node, suspect.fault);
+    // Two nodes may both be sick, so a third is asked too, but each is given twice as long.
+    const bool is_overdue = suspect.fault.running_s() > std::ldexp(timeout(), earlier);
+    if (!is_overdue || known_long_ == suspect.fault.step()) continue;
+    if (put_on_trial(office_, suspect.node, suspect.fault)) seconded_.reset();
   }
 }
 
-/// If so, the node that was set aside for the same call is cleared, and the job waits.
-bool Trials::is_long_elsewhere_too(const Suspect& suspect) {
+/// Returns how many nodes have been set aside for the same call.
+int Trials::hear_second_opinion(const Suspect& suspect) {
   const auto& fault = suspect.fault;
-  if (known_long_ == fault.step()) return true;
-  const auto* first = earlier_trial(office_.draft(), suspect.node.id(), fault.step());
-  if (first == nullptr || first->on_trial().tile() != fault.tile()) return false;
-  const Seconds first_s = first->on_trial().running_s();
-  if (first_s == 0 || fault.running_s() < kShareThatAcquits * first_s) return false;
-  office_.chronicle.warn(fmt::format(
-      "{} on {} either, so {} is not at fault and the job waits; if it should not take this long, "
-      "`bellows suspend` keeps the work so far",
-      fault.what(), suspect.node.name(), first->name()));
-  acquit(office_, first->id());
-  known_long_ = fault.step();
-  return true;
+  int earlier = 0;
+  for (const auto& other : office_.draft().retirements()) {
+    const auto& tried = other.on_trial();
+    if (tried.running_s() == 0 || tried.step() != fault.step() || tried.tile() != fault.tile())
+      continue;
+    ++earlier;
+    if (fault.running_s() < kShareThatAcquits * tried.running_s()) continue;
+    if (std::exchange(seconded_, fault.step()) == fault.step()) continue;
+    office_.chronicle.warn(fmt::format(
+        "{} on {} either, so the job waits; if it should not take this long, `bellows suspend` "
+        "keeps the work so far",
+        fault.what(), suspect.node.name()));
+  }
+  return earlier;
 }
 
 Seconds Trials::timeout() const {
@@ -163,18 +169,20 @@ Seconds Trials::timeout() const {
   return std::max(timeout, kTimesUsualWork * longest_busy_s_);
 }
 
-void Trials::convict_those_passed() {
+void Trials::give_verdicts() {
   if (!office_.is_running()) return;
   const auto& cursor = office_.order().cursor();
-  std::vector<NodeId> passed;
-  for (const auto& retirement : office_.draft().retirements()) {
-    const bool is_out = find_member(office_.draft(), retirement.id()) == nullptr;
-    if (retirement.has_on_trial() && is_out &&
-        (cursor.step() > retirement.on_trial().step() || cursor.finished())) {
-      passed.push_back(retirement.id());
-    }
+  const auto retirements = office_.draft().retirements();
+  for (const auto& retirement : retirements) {
+    if (!retirement.has_on_trial() || find_member(office_.draft(), retirement.id())) continue;
+    const Step step = retirement.on_trial().step();
+    const bool was_slow = retirement.on_trial().running_s() > 0;
+    // A node joins again only once its call has returned, which shows that the call does.
+    if (was_slow && member_named(office_.draft(), retirement.name()) != nullptr) known_long_ = step;
+    if (cursor.step() <= step && !cursor.finished()) continue;
+    was_slow&& seconded_ == step ? acquit(office_, retirement.id())
+                                 : convict(office_, retirement.id());
   }
-  for (const NodeId node : passed) convict(office_, node);
 }
 
 }  // namespace bellows::protocol

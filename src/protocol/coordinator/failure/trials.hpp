@@ -35,9 +35,9 @@ class Trials {
   void read_last_words();
   void hear_failure(const Suspect& suspect);
   void hear_long_calls(const std::vector<Suspect>& suspects);
-  bool is_long_elsewhere_too(const Suspect& suspect);
+  int hear_second_opinion(const Suspect& suspect);
   Seconds timeout() const;
-  void convict_those_passed();
+  void give_verdicts();
 
   Office& office_;
   Recovery& recovery_;
@@ -46,7 +46,8 @@ class Trials {
   std::set<NodeId> heard_;  ///< Whose failure has been logged. A trial or a halt follows each.
   std::uint64_t read_in_era_ = 0;
   std::optional<Step> warned_of_;
-  std::optional<Step> known_long_;  ///< A superstep that a second node has found long too.
+  std::optional<Step> known_long_;  ///< A superstep for which no more nodes are set aside.
+  std::optional<Step> seconded_;    ///< One that the node now trying it has found long too.
   Seconds longest_busy_s_ = 0;
 };
 

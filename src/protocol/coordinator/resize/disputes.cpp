@@ -12,12 +12,6 @@ namespace {
 /// Enough for a rack of odd nodes. With an impure kernel there is no end of them.
 constexpr int kMaxDisputes = 256;
 
-const wire::Member* member_named(const wire::Record& record, const std::string& name) {
-  const auto found = std::ranges::find_if(
-      record.members(), [&](const auto& member) { return member.info().name() == name; });
-  return found == record.members().end() ? nullptr : &*found;
-}
-
 std::string name_of(const wire::Record& record, NodeId node) {
   const auto* member = find_member(record, node);
   return member != nullptr ? member->info().name() : "";
