@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 namespace bellows {
@@ -50,6 +51,32 @@ struct Box {
 struct Halo {
   int depth = 1;
   bool corners = false;  ///< Also the cells that lie outside the tile in several dimensions.
+  /// In place of `depth`: how far towards lower indices, and towards higher, in each dimension.
+  std::array<int, 3> below{kAsDepth, kAsDepth, kAsDepth};
+  std::array<int, 3> above{kAsDepth, kAsDepth, kAsDepth};
+
+  static constexpr int kAsDepth = std::numeric_limits<int>::min();
+
+  /// `direction` is -1 or 1.
+  constexpr int reach(int dimension, int direction) const {
+    const int own = direction < 0 ? below[dimension] : above[dimension];
+    return own == kAsDepth ? depth : own;
+  }
+
+  bool operator==(const Halo&) const = default;
+};
+
+/// Some of the grid's six edges, joined with `|`.
+using Edges = unsigned;
+inline constexpr Edges kLowX = 1, kHighX = 2, kLowY = 4, kHighY = 8, kLowZ = 16, kHighZ = 32;
+inline constexpr Edges kEdgesX = kLowX | kHighX, kEdgesY = kLowY | kHighY, kEdgesZ = kLowZ | kHighZ;
+inline constexpr Edges kAllEdges = kEdgesX | kEdgesY | kEdgesZ;
+
+/// What a program needs of its tiles, in cells along each dimension. Zero means no wish.
+struct TileLimits {
+  Triple least{};  ///< The grid's extent, or more, keeps that dimension in one piece.
+  Triple most{};
+  Triple multiple_of{};  ///< Then every tile also begins at such a multiple.
 };
 
 }  // namespace bellows

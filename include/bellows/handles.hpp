@@ -17,6 +17,22 @@ struct Field {
   std::uint32_t id = kNoId;
 };
 
+/// Several values of type T in each cell: as many as the program chose when it ran.
+template <class T>
+struct ArrayField {
+  std::uint32_t id = kNoId;
+};
+
+/// A field of any type, for a list of several.
+struct AnyField {
+  template <class T>
+  AnyField(Field<T> field) : id(field.id) {}
+  template <class T>
+  AnyField(ArrayField<T> field) : id(field.id) {}
+
+  std::uint32_t id;
+};
+
 /// A short list of T in each tile, which moves and is saved with the tile.
 template <class T>
 struct TileList {

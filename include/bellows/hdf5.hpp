@@ -40,10 +40,10 @@ void load(Program<Globals>& program, Field<T> field, const Hdf5Dataset& dataset)
   static_assert(std::is_arithmetic_v<T> && sizeof(T) <= 8, "only a field of numbers can be loaded");
   const std::string type = detail::type_name<T>();
   program.preflight(
-      [=, extent = program.grid().extent] { hdf5::check_dataset(dataset, extent, type); });
+      [=, extent = program.extent_of(field)] { hdf5::check_dataset(dataset, extent, type); });
   program.start([=](Tile<Globals>& tile) {
     const View<T> cells = tile.write(field);
-    hdf5::read_box(dataset, tile.box(), type,
+    hdf5::read_box(dataset, cells.box(), type,
                    {reinterpret_cast<std::byte*>(cells.data()), cells.stride(1), cells.stride(2)});
   });
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <concepts>
 #include <cstdint>
+#include <initializer_list>
 #include <utility>
 
 #include "bellows/detail/definition.hpp"
@@ -17,10 +19,15 @@ class [[nodiscard]] PhaseBuilder {
  public:
   PhaseBuilder(grid::Definition& definition, std::uint32_t id) : definition_(definition), id_(id) {}
 
-  template <class T>
-  PhaseBuilder& reads(Field<T> field, Halo halo) {
-    spec().uses.push_back({field.id, grid::Access::kRead, halo});
+  PhaseBuilder& reads(std::initializer_list<AnyField> fields, Halo halo) {
+    for (const AnyField field : fields)
+      spec().uses.push_back({field.id, grid::Access::kRead, halo});
     return *this;
+  }
+
+  template <std::convertible_to<AnyField> Handle>
+  PhaseBuilder& reads(Handle field, Halo halo) {
+    return reads({field}, halo);
   }
 
   /// Fields, with no halo, or tile lists. So also for the next three.
@@ -51,8 +58,8 @@ class [[nodiscard]] PhaseBuilder {
 
   /// After the kernel the two fields trade values, at no cost. For leapfrog schemes: update
   /// `previous` in place to hold the next values, and swap it with `current`.
-  template <class T>
-  PhaseBuilder& swaps(Field<T> first, Field<T> second) {
+  template <std::convertible_to<AnyField> Handle>
+  PhaseBuilder& swaps(Handle first, Handle second) {
     spec().swaps.emplace_back(first.id, second.id);
     return reads(first, second);
   }
@@ -74,10 +81,7 @@ class [[nodiscard]] PhaseBuilder {
   }
 
  private:
-  template <class T>
-  static std::uint32_t id_of(Field<T> field) {
-    return field.id;
-  }
+  static std::uint32_t id_of(AnyField field) { return field.id; }
   template <class T>
   static std::uint32_t id_of(TileList<T> list) {
     return list.id;

@@ -1,12 +1,17 @@
 #pragma once
 
+#include <array>
+#include <concepts>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <initializer_list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "bellows/detail/bytes.hpp"
 #include "bellows/detail/definition.hpp"
@@ -27,6 +32,13 @@ struct NoGlobals {};
 template <class T>
 struct FieldOptions {
   T outside{};  ///< What a halo shows beyond a fixed edge.
+  /// Along these dimensions the values lie between the cells: point i is the lower face of cell i.
+  /// Each tile has the points at both its ends, so two neighbours both have the one between them.
+  std::array<bool, 3> staggered{};
+  /// The ghost cells that the array is to have, for kernels that count on its exact bounds. By
+  /// default it has as many as the phases read.
+  std::optional<Halo> margin;
+  bool width_last = false;  ///< For an ArrayField: laid out as u(i, j, k, m), not u(m, i, j, k).
 };
 
 /// A grid program. Every node runs the same main(), which must declare the same things in the same
@@ -47,10 +59,62 @@ class Program {
   /// T is any trivially copyable type. Every cell begins as zero bytes.
   template <class T>
   Field<T> field(std::string name, const FieldOptions<T>& options = {}) {
+    return {field<T>(std::move(name), 1, options).id};
+  }
+
+  /// A field with `width` values in each cell.
+  template <class T, std::integral Width>
+  ArrayField<T> field(std::string name, Width width, const FieldOptions<T>& options = {}) {
     grid::FieldSpec spec = detail::field_spec<T>(std::move(name));
     spec.outside = detail::to_bytes(options.outside);
+    spec.staggered = options.staggered;
+    spec.width = static_cast<std::size_t>(width);
+    spec.element_bytes *= spec.width;
+    spec.width_last = options.width_last;
+    spec.margin = options.margin;
+    spec.has_fixed_layout = options.margin.has_value();
     return {append(definition_.fields, std::move(spec))};
   }
+
+  /// How many points a field has along each dimension.
+  std::vector<Index> extent_of(AnyField field) const {
+    std::vector<Index> extent = grid().extent;
+    for (std::size_t d = 0; d < extent.size() && d < 3; ++d) {
+      extent[d] += definition_.fields.at(field.id).staggered[d] ? 1 : 0;
+    }
+    return extent;
+  }
+
+  /// Beyond these edges, halos show the field's mirror image, times `sign`, which is 1 or -1.
+  void mirror(AnyField field, Edges edges, int sign = 1) { mirror(field, edges, {sign}); }
+
+  /// The same, with a sign for each of a cell's values.
+  void mirror(AnyField field, Edges edges, std::initializer_list<int> signs) {
+    definition_.edges.push_back({field.id, edges, grid::EdgeSpec::Kind::kMirror, signs});
+  }
+
+  /// Beyond these edges, halos repeat the nearest cell.
+  void extend(AnyField field, Edges edges) {
+    definition_.edges.push_back({field.id, edges, grid::EdgeSpec::Kind::kExtend});
+  }
+
+  /// Beyond these edges, `function(tile, ghosts)` fills the cells of the Box `ghosts`, through
+  /// tile.write(field). It may take the edge as a third argument. It runs before the kernel of each
+  /// phase that reads those cells, and may read all that this phase does.
+  template <class Function>
+  void edge(AnyField field, Edges edges, Function function) {
+    const auto fill = [function](grid::KernelContext& context, const Box& ghosts, Edges edge) {
+      Tile<Globals> tile(context);
+      if constexpr (std::is_invocable_v<Function, Tile<Globals>&, const Box&, Edges>) {
+        function(tile, ghosts, edge);
+      } else {
+        function(tile, ghosts);
+      }
+    };
+    definition_.edges.push_back({field.id, edges, grid::EdgeSpec::Kind::kFunction, {1}, fill});
+  }
+
+  void tiles(const TileLimits& limits) { definition_.tile_limits = limits; }
 
   /// Every tile's list begins empty.
   template <class T>

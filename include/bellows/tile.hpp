@@ -39,13 +39,23 @@ class Tile {
   /// `updates` the field, this is the same memory as write() gives.
   template <class T>
   View<const T> read(Field<T> field) const {
-    return view<const T>(context_.read(field.id));
+    return View<const T>(context_.read(field.id));
   }
 
   /// Where the field's new values go. Only the tile's own cells may be written.
   template <class T>
   View<T> write(Field<T> field) {
-    return view<T>(context_.write(field.id));
+    return View<T>(context_.write(field.id));
+  }
+
+  template <class T>
+  ArrayView<const T> read(ArrayField<T> field) const {
+    return ArrayView<const T>(context_.read(field.id));
+  }
+
+  template <class T>
+  ArrayView<T> write(ArrayField<T> field) {
+    return ArrayView<T>(context_.write(field.id));
   }
 
   template <class T>
@@ -82,11 +92,6 @@ class Tile {
   void emit(std::string_view line) { context_.emit(line); }
 
  private:
-  template <class T>
-  View<T> view(const grid::RawView& raw) const {
-    return {reinterpret_cast<T*>(raw.first), box().lower, raw.stride_j, raw.stride_k};
-  }
-
   grid::KernelContext& context_;
   Globals globals_;
 };

@@ -53,11 +53,7 @@ class ProgramEngine final : public Engine {
  public:
   explicit ProgramEngine(std::shared_ptr<const Blueprint> blueprint)
       : blueprint_(std::move(blueprint)), definition_(*blueprint_->definition) {
-    for (std::size_t field = 0; field < definition_.fields.size(); ++field) {
-      if (definition_.fields[field].per_tile) continue;
-      cell_bytes_ += definition_.fields[field].element_bytes;
-      live_bytes_ += blueprint_->fields[field].shape.bytes();
-    }
+    for (const Blueprint::FieldPlan& field : blueprint_->fields) live_bytes_ += field.buffer_bytes;
   }
 
   const Tiling& tiling() const override { return blueprint_->tiling; }
@@ -71,7 +67,12 @@ class ProgramEngine final : public Engine {
   }
 
   std::uint64_t packed_bytes(TileId tile) const override {
-    return tiling().cells(tile) * cell_bytes_;
+    const Box box{tiling().lower(tile), tiling().upper(tile)};
+    std::uint64_t bytes = 0;
+    for (const FieldSpec& field : definition_.fields) {
+      if (!field.per_tile) bytes += points_of(field, box).cells() * field.element_bytes;
+    }
+    return bytes;
   }
   std::uint64_t live_bytes(TileId) const override { return live_bytes_; }
 
@@ -120,7 +121,6 @@ class ProgramEngine final : public Engine {
 
   std::shared_ptr<const Blueprint> blueprint_;
   const Definition& definition_;
-  std::uint64_t cell_bytes_ = 0;
   std::uint64_t live_bytes_ = 0;
 };
 

@@ -27,6 +27,35 @@ Index wanted_tiles(const Definition& definition) {
   return static_cast<Index>(std::clamp(wanted, 128.0, kMaxTiles / 2.0));
 }
 
+/// How many tiles the program allows along each dimension.
+struct CountLimits {
+  Triple grain{1, 1, 1};
+  Triple fewest{1, 1, 1};
+  Triple most{1, 1, 1};
+};
+
+CountLimits count_limits(const Definition& definition) {
+  const TileLimits& wish = definition.tile_limits;
+  CountLimits limits;
+  for (std::size_t d = 0; d < definition.grid.extent.size(); ++d) {
+    const Index extent = definition.grid.extent[d];
+    const Index grain = limits.grain[d] = std::max<Index>(1, wish.multiple_of[d]);
+    if (extent % grain != 0) {
+      throw Error("tiles are to be a multiple of {} along {}, but the grid's {} cells are not",
+                  grain, "xyz"[d], extent);
+    }
+    const Index least_grains = (std::clamp<Index>(wish.least[d], 1, extent) - 1) / grain + 1;
+    const Index most_grains = (wish.most[d] > 0 ? wish.most[d] : extent) / grain;
+    limits.most[d] = extent / grain / least_grains;
+    limits.fewest[d] = most_grains > 0 ? (extent / grain - 1) / most_grains + 1 : extent + 1;
+    if (limits.fewest[d] > limits.most[d]) {
+      throw Error("no cut of the {} cells along {} meets the program's limits on tiles", extent,
+                  "xyz"[d]);
+    }
+  }
+  return limits;
+}
+
 /// Cuts once more across whichever dimension has the longest tiles, until there are enough. Rows
 /// are left twice as long as the other edges: that adds 5% to a tile's surface, but short rows
 /// waste vector lanes (journal/tiles.md).
@@ -37,12 +66,14 @@ Triple automatic_counts(const Definition& definition) {
   }
   const std::vector<Index>& extent = definition.grid.extent;
   const Index wanted = wanted_tiles(definition);
-  Triple counts{1, 1, 1};
+  const CountLimits limits = count_limits(definition);
+  Triple counts = limits.fewest;
   const auto length = [&](std::size_t d) { return extent[d] / counts[d] * (d == 0 ? 1 : 2); };
   while (counts[0] * counts[1] * counts[2] < wanted) {
     std::optional<std::size_t> longest;
     for (std::size_t d = 0; d < extent.size(); ++d) {
-      if (extent[d] / (counts[d] + 1) < least_edge) continue;
+      const Index thinnest = extent[d] / limits.grain[d] / (counts[d] + 1) * limits.grain[d];
+      if (thinnest < least_edge || counts[d] >= limits.most[d]) continue;
       if (!longest || length(d) >= length(*longest)) longest = d;
     }
     if (!longest) break;
@@ -51,11 +82,16 @@ Triple automatic_counts(const Definition& definition) {
   return counts;
 }
 
-Triple counts_for(const Grid& grid, const Triple& tile_shape) {
+/// The program's limits come first, so that one --tile serves every program.
+Triple counts_for(const Definition& definition, const Triple& tile_shape) {
+  const Grid& grid = definition.grid;
+  const CountLimits limits = count_limits(definition);
   Triple counts{1, 1, 1};
   for (std::size_t d = 0; d < grid.extent.size(); ++d) {
     if (tile_shape[d] < 1) throw Error("a tile must be at least 1 cell along each dimension");
-    counts[d] = std::min((grid.extent[d] - 1) / tile_shape[d] + 1, kMaxTiles + 1);
+    const Index grains = std::max<Index>(1, tile_shape[d] / limits.grain[d]);
+    const Index wanted = (grid.extent[d] / limits.grain[d] - 1) / grains + 1;
+    counts[d] = std::min(std::clamp(wanted, limits.fewest[d], limits.most[d]), kMaxTiles + 1);
   }
   return counts;
 }
@@ -64,6 +100,10 @@ Triple counts_for(const Grid& grid, const Triple& tile_shape) {
 
 wire::Schema schema_of(const Definition& definition, const Triple& counts) {
   wire::Schema schema;
+  const std::size_t dimensions = definition.grid.extent.size();
+  const Triple grain = count_limits(definition).grain;
+  if (grain != Triple{1, 1, 1})
+    schema.mutable_grain()->Add(grain.begin(), grain.begin() + dimensions);
   for (std::size_t d = 0; d < definition.grid.extent.size(); ++d) {
     schema.add_extent(definition.grid.extent[d]);
     schema.add_periodic(definition.grid.periodic[d]);
@@ -75,19 +115,31 @@ wire::Schema schema_of(const Definition& definition, const Triple& counts) {
     field.set_type(spec.type);
     field.set_element_bytes(static_cast<std::uint32_t>(spec.element_bytes));
     field.set_per_tile(spec.per_tile);
+    if (spec.staggered != std::array<bool, 3>{}) {
+      field.mutable_staggered()->Add(spec.staggered.begin(), spec.staggered.begin() + dimensions);
+    }
+    if (spec.width > 1) field.set_width(static_cast<std::uint32_t>(spec.width));
+    field.set_width_last(spec.width > 1 && spec.width_last);
   }
   return schema;
 }
 
 wire::Schema describe(const Definition& definition, std::optional<Triple> tile_shape) {
   validate(definition);
-  wire::Schema schema = schema_of(definition, tile_shape ? counts_for(definition.grid, *tile_shape)
-                                                         : automatic_counts(definition));
+  wire::Schema schema = schema_of(
+      definition, tile_shape ? counts_for(definition, *tile_shape) : automatic_counts(definition));
   check_halos(definition, tiling_of(schema));
   for (const auto& preflight : definition.preflights) {
     run_user_code({.function = "the job"}, preflight, "was refused");
   }
   return schema;
+}
+
+Box box_of(const Tiling& tiling, const wire::FieldSchema& field, TileId tile) {
+  Box box{tiling.lower(tile), tiling.upper(tile)};
+  for (int d = 0; d < std::min(3, field.staggered_size()); ++d)
+    box.upper[d] += field.staggered(d) ? 1 : 0;
+  return box;
 }
 
 Triple parse_tile_shape(std::string_view text) {
@@ -115,20 +167,23 @@ Tiling tiling_of(const wire::Schema& schema) {
   }
   Triple extent{1, 1, 1};
   Triple counts{1, 1, 1};
+  Triple grain{1, 1, 1};
   std::array<bool, 3> periodic{};
   Index tiles = 1;
   for (int d = 0; d < dimensions; ++d) {
     extent[d] = schema.extent(d);
     counts[d] = schema.tiles(d);
     periodic[d] = schema.periodic(d);
-    if (counts[d] < 1 || counts[d] > extent[d]) {
+    if (d < schema.grain_size()) grain[d] = schema.grain(d);
+    if (grain[d] < 1 || extent[d] % grain[d] != 0 || counts[d] < 1 ||
+        counts[d] > extent[d] / grain[d]) {
       throw Error("the job's schema is damaged: it cuts {} cells into {} tiles", extent[d],
                   counts[d]);
     }
     tiles *= counts[d];
     if (tiles > kMaxTiles) throw Error("the grid has over {} tiles: use larger ones", kMaxTiles);
   }
-  return {extent, periodic, counts};
+  return {extent, periodic, counts, grain};
 }
 
 }  // namespace bellows::grid

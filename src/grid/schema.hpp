@@ -20,6 +20,10 @@ wire::Schema describe(const Definition& definition,
 /// The schema of a valid definition that is cut into `counts` tiles.
 wire::Schema schema_of(const Definition& definition, const Triple& counts);
 
+/// The points that a field has on a tile, and so in its packed bytes. Along a staggered dimension
+/// the last is also the first of the next tile.
+Box box_of(const Tiling& tiling, const wire::FieldSchema& field, TileId tile);
+
 /// Reads "X", "X,Y" or "X,Y,Z". The last size stands for any that are left out.
 Triple parse_tile_shape(std::string_view text);
 

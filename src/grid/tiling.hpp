@@ -12,18 +12,28 @@ namespace bellows::grid {
 /// The way to a neighbouring tile: -1, 0 or 1 in each dimension.
 using Offset = std::array<int, 3>;
 
+inline Offset opposite(const Offset& offset) {
+  return {-offset[0], -offset[1], -offset[2]};
+}
+
 /// How a grid is cut into tiles. Each dimension is split as evenly as it can be, so no tile is a
 /// sliver. Tiles are numbered with the first dimension varying fastest; unused dimensions have an
-/// extent of 1.
+/// extent of 1. Cuts lie at multiples of the grain, which divides the extent.
 class Tiling {
  public:
-  Tiling(Triple extent, std::array<bool, 3> periodic, Triple counts)
-      : extent_(extent), periodic_(periodic), counts_(counts) {}
+  Tiling(Triple extent, std::array<bool, 3> periodic, Triple counts, Triple grain = {1, 1, 1})
+      : extent_(extent), periodic_(periodic), counts_(counts), grain_(grain) {}
 
   const Triple& extent() const { return extent_; }
   const std::array<bool, 3>& periodic() const { return periodic_; }
   const Triple& counts() const { return counts_; }
   TileId tile_count() const { return static_cast<TileId>(counts_[0] * counts_[1] * counts_[2]); }
+
+  /// The least and the most cells that any tile has along a dimension.
+  Index thinnest(int d) const { return extent_[d] / grain_[d] / counts_[d] * grain_[d]; }
+  Index thickest(int d) const {
+    return ((extent_[d] / grain_[d] - 1) / counts_[d] + 1) * grain_[d];
+  }
 
   Triple position(TileId tile) const {
     return {tile % counts_[0], tile / counts_[0] % counts_[1], tile / counts_[0] / counts_[1]};
@@ -57,13 +67,15 @@ class Tiling {
  private:
   Triple corner(TileId tile, int shift) const {
     Triple at = position(tile);
-    for (int d = 0; d < 3; ++d) at[d] = (at[d] + shift) * extent_[d] / counts_[d];
+    for (int d = 0; d < 3; ++d)
+      at[d] = (at[d] + shift) * (extent_[d] / grain_[d]) / counts_[d] * grain_[d];
     return at;
   }
 
   Triple extent_;
   std::array<bool, 3> periodic_;
   Triple counts_;
+  Triple grain_;
 };
 
 }  // namespace bellows::grid

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 #include <string_view>
+#include <tuple>
 
 #include "base/check.hpp"
 
@@ -14,6 +16,7 @@ namespace {
 constexpr Index kMaxExtent = Index{1} << 38;
 constexpr Index kMaxCells = Index{1} << 46;
 constexpr int kMaxHaloDepth = 1 << 10;
+constexpr std::size_t kMaxWidth = 1 << 16;
 
 // The globals and the partials cross the tree in every superstep.
 constexpr std::size_t kMaxGlobalsBytes = std::size_t{64} << 10;
@@ -24,6 +27,66 @@ bool is_plain_name(std::string_view name) {
   constexpr std::string_view kPlain =
       "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-";
   return !name.empty() && name.find_first_not_of(kPlain) == std::string_view::npos;
+}
+
+/// The first depth that makes no sense, if there is one.
+std::optional<int> unfit_depth(const Halo& halo) {
+  for (int side = 0; side < 6; ++side) {
+    const int depth = halo.reach(side / 2, side % 2 == 0 ? -1 : 1);
+    if (depth < 0 || depth > kMaxHaloDepth) return depth;
+  }
+  return std::nullopt;
+}
+
+void validate_layout(const FieldSpec& field, const Grid& grid) {
+  if (field.width < 1 || field.width > kMaxWidth) {
+    throw Error("field '{}' has a width of {}: it must be from 1 to {}", field.name,
+                static_cast<std::int64_t>(field.width), kMaxWidth);
+  }
+  if (field.margin && unfit_depth(*field.margin)) {
+    throw Error("the margin of '{}' must be from 0 to {} cells", field.name, kMaxHaloDepth);
+  }
+  for (std::size_t d = grid.extent.size(); d < 3; ++d) {
+    if (!field.staggered[d]) continue;
+    throw Error("field '{}' is staggered along {}, which the grid lacks", field.name, "xyz"[d]);
+  }
+}
+
+void validate_edges(const Definition& definition) {
+  std::map<std::uint32_t, Edges> taken;
+  for (const EdgeSpec& rule : definition.edges) {
+    if (rule.field >= definition.fields.size() || definition.fields[rule.field].per_tile) {
+      throw Error("an edge is given for a field that this program did not declare");
+    }
+    const FieldSpec& field = definition.fields[rule.field];
+    if (rule.edges > kAllEdges || (taken[rule.field] & rule.edges) != 0) {
+      throw Error("an edge of '{}' is given two rules, or does not exist", field.name);
+    }
+    taken[rule.field] |= rule.edges;
+    const bool has_sign = field.type == "f32" || field.type == "f64";
+    const auto is_fit = [&](int sign) { return sign == 1 || (sign == -1 && has_sign); };
+    if ((rule.signs.size() != 1 && rule.signs.size() != field.width) ||
+        !std::ranges::all_of(rule.signs, is_fit)) {
+      throw Error(
+          "the mirror of '{}' needs one sign, or one for each value of a cell; each is 1, or -1 "
+          "for "
+          "floating-point numbers. For anything else, give edge() a function",
+          field.name);
+    }
+  }
+}
+
+void validate_swaps(const Definition& definition, const PhaseSpec& phase) {
+  const auto layout = [&](std::uint32_t id) {
+    const FieldSpec& field = definition.fields[id];
+    return std::tie(field.type, field.element_bytes, field.per_tile, field.staggered,
+                    field.width_last);
+  };
+  for (const auto& [first, second] : phase.swaps) {
+    if (layout(first) == layout(second)) continue;
+    throw Error("phase '{}' swaps '{}' and '{}', which differ in type, width or staggering",
+                phase.name, definition.fields[first].name, definition.fields[second].name);
+  }
 }
 
 void validate_fields(const std::vector<FieldSpec>& fields) {
@@ -46,9 +109,9 @@ void validate_uses(const Definition& definition, const PhaseSpec& phase) {
       throw Error("phase '{}' uses a field that this program did not declare", phase.name);
     }
     const std::string& name = definition.fields[use.field].name;
-    if (use.halo.depth < 0 || use.halo.depth > kMaxHaloDepth) {
+    if (const std::optional<int> depth = unfit_depth(use.halo)) {
       throw Error("phase '{}' reads '{}' with a halo of depth {}: it must be from 0 to {}",
-                  phase.name, name, use.halo.depth, kMaxHaloDepth);
+                  phase.name, name, *depth, kMaxHaloDepth);
     }
     if (use.access == Access::kRead) continue;
     if (changes.try_emplace(use.field, use.access).first->second != use.access) {
@@ -94,6 +157,8 @@ void validate(const Grid& grid) {
 void validate(const Definition& definition) {
   validate(definition.grid);
   validate_fields(definition.fields);
+  for (const FieldSpec& field : definition.fields) validate_layout(field, definition.grid);
+  validate_edges(definition);
   if (definition.first_globals.size() > kMaxGlobalsBytes) {
     throw Error("the globals take {} bytes, and the most is {}: keep large data in fields",
                 definition.first_globals.size(), kMaxGlobalsBytes);
@@ -105,6 +170,7 @@ void validate(const Definition& definition) {
     }
     if (!phase.kernel) throw Error("phase '{}' has no kernel: end it with kernel()", phase.name);
     validate_uses(definition, phase);
+    validate_swaps(definition, phase);
     validate_reductions(definition, phase);
   }
   if (definition.first_phase == stop) return;

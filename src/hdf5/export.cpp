@@ -59,8 +59,9 @@ class FieldWriter {
         dataset_(field.per_tile() ? create_list() : create_grid()) {}
 
   void write(TileId tile, const Bytes& bytes) {
+    const Box box = grid::box_of(tiling_, field_, tile);
     const hsize_t count = field_.per_tile() ? bytes.size() / field_.element_bytes()
-                                            : static_cast<hsize_t>(tiling_.cells(tile));
+                                            : static_cast<hsize_t>(box.cells());
     if (bytes.size() != count * field_.element_bytes()) {
       throw Error("field {} of tile {} has the wrong size", field_.name(), tile);
     }
@@ -70,8 +71,8 @@ class FieldWriter {
       checked(H5Dset_extent(*dataset_, with_bytes({start + count}).data()));
       if (count > 0) write_box({start}, {count}, bytes);
     } else {
-      const Shape start = reversed(tiling_.lower(tile), dimensions_);
-      Shape size = reversed(tiling_.upper(tile), dimensions_);
+      const Shape start = reversed(box.lower, dimensions_);
+      Shape size = reversed(box.upper, dimensions_);
       std::ranges::transform(size, start, size.begin(), std::minus());
       write_box(start, size, bytes);
     }
@@ -91,14 +92,16 @@ class FieldWriter {
   static hid_t type_of(const wire::FieldSchema& field) {
     if (field.type() == "opaque" && field.element_bytes() > 0) return H5T_NATIVE_UINT8;
     const auto found = number_type(field.type());
-    if (!found || H5Tget_size(*found) != field.element_bytes()) {
+    if (!found || H5Tget_size(*found) * std::max(1U, field.width()) != field.element_bytes()) {
       throw Error("field {} has an unknown type", field.name());
     }
     return *found;
   }
 
   Shape with_bytes(Shape shape) const {
-    if (field_.type() == "opaque") shape.push_back(field_.element_bytes());
+    const hsize_t width = std::max(1U, field_.width());
+    if (width > 1) shape.insert(field_.width_last() ? shape.begin() : shape.end(), width);
+    if (field_.type() == "opaque") shape.push_back(field_.element_bytes() / width);
     return shape;
   }
 
@@ -115,15 +118,17 @@ class FieldWriter {
 
   // Chunks the size of a tile keep each write in a few places, however long the grid's rows are.
   Handle create_grid() const {
+    const Triple extent = grid::box_of(tiling_, field_, tiling_.tile_count() - 1).upper;
     Triple chunk{};
     for (int d = 0; d < 3; ++d) chunk[d] = (tiling_.extent()[d] - 1) / tiling_.counts()[d] + 1;
-    const Handle space = space_of(with_bytes(reversed(tiling_.extent(), dimensions_)));
+    const Handle space = space_of(with_bytes(reversed(extent, dimensions_)));
     return create_dataset(file_, field_.name(), type_, space,
                           with_bytes(reversed(chunk, dimensions_)));
   }
 
   void write_box(Shape start, const Shape& cells, const Bytes& bytes) const {
     const Shape size = with_bytes(cells);
+    if (field_.width_last()) start.insert(start.begin(), 0);
     start.resize(size.size());
     const Handle box(H5Dget_space(*dataset_));
     checked(H5Sselect_hyperslab(*box, H5S_SELECT_SET, start.data(), nullptr, size.data(), nullptr));

@@ -52,6 +52,7 @@ std::string xdmf_index(const wire::Manifest& manifest, const std::string& file_n
   std::string attributes;
   for (const wire::FieldSchema& field : manifest.schema().fields()) {
     if (field.per_tile() || field.type() == "opaque") continue;
+    if (field.width() > 1 || !field.staggered().empty()) continue;  // They fit no mesh of cells.
     attributes +=
         fmt::format(kAttribute, fmt::arg("name", escape(field.name())),
                     fmt::arg("type", number_type(field)), fmt::arg("bytes", field.element_bytes()),

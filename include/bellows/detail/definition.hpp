@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -16,11 +18,25 @@
 
 namespace bellows::grid {
 
-/// Where a field lies in memory. Strides count elements.
+/// Where a field lies in memory, and which of its cells a kernel may touch.
 struct RawView {
   std::byte* first = nullptr;  ///< The tile's first own cell.
-  Index stride_j = 0;
+  Index stride_j = 0;          ///< In cells, as is the next.
   Index stride_k = 0;
+  Index width = 1;     ///< Values in a cell.
+  Index stride_m = 0;  ///< Between the arrays, if each of a cell's values has its own. Else zero.
+  Box box;             ///< The tile's own cells.
+  Box bounds;          ///< With the margin.
+  Box allowed;
+  bool allows_corners = true;
+  const char* name = "";
+
+  /// From `first` to one value of a cell, in values.
+  constexpr Index offset(const Triple& cell, Index component = 0) const {
+    const Index cells = cell[0] - box.lower[0] + (cell[1] - box.lower[1]) * stride_j +
+                        (cell[2] - box.lower[2]) * stride_k;
+    return stride_m == 0 ? cells * width + component : cells + component * stride_m;
+  }
 };
 
 /// What the runtime lends to one run of a kernel. Each call throws if the phase did not declare it.
@@ -60,12 +76,31 @@ using Kernel = std::function<void(KernelContext&)>;
 
 struct FieldSpec {
   std::string name;
-  std::string type;  ///< "f32", "f64", "i8" to "u64", or "opaque".
-  std::size_t element_bytes = 0;
+  std::string type;               ///< "f32", "f64", "i8" to "u64", or "opaque".
+  std::size_t element_bytes = 0;  ///< Of a whole cell.
   bool per_tile = false;
-  std::string outside;  ///< One element: what lies beyond a fixed edge.
-  /// Zeroes the padding bytes of `count` elements. Null for types that cannot have any.
+  std::string outside;  ///< One value: what lies beyond a fixed edge.
+  /// Zeroes the padding bytes of `count` values. Null for types that cannot have any.
   void (*clear_padding)(std::byte* elements, std::size_t count) = nullptr;
+  std::array<bool, 3> staggered{};
+  std::size_t width = 1;    ///< Values of `type` in a cell.
+  bool width_last = false;  ///< Each of them lies in an array of its own.
+  std::optional<Halo> margin;
+  /// Its kernels work out the strides for themselves, and may use the margin as scratch.
+  bool has_fixed_layout = false;
+
+  std::size_t value_bytes() const { return element_bytes / width; }
+};
+
+/// How the ghost cells of a field are filled, beyond some of the grid's edges.
+struct EdgeSpec {
+  enum class Kind : std::uint8_t { kMirror, kExtend, kFunction };
+
+  std::uint32_t field = 0;
+  Edges edges = 0;
+  Kind kind = Kind::kMirror;
+  std::vector<int> signs{1};  ///< One for all of a cell's values, or one for each.
+  std::function<void(KernelContext&, const Box& ghosts, Edges edge)> function;
 };
 
 /// Every element takes eight bytes: a double, or a std::int64_t.
@@ -93,7 +128,9 @@ struct PhaseSpec {
 
 struct Definition {
   Grid grid;
+  TileLimits tile_limits;
   std::vector<FieldSpec> fields;
+  std::vector<EdgeSpec> edges;
   std::vector<ReductionSpec> reductions;
   std::vector<PhaseSpec> phases;
   std::vector<Kernel> starts;

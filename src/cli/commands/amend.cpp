@@ -18,8 +18,11 @@ namespace {
 using wire::Ingredient;
 
 std::string field_text(const wire::FieldSchema& field) {
-  return fmt::format("the {} '{}' ({}, {} bytes)", field.per_tile() ? "list" : "field",
-                     field.name(), field.type(), field.element_bytes());
+  std::string layout = field.width_last() ? ", width last" : "";
+  if (!field.staggered().empty())
+    layout += fmt::format(", staggered: {}", fmt::join(field.staggered(), ", "));
+  return fmt::format("the {} '{}' ({}, {} bytes{})", field.per_tile() ? "list" : "field",
+                     field.name(), field.type(), field.element_bytes(), layout);
 }
 
 std::string grid_text(const wire::Schema& schema) {

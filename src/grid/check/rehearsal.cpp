@@ -1,5 +1,8 @@
 #include "grid/check/rehearsal.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <utility>
@@ -7,6 +10,7 @@
 #include "base/check.hpp"
 #include "grid/reduce/column.hpp"
 #include "grid/tile/blueprint.hpp"
+#include "grid/tile/edges.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -19,15 +23,22 @@ Bytes as_text(const std::vector<std::byte>& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-void copy_box(const RawView& from, const RawView& to, const Box& box, Index element_bytes) {
-  const auto row = [&](const RawView& view, Index j, Index k) {
-    return view.first + (box.lower[0] + j * view.stride_j + k * view.stride_k) * element_bytes;
-  };
-  for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
-    for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
-      std::memcpy(row(to, j, k), row(from, j, k), box.size(0) * element_bytes);
-    }
-  }
+void copy_box(const ArrayShape& from_shape, const std::byte* from, const ArrayShape& to_shape,
+              std::byte* to, const Box& box) {
+  std::vector<Index> rows;
+  from_shape.for_each_row(box, [&](Index row) { rows.push_back(row); });
+  to_shape.for_each_row(box, [&, next = rows.begin()](Index row) mutable {
+    std::memcpy(to + row, from + *next++, to_shape.row_bytes(box));
+  });
+}
+
+std::string describe(const Halo& halo, std::size_t dimensions) {
+  const auto below = std::span(halo.below).first(dimensions);
+  const auto above = std::span(halo.above).first(dimensions);
+  const auto is_usual = [&](int depth) { return depth == halo.depth; };
+  if (std::ranges::all_of(below, is_usual) && std::ranges::all_of(above, is_usual))
+    return fmt::format("depth {}", halo.depth);
+  return fmt::format("{} below and {} above", fmt::join(below, ","), fmt::join(above, ","));
 }
 
 }  // namespace
@@ -41,8 +52,7 @@ Rehearsal::Rehearsal(const Definition& definition, const PhaseSpec& phase, Kerne
       poison_(poison),
       stage_(stage),
       access_(access_of(definition, phase)),
-      halos_(halos_of(definition, {&phase, 1})),
-      margins_(margins_of(definition, halos_of(definition, definition.phases))) {
+      halos_(halos_of(definition, {&phase, 1})) {
   for (std::uint32_t field = 0; field < access_.size(); ++field) {
     if (access_[field] != Access::kNone) copies_[field] = copy_of(field);
   }
@@ -57,16 +67,16 @@ std::byte Rehearsal::filler(std::uint32_t field, Poison::Place place) const {
 /// Fields whose strides are the same in the real tile have the same ones here too.
 ArrayShape Rehearsal::shape_of(std::uint32_t field) const {
   const std::size_t dimensions = definition_.grid.extent.size();
-  Triple size = own_cells(box).upper;
-  Triple margin{};
-  for (std::size_t d = 0; d < dimensions; ++d) margin[d] = margins_[field] + stage_.guard_cells;
-  if (stage_.guard_cells == 0) {
-    const RawView real = real_.read(field);
-    if (dimensions > 1) size[0] = real.stride_j - 2 * margin[0];
-    if (dimensions > 2) size[1] = real.stride_k / real.stride_j - 2 * margin[1];
+  const FieldSpec& spec = definition_.fields[field];
+  const RawView real = real_.read(field);
+  Box bounds = real.bounds;
+  Index layer = 1;
+  for (int d = 0; d < static_cast<int>(dimensions); ++d) {
+    bounds.lower[d] -= spec.has_fixed_layout ? 0 : stage_.guard_cells;
+    bounds.upper[d] += spec.has_fixed_layout ? 0 : stage_.guard_cells;
+    if (d > 0) layer *= bounds.size(d - 1);
   }
-  margin[dimensions - 1] += kSpareLayers.at(dimensions - 1);
-  return {definition_.fields[field].element_bytes, size, margin};
+  return {spec, real.box, bounds, layer * kSpareLayers.at(dimensions - 1)};
 }
 
 Rehearsal::Copy Rehearsal::copy_of(std::uint32_t field) const {
@@ -75,7 +85,6 @@ Rehearsal::Copy Rehearsal::copy_of(std::uint32_t field) const {
 
   const std::size_t dimensions = definition_.grid.extent.size();
   const Halo& halo = halos_[field];
-  const Box own = own_cells(box);
   Copy copy{.shape = shape_of(field)};
   copy.input.assign(copy.shape.bytes(), filler(field, Poison::Place::kBeyondHalo));
   if (access_[field] >= Access::kWrite) {
@@ -83,16 +92,15 @@ Rehearsal::Copy Rehearsal::copy_of(std::uint32_t field) const {
     const auto byte = access_[field] == Access::kWrite
                           ? '\0'
                           : static_cast<char>(filler(field, Poison::Place::kUnwrittenCells));
-    copy.shape.fill(copy.output.data(), own, Bytes(spec.element_bytes, byte));
+    copy.shape.fill(copy.output.data(), copy.shape.own(), Bytes(spec.value_bytes(), byte));
   }
 
-  const RawView from = real_.read(field);
-  const RawView to = copy.shape.view(copy.input.data());
-  const auto element_bytes = static_cast<Index>(spec.element_bytes);
-  copy_box(from, to, own, element_bytes);
+  const RawView real = real_.read(field);
+  const ArrayShape from(spec, real.box, real.bounds);
+  copy_box(from, from.array_of(real), copy.shape, copy.input.data(), copy.shape.own());
   for (const Offset& offset : offsets_of(dimensions, halo.corners)) {
     if (!reaches(halo, offset)) continue;
-    copy_box(from, to, halo_box(own.upper, offset, halo.depth), element_bytes);
+    copy_box(from, from.array_of(real), copy.shape, copy.input.data(), from.halo(offset, halo));
   }
   return copy;
 }
@@ -101,18 +109,22 @@ Rehearsal::Array& Rehearsal::destination(std::uint32_t field, Copy& copy) const 
   return access_[field] >= Access::kWrite ? copy.output : copy.input;
 }
 
+RawView Rehearsal::view(std::uint32_t field, Array& array, bool is_writing) const {
+  const Halo* halo =
+      allowance(definition_.fields[field], access_[field], halos_[field], is_writing);
+  return copies_.at(field).shape.view(array.data(), halo);
+}
+
 // Each of the next five asks the real context first, which throws if the phase did not declare it.
 
 RawView Rehearsal::read(std::uint32_t field) {
   real_.read(field);
-  Copy& copy = copies_.at(field);
-  return copy.shape.view(copy.input.data());
+  return view(field, copies_.at(field).input, false);
 }
 
 RawView Rehearsal::write(std::uint32_t field) {
   real_.write(field);
-  Copy& copy = copies_.at(field);
-  return copy.shape.view(destination(field, copy).data());
+  return view(field, destination(field, copies_.at(field)), true);
 }
 
 const std::vector<std::byte>& Rehearsal::read_list(std::uint32_t field) {
@@ -143,9 +155,19 @@ void Rehearsal::check_writes(std::uint32_t field, Copy copy) const {
   if (access_[field] > Access::kRead && spec.per_tile) {
     destination(field, copy) = destination(field, original);
   } else if (access_[field] > Access::kRead) {
-    copy_box(copy.shape.view(destination(field, original).data()),
-             copy.shape.view(destination(field, copy).data()), own_cells(box),
-             static_cast<Index>(spec.element_bytes));
+    const Box free =
+        spec.has_fixed_layout ? copy.shape.relative(real_.read(field).bounds) : copy.shape.own();
+    copy_box(copy.shape, destination(field, original).data(), copy.shape,
+             destination(field, copy).data(), free);
+  }
+  const bool has_edges = std::ranges::count(definition_.edges, field, &EdgeSpec::field) > 0;
+  for (const Offset& offset : offsets_of(definition_.grid.extent.size(), true)) {
+    const auto is_beyond = [&](int d) {
+      return offset[d] != 0 && touches(definition_.grid, box, d, offset[d]);
+    };
+    if (!has_edges || !(is_beyond(0) || is_beyond(1) || is_beyond(2))) continue;
+    copy_box(copy.shape, original.input.data(), copy.shape, copy.input.data(),
+             copy.shape.halo(offset, halos_[field]));
   }
   if (copy.input != original.input || copy.output != original.output) {
     throw Error("it wrote to '{}' outside the tile's own cells, or through read()", spec.name);
@@ -159,17 +181,18 @@ Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) const {
   if (access_[field] == Access::kRead) return {};
   Array result = std::move(destination(field, copy));
   if (!spec.per_tile) {
-    Array packed(copy.shape.bytes(own_cells(box)));
-    copy.shape.gather(result.data(), own_cells(box), reinterpret_cast<char*>(packed.data()));
+    Array packed(copy.shape.bytes(copy.shape.own()));
+    copy.shape.gather(result.data(), copy.shape.own(), reinterpret_cast<char*>(packed.data()));
     result = std::move(packed);
   }
   if (spec.clear_padding != nullptr) {
-    spec.clear_padding(result.data(), result.size() / spec.element_bytes);
+    spec.clear_padding(result.data(), result.size() / spec.value_bytes());
   }
   return as_text(result);
 }
 
 Rehearsal::Outcome Rehearsal::run() {
+  fill_edges(definition_, halos_, *this);
   phase_.kernel(*this);
   Outcome outcome{{"its output", output_}};
   for (auto& [field, copy] : copies_) {
@@ -204,9 +227,10 @@ Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint
         name);
   }
   return Error(
-      "it read '{}' outside its declared halo (depth {}, {} corners): give reads() a greater "
+      "it read '{}' outside its declared halo ({}, {} corners): give reads() a greater "
       ".depth{}",
-      name, halo.depth, halo.corners ? "with" : "no", halo.corners ? "" : ", or .corners = true");
+      name, describe(halo, definition.grid.extent.size()), halo.corners ? "with" : "no",
+      halo.corners ? "" : ", or .corners = true");
 }
 
 }  // namespace bellows::grid

@@ -28,6 +28,7 @@ struct Poison {
 struct Stage {
   /// How many cells lie around each copy, beyond those that the real tile has. With none, a copy
   /// has the real strides, and there is spare room only before its first row and after its last.
+  /// So it always is for a field whose layout is fixed.
   Index guard_cells = 4;
   bool forbids_stray_writes = true;
 };
@@ -63,6 +64,7 @@ class Rehearsal final : public KernelContext {
   ArrayShape shape_of(std::uint32_t field) const;
   Copy copy_of(std::uint32_t field) const;
   std::byte filler(std::uint32_t field, Poison::Place place) const;
+  RawView view(std::uint32_t field, Array& array, bool is_writing) const;
   Array& destination(std::uint32_t field, Copy& copy) const;
   void check_writes(std::uint32_t field, Copy copy) const;
   Bytes take_result(std::uint32_t field, Copy& copy) const;
@@ -74,7 +76,6 @@ class Rehearsal final : public KernelContext {
   Stage stage_;
   std::vector<Access> access_;
   std::vector<Halo> halos_;
-  std::vector<int> margins_;
   std::map<std::uint32_t, Copy> copies_;
   std::map<std::uint32_t, Array> partials_;
   Bytes output_;

@@ -29,31 +29,74 @@ void with_length(std::size_t bytes, Copy copy) {
 
 }  // namespace
 
-Box face_box(const Triple& size, const Offset& offset, int depth) {
-  Box box{.upper = size};
+Box points_of(const FieldSpec& field, Box tile) {
+  for (int d = 0; d < 3; ++d) tile.upper[d] += field.staggered[d] ? 1 : 0;
+  return tile;
+}
+
+Box grown(Box box, const Halo& halo) {
   for (int d = 0; d < 3; ++d) {
-    if (offset[d] < 0) box.upper[d] = depth;
-    if (offset[d] > 0) box.lower[d] = size[d] - depth;
+    box.lower[d] -= halo.reach(d, -1);
+    box.upper[d] += halo.reach(d, 1);
   }
   return box;
 }
 
-Box halo_box(const Triple& size, const Offset& offset, int depth) {
-  Box box = face_box(size, offset, depth);
+ArrayShape::ArrayShape(const FieldSpec& field, const Box& own, const Box& bounds, Index spare_cells)
+    : view_{.stride_j = bounds.size(0),
+            .stride_k = bounds.size(0) * bounds.size(1),
+            .width = static_cast<Index>(field.width),
+            .stride_m = field.width_last ? bounds.cells() : 0,
+            .box = own,
+            .bounds = bounds,
+            .allowed = bounds,
+            .name = field.name.c_str()},
+      staggered_(field.staggered),
+      layers_(field.width_last ? view_.width : 1),
+      element_bytes_(field.element_bytes / layers_),
+      first_(spare_cells * static_cast<Index>(element_bytes_) -
+             view_.offset(bounds.lower) * static_cast<Index>(field.value_bytes())),
+      bytes_((bounds.cells() * layers_ + 2 * spare_cells) * element_bytes_) {}
+
+Box ArrayShape::relative(Box global) const {
   for (int d = 0; d < 3; ++d) {
-    box.lower[d] += Index{offset[d]} * depth;
-    box.upper[d] += Index{offset[d]} * depth;
+    global.lower[d] -= view_.box.lower[d];
+    global.upper[d] -= view_.box.lower[d];
+  }
+  return global;
+}
+
+Box ArrayShape::halo(const Offset& offset, const Halo& halo) const {
+  Box box = own();
+  for (int d = 0; d < 3; ++d) {
+    if (offset[d] == 0) continue;
+    box.lower[d] = offset[d] < 0 ? -halo.reach(d, -1) : box.upper[d];
+    box.upper[d] = box.lower[d] + halo.reach(d, offset[d]);
   }
   return box;
 }
 
-ArrayShape::ArrayShape(std::size_t element_bytes, const Triple& size, const Triple& margin)
-    : element_bytes_(element_bytes),
-      stride_j_(size[0] + 2 * margin[0]),
-      stride_k_(stride_j_ * (size[1] + 2 * margin[1])),
-      first_((margin[0] + margin[1] * stride_j_ + margin[2] * stride_k_) *
-             static_cast<Index>(element_bytes)),
-      bytes_(stride_k_ * (size[2] + 2 * margin[2]) * element_bytes) {}
+// Two tiles both have the staggered point between them, so the face begins one further in.
+Box ArrayShape::face(const Offset& offset, const Halo& halo) const {
+  Box box = own();
+  for (int d = 0; d < 3; ++d) {
+    if (offset[d] == 0) continue;
+    const Index depth = halo.reach(d, -offset[d]);
+    const Index shared = staggered_[d] ? 1 : 0;
+    box.lower[d] = offset[d] < 0 ? shared : box.upper[d] - shared - depth;
+    box.upper[d] = box.lower[d] + depth;
+  }
+  return box;
+}
+
+RawView ArrayShape::view(std::byte* array, const Halo* halo) const {
+  RawView view = view_;
+  view.first = array + first_;
+  if (halo == nullptr) return view;
+  view.allowed = grown(view.box, *halo);
+  view.allows_corners = halo->corners || halo->depth == 0;
+  return view;
+}
 
 char* ArrayShape::gather(const std::byte* array, const Box& box, char* packed) const {
   with_length(box.size(0) * element_bytes_, [=, this](auto length) {
@@ -76,16 +119,16 @@ const char* ArrayShape::scatter(std::byte* array, const Box& box, const char* pa
 }
 
 void ArrayShape::copy(const std::byte* array, const Box& box, std::byte* other) const {
-  const std::size_t length = ((box.size(1) - 1) * stride_j_ + box.size(0)) * element_bytes_;
+  const std::size_t length = ((box.size(1) - 1) * view_.stride_j + box.size(0)) * element_bytes_;
   Box first_rows = box;
   first_rows.upper[1] = box.lower[1] + 1;
   for_each_row(first_rows, [=](Index row) { std::memcpy(other + row, array + row, length); });
 }
 
-void ArrayShape::fill(std::byte* array, const Box& box, std::string_view element) const {
+void ArrayShape::fill(std::byte* array, const Box& box, std::string_view value) const {
   Bytes values;
-  values.reserve(box.size(0) * element_bytes_);
-  for (Index i = 0; i < box.size(0); ++i) values.append(element);
+  values.reserve(row_bytes(box));
+  while (values.size() < row_bytes(box)) values.append(value);
   with_length(values.size(), [&](auto length) {
     for_each_row(box,
                  [=, from = values.data()](Index row) { std::memcpy(array + row, from, length); });

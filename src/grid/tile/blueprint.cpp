@@ -13,32 +13,66 @@ int dimensions_crossed(const Offset& offset) {
   return std::abs(offset[0]) + std::abs(offset[1]) + std::abs(offset[2]);
 }
 
-void check_depth(const FieldSpec& field, const Halo& halo, const Tiling& tiling) {
+// A halo comes from the nearest neighbour alone, and a mirror image from the tile itself.
+void check_depth(const Definition& definition, std::uint32_t field, const Halo& halo,
+                 const Tiling& tiling) {
   for (int d = 0; d < 3; ++d) {
+    const bool is_mirrored = std::ranges::any_of(definition.edges, [&](const EdgeSpec& rule) {
+      return rule.field == field && rule.kind == EdgeSpec::Kind::kMirror &&
+             (rule.edges & (kEdgesX << (2 * d))) != 0;
+    });
     const bool has_neighbours = tiling.counts()[d] > 1 || tiling.periodic()[d];
-    const Index thinnest = tiling.extent()[d] / tiling.counts()[d];
-    if (!has_neighbours || halo.depth <= thinnest) continue;
+    const int depth = std::max(halo.below[d], halo.above[d]);
+    if (!(has_neighbours || is_mirrored) || depth <= tiling.thinnest(d)) continue;
     throw Error(
         "the halo of field '{}' is {} deep, but tiles are only {} across along {}: use larger "
         "tiles (--tile) or a larger grid",
-        field.name, halo.depth, thinnest, "xyz"[d]);
+        definition.fields[field].name, depth, tiling.thinnest(d), "xyz"[d]);
   }
 }
 
-ArrayShape shape_of(const FieldSpec& field, int margin, std::size_t dimensions,
-                    const Tiling& tiling) {
-  if (field.per_tile) return {};
-  Triple largest{1, 1, 1};
-  Triple margins{};
-  for (std::size_t d = 0; d < dimensions; ++d) {
-    largest[d] = (tiling.extent()[d] + tiling.counts()[d] - 1) / tiling.counts()[d];
-    margins[d] = margin;
+constexpr Halo kNoHalo{.depth = 0, .below = {}, .above = {}};
+
+/// The least halo that holds both.
+Halo joined(Halo halo, const Halo& other, const Grid& grid) {
+  for (int d = 0; d < static_cast<int>(grid.extent.size()); ++d) {
+    halo.below[d] = std::max(halo.below[d], other.reach(d, -1));
+    halo.above[d] = std::max(halo.above[d], other.reach(d, 1));
+    halo.depth = std::max({halo.depth, halo.below[d], halo.above[d]});
   }
-  return {field.element_bytes, largest, margins};
+  return halo;
 }
 
-Blueprint::PhasePlan plan_of(std::vector<Access> access, const PhaseSpec& phase) {
-  Blueprint::PhasePlan plan{.access = std::move(access)};
+/// The room around each field's cells. Fields that trade buffers need the same, even if one of them
+/// has no halo. Throws Error if that is not what the program has asked for.
+std::vector<Halo> margins_of(const Definition& definition, std::vector<Halo> margins) {
+  const auto asked = [&](std::size_t field) {
+    return joined(kNoHalo, definition.fields[field].margin.value_or(kNoHalo), definition.grid);
+  };
+  for (std::size_t field = 0; field < margins.size(); ++field) {
+    margins[field] = joined(asked(field), margins[field], definition.grid);
+  }
+  for (bool settled = false; !std::exchange(settled, true);) {
+    for (const PhaseSpec& phase : definition.phases) {
+      for (const auto& [first, second] : phase.swaps) {
+        if (margins[first] == margins[second]) continue;
+        margins[first] = margins[second] = joined(margins[first], margins[second], definition.grid);
+        settled = false;
+      }
+    }
+  }
+  for (std::size_t field = 0; field < margins.size(); ++field) {
+    if (!definition.fields[field].margin || margins[field] == asked(field)) continue;
+    throw Error("the margin of '{}' is too narrow for its halo, or for a field that it swaps with",
+                definition.fields[field].name);
+  }
+  return margins;
+}
+
+Blueprint::PhasePlan plan_of(const Definition& definition, std::vector<Access> access,
+                             const PhaseSpec& phase) {
+  Blueprint::PhasePlan plan{.access = std::move(access),
+                            .halos = halos_of(definition, {&phase, 1})};
   for (std::uint32_t field = 0; field < plan.access.size(); ++field) {
     const bool swapped = std::ranges::any_of(
         phase.swaps, [=](const auto& swap) { return swap.first == field || swap.second == field; });
@@ -50,31 +84,15 @@ Blueprint::PhasePlan plan_of(std::vector<Access> access, const PhaseSpec& phase)
 }  // namespace
 
 std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSpec> phases) {
-  std::vector<Halo> halos(definition.fields.size(), Halo{.depth = 0});
+  std::vector<Halo> halos(definition.fields.size(), kNoHalo);
   for (const PhaseSpec& phase : phases) {
     for (const FieldUse& use : phase.uses) {
-      if (use.halo.depth == 0) continue;
-      halos[use.field].depth = std::max(halos[use.field].depth, use.halo.depth);
+      if (joined(kNoHalo, use.halo, definition.grid).depth == 0) continue;
+      halos[use.field] = joined(halos[use.field], use.halo, definition.grid);
       halos[use.field].corners |= use.halo.corners;
     }
   }
   return halos;
-}
-
-std::vector<int> margins_of(const Definition& definition, const std::vector<Halo>& halos) {
-  std::vector<int> margins;
-  margins.reserve(halos.size());
-  for (const Halo& halo : halos) margins.push_back(halo.depth);
-  for (bool settled = false; !std::exchange(settled, true);) {
-    for (const PhaseSpec& phase : definition.phases) {
-      for (const auto& [first, second] : phase.swaps) {
-        if (margins[first] == margins[second]) continue;
-        margins[first] = margins[second] = std::max(margins[first], margins[second]);
-        settled = false;
-      }
-    }
-  }
-  return margins;
 }
 
 std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase) {
@@ -100,14 +118,25 @@ std::vector<Offset> offsets_of(std::size_t dimensions, bool corners) {
 }
 
 bool reaches(const Halo& halo, const Offset& offset) {
-  return halo.depth > 0 && (halo.corners || dimensions_crossed(offset) == 1);
+  for (int d = 0; d < 3; ++d) {
+    if (offset[d] != 0 && halo.reach(d, offset[d]) == 0) return false;
+  }
+  return halo.corners || dimensions_crossed(offset) == 1;
+}
+
+// The margin of a field that has changed is filled afresh, so a kernel may spoil it.
+const Halo* allowance(const FieldSpec& field, Access access, const Halo& halo, bool is_writing) {
+  const bool is_destination = is_writing || access == Access::kUpdate;
+  if (is_destination && field.has_fixed_layout) return nullptr;
+  return is_writing && access != Access::kUpdate ? &kNoHalo : &halo;
 }
 
 void check_halos(const Definition& definition, const Tiling& tiling) {
   const std::vector<Halo> halos = halos_of(definition, definition.phases);
   std::size_t halo_fields = 0;
-  for (std::size_t id = 0; id < halos.size(); ++id) {
-    check_depth(definition.fields[id], halos[id], tiling);
+  margins_of(definition, halos);
+  for (std::uint32_t id = 0; id < halos.size(); ++id) {
+    check_depth(definition, id, halos[id], tiling);
     if (halos[id].depth > 0) ++halo_fields;
   }
   if (halo_fields > Blueprint::kMaxHaloFields) {
@@ -120,19 +149,27 @@ Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cu
     : definition(std::move(program)), tiling(cut) {
   const std::size_t dimensions = definition->grid.extent.size();
   const std::vector<Halo> halos = halos_of(*definition, definition->phases);
-  const std::vector<int> margins = margins_of(*definition, halos);
+  const std::vector<Halo> margins = margins_of(*definition, halos);
+  const Box largest{.upper = {tiling.thickest(0), tiling.thickest(1), tiling.thickest(2)}};
   for (std::uint32_t id = 0; id < halos.size(); ++id) {
-    const FieldSpec& field = definition->fields[id];
-    fields.push_back({halos[id], shape_of(field, margins[id], dimensions, tiling)});
+    fields.push_back({halos[id], margins[id]});
+    fields.back().buffer_bytes = shape_of(id, largest).bytes();
     if (halos[id].depth > 0) halo_fields.push_back(id);
   }
   if (!halo_fields.empty()) {
     sides = offsets_of(dimensions, std::ranges::any_of(halos, &Halo::corners));
   }
   for (const PhaseSpec& phase : definition->phases) {
-    phases.push_back(plan_of(access_of(*definition, phase), phase));
+    phases.push_back(plan_of(*definition, access_of(*definition, phase), phase));
   }
-  start = plan_of(std::vector(fields.size(), Access::kUpdate), {});
+  start = plan_of(*definition, std::vector(fields.size(), Access::kUpdate), {});
+}
+
+ArrayShape Blueprint::shape_of(std::uint32_t field, const Box& box) const {
+  const FieldSpec& spec = definition->fields[field];
+  if (spec.per_tile) return {};
+  const Box own = points_of(spec, box);
+  return {spec, own, grown(own, fields[field].margin)};
 }
 
 }  // namespace bellows::grid

@@ -11,12 +11,9 @@
 
 namespace bellows::grid {
 
-/// For each field, the least halo that serves all of `phases`.
+/// For each field, the least halo that serves all of `phases`. Every side is spelt out, those
+/// that the grid lacks are zero, and `depth` is the greatest.
 std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSpec> phases);
-
-/// The room around each field's cells. Fields that trade buffers need the same, even if one of them
-/// has no halo.
-std::vector<int> margins_of(const Definition& definition, const std::vector<Halo>& halos);
 
 /// For each field, the most that `phase` declares of it.
 std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase);
@@ -26,6 +23,9 @@ std::vector<Offset> offsets_of(std::size_t dimensions, bool corners);
 
 /// Whether a halo includes the cells that come from the neighbour at `offset`.
 bool reaches(const Halo& halo, const Offset& offset);
+
+/// What a kernel may touch through read() or write(): this halo, or if null, the whole array.
+const Halo* allowance(const FieldSpec& field, Access access, const Halo& halo, bool is_writing);
 
 /// Throws Error if tiles so cut could not exchange the program's halos.
 void check_halos(const Definition& definition, const Tiling& tiling);
@@ -38,14 +38,19 @@ struct Blueprint {
   /// `program` must have passed validate() and check_halos().
   Blueprint(std::shared_ptr<const Definition> program, const Tiling& cut);
 
+  /// How a field lies in the tile that covers `box`.
+  ArrayShape shape_of(std::uint32_t field, const Box& box) const;
+
   struct FieldPlan {
     Halo halo;
+    Halo margin;
     /// The same in every tile, with room for the largest, so that tiles can trade buffers.
-    ArrayShape shape;
+    std::size_t buffer_bytes = 0;
   };
 
   struct PhasePlan {
     std::vector<Access> access;          ///< By field.
+    std::vector<Halo> halos;             ///< By field.
     std::vector<std::uint32_t> changed;  ///< Written, updated or swapped.
   };
 

@@ -17,13 +17,14 @@ bool needs_copy(Access access) {
 }  // namespace
 
 KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& plan,
-                     const PhaseSpec* phase, std::span<FieldData> fields)
-    : blueprint_(blueprint), plan_(plan), phase_(phase), fields_(fields) {
+                     const PhaseSpec* phase, std::span<FieldData> fields,
+                     std::span<const ArrayShape> shapes)
+    : blueprint_(blueprint), plan_(plan), phase_(phase), fields_(fields), shapes_(shapes) {
   for (const std::uint32_t field : plan.changed) {
     if (!needs_copy(plan.access[field])) continue;
     copies_.resize(fields.size());
     if (blueprint.definition->fields[field].per_tile) continue;
-    const std::size_t bytes = blueprint.fields[field].shape.bytes();
+    const std::size_t bytes = blueprint.fields[field].buffer_bytes;
     copies_[field].cells =
         plan.access[field] == Access::kWrite ? Buffer::zeroed(bytes) : Buffer::dirty(bytes);
   }
@@ -37,7 +38,7 @@ KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& pla
 void KernelRun::read_from_spare(std::uint32_t field) {
   BELLOWS_CHECK(plan_.access[field] == Access::kOverwrite);
   Buffer& spare = copies_[field].cells;
-  blueprint_.fields[field].shape.copy(fields_[field].cells.data(), own_cells(box), spare.data());
+  shapes_[field].copy(fields_[field].cells.data(), shapes_[field].own(), spare.data());
   std::swap(fields_[field].cells, spare);
 }
 
@@ -58,14 +59,20 @@ FieldData& KernelRun::destination(std::uint32_t field) {
   return needs_copy(plan_.access[field]) ? copies_[field] : fields_[field];
 }
 
+RawView KernelRun::view(std::uint32_t field, FieldData& data, bool is_writing) const {
+  const FieldSpec& spec = blueprint_.definition->fields[field];
+  return shapes_[field].view(data.cells.data(),
+                             allowance(spec, plan_.access[field], plan_.halos[field], is_writing));
+}
+
 RawView KernelRun::read(std::uint32_t field) {
   require(field, false, Access::kRead);
-  return blueprint_.fields[field].shape.view(fields_[field].cells.data());
+  return view(field, fields_[field], false);
 }
 
 RawView KernelRun::write(std::uint32_t field) {
   require(field, false, Access::kUpdate);
-  return blueprint_.fields[field].shape.view(destination(field).cells.data());
+  return view(field, destination(field), true);
 }
 
 const std::vector<std::byte>& KernelRun::read_list(std::uint32_t field) {
@@ -108,8 +115,10 @@ void KernelRun::settle(std::uint32_t field) {
     spec.clear_padding(data.list.data(), data.list.size() / spec.element_bytes);
     return;
   }
-  blueprint_.fields[field].shape.for_each_row(
-      own_cells(box), [&](Index row) { spec.clear_padding(data.cells.data() + row, box.size(0)); });
+  const ArrayShape& shape = shapes_[field];
+  const std::size_t values = shape.row_bytes(shape.own()) / spec.value_bytes();
+  shape.for_each_row(shape.own(),
+                     [&](Index row) { spec.clear_padding(data.cells.data() + row, values); });
 }
 
 Partial KernelRun::finish() {

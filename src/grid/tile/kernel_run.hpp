@@ -26,7 +26,7 @@ class KernelRun final : public KernelContext {
  public:
   /// `phase` is null for the start kernels.
   KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& plan, const PhaseSpec* phase,
-            std::span<FieldData> fields);
+            std::span<FieldData> fields, std::span<const ArrayShape> shapes);
 
   RawView read(std::uint32_t field) override;
   RawView write(std::uint32_t field) override;
@@ -45,12 +45,14 @@ class KernelRun final : public KernelContext {
  private:
   void require(std::uint32_t field, bool per_tile, Access least) const;
   FieldData& destination(std::uint32_t field);
+  RawView view(std::uint32_t field, FieldData& data, bool is_writing) const;
   void settle(std::uint32_t field);
 
   const Blueprint& blueprint_;
   const Blueprint::PhasePlan& plan_;
   const PhaseSpec* phase_;
   std::span<FieldData> fields_;
+  std::span<const ArrayShape> shapes_;
   std::vector<FieldData> copies_;          ///< By field; empty if all changes are in place.
   std::vector<ReductionValues> partials_;  ///< In the phase's order.
   Output output_;

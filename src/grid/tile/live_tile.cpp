@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "grid/tile/edges.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -21,21 +22,21 @@ LiveTile::LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id)
     : blueprint_(std::move(blueprint)),
       id_(id),
       box_{blueprint_->tiling.lower(id), blueprint_->tiling.upper(id)},
-      size_(own_cells(box_).upper),
       fields_(blueprint_->fields.size()),
       versions_(fields_.size()) {
   for (Side side = 0; side < blueprint_->sides.size(); ++side) {
     if (blueprint_->tiling.neighbour(id, blueprint_->sides[side]))
       neighbours_ |= SideSet{1} << side;
   }
-  for (std::size_t field = 0; field < fields_.size(); ++field) {
+  for (std::uint32_t field = 0; field < fields_.size(); ++field) {
+    shapes_.push_back(blueprint_->shape_of(field, box_));
     if (blueprint_->definition->fields[field].per_tile) continue;
-    fields_[field].cells = Buffer::zeroed(blueprint_->fields[field].shape.bytes());
+    fields_[field].cells = Buffer::zeroed(blueprint_->fields[field].buffer_bytes);
   }
 }
 
 void LiveTile::start() {
-  KernelRun run(*blueprint_, blueprint_->start, nullptr, fields_);
+  KernelRun run(*blueprint_, blueprint_->start, nullptr, fields_, shapes_);
   run.box = box_;
   run.tile = id_;
   run.globals = blueprint_->definition->first_globals;
@@ -55,13 +56,14 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
     throw Error("tile {} began superstep {} with a halo missing", id_, step_ + 1);
   }
   const PhaseSpec& spec = definition.phases[phase];
-  KernelRun run(*blueprint_, blueprint_->phases[phase], &spec, fields_);
+  KernelRun run(*blueprint_, blueprint_->phases[phase], &spec, fields_, shapes_);
   run.box = box_;
   run.tile = id_;
   run.step = step_ + 1;
   run.globals = globals;
   fill_halos(run, blueprint_->phases[phase]);
   Partial partial = run_user_code({"phase", spec.name.c_str(), id_, run.step}, [&] {
+    fill_edges(definition, blueprint_->phases[phase].halos, run);
     spec.kernel(run);
     return run.finish();
   });
@@ -83,7 +85,7 @@ void LiveTile::fill_halos(KernelRun& run, const Blueprint::PhasePlan& plan) {
   for (const std::uint32_t field : blueprint_->halo_fields) {
     const bool margin_is_stale = versions_[field].step == step_;
     if (plan.access[field] != Access::kOverwrite || !margin_is_stale) continue;
-    if (blueprint_->fields[field].shape.bytes() > kFitsInCache) continue;
+    if (blueprint_->fields[field].buffer_bytes > kFitsInCache) continue;
     run.read_from_spare(field);
     fill_outside(field);
   }
@@ -94,11 +96,12 @@ void LiveTile::fill_halos(KernelRun& run, const Blueprint::PhasePlan& plan) {
 }
 
 void LiveTile::fill_outside(std::uint32_t field) {
-  const auto& [halo, shape] = blueprint_->fields[field];
+  const Halo& halo = blueprint_->fields[field].halo;
+  const ArrayShape& shape = shapes_[field];
   for (Side side = 0; side < blueprint_->sides.size(); ++side) {
     const Offset& offset = blueprint_->sides[side];
     if (has_neighbour(side) || !reaches(halo, offset)) continue;
-    shape.fill(fields_[field].cells.data(), halo_box(size_, offset, halo.depth),
+    shape.fill(fields_[field].cells.data(), shape.halo(offset, halo),
                blueprint_->definition->fields[field].outside);
   }
 }
@@ -115,23 +118,35 @@ template <class Visit>
 void LiveTile::for_each_halo(FieldSet set, Side side, Visit visit) const {
   for (std::size_t bit = 0; bit < blueprint_->halo_fields.size(); ++bit) {
     const std::uint32_t field = blueprint_->halo_fields[bit];
-    const auto& [halo, shape] = blueprint_->fields[field];
-    if ((set >> bit & 1) == 0 || !reaches(halo, blueprint_->sides[side])) continue;
-    visit(shape, fields_[field].cells.data(), halo.depth);
+    const Halo& halo = blueprint_->fields[field].halo;
+    const Offset& offset = blueprint_->sides[side];
+    if ((set >> bit & 1) == 0 || !reaches(halo, offset)) continue;
+    visit(shapes_[field], fields_[field].cells.data(), shapes_[field].halo(offset, halo));
+  }
+}
+
+template <class Visit>
+void LiveTile::for_each_face(FieldSet set, Side side, Visit visit) const {
+  for (std::size_t bit = 0; bit < blueprint_->halo_fields.size(); ++bit) {
+    const std::uint32_t field = blueprint_->halo_fields[bit];
+    const Halo& halo = blueprint_->fields[field].halo;
+    const Offset& offset = blueprint_->sides[side];
+    if ((set >> bit & 1) == 0 || !reaches(halo, opposite(offset))) continue;
+    visit(shapes_[field], fields_[field].cells.data(), shapes_[field].face(offset, halo));
   }
 }
 
 std::size_t LiveTile::halo_bytes(FieldSet set, Side side) const {
   std::size_t bytes = 0;
-  for_each_halo(set, side, [&](const ArrayShape& shape, const std::byte*, int depth) {
-    bytes += shape.bytes(face_box(size_, blueprint_->sides[side], depth));
+  for_each_halo(set, side, [&](const ArrayShape& shape, const std::byte*, const Box& box) {
+    bytes += shape.bytes(box);
   });
   return bytes;
 }
 
 const char* LiveTile::scatter_halos(FieldSet set, Side side, const char* packed) {
-  for_each_halo(set, side, [&](const ArrayShape& shape, std::byte* cells, int depth) {
-    packed = shape.scatter(cells, halo_box(size_, blueprint_->sides[side], depth), packed);
+  for_each_halo(set, side, [&](const ArrayShape& shape, std::byte* cells, const Box& box) {
+    packed = shape.scatter(cells, box, packed);
   });
   return packed;
 }
@@ -139,13 +154,16 @@ const char* LiveTile::scatter_halos(FieldSet set, Side side, const char* packed)
 // A face is a FieldSet and then the cells of each, or no bytes at all if it holds no cells.
 SharedBytes LiveTile::pack_face(FieldSet set, Side side) const {
   static const SharedBytes kNoCells = share({});
-  const std::size_t bytes = halo_bytes(set, side);
+  std::size_t bytes = 0;
+  for_each_face(set, side, [&](const ArrayShape& shape, const std::byte*, const Box& box) {
+    bytes += shape.bytes(box);
+  });
   if (bytes == 0) return kNoCells;
   Bytes face(sizeof set + bytes, '\0');
   std::memcpy(face.data(), &set, sizeof set);
   char* packed = face.data() + sizeof set;
-  for_each_halo(set, side, [&](const ArrayShape& shape, const std::byte* cells, int depth) {
-    packed = shape.gather(cells, face_box(size_, blueprint_->sides[side], depth), packed);
+  for_each_face(set, side, [&](const ArrayShape& shape, const std::byte* cells, const Box& box) {
+    packed = shape.gather(cells, box, packed);
   });
   return share(std::move(face));
 }
@@ -203,9 +221,10 @@ Bytes LiveTile::pack_rim() const {
   char* packed = rim.data();
   for (Side side = 0; side < blueprint_->sides.size(); ++side) {
     if (!has_neighbour(side)) continue;
-    for_each_halo(unchanged, side, [&](const ArrayShape& shape, const std::byte* cells, int depth) {
-      packed = shape.gather(cells, halo_box(size_, blueprint_->sides[side], depth), packed);
-    });
+    for_each_halo(unchanged, side,
+                  [&](const ArrayShape& shape, const std::byte* cells, const Box& box) {
+                    packed = shape.gather(cells, box, packed);
+                  });
   }
   return rim;
 }
@@ -213,7 +232,7 @@ Bytes LiveTile::pack_rim() const {
 std::size_t LiveTile::packed_size(std::uint32_t field) const {
   BELLOWS_CHECK(field < fields_.size());
   if (blueprint_->definition->fields[field].per_tile) return fields_[field].list.size();
-  return blueprint_->fields[field].shape.bytes(own_cells(box_));
+  return shapes_[field].bytes(shapes_[field].own());
 }
 
 void LiveTile::pack_into(std::uint32_t field, char* packed) const {
@@ -221,22 +240,22 @@ void LiveTile::pack_into(std::uint32_t field, char* packed) const {
   if (blueprint_->definition->fields[field].per_tile) {
     std::ranges::copy(as_text(fields_[field].list), packed);
   } else {
-    blueprint_->fields[field].shape.gather(fields_[field].cells.data(), own_cells(box_), packed);
+    shapes_[field].gather(fields_[field].cells.data(), shapes_[field].own(), packed);
   }
 }
 
 void LiveTile::unpack_field(std::uint32_t field, std::string_view packed) {
   const FieldSpec& spec = blueprint_->definition->fields[field];
-  const ArrayShape& shape = blueprint_->fields[field].shape;
+  const ArrayShape& shape = shapes_[field];
   if (spec.per_tile ? packed.size() % spec.element_bytes != 0
-                    : packed.size() != shape.bytes(own_cells(box_))) {
+                    : packed.size() != shape.bytes(shape.own())) {
     throw Error("a copy of {} bytes does not fit '{}' on tile {}", packed.size(), spec.name, id_);
   }
   if (spec.per_tile) {
     const auto bytes = std::as_bytes(std::span(packed));
     fields_[field].list.assign(bytes.begin(), bytes.end());
   } else {
-    shape.scatter(fields_[field].cells.data(), own_cells(box_), packed.data());
+    shape.scatter(fields_[field].cells.data(), shape.own(), packed.data());
     fill_outside(field);
   }
 }
@@ -269,14 +288,15 @@ std::uint64_t LiveTile::hash_field(std::uint32_t field) const {
   if (blueprint_->definition->fields[field].per_tile)
     return hash_bytes(as_text(fields_[field].list));
   constexpr std::size_t kBatchBytes = std::size_t{16} << 10;
-  const ArrayShape& shape = blueprint_->fields[field].shape;
-  const std::size_t row_bytes = shape.bytes({.upper = {size_[0], 1, 1}});
-  const auto rows = std::clamp(static_cast<Index>(kBatchBytes / row_bytes), Index{1}, size_[1]);
+  const ArrayShape& shape = shapes_[field];
+  const Triple size = shape.own().upper;
+  const std::size_t row_bytes = shape.bytes({.upper = {size[0], 1, 1}});
+  const auto rows = std::clamp(static_cast<Index>(kBatchBytes / row_bytes), Index{1}, size[1]);
   Bytes batch(rows * row_bytes, '\0');
   std::uint64_t hash = 0;
-  for (Index k = 0; k < size_[2]; ++k) {
-    for (Index j = 0; j < size_[1]; j += rows) {
-      const Box box{{0, j, k}, {size_[0], std::min(j + rows, size_[1]), k + 1}};
+  for (Index k = 0; k < size[2]; ++k) {
+    for (Index j = 0; j < size[1]; j += rows) {
+      const Box box{{0, j, k}, {size[0], std::min(j + rows, size[1]), k + 1}};
       const char* end = shape.gather(fields_[field].cells.data(), box, batch.data());
       hash = hash_bytes({batch.data(), end}, hash);
     }

@@ -47,9 +47,12 @@ class LiveTile final : public Tile {
   bool has_neighbour(Side side) const { return (neighbours_ >> side & 1) != 0; }
   FieldSet changed_fields() const;
 
-  /// Calls `visit(shape, cells, depth)` for each of `set` that has a halo on `side`.
+  /// Calls `visit(shape, cells, box)` for each of `set` that has a halo on `side`.
   template <class Visit>
   void for_each_halo(FieldSet set, Side side, Visit visit) const;
+  /// The same for the cells that the neighbour on `side` has in its halo.
+  template <class Visit>
+  void for_each_face(FieldSet set, Side side, Visit visit) const;
   std::size_t halo_bytes(FieldSet set, Side side) const;
   static FieldSet fields_in(const Bytes& face);
   std::size_t rim_bytes() const;
@@ -63,13 +66,13 @@ class LiveTile final : public Tile {
   std::shared_ptr<const Blueprint> blueprint_;
   TileId id_;
   Box box_;
-  Triple size_;
   Step step_ = 0;
   bool has_computed_ = false;
   SideSet neighbours_ = 0;
   SideSet absorbed_ = 0;
   std::vector<Face> faces_;  ///< Absorbed, and not yet in the margins.
   std::vector<FieldData> fields_;
+  std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;
 };
 

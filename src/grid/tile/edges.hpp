@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+
+#include "bellows/detail/definition.hpp"
+
+namespace bellows::grid {
+
+/// Whether the tile that covers `box` has a fixed edge of the grid on that side.
+bool touches(const Grid& grid, const Box& box, int dimension, int direction);
+
+/// Fills the ghost cells beyond the grid's edges that a phase reads, as the program has declared.
+/// `halos` are the phase's, by field, and those from neighbours must be in place. Nothing is kept
+/// from one call to the next, so it does not matter where a tile was before. It runs the program's
+/// code, and throws what that throws.
+void fill_edges(const Definition& definition, std::span<const Halo> halos, KernelContext& tile);
+
+}  // namespace bellows::grid
