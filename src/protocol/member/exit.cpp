@@ -29,7 +29,8 @@ void Exit::advance(bool is_coordinating, bool is_awaited) {
 void Exit::leave(const wire::Record& record) {
   using Kind = Outcome::Kind;
   const auto why = why_departed(record, context_.self());
-  if (why == wire::Departure::RELEASED || !has_ended(record))
+  const bool is_retired = why == wire::Departure::REFUSED && record.state() != wire::FAILED;
+  if (why == wire::Departure::RELEASED || is_retired || !has_ended(record))
     return leave_as(why, evidence_against(record, context_.self()));
   if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
   if (record.needs_mending())

@@ -84,6 +84,9 @@ wire::Record Hearsay::claim() const {
     record.set_state(wire::STARTING);
     record.clear_outcome();
     record.clear_needs_mending();
+    // Whoever resumes the job has had the chance to mend its nodes.
+    record.clear_retirements();
+    record.clear_disputes();
   }
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);

@@ -138,7 +138,14 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
     // Two nodes may both be sick, so a third is asked too, but each is given twice as long.
     const bool is_overdue = suspect.fault.running_s() > std::ldexp(timeout(), earlier);
     if (!is_overdue || known_long_ == suspect.fault.step()) continue;
-    if (put_on_trial(office_, suspect.node, suspect.fault)) seconded_.reset();
+    if (put_on_trial(office_, suspect.node, suspect.fault)) {
+      seconded_.reset();
+    } else if (std::exchange(left_waiting_, suspect.fault.step()) != suspect.fault.step()) {
+      office_.chronicle.warn(fmt::format(
+          "{} on {}, and the job has no node to spare for a second try; it waits, and `bellows "
+          "suspend` keeps the work so far",
+          suspect.fault.what(), suspect.node.name()));
+    }
   }
 }
 

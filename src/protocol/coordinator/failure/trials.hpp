@@ -46,8 +46,9 @@ class Trials {
   std::set<NodeId> heard_;  ///< Whose failure has been logged. A trial or a halt follows each.
   std::uint64_t read_in_era_ = 0;
   std::optional<Step> warned_of_;
-  std::optional<Step> known_long_;  ///< A superstep for which no more nodes are set aside.
-  std::optional<Step> seconded_;    ///< One that the node now trying it has found long too.
+  std::optional<Step> left_waiting_;  ///< Warned of again, since nobody could be set aside.
+  std::optional<Step> known_long_;    ///< A superstep for which no more nodes are set aside.
+  std::optional<Step> seconded_;      ///< One that the node now trying it has found long too.
   Seconds longest_busy_s_ = 0;
 };
 

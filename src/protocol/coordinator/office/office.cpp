@@ -164,8 +164,6 @@ void Office::end_job(wire::JobState state, const std::string& outcome) {
     announce("released", member);
     note_departure(record, member.info(), wire::Departure::RELEASED);
   }
-  record.clear_disputes();
-  record.clear_retirements();  // Whoever resumes the job has had the chance to mend them.
   auto event = chronicle.event(state == wire::FINISHED ? "finished"
                                : state == wire::FAILED ? "failed"
                                                        : "suspended");
