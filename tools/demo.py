@@ -11,7 +11,7 @@ from storytelling import say, tell  # First, as it makes the harness importable.
 from harness import Workload
 
 KESTREL = Workload("kestrel --grid 96,96,96 --noise 1 --steps {steps}")
-STEPS = 90
+STEPS = 110
 PACE = 2.0  # Node-seconds a superstep, by sleeping, so that nine nodes fit on a small machine.
 BAR_CELLS_PER_S = 40
 REPORT = Path(__file__).resolve().parents[1] / "out" / "demo.html"

@@ -28,8 +28,9 @@ def test_a_failed_job_can_be_resumed_until_it_is_cancelled(job):
     step = job.status()["checkpoint_step"]
     assert step > 0
 
+    resumed = job.events.mark()
     assert job.run(3).wait() == 1
-    rollback = job.events.all("rollback")[-1]
+    rollback = job.events.all("rollback", after=resumed)[0]
     assert (rollback["source"], rollback["step"]) == ("checkpoint", step)
     assert len(job.events.all("failed")) == 2
 
