@@ -37,9 +37,7 @@ def tell_move(job, mark, began, outcome):
     ends = [event["t"] for event in job.events.all("step", after=mark)]
     gaps = [later - earlier for earlier, later in zip(ends, ends[1:])]
     say(f"  {outcome} after {time.monotonic() - began:.1f} s; {moved / 2**20:.0f} MiB moved")
-    say(
-        f"  meanwhile the job ran {len(ends)} supersteps, the longest in {max(gaps, default=0):.2f} s"
-    )
+    say(f"  meanwhile it ran {len(ends)} supersteps, the longest in {max(gaps, default=0):.2f} s")
 
 
 def grow_in_dribs(job):
@@ -75,9 +73,7 @@ def crash_in_mid_move(job):
     os.kill(victim["pid"], signal.SIGKILL)
     rollback = job.events.wait("rollback", after=mark)
     assert rollback["source"] == "memory"
-    say(
-        f"  {victim['name']} is lost; the job goes on from superstep {rollback['step']}, saved in memory"
-    )
+    say(f"  {victim['name']} is lost; the job goes on from step {rollback['step']}, held in memory")
     job.events.wait("step", after=mark, nodes=4)
     show_speed(job, 4)
 
