@@ -14,11 +14,6 @@ namespace {
 
 constexpr double kDiagonal = 6.1;
 
-struct Globals {
-  std::int64_t sweeps_left = 0;
-  double residual = 0;
-};
-
 double around(bellows::View<const double> u, Index i, Index j, Index k) {
   return u(i - 1, j, k) + u(i + 1, j, k) + u(i, j - 1, k) + u(i, j + 1, k) + u(i, j, k - 1) +
          u(i, j, k + 1);
@@ -31,7 +26,7 @@ double charge_at(Index i, Index j, Index size) {
 }
 
 auto sweep_kernel(bellows::Field<double> u, bellows::Field<double> charge) {
-  return [=](bellows::Tile<Globals>& tile) {
+  return [=](auto& tile) {
     const auto in = tile.read(u);
     const auto source = tile.read(charge);
     const auto out = tile.write(u);
@@ -43,7 +38,7 @@ auto sweep_kernel(bellows::Field<double> u, bellows::Field<double> charge) {
 
 auto measure_kernel(bellows::Field<double> u, bellows::Field<double> charge,
                     bellows::Reduction<double> worst) {
-  return [=](bellows::Tile<Globals>& tile) {
+  return [=](auto& tile) {
     const auto in = tile.read(u);
     const auto source = tile.read(charge);
     double largest = 0;
@@ -62,7 +57,7 @@ int main(int argc, char** argv) {
   const std::uint64_t max_steps = argc > 2 ? std::atol(argv[2]) : 10'000;
   const double tolerance = argc > 3 ? std::atof(argv[3]) : 1e-4;
 
-  bellows::Program<Globals> program({.extent = {size, size, size}, .periodic = {true}});
+  bellows::Program program({.extent = {size, size, size}, .periodic = {true}});
   const auto u = program.field<double>("u");
   const auto charge = program.field<double>("charge");
   const auto worst = program.max<double>();
@@ -83,18 +78,16 @@ int main(int argc, char** argv) {
                          .overwrites(u)
                          .kernel(sweep_kernel(u, charge));
 
-  program.between([=](auto& step) {
-    Globals& globals = step.globals();
-    if (step.phase() == measure) {
-      globals.residual = step.result(worst);
-      const double excess = globals.residual / tolerance;
-      step.emit("step " + std::to_string(step.number()) + ": residual " +
-                std::to_string(globals.residual));
-      if (excess <= 1) return bellows::stop;
-      globals.sweeps_left = excess > 100 ? 40 : excess > 2 ? 10 : 3;
+  program.loop([=](auto& loop) {
+    const double residual = loop.run(measure).result(worst);
+    loop.emit("step " + std::to_string(loop.step()) + ": residual " + std::to_string(residual));
+    const double excess = residual / tolerance;
+    if (excess <= 1) return false;
+    for (int left = excess > 100 ? 40 : excess > 2 ? 10 : 3; left > 0; --left) {
+      loop.run(sweep).allow_export();
     }
-    if (step.number() >= max_steps) return bellows::stop;
-    return globals.sweeps_left-- > 0 ? sweep : measure;
+    return true;
   });
+  program.stop_after(max_steps);
   return program.run();
 }

@@ -29,7 +29,7 @@ int main(int argc, char** argv) {
         });
       });
 
-  program.between([=](auto& step) { return step.number() < steps ? diffuse : bellows::stop; });
+  program.loop([=](auto& loop) { return loop.run(diffuse).step() < steps; });
   program.expect_steps(steps);
   return program.run();
 }

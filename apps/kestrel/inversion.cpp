@@ -13,12 +13,6 @@ namespace {
 
 constexpr double kLargestChange = 0.05;  // In one update, as a share of the lowest velocity.
 
-/// Adds one to `count`. Returns whether it has reached `limit`, and if so starts it again.
-bool wraps(std::int64_t& count, std::int64_t limit) {
-  count = (count + 1) % limit;
-  return count == 0;
-}
-
 }  // namespace
 
 Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey& survey,
@@ -41,14 +35,8 @@ Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey&
   declare_updates();
   if (model != nullptr) program_.preflight([this] { check_velocities(*model_, scheme_); });
   program_.start([this](Tile& tile) { start(tile); });
-  program_.between([this](Superstep& superstep) {
-    if (superstep.number() == 1) introduce(superstep);
-    const Phase next = next_phase(superstep);
-    return superstep.number() == options_.steps ? bellows::stop : next;
-  });
-  const Phase first = survey.is_synthetic() ? observe_ : forward_;
-  program_.begin_with(options.steps == 0U ? bellows::stop : first);
-  program_.expect_steps(expected_steps());
+  program_.loop([this](Loop& loop) { return work_on_shot(loop); });
+  options.steps ? program_.stop_after(*options.steps) : program_.expect_steps(expected_steps());
 }
 
 void Inversion::declare_passes() {
@@ -186,50 +174,64 @@ void Inversion::retreat(Tile& tile) const {
   });
 }
 
-Inversion::Phase Inversion::next_phase(Superstep& superstep) const {
-  Globals& globals = superstep.globals();
-  const auto pass_ends = [&] { return wraps(globals.time, scheme_.steps_per_pass()); };
-  const auto shots_end = [&] { return wraps(globals.shot, std::ssize(survey_.sources())); };
-  const Phase phase = superstep.phase();
-
-  if (phase == observe_) return pass_ends() ? record_ : observe_;
-  if (phase == record_) return shots_end() ? forward_ : observe_;
-  if (phase == forward_) return pass_ends() ? compare_ : forward_;
-  if (phase == compare_) {
-    misfit_.total(superstep);
-    return adjoint_;
+/// One iteration of the time loop.
+bool Inversion::work_on_shot(Loop& loop) const {
+  if (loop.iteration() == 0) introduce(loop);
+  const bool is_observing = survey_.is_synthetic() && loop.iteration() < survey_.sources().size();
+  if (is_observing) {
+    run_pass(loop, observe_);
+    loop.run(record_);
+  } else {
+    run_pass(loop, forward_);
+    loop.run(compare_);
+    misfit_.total(loop);
+    run_pass(loop, adjoint_);
+    loop.run(clear_);
   }
-  if (phase == adjoint_) return pass_ends() ? clear_ : adjoint_;
-  if (phase == clear_) return shots_end() ? measure_ : forward_;
-  if (phase == measure_) return judge_model(superstep);
-  if (phase == descend_) globals.descent.stepped(superstep.result(slope_));
-  return forward_;
+  std::int64_t& shot = loop.globals().shot;
+  shot = (shot + 1) % std::ssize(survey_.sources());
+  return is_observing || shot > 0 || update_model(loop);
 }
 
-Inversion::Phase Inversion::judge_model(Superstep& superstep) const {
-  Globals& globals = superstep.globals();
+void Inversion::run_pass(Loop& loop, Phase time_step) const {
+  Index& time = loop.globals().time;
+  for (time = 0; time < scheme_.steps_per_pass(); ++time) {
+    loop.run(time_step);
+    loop.allow_export();
+  }
+  time = 0;
+}
+
+/// Returns whether the inversion is to go on.
+bool Inversion::update_model(Loop& loop) const {
+  Globals& globals = loop.globals();
+  loop.run(measure_);
   const std::int64_t iteration = globals.descent.models_kept();
   const Descent::Evaluation evaluation{.misfit = std::exchange(globals.misfit, 0),
-                                       .slope = superstep.result(slope_),
-                                       .steepest = superstep.result(steepest_)};
+                                       .slope = loop.result(slope_),
+                                       .steepest = loop.result(steepest_)};
   const bool keep = globals.descent.judge(evaluation, kLargestChange * scheme_.min_velocity());
-  superstep.emit(fmt::format("iteration {} misfit {:.9g}{}", iteration, evaluation.misfit,
-                             keep ? "" : " (rejected)"));
-  if (!keep) return retreat_;
-  return iteration == options_.iterations ? bellows::stop : descend_;
+  loop.emit(fmt::format("iteration {} misfit {:.9g}{}", iteration, evaluation.misfit,
+                        keep ? "" : " (rejected)"));
+  if (!keep) {
+    loop.run(retreat_);
+  } else if (options_.iterations && iteration >= *options_.iterations) {
+    return false;
+  } else {
+    globals.descent.stepped(loop.run(descend_).result(slope_));
+  }
+  return true;
 }
 
-void Inversion::introduce(Superstep& superstep) const {
-  superstep.emit(fmt::format("survey: grid={} spacing={:g} shots={} hz={:.6g} dt={:.6g} steps={}",
-                             with_commas(scheme_.extent()), options_.spacing_m,
-                             survey_.sources().size(), scheme_.frequency_hz(),
-                             scheme_.time_step_s(), scheme_.steps_per_pass()));
-  if (survey_.is_synthetic()) superstep.emit(earth_.description());
+void Inversion::introduce(Loop& loop) const {
+  loop.emit(fmt::format("survey: grid={} spacing={:g} shots={} hz={:.6g} dt={:.6g} steps={}",
+                        with_commas(scheme_.extent()), options_.spacing_m, survey_.sources().size(),
+                        scheme_.frequency_hz(), scheme_.time_step_s(), scheme_.steps_per_pass()));
+  if (survey_.is_synthetic()) loop.emit(earth_.description());
 }
 
-/// Without --steps this is a guess, as it cannot count rejected models.
+/// A guess, as it cannot count rejected models.
 std::uint64_t Inversion::expected_steps() const {
-  if (options_.steps) return *options_.steps;
   const std::uint64_t all_shots = survey_.sources().size() * (scheme_.steps_per_pass() + 1);
   const std::uint64_t models = options_.iterations.value_or(0) + 1;
   return (survey_.is_synthetic() ? all_shots : 0) + models * (2 * all_shots + 2) - 1;

@@ -46,9 +46,10 @@ class Inversion {
   void descend(Tile& tile) const;
   void retreat(Tile& tile) const;
 
-  Phase next_phase(Superstep& superstep) const;
-  Phase judge_model(Superstep& superstep) const;
-  void introduce(Superstep& superstep) const;
+  bool work_on_shot(Loop& loop) const;
+  void run_pass(Loop& loop, Phase time_step) const;
+  bool update_model(Loop& loop) const;
+  void introduce(Loop& loop) const;
   std::uint64_t expected_steps() const;
 
   const Options& options_;

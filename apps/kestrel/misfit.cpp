@@ -49,11 +49,11 @@ void Misfit::compare(Tile& tile) const {
   }
 }
 
-void Misfit::total(Superstep& superstep) const {
-  Globals& globals = superstep.globals();
+void Misfit::total(Loop& loop) const {
+  Globals& globals = loop.globals();
   const auto terms = static_cast<double>(kFrequencies * survey_.sources().size());
   for (int f = 0; f < kFrequencies; ++f) {
-    const auto sums = superstep.result(sums_).subspan(f * kSums, kSums);
+    const auto sums = loop.result(sums_).subspan(f * kSums, kSums);
     const Complex cross(sums[kCrossReal], sums[kCrossImaginary]);
     globals.signature[f] = sums[kModelled] > 0 ? cross / sums[kModelled] : 0;
     globals.weight[f] = sums[kObserved] > 0 ? 1 / (terms * sums[kObserved]) : 0;

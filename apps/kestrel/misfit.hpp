@@ -20,7 +20,7 @@ class Misfit {
   void compare(Tile& tile) const;
 
   /// After compare(): puts the shot's signature and misfit in the globals.
-  void total(Superstep& superstep) const;
+  void total(Loop& loop) const;
 
   /// Makes the tile's receivers the sources of the adjoint wave.
   void inject_residuals(Tile& tile, const Wave& wave) const;

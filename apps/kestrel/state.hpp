@@ -23,7 +23,7 @@ struct Globals {
 
 using Program = bellows::Program<Globals>;
 using Tile = bellows::Tile<Globals>;
-using Superstep = bellows::Superstep<Globals>;
+using Loop = bellows::Loop<Globals>;
 using Field = bellows::Field<float>;
 
 /// All that a tile holds.

@@ -32,9 +32,10 @@ int main(int argc, char** argv) {
   const auto sweep =
       program.phase("sweep").reads(u, {.depth = 1}).overwrites(u).reduces(warm).kernel(on_tile);
 
-  program.between([=](auto& step) {
-    if (step.number() % 100 == 0) step.emit("warm cells: " + std::to_string(step.result(warm)));
-    return step.number() < steps ? sweep : bellows::stop;
+  program.loop([=](auto& loop) {
+    loop.run(sweep);
+    if (loop.step() % 100 == 0) loop.emit("warm cells: " + std::to_string(loop.result(warm)));
+    return loop.step() < steps;
   });
   program.expect_steps(steps);
   return program.run();

@@ -4,6 +4,7 @@
 
 #include "bellows/geometry.hpp"
 #include "bellows/handles.hpp"
+#include "bellows/loop.hpp"
 #include "bellows/phase.hpp"
 #include "bellows/program.hpp"
 #include "bellows/superstep.hpp"

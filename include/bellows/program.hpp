@@ -17,6 +17,7 @@
 #include "bellows/detail/definition.hpp"
 #include "bellows/geometry.hpp"
 #include "bellows/handles.hpp"
+#include "bellows/loop.hpp"
 #include "bellows/phase.hpp"
 #include "bellows/superstep.hpp"
 #include "bellows/tile.hpp"
@@ -42,7 +43,7 @@ struct FieldOptions {
 };
 
 /// A grid program. Every node runs the same main(), which must declare the same things in the same
-/// order and end in run(). `Globals` is a small struct that all kernels see and between() changes.
+/// order and end in run(). `Globals` is a small struct that all kernels see and the loop changes.
 template <class Globals = NoGlobals>
 class Program {
   static_assert(std::is_trivially_copyable_v<Globals> && std::is_default_constructible_v<Globals>,
@@ -167,21 +168,38 @@ class Program {
     return {definition_, append(definition_.phases, std::move(spec))};
   }
 
-  /// What the first superstep runs, if not the first phase declared. It can be `stop`.
-  void begin_with(Phase phase) { definition_.first_phase = phase; }
-
-  /// `function` takes a Superstep<Globals>& after each superstep, and returns the next phase or
-  /// `stop`. It must be pure: it runs on any node, and again after a rollback.
+  /// Gives the body of the time loop: one iteration, which takes a Loop<Globals>& and returns
+  /// whether to go on. It must be pure, since after a failure another node runs it again.
   template <class Function>
-  void between(Function function) {
-    definition_.between = [function = std::move(function)](grid::DecisionContext& context) {
-      auto globals = detail::from_bytes<Globals>(context.globals);
-      Superstep<Globals> superstep(context, globals);
-      const Phase next = function(superstep);
-      context.globals = detail::to_bytes(globals);
-      return next;
+  void loop(Function body) {
+    definition_.uses_between = false;
+    definition_.loop = [body = std::move(body)](grid::LoopContext& context) -> bool {
+      Loop<Globals> iteration(context);
+      return body(iteration);
     };
   }
+
+  /// Ends the job after so many supersteps, wherever the loop is then.
+  void stop_after(std::uint64_t steps) {
+    definition_.most_steps = steps;
+    expect_steps(steps);
+  }
+
+  /// An older form of loop(). `function` takes a Superstep<Globals>& after each superstep, and
+  /// returns the next phase or `stop`.
+  template <class Function>
+  void between(Function function) {
+    definition_.uses_between = true;
+    definition_.loop = [function = std::move(function)](grid::LoopContext& context) {
+      if (context.planned == stop) return false;
+      Superstep<Globals> superstep(context);
+      context.planned = function(superstep);
+      return context.planned != stop;
+    };
+  }
+
+  /// With between(): what the first superstep runs, if not the first phase declared, or `stop`.
+  void begin_with(Phase phase) { definition_.first_phase = phase; }
 
   /// Adds a check, of an input file say, that runs once when the job is created. It refuses the job
   /// by throwing, with one line that says what is wrong.

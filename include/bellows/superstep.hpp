@@ -1,45 +1,31 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
-#include <string_view>
 
-#include "bellows/detail/definition.hpp"
 #include "bellows/handles.hpp"
+#include "bellows/loop.hpp"
 
 namespace bellows {
 
-/// The superstep that has just ended, as Program::between() sees it.
+/// The superstep that has just ended, as Program::between() sees it: an iteration of one phase.
 template <class Globals>
-class Superstep {
+class Superstep : private Loop<Globals> {
  public:
-  Superstep(grid::DecisionContext& context, Globals& globals)
-      : context_(context), globals_(globals) {}
+  /// Runs the phase that was chosen last time.
+  explicit Superstep(grid::LoopContext& context) : Loop<Globals>(context), phase_(context.planned) {
+    this->run(phase_);
+  }
 
   /// Counting from one, so also how many supersteps are done.
-  std::uint64_t number() const { return context_.step; }
-  Phase phase() const { return context_.phase; }
+  std::uint64_t number() const { return this->step(); }
+  Phase phase() const { return phase_; }
 
-  /// The globals that it ran with. Change them for the next.
-  Globals& globals() { return globals_; }
-
-  /// A reduction over all tiles. Throws if this superstep's phase did not declare it.
-  template <class T>
-  T result(Reduction<T> reduction) const {
-    return *reinterpret_cast<const T*>(context_.result(reduction.id));
-  }
-
-  template <class T>
-  std::span<const T> result(ArrayReduction<T> reduction) const {
-    return {reinterpret_cast<const T*>(context_.result(reduction.id)), reduction.size};
-  }
-
-  /// Adds a line to the job's output, after those of the tiles.
-  void emit(std::string_view line) { context_.emit(line); }
+  using Loop<Globals>::emit;
+  using Loop<Globals>::globals;
+  using Loop<Globals>::result;
 
  private:
-  grid::DecisionContext& context_;
-  Globals& globals_;
+  Phase phase_;
 };
 
 }  // namespace bellows

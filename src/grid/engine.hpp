@@ -35,7 +35,9 @@ struct PackedField {
 struct Decision {
   std::optional<std::uint32_t> phase;  ///< None ends the job.
   Bytes globals;
-  std::vector<std::string> output;  ///< The tiles' lines in tile order, then the decision's own.
+  std::vector<std::string> output;   ///< The tiles' lines in tile order, then the decision's own.
+  Bytes trail;                       ///< Where the program's loop stands: a wire::Trail.
+  bool is_inside_iteration = false;  ///< So the fields may be no state that a user would know.
 };
 
 /// A tile's cells in memory, with room for halos. One thread at a time may use it.
@@ -93,12 +95,18 @@ class Engine {
   virtual std::unique_ptr<Tile> unpack(TileId tile, Step step, std::span<const PackedField> fields,
                                        std::string_view rim) const = 0;
 
-  virtual Decision first_decision() const = 0;
+  // These three run the program's loop, and throw Error if that does.
 
-  /// Decides after superstep `step`, which ran `phase` with `globals`, from all tiles' partials
-  /// merged. Throws Error if the program does.
+  /// `start` is what the start kernels gave. The output comes with that of the first superstep.
+  virtual Decision first_decision(const Partial& start = {}) const = 0;
+
+  /// Decides after superstep `step`, which ran as the decision before said, from all tiles'
+  /// partials merged. It is quickest when it is asked in order.
   virtual Decision decide(Step step, std::uint32_t phase, std::string_view globals,
-                          const Partial& total) const = 0;
+                          std::string_view trail, const Partial& total) const = 0;
+
+  /// Makes afresh a decision that another program made, before the job was amended.
+  virtual Decision take_over(Step step, std::string_view globals, std::string_view trail) const = 0;
 };
 
 /// A job's digest is digest_text() of the wrapping sum of digest_term() over every field of every

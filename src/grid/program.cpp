@@ -1,53 +1,17 @@
 #include "grid/program.hpp"
 
-#include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/loop/cell_reading.hpp"
+#include "grid/loop/time_loop.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/live_tile.hpp"
-#include "grid/user_code.hpp"
 #include "grid/validate.hpp"
 
 namespace bellows::grid {
 namespace {
-
-/// One run of the program's between().
-class DecisionRun final : public DecisionContext {
- public:
-  DecisionRun(const Definition& definition, const PhaseSpec& spec, const Partial& total)
-      : spec_(spec) {
-    const auto is_of = [&](const Column& column, std::uint32_t reduction) {
-      return column.is_of(definition.reductions[reduction]);
-    };
-    if (total.mismatched() || !std::ranges::equal(total.columns(), spec.reductions, is_of)) {
-      throw Error("the tiles' partials are not those of phase '{}'", spec.name);
-    }
-    for (std::size_t i = 0; i < spec.reductions.size(); ++i) {
-      results_.push_back(total.columns()[i].result(definition.reductions[spec.reductions[i]]));
-    }
-  }
-
-  const std::byte* result(std::uint32_t reduction) override {
-    const auto found = std::ranges::find(spec_.reductions, reduction);
-    if (found == spec_.reductions.end()) {
-      throw Error("it asked for a reduction that phase '{}' does not declare", spec_.name);
-    }
-    return results_[found - spec_.reductions.begin()].data();
-  }
-
-  void emit(std::string_view line) override { output_.emit(line); }
-  std::vector<std::string> take_output() { return output_.take(); }
-
- private:
-  const PhaseSpec& spec_;
-  std::vector<ReductionValues> results_;
-  Output output_;
-};
-
-std::optional<std::uint32_t> id_of(Phase phase) {
-  return phase == stop ? std::nullopt : std::optional(phase.id);
-}
 
 class ProgramEngine final : public Engine {
  public:
@@ -89,27 +53,24 @@ class ProgramEngine final : public Engine {
     return tile;
   }
 
-  Decision first_decision() const override {
-    return {.phase = id_of(definition_.first_phase), .globals = definition_.first_globals};
+  Decision first_decision(const Partial& start) const override { return loop_.begin(start); }
+
+  Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
+                  const Partial& total) const override {
+    Decision decision = loop_.decide(step, phase, globals, trail, total);
+    if (!definition_.checks_loop) return decision;
+    const Decision again = second_loop_.decide(step, phase, globals, trail, total);
+    if (std::tie(again.phase, again.globals, again.trail) !=
+        std::tie(decision.phase, decision.globals, decision.trail)) {
+      throw Error("{}: it is impure: two runs on the same input decided differently",
+                  describe(loop_.call(step), "failed"));
+    }
+    return decision;
   }
 
-  Decision decide(Step step, std::uint32_t phase, std::string_view globals,
-                  const Partial& total) const override {
-    if (phase >= definition_.phases.size() || globals.size() != definition_.first_globals.size()) {
-      throw Error("superstep {} had a phase or globals that are not this program's", step);
-    }
-    DecisionRun run(definition_, definition_.phases[phase], total);
-    run.step = step;
-    run.phase = Phase{phase};
-    run.globals = globals;
-    const Call call{.function = "between()", .step = step};
-    const Phase next = run_user_code(call, [&] { return definition_.between(run); });
-    if (next != stop && next.id >= definition_.phases.size()) {
-      throw Error("{}: it chose a phase that this program did not declare",
-                  describe(call, "failed"));
-    }
-    Decision decision{.phase = id_of(next), .globals = run.globals, .output = total.lines()};
-    for (std::string& line : run.take_output()) decision.output.push_back(std::move(line));
+  Decision take_over(Step step, std::string_view globals, std::string_view trail) const override {
+    Decision decision = loop_.take_over(step, globals, trail);
+    decision.output.clear();  // The history has what the other program said at this point.
     return decision;
   }
 
@@ -121,6 +82,8 @@ class ProgramEngine final : public Engine {
 
   std::shared_ptr<const Blueprint> blueprint_;
   const Definition& definition_;
+  TimeLoop loop_{definition_};
+  TimeLoop second_loop_{definition_};
   std::uint64_t live_bytes_ = 0;
 };
 
@@ -136,7 +99,7 @@ std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> defi
   }
   check_halos(*definition, tiling);
   return std::make_shared<ProgramEngine>(
-      std::make_shared<Blueprint>(std::move(definition), tiling));
+      std::make_shared<Blueprint>(with_cell_reading(std::move(definition)), tiling));
 }
 
 }  // namespace bellows::grid

@@ -26,7 +26,7 @@ void SerialRun::advance() {
     total.merge(tiles_[id]->compute(*decision_.phase, decision_.globals));
     post(tiles_[id]->faces());
   }
-  decision_ = engine_->decide(++step_, *decision_.phase, decision_.globals, total);
+  decision_ = engine_->decide(++step_, *decision_.phase, decision_.globals, decision_.trail, total);
 }
 
 void SerialRun::post(std::vector<Face> faces) {

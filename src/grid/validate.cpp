@@ -177,7 +177,7 @@ void validate(const Definition& definition) {
   if (definition.first_phase.id >= definition.phases.size()) {
     throw Error("the program has no phase to begin with: declare one with phase()");
   }
-  if (!definition.between) throw Error("the program never says what runs next: call between()");
+  if (!definition.loop) throw Error("the program never says what runs next: call loop()");
 }
 
 }  // namespace bellows::grid

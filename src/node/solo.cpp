@@ -23,10 +23,10 @@ void run_solo(std::shared_ptr<const grid::Definition> definition) {
                    : with_spot_checks(std::move(definition), steady_seconds);
 
   grid::SerialRun run(grid::make_engine(std::move(definition), schema));
-  while (!run.finished()) {
-    run.advance();
+  for (;; run.advance()) {
     for (const std::string& line : run.decision().output) fmt::print("{}\n", line);
     std::fflush(stdout);
+    if (run.finished()) break;
   }
   fmt::print("digest {}\n", run.digest());
 }

@@ -25,8 +25,8 @@ void decode(std::string_view input) {
   BELLOWS_CHECK(again && again->lines() == partial->lines());
   grid::Partial twice = *partial;
   twice.merge(*again);
-  job.engine().decide(1, phase, job.decision().globals, *partial);
-  job.engine().decide(1, phase, job.decision().globals, twice);
+  job.engine().decide(1, phase, job.decision().globals, job.decision().trail, *partial);
+  job.engine().decide(1, phase, job.decision().globals, job.decision().trail, twice);
 }
 
 }  // namespace bellows::fuzz

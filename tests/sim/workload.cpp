@@ -214,7 +214,8 @@ Answer Workload::run_serially() const {
     }
     grid::Partial total;
     for (const auto& tile : tiles) total.merge(tile->compute(*decision.phase, decision.globals));
-    decision = engine_->decide(++answer.steps, *decision.phase, decision.globals, total);
+    decision =
+        engine_->decide(++answer.steps, *decision.phase, decision.globals, decision.trail, total);
     answer.output.insert(answer.output.end(), decision.output.begin(), decision.output.end());
   }
   answer.digest = digest_of(*engine_, tiles, decision.globals);

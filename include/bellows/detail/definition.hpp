@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -58,18 +59,24 @@ class KernelContext {
   ~KernelContext() = default;
 };
 
-/// What the runtime lends to the decision between two supersteps.
-class DecisionContext {
+/// What the runtime lends to the body of the time loop. run() and cell() return when their
+/// superstep is done. If the job is rolled back meanwhile, they throw something that the body must
+/// let pass.
+class LoopContext {
  public:
+  virtual void run(Phase phase) = 0;
   virtual const std::byte* result(std::uint32_t reduction) = 0;
+  virtual const std::byte* cell(std::uint32_t field, const Triple& index, Index component) = 0;
   virtual void emit(std::string_view line) = 0;
+  virtual void allow_export() = 0;
 
   std::uint64_t step = 0;
-  Phase phase;
-  std::string globals;
+  std::uint64_t iteration = 0;
+  std::string globals;  ///< Bring them up to date before a superstep, and read them again after it.
+  Phase planned;        ///< For between(), which keeps its choice here for the next iteration.
 
  protected:
-  ~DecisionContext() = default;
+  ~LoopContext() = default;
 };
 
 using Kernel = std::function<void(KernelContext&)>;
@@ -135,8 +142,11 @@ struct Definition {
   std::vector<PhaseSpec> phases;
   std::vector<Kernel> starts;
   std::string first_globals;
+  std::function<bool(LoopContext&)> loop;  ///< One iteration. It gives whether to go on.
+  bool uses_between = false;
   Phase first_phase{0};
-  std::function<Phase(DecisionContext&)> between;
+  bool checks_loop = false;  ///< It is run twice, to see that it is pure.
+  std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;
   std::uint64_t expected_steps = 0;
 };

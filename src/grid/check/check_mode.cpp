@@ -50,27 +50,6 @@ Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec ph
   };
 }
 
-class DecisionRehearsal final : public DecisionContext {
- public:
-  explicit DecisionRehearsal(DecisionContext& real) : DecisionContext(real), real_(real) {}
-
-  const std::byte* result(std::uint32_t reduction) override { return real_.result(reduction); }
-  void emit(std::string_view) override {}
-
- private:
-  DecisionContext& real_;
-};
-
-Phase checked_decision(const Definition& definition, DecisionContext& real) {
-  DecisionRehearsal rehearsal(real);
-  const Phase expected = definition.between(rehearsal);
-  const Phase next = definition.between(real);
-  if (next != expected || real.globals != rehearsal.globals) {
-    throw Error("it is impure: two runs on the same input decided differently");
-  }
-  return next;
-}
-
 }  // namespace
 
 std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> definition) {
@@ -79,9 +58,7 @@ std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> 
     start = checked_kernel(definition, as_phase(*definition, start));
   }
   for (PhaseSpec& phase : checked->phases) phase.kernel = checked_kernel(definition, phase);
-  checked->between = [definition = std::move(definition)](DecisionContext& real) {
-    return checked_decision(*definition, real);
-  };
+  checked->checks_loop = true;
   return checked;
 }
 

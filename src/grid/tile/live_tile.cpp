@@ -49,7 +49,7 @@ void LiveTile::start() {
 
 Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
   const Definition& definition = *blueprint_->definition;
-  if (phase >= definition.phases.size() || globals.size() != definition.first_globals.size()) {
+  if (phase >= definition.phases.size() || globals.size() < definition.first_globals.size()) {
     throw Error("superstep {} has a phase or globals that are not this program's", step_ + 1);
   }
   if (absorbed_ != neighbours_) {

@@ -198,9 +198,10 @@ void Coordinator::advance() {
 void Coordinator::step() {
   const bool is_restoring = !office_.order().has_cursor();
   if (stepper_.is_barrier_reached(resizer_.pace().boundary_not_before()) &&
-      (is_restoring || stepper_.has_decided())) {
+      stepper_.has_decided()) {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
+      stepper_.end_restoring();
       resizer_.planning().recovered(context_.record().restore().source() == wire::Restore::MEMORY);
       if (context_.record().restore().source() == wire::Restore::MEMORY) {
         saver_.repair(*office_.next_cursor);

@@ -20,6 +20,9 @@ class Stepper {
   /// Once the barrier is reached: starts the program's decision, and says whether it has been made.
   bool has_decided();
 
+  /// Puts the decision in place of the restored one in Office::next_cursor, if one was needed.
+  void end_restoring();
+
   /// Logs the superstep, and leaves the decision in Office::next_cursor.
   void end_step();
 
@@ -27,7 +30,9 @@ class Stepper {
   void start_step();
 
  private:
-  void log_step(const wire::StepTally& tally, const std::vector<std::string>& output);
+  wire::Cursor cursor_of(grid::Decision decision, Step step) const;
+  void log_step(const wire::StepTally& tally);
+  void log_output(Step step, const std::vector<std::string>& output);
 
   Office& office_;
   Tasks tasks_{office_.context.world()};

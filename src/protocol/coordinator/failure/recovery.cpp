@@ -309,20 +309,7 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
 
 void Recovery::restore_from_disk() {
   if (const auto choice = fallback_.choose())
-    choice->restore ? lay_out_afresh(*choice->restore) : restore_from_start();
-}
-
-void Recovery::restore_from_start() {
-  wire::Restore restore;
-  try {
-    const auto decision = office_.context.engine().first_decision();
-    restore.mutable_cursor()->set_phase(decision.phase.value_or(0));
-    restore.mutable_cursor()->set_finished(!decision.phase);
-    restore.mutable_cursor()->set_globals(decision.globals);
-  } catch (const std::exception& error) {
-    return office_.halt(wire::FAILED, error.what());
-  }
-  lay_out_afresh(restore);
+    lay_out_afresh(choice->restore.value_or(wire::Restore()));
 }
 
 void Recovery::lay_out_afresh(wire::Restore restore) {

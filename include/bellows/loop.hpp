@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "bellows/detail/bytes.hpp"
+#include "bellows/detail/definition.hpp"
+#include "bellows/handles.hpp"
+
+namespace bellows {
+
+/// What the body of a program's time loop works with. Local variables last for one iteration, and
+/// only the globals from one iteration to the next.
+template <class Globals>
+class Loop {
+ public:
+  explicit Loop(grid::LoopContext& context)
+      : context_(context), globals_(detail::from_bytes<Globals>(context.globals)) {}
+  Loop(const Loop&) = delete;
+  Loop& operator=(const Loop&) = delete;
+  ~Loop() { context_.globals = detail::to_bytes(globals_); }
+
+  /// Runs one superstep on all tiles, whose kernels see the globals as they are now.
+  Loop& run(Phase phase) {
+    in_superstep([&] { context_.run(phase); });
+    return *this;
+  }
+
+  /// The total over all tiles, from the last phase in this iteration that made the reduction.
+  /// Throws if none did.
+  template <class T>
+  T result(Reduction<T> reduction) const {
+    return *reinterpret_cast<const T*>(context_.result(reduction.id));
+  }
+
+  /// It holds until a phase makes the reduction again, or the iteration ends.
+  template <class T>
+  std::span<const T> result(ArrayReduction<T> reduction) const {
+    return {reinterpret_cast<const T*>(context_.result(reduction.id)), reduction.size};
+  }
+
+  /// One cell of the grid. Fetching it takes a superstep, which step() counts like any other.
+  template <class T>
+  T read(Field<T> field, Index i, Index j = 0, Index k = 0) {
+    return read(ArrayField<T>{field.id}, i, j, k, 0);
+  }
+
+  template <class T>
+  T read(ArrayField<T> field, Index i, Index j, Index k, Index component) {
+    const std::byte* value = nullptr;
+    in_superstep([&] { value = context_.cell(field.id, {i, j, k}, component); });
+    return detail::from_bytes<T>({reinterpret_cast<const char*>(value), sizeof(T)});
+  }
+
+  Globals& globals() { return globals_; }
+
+  /// How many supersteps are done, and how many iterations were done before this one.
+  std::uint64_t step() const { return context_.step; }
+  std::uint64_t iteration() const { return context_.iteration; }
+
+  /// Adds a line to the job's output, once however often the iteration is run.
+  void emit(std::string_view line) { context_.emit(line); }
+
+  /// `bellows export` waits for the end of an iteration, since the fields may mean little before.
+  /// In a long iteration, call this wherever they do mean something.
+  void allow_export() { context_.allow_export(); }
+
+ private:
+  template <class Action>
+  void in_superstep(const Action& action) {
+    context_.globals = detail::to_bytes(globals_);
+    action();
+    globals_ = detail::from_bytes<Globals>(context_.globals);
+  }
+
+  grid::LoopContext& context_;
+  Globals globals_;
+};
+
+}  // namespace bellows

@@ -1,0 +1,152 @@
+#include "base/fiber.hpp"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <ucontext.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <new>
+#include <utility>
+
+#include "base/check.hpp"
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#endif
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
+
+namespace bellows {
+namespace {
+
+constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
+
+struct Abandoned {};
+
+/// As much as main() has, within reason. Pages that are never touched cost nothing.
+std::size_t stack_bytes() {
+  rlimit limit{};
+  getrlimit(RLIMIT_STACK, &limit);
+  return std::clamp<std::size_t>(limit.rlim_cur, std::size_t{8} << 20, std::size_t{256} << 20);
+}
+
+thread_local Fiber* entering = nullptr;
+
+}  // namespace
+
+/// The stack and the registers. Sanitizers must be told of each change of stack.
+struct Fiber::Machine {
+  Machine() {
+    void* const mapped = mmap(nullptr, kGuardBytes + size, PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+    if (mapped == MAP_FAILED) throw std::bad_alloc();
+    mprotect(mapped, kGuardBytes, PROT_NONE);
+    stack = static_cast<std::byte*>(mapped) + kGuardBytes;
+    getcontext(&inside);
+    inside.uc_stack = {.ss_sp = stack, .ss_size = size};
+    makecontext(&inside, Fiber::enter, 0);
+  }
+
+  ~Machine() {
+#ifdef __SANITIZE_THREAD__
+    __tsan_destroy_fiber(tsan_inside);
+#endif
+#ifdef __SANITIZE_ADDRESS__
+    __asan_unpoison_memory_region(stack, size);
+#endif
+    munmap(stack - kGuardBytes, kGuardBytes + size);
+  }
+
+  void go_in() {
+#ifdef __SANITIZE_THREAD__
+    tsan_outside = __tsan_get_current_fiber();
+    __tsan_switch_to_fiber(tsan_inside, 0);
+#endif
+#ifdef __SANITIZE_ADDRESS__
+    void* frames = nullptr;
+    __sanitizer_start_switch_fiber(&frames, stack, size);
+    jump(outside, inside);
+    __sanitizer_finish_switch_fiber(frames, nullptr, nullptr);
+#else
+    jump(outside, inside);
+#endif
+  }
+
+  void come_in() {
+#ifdef __SANITIZE_ADDRESS__
+    __sanitizer_finish_switch_fiber(asan_frames, &outer_stack, &outer_size);
+#endif
+  }
+
+  void go_out([[maybe_unused]] bool for_good) {
+#ifdef __SANITIZE_THREAD__
+    __tsan_switch_to_fiber(tsan_outside, 0);
+#endif
+#ifdef __SANITIZE_ADDRESS__
+    __sanitizer_start_switch_fiber(for_good ? nullptr : &asan_frames, outer_stack, outer_size);
+#endif
+    jump(inside, outside);
+    come_in();
+  }
+
+  /// What swapcontext() does. AddressSanitizer warns of that one, however well it is informed.
+  [[gnu::no_sanitize("thread")]] static void jump(ucontext_t& from, const ucontext_t& to) {
+    volatile bool is_back = false;
+    getcontext(&from);
+    if (is_back) return;
+    is_back = true;
+    setcontext(&to);
+  }
+
+  const std::size_t size = stack_bytes();
+  std::byte* stack = nullptr;
+  ucontext_t inside{};
+  ucontext_t outside{};
+#ifdef __SANITIZE_THREAD__
+  void* tsan_inside = __tsan_create_fiber(0);
+  void* tsan_outside = nullptr;
+#endif
+#ifdef __SANITIZE_ADDRESS__
+  void* asan_frames = nullptr;
+  const void* outer_stack = nullptr;
+  std::size_t outer_size = 0;
+#endif
+};
+
+Fiber::Fiber(std::function<void()> body)
+    : body_(std::move(body)), machine_(std::make_unique<Machine>()) {}
+
+Fiber::~Fiber() {
+  is_abandoned_ = true;
+  if (is_paused_) machine_->go_in();
+}
+
+void Fiber::enter() {
+  Fiber& self = *entering;
+  self.machine_->come_in();
+  try {
+    self.body_();
+  } catch (...) {
+    self.error_ = std::current_exception();
+  }
+  self.has_ended_ = true;
+  self.machine_->go_out(true);
+}
+
+void Fiber::resume() {
+  BELLOWS_CHECK(!has_ended_);
+  entering = this;
+  machine_->go_in();
+  if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+}
+
+void Fiber::pause() {
+  is_paused_ = true;
+  if (!is_abandoned_) machine_->go_out(false);
+  is_paused_ = false;
+  if (is_abandoned_) throw Abandoned();  // NOLINT(misc-throw-by-value-catch-by-reference)
+}
+
+}  // namespace bellows

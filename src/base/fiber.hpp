@@ -1,0 +1,38 @@
+#pragma once
+
+#include <exception>
+#include <functional>
+#include <memory>
+
+namespace bellows {
+
+/// A function with a stack of its own, so that it can pause at any depth of calls, in any language.
+/// It runs on the thread of whoever resumes it, and one thread at a time may do that.
+class Fiber {
+ public:
+  /// `body` begins at the first resume(). Throws std::bad_alloc.
+  explicit Fiber(std::function<void()> body);
+  Fiber(const Fiber&) = delete;
+  Fiber& operator=(const Fiber&) = delete;
+  /// A body that is paused is unwound, by an exception out of pause().
+  ~Fiber();
+
+  /// Returns when the body pauses or ends, and throws what it throws.
+  void resume();
+  /// For the body.
+  void pause();
+
+ private:
+  struct Machine;
+
+  static void enter();
+
+  std::function<void()> body_;
+  std::unique_ptr<Machine> machine_;
+  std::exception_ptr error_;
+  bool is_paused_ = false;
+  bool has_ended_ = false;
+  bool is_abandoned_ = false;
+};
+
+}  // namespace bellows

@@ -1,0 +1,70 @@
+#include "grid/loop/cell_reading.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/check.hpp"
+#include "bellows/detail/bytes.hpp"
+
+namespace bellows::grid {
+namespace {
+
+struct CellName {
+  std::uint64_t field = 0;
+  std::int64_t value_bytes = 0;
+  Index component = 0;
+  Triple point{};
+  Triple owner{};  ///< Two tiles may have a staggered point. The one with this cell answers.
+};
+
+void read_cell(KernelContext& tile, std::uint32_t sum) {
+  const auto name =
+      detail::from_bytes<CellName>(tile.globals.substr(tile.globals.size() - sizeof(CellName)));
+  if (!tile.box.contains(name.owner[0], name.owner[1], name.owner[2])) return;
+  const RawView view = tile.read(name.field);
+  const Index at = view.offset(name.point, name.component);
+  std::memcpy(tile.partial(sum), view.first + at * name.value_bytes, name.value_bytes);
+}
+
+}  // namespace
+
+std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Definition> definition) {
+  if (definition->uses_between) return definition;
+  auto extended = std::make_shared<Definition>(*definition);
+  const auto sum = static_cast<std::uint32_t>(definition->reductions.size());
+  PhaseSpec phase{.name = "(read a cell)",
+                  .reductions = {sum},
+                  .kernel = [sum](KernelContext& tile) { read_cell(tile, sum); }};
+  std::size_t widest = 1;
+  for (std::uint32_t field = 0; field < definition->fields.size(); ++field) {
+    if (definition->fields[field].per_tile) continue;
+    phase.uses.push_back({field});
+    widest = std::max(widest, definition->fields[field].value_bytes());
+  }
+  extended->reductions.push_back({Combine::kSum, true, (widest + 7) / 8});
+  extended->phases.push_back(std::move(phase));
+  return extended;
+}
+
+std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,
+                      Index component) {
+  if (field >= definition.fields.size() || definition.fields[field].per_tile)
+    throw Error("it read a field that this program did not declare");
+  const FieldSpec& spec = definition.fields[field];
+  if (component < 0 || component >= static_cast<Index>(spec.width))
+    throw Error("it read '{}' with component {}, which it lacks", spec.name, component);
+  Triple extent{1, 1, 1};
+  std::ranges::copy(definition.grid.extent, extent.begin());
+  CellName name{field, static_cast<std::int64_t>(spec.value_bytes()), component, cell};
+  for (int d = 0; d < 3; ++d) {
+    if (cell[d] < 0 || cell[d] >= extent[d] + (spec.staggered[d] ? 1 : 0)) {
+      throw Error("it read '{}' at ({}, {}, {}), which is outside the grid", spec.name, cell[0],
+                  cell[1], cell[2]);
+    }
+    name.owner[d] = std::min(cell[d], extent[d] - 1);
+  }
+  return detail::to_bytes(name);
+}
+
+}  // namespace bellows::grid

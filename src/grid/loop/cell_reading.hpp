@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "bellows/detail/definition.hpp"
+
+// The loop reads a cell by running a phase that the program did not declare. The cell is named
+// after the end of the globals, and the tile that has it adds its bytes to a sum of zeros.
+namespace bellows::grid {
+
+/// The same program, with that phase and that sum as its last.
+std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Definition> definition);
+
+/// What to append to the globals. Throws Error if there is no such cell.
+std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,
+                      Index component);
+
+}  // namespace bellows::grid

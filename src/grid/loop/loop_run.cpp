@@ -1,0 +1,214 @@
+#include "grid/loop/loop_run.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "grid/loop/cell_reading.hpp"
+
+namespace bellows::grid {
+namespace {
+
+// The trail goes down the tree with every superstep.
+constexpr std::size_t kMaxTrailBytes = std::size_t{4} << 20;
+constexpr std::uint64_t kMaxIdleIterations = 1'000'000;
+
+/// By its name, since an amended program may number its phases otherwise.
+std::uint64_t hash_of(const PhaseSpec& phase, std::uint64_t seed) {
+  return hash_bytes(phase.name, seed) + phase.reductions.size();
+}
+
+}  // namespace
+
+void record_results(const Definition& definition, std::span<const std::uint32_t> reductions,
+                    Step step, const Partial& total, wire::Trail& trail) {
+  const auto is_of = [&](const Column& column, std::uint32_t reduction) {
+    return column.is_of(definition.reductions[reduction]);
+  };
+  if (total.mismatched() || !std::ranges::equal(total.columns(), reductions, is_of)) {
+    throw Error("the tiles' partials are not those of the phase");
+  }
+  for (std::size_t i = 0; i < reductions.size(); ++i) {
+    const ReductionValues values = total.columns()[i].result(definition.reductions[reductions[i]]);
+    wire::Trail::Result& result = *trail.add_results();
+    result.set_step(step);
+    result.set_reduction(reductions[i]);
+    result.set_values(values.data(), values.size());
+  }
+}
+
+LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals, wire::Trail trail)
+    : definition_(definition),
+      declared_phases_(definition.phases.size() - (definition.uses_between ? 0 : 1)),
+      trail_(std::move(trail)) {
+  if (!trail_.has_globals()) trail_.set_globals(std::string(cursors_globals));
+  if (trail_.globals().size() != definition.first_globals.size())
+    throw Error("the globals are not this program's");
+  step = trail_.first_step();
+  iteration = trail_.iteration();
+  globals = trail_.globals();
+  planned = definition.first_phase;
+  if (!definition.uses_between || trail_.planned().empty()) return;
+  const auto named = std::ranges::find(definition.phases, trail_.planned(), &PhaseSpec::name);
+  if (named == definition.phases.end())
+    throw Error("the job stopped at a phase '{}', which this program lacks", trail_.planned());
+  planned = Phase{static_cast<std::uint32_t>(named - definition.phases.begin())};
+}
+
+// ---- Outside the fiber.
+
+bool LoopRun::replay(Step last, bool exactly) {
+  if (last < step) return false;
+  replay_until_ = last;
+  must_be_exact_ = exactly;
+  fiber_.resume();
+  if (has_strayed_) return false;
+  conclude();
+  return true;
+}
+
+void LoopRun::advance(const Partial& total) {
+  BELLOWS_CHECK(decision_.phase.has_value());
+  record_results(definition_, definition_.phases[*decision_.phase].reductions, step + 1, total,
+                 trail_);
+  std::vector<std::string> output(trail_.opening().begin(), trail_.opening().end());
+  trail_.clear_opening();
+  std::ranges::move(total.lines(), std::back_inserter(output));
+  fiber_.resume();
+  conclude();
+  decision_.output.insert(decision_.output.begin(), std::make_move_iterator(output.begin()),
+                          std::make_move_iterator(output.end()));
+}
+
+Decision LoopRun::take_decision() {
+  std::vector<std::string> output = std::exchange(decision_.output, {});
+  Decision decision = decision_;
+  decision.output = std::move(output);
+  return decision;
+}
+
+void LoopRun::hold_opening(std::vector<std::string> lines) {
+  std::ranges::move(decision_.output, std::back_inserter(lines));
+  if (decision_.phase) trail_.mutable_opening()->Assign(lines.begin(), lines.end());
+  conclude();
+  if (!decision_.phase) decision_.output = std::move(lines);
+}
+
+/// The body has paused or returned, so the decision can be completed.
+void LoopRun::conclude() {
+  decision_.output = std::exchange(output_, {}).take();
+  if (step >= definition_.most_steps) decision_.phase.reset();
+  if (!decision_.phase) decision_.globals = globals;
+  decision_.is_inside_iteration = decision_.phase && !may_export_;
+  trail_.set_phases_hash(phases_hash_);
+  trail_.set_globals_hash(globals_hash_);
+  Bytes top = std::move(*trail_.mutable_globals());
+  top == decision_.globals ? trail_.clear_globals() : trail_.set_globals(top);
+  decision_.trail = trail_.SerializeAsString();
+  trail_.set_globals(std::move(top));
+  if (decision_.trail.size() > kMaxTrailBytes) {
+    throw Error("one iteration took over {} MiB of reductions; let the body return more often",
+                kMaxTrailBytes >> 20);
+  }
+}
+
+// ---- Inside it.
+
+void LoopRun::iterate() {
+  take_results();
+  for (std::uint64_t idle = 0; definition_.loop && definition_.loop(*this);) {
+    if (is_replaying()) break;
+    idle = step == trail_.first_step() ? idle + 1 : 0;
+    if (idle > kMaxIdleIterations) throw Error("it goes on and on without running a phase");
+    begin_iteration();
+  }
+  has_strayed_ = is_replaying();
+  trail_.set_has_returned(true);
+  decision_.phase.reset();
+}
+
+void LoopRun::begin_iteration() {
+  wire::Trail next;
+  next.set_iteration(++iteration);
+  next.set_first_step(step);
+  next.set_globals(globals);
+  next.mutable_opening()->Swap(trail_.mutable_opening());
+  if (definition_.uses_between) {
+    if (planned.id >= declared_phases_)
+      throw Error("it chose a phase that this program did not declare");
+    next.set_planned(definition_.phases[planned.id].name);
+  }
+  trail_ = std::move(next);
+  phases_hash_ = globals_hash_ = 0;
+  results_taken_ = 0;
+  results_.clear();
+  last_phase_ = nullptr;
+  may_export_ = true;
+}
+
+void LoopRun::run(Phase phase) {
+  if (phase.id >= declared_phases_) throw Error("it ran a phase that this program did not declare");
+  run_superstep(phase.id, "");
+}
+
+const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index component) {
+  BELLOWS_CHECK(!definition_.uses_between);
+  run_superstep(declared_phases_, name_cell(definition_, field, index, component));
+  return result(definition_.reductions.size() - 1);
+}
+
+void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals) {
+  for (const wire::Trail::Amendment& amendment : trail_.amendments()) {
+    if (amendment.step() == step && amendment.globals().size() == globals.size())
+      globals = amendment.globals();
+  }
+  const bool is_done_already = is_replaying();
+  if (!is_done_already) {
+    decision_.phase = phase;
+    decision_.globals = globals;
+    decision_.globals += after_globals;
+    trail_.set_has_returned(false);
+    fiber_.pause();
+  }
+  ++step;
+  decision_ = {};
+  output_ = {};
+  may_export_ = false;
+  last_phase_ = &definition_.phases[phase];
+  phases_hash_ = hash_of(*last_phase_, phases_hash_);
+  globals_hash_ = hash_bytes(globals, globals_hash_);
+  if (is_done_already && !is_replaying()) {
+    has_strayed_ = phases_hash_ != trail_.phases_hash() ||
+                   (must_be_exact_ && globals_hash_ != trail_.globals_hash());
+  }
+  take_results();
+  if (has_strayed_) fiber_.pause();  // For good.
+}
+
+void LoopRun::take_results() {
+  for (; results_taken_ < trail_.results_size(); ++results_taken_) {
+    const wire::Trail::Result& result = trail_.results(results_taken_);
+    if (result.step() > step) return;
+    const auto* values = reinterpret_cast<const std::byte*>(result.values().data());
+    results_[result.reduction()].assign(values, values + result.values().size());
+    if (last_phase_ != nullptr &&
+        std::ranges::count(last_phase_->reductions, result.reduction()) == 0)
+      has_strayed_ = true;
+  }
+}
+
+const std::byte* LoopRun::result(std::uint32_t reduction) {
+  const auto found = results_.find(reduction);
+  if (found != results_.end() && reduction < definition_.reductions.size() &&
+      found->second.size() == definition_.reductions[reduction].size * sizeof(double)) {
+    return found->second.data();
+  }
+  if (definition_.uses_between && last_phase_ != nullptr)
+    throw Error("it asked for a reduction that phase '{}' does not declare", last_phase_->name);
+  throw Error(
+      "it asked for a reduction that no phase has made in this iteration; keep one that is needed "
+      "later in the globals");
+}
+
+}  // namespace bellows::grid

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+#include "base/fiber.hpp"
+#include "grid/engine.hpp"
+#include "grid/user_code.hpp"
+#include "wire/trail.pb.h"
+
+namespace bellows::grid {
+
+/// One run of a program's loop, from the top of some iteration onwards. The body pauses in each
+/// run() until that superstep is done, so in the ordinary course of things it is executed once.
+///
+/// To take over in the middle of an iteration, a new run replays the body: supersteps that are done
+/// are skipped, their reductions are taken from the trail, and what it emits is dropped. All calls
+/// run the program's code, and throw what that throws. The run is of no use afterwards.
+class LoopRun final : private LoopContext {
+ public:
+  /// Stands at the top of the trail's iteration. `globals` are the cursor's.
+  LoopRun(const Definition& definition, std::string_view globals, wire::Trail trail);
+
+  /// Replays up to the end of superstep `last`, and goes on to the next decision. Gives false if
+  /// the body ran other phases on the way than the trail says, or if `exactly`, with other globals.
+  bool replay(Step last, bool exactly);
+
+  /// The superstep that was decided on is done, with these totals.
+  void advance(const Partial& total);
+
+  Step last_step() const { return step; }
+  const Decision& decision() const { return decision_; }
+  /// Leaves it without its output.
+  Decision take_decision();
+
+  /// Before the first superstep: puts the output so far into the trail, after the start's `lines`.
+  void hold_opening(std::vector<std::string> lines);
+
+ private:
+  void run(Phase phase) override;
+  const std::byte* result(std::uint32_t reduction) override;
+  const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
+  void emit(std::string_view line) override { output_.emit(line); }
+  void allow_export() override { may_export_ = true; }
+
+  void iterate();
+  void begin_iteration();
+  void run_superstep(std::uint32_t phase, std::string_view after_globals);
+  void take_results();
+  void conclude();
+  bool is_replaying() const { return step < replay_until_; }
+
+  const Definition& definition_;
+  const std::size_t declared_phases_;
+  wire::Trail trail_;
+  Step replay_until_ = 0;
+  bool must_be_exact_ = false;
+  bool has_strayed_ = false;
+  std::uint64_t phases_hash_ = 0;
+  std::uint64_t globals_hash_ = 0;
+  int results_taken_ = 0;
+  std::map<std::uint32_t, ReductionValues> results_;  ///< The latest of each, in this iteration.
+  const PhaseSpec* last_phase_ = nullptr;
+  bool may_export_ = true;
+  Output output_;
+  Decision decision_;  ///< In the making, while the body runs.
+  Fiber fiber_{[this] { iterate(); }};
+};
+
+/// Adds the totals of `reductions` after superstep `step` to a trail. Throws Error if `total` is
+/// not of those.
+void record_results(const Definition& definition, std::span<const std::uint32_t> reductions,
+                    Step step, const Partial& total, wire::Trail& trail);
+
+}  // namespace bellows::grid

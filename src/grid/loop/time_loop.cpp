@@ -1,0 +1,98 @@
+#include "grid/loop/time_loop.hpp"
+
+#include <numeric>
+#include <utility>
+
+#include "base/check.hpp"
+#include "grid/loop/loop_run.hpp"
+
+namespace bellows::grid {
+namespace {
+
+wire::Trail parse(std::string_view bytes) {
+  wire::Trail trail;
+  if (!trail.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    throw Error("the record of its iteration is damaged");
+  return trail;
+}
+
+bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view globals) {
+  return run.last_step() == step && run.decision().phase == phase &&
+         run.decision().globals == globals;
+}
+
+}  // namespace
+
+TimeLoop::~TimeLoop() {
+  delete kept_.load();
+}
+
+Call TimeLoop::call(Step step) const {
+  return {.function = definition_.uses_between ? "between()" : "the loop", .step = step};
+}
+
+Decision TimeLoop::keep(std::unique_ptr<LoopRun> run) const {
+  Decision decision = run->take_decision();
+  if (decision.phase) delete kept_.exchange(run.release());
+  return decision;
+}
+
+Decision TimeLoop::begin(const Partial& start) const {
+  return run_user_code(call(0), [&] {
+    wire::Trail trail;
+    std::vector<std::uint32_t> reductions(start.columns().size());
+    std::iota(reductions.begin(), reductions.end(), 0);
+    if (reductions.size() > definition_.reductions.size()) reductions.clear();
+    record_results(definition_, reductions, 0, start, trail);
+    auto run = std::make_unique<LoopRun>(definition_, definition_.first_globals, std::move(trail));
+    run->replay(0, true);
+    run->hold_opening(start.lines());
+    return keep(std::move(run));
+  });
+}
+
+Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globals,
+                          std::string_view trail, const Partial& total) const {
+  return run_user_code(call(step), [&] {
+    std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
+    if (!run || !is_at(*run, step - 1, phase, globals) || run->decision().trail != trail) {
+      run = std::make_unique<LoopRun>(definition_, globals, parse(trail));
+      if (!run->replay(step - 1, false) || !is_at(*run, step - 1, phase, globals)) {
+        throw Error("it is impure: it took another course when its iteration was run again");
+      }
+    }
+    run->advance(total);
+    return keep(std::move(run));
+  });
+}
+
+Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {
+  return run_user_code(call(step), [&] {
+    globals = globals.substr(0, definition_.first_globals.size());
+    wire::Trail trail = parse(bytes);
+    const bool had_returned = trail.has_returned();
+    if (!had_returned && step > trail.first_step()) {
+      wire::Trail::Amendment& amendment = *trail.add_amendments();
+      amendment.set_step(step);
+      amendment.set_globals(std::string(globals));
+    }
+    // The last iteration is run again, to hear whether it is still the last. But it may have been
+    // special, with a shorter time step say. Then it is left as it was, and the next one begins.
+    auto run = std::make_unique<LoopRun>(definition_, globals, trail);
+    if (run->replay(step, had_returned)) return keep(std::move(run));
+    if (!had_returned) {
+      throw Error(
+          "the job stopped {} supersteps into an iteration, which this program begins with other "
+          "phases; resume the job and stop it elsewhere, or change only the later part",
+          step - trail.first_step());
+    }
+    wire::Trail next;
+    next.set_iteration(trail.iteration() + 1);
+    next.set_first_step(step);
+    run = std::make_unique<LoopRun>(definition_, globals, std::move(next));
+    run->replay(step, true);
+    return keep(std::move(run));
+  });
+}
+
+}  // namespace bellows::grid

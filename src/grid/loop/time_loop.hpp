@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string_view>
+
+#include "bellows/detail/definition.hpp"
+#include "grid/call.hpp"
+#include "grid/engine.hpp"
+
+namespace bellows::grid {
+
+class LoopRun;
+
+/// A program's loop as a pure function, from one decision and a superstep's totals to the next
+/// decision. Asked in order, it goes on with the run that it has kept; otherwise it replays. See
+/// Engine for the calls. Thread-safe.
+class TimeLoop {
+ public:
+  /// The definition must outlive this.
+  explicit TimeLoop(const Definition& definition) : definition_(definition) {}
+  ~TimeLoop();
+
+  Decision begin(const Partial& start) const;
+  Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
+                  const Partial& total) const;
+  Decision take_over(Step step, std::string_view globals, std::string_view trail) const;
+
+  Call call(Step step) const;
+
+ private:
+  Decision keep(std::unique_ptr<LoopRun> run) const;
+
+  const Definition& definition_;
+  mutable std::atomic<LoopRun*> kept_ = nullptr;  ///< Owned. A caller takes it out to use it.
+};
+
+}  // namespace bellows::grid

@@ -1,0 +1,254 @@
+// The time loop: straight-line code that any node can take over at any superstep.
+
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "support/programs.hpp"
+
+namespace bellows::grid {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct Globals {
+  std::int64_t gain = 1;
+  std::int64_t rounds = 0;
+};
+using Body = std::function<bool(Loop<Globals>&)>;
+
+class TimeLoop : public ::testing::Test {
+ protected:
+  TimeLoop() {
+    program.start([this](auto& tile) {
+      tile.for_each([&](Index i, Index j, Index) { tile.write(u)(i, j) = i + 10 * j; });
+    });
+  }
+
+  std::shared_ptr<const Engine> engine(const Body& body) {
+    program.loop(body);
+    return engine_of(program.definition(), Triple{3, 2, 1});
+  }
+
+  /// A job on one thread, whose engine can be changed as a coordinator can.
+  struct Job {
+    Job(std::shared_ptr<const Engine> engine) : engine(engine), decision(engine->first_decision()) {
+      for (TileId id = 0; id < engine->tiling().tile_count(); ++id)
+        tiles.push_back(engine->start(id));
+    }
+    void advance() {
+      for (const auto& tile : tiles) {
+        for (const Face& face : tile->faces()) tiles[face.tile]->absorb(face);
+      }
+      Partial total;
+      for (const auto& tile : tiles) total.merge(tile->compute(*decision.phase, decision.globals));
+      decision = engine->decide(++step, *decision.phase, decision.globals, decision.trail, total);
+      output.insert(output.end(), decision.output.begin(), decision.output.end());
+    }
+    void amend(std::shared_ptr<const Engine> amended) {
+      engine = std::move(amended);
+      decision = engine->take_over(step, decision.globals, decision.trail);
+    }
+    void finish() {
+      while (decision.phase) advance();
+    }
+    Globals globals() const { return detail::from_bytes<Globals>(decision.globals); }
+
+    std::shared_ptr<const Engine> engine;
+    Decision decision;
+    std::vector<std::unique_ptr<grid::Tile>> tiles;
+    Step step = 0;
+    std::vector<std::string> output;
+  };
+
+  /// Inner loops, branches, locals and cells, for so many iterations.
+  Body intricate(std::int64_t rounds) {
+    return [=, this](Loop<Globals>& loop) {
+      if (loop.iteration() == 0) loop.emit("begin");
+      std::vector<std::int64_t> sums{loop.run(measure).result(total)};
+      while (sums.back() % 7 != 0 && sums.size() < 5) {
+        loop.globals().gain = loop.read(u, 5, 3) % 5 + 1;
+        loop.run(add).run(add);
+        sums.push_back(loop.run(measure).result(total));
+        loop.emit(fmt::format("{} after {}", sums.back(), sums.front()));
+      }
+      loop.run(add);
+      loop.emit(fmt::format("round {}: {}", loop.iteration(), loop.result(total)));
+      return ++loop.globals().rounds < rounds;
+    };
+  }
+
+  Program<Globals> program{{.extent = {6, 4}}};
+  Field<std::int64_t> u = program.field<std::int64_t>("u");
+  Reduction<std::int64_t> total = program.sum<std::int64_t>();
+  Phase add = program.phase("add").updates(u).kernel([this](auto& tile) {
+    tile.for_each([&](Index i, Index j, Index) { tile.write(u)(i, j) += tile.globals().gain; });
+  });
+  Phase measure = program.phase("measure").reads(u).reduces(total).kernel([this](auto& tile) {
+    tile.for_each([&](Index i, Index j, Index) { tile.reduce(total, tile.read(u)(i, j)); });
+  });
+};
+
+TEST_F(TimeLoop, RunsAsItReads) {
+  int bodies = 0;
+  Job run(engine([&](auto& loop) {
+    ++bodies;
+    loop.emit(fmt::format("{} at {}", loop.iteration(), loop.step()));
+    loop.globals().gain = 100;
+    loop.run(add).run(measure).run(add);
+    const std::int64_t corner = loop.read(u, 5, 3);
+    loop.emit(fmt::format("{} {}", loop.result(total), corner));
+    return loop.iteration() < 1;
+  }));
+  run.finish();
+  EXPECT_THAT(run.output, ElementsAre("0 at 0", "2820 235", "1 at 4", "7620 435"));
+  EXPECT_EQ(bodies, 2);
+}
+
+TEST_F(TimeLoop, AnotherNodeCanTakeOverAtEverySuperstep) {
+  Job steady(engine(intricate(6)));
+  Job restless(engine(intricate(6)));
+  while (steady.decision.phase) {
+    steady.advance();
+    restless.engine = engine(intricate(6));
+    restless.advance();
+    ASSERT_EQ(restless.decision.trail, steady.decision.trail);
+    ASSERT_EQ(restless.decision.globals, steady.decision.globals);
+  }
+  EXPECT_GT(steady.step, 30U);
+  EXPECT_EQ(restless.output, steady.output);
+  EXPECT_FALSE(restless.decision.phase);
+}
+
+TEST_F(TimeLoop, ARollbackUnwindsTheBody) {
+  const auto token = std::make_shared<int>();
+  const auto held = engine([this, weak = std::weak_ptr(token)](auto& loop) {
+    const auto local = weak.lock();
+    return loop.run(add).run(add).step() < 10;
+  });
+  for (int again = 0; again < 3; ++again) Job(held).advance();
+  EXPECT_EQ(token.use_count(), 2);
+}
+
+TEST_F(TimeLoop, ExportsWaitForTheEndOfAnIteration) {
+  Job run(engine([this](auto& loop) {
+    loop.run(add).run(add).allow_export();
+    return loop.run(add).run(add).step() < 8;
+  }));
+  std::string marks;
+  for (; run.decision.phase; run.advance()) marks += run.decision.is_inside_iteration ? '-' : 'x';
+  EXPECT_EQ(marks, "x-x-x-x-");
+}
+
+TEST_F(TimeLoop, AJobThatStoppedAnywhereGoesOnAsIfItHadNot) {
+  Job whole(engine(intricate(4)));
+  whole.finish();
+  for (Step stop = 0; stop <= whole.step; ++stop) {
+    program.stop_after(stop);
+    Job run(engine(intricate(stop % 2 == 0 ? 2 : 4)));
+    run.output = run.decision.output;
+    run.finish();
+    EXPECT_LE(run.step, stop);
+    program.stop_after(1000);
+    run.amend(engine(intricate(4)));
+    run.finish();
+    EXPECT_EQ(run.output, whole.output) << stop;
+    EXPECT_EQ(run.decision.globals, whole.decision.globals) << stop;
+  }
+}
+
+TEST_F(TimeLoop, AnAmendmentLeavesTheGlobalsOfTheIterationUnderWay) {
+  const auto with_gain = [this](std::int64_t gain) -> Body {
+    return [=, this](auto& loop) {
+      loop.globals().gain = gain;
+      loop.run(add).run(add).run(add);
+      loop.emit(std::to_string(loop.read(u, 0, 0)));
+      return loop.iteration() < 1;
+    };
+  };
+  Job run(engine(with_gain(1)));
+  run.advance();
+  run.amend(engine(with_gain(100)));
+  while (run.decision.phase) {
+    run.engine = engine(with_gain(100));
+    run.advance();
+  }
+  EXPECT_THAT(run.output, ElementsAre("3", "303"));
+}
+
+TEST_F(TimeLoop, AShortLastTimeStepIsNotTakenForAWholeOne) {
+  const auto until = [this](std::int64_t end) -> Body {
+    return [=, this](auto& loop) {
+      Globals& now = loop.globals();
+      now.gain = std::min<std::int64_t>(10, end - now.rounds);
+      loop.run(add);
+      now.rounds += now.gain;
+      loop.emit(fmt::format("{}={}", now.rounds, loop.read(u, 0, 0)));
+      return now.rounds < end;
+    };
+  };
+  Job run(engine(until(13)));
+  run.finish();
+  run.amend(engine(until(13)));
+  EXPECT_FALSE(run.decision.phase);
+  run.amend(engine(until(30)));
+  run.finish();
+  EXPECT_THAT(run.output, ElementsAre("10=10", "13=13", "23=23", "30=30"));
+}
+
+TEST_F(TimeLoop, MistakesAreNamed) {
+  const auto running = [this](const Body& body) {
+    return [=, this] { Job(engine(body)).finish(); };
+  };
+  EXPECT_THAT(running([this](auto& loop) { return loop.run(add).result(total) > 0; }),
+              throws_error("the loop failed after superstep 1", "no phase has made"));
+  EXPECT_THAT(running([this](auto& loop) { return loop.read(u, 6, 0) > 0; }),
+              throws_error("'u' at (6, 0, 0)"));
+  EXPECT_THAT(running([](auto& loop) { return loop.run(Phase{2}).step() > 0; }),
+              throws_error("did not declare"));
+  EXPECT_THAT(running([](auto&) { return true; }), throws_error("without running a phase"));
+  EXPECT_THAT(running([this](auto& loop) -> bool { throw loop.run(add).step(); }),
+              throws_error("not a std::exception"));
+
+  Job run(engine([this](auto& loop) { return loop.run(add).run(add).run(add).step() < 9; }));
+  run.advance();
+  const auto other = engine([this](auto& loop) { return loop.run(measure).run(add).step() < 9; });
+  EXPECT_THAT([&] { run.amend(other); }, throws_error("begins with other phases"));
+  EXPECT_THAT([&] { run.advance(); }, throws_error("impure"));
+}
+
+TEST(CellReading, KnowsStaggeredPointsAndComponents) {
+  Program program({.extent = {6, 4}});
+  const auto flux = program.field<float>("flux", 3, {.staggered = {true}, .width_last = true});
+  program.phase("unused").kernel([](auto&) {});
+  program.start([=](auto& tile) {
+    const auto out = tile.write(flux);
+    out.box().for_each([&](Index i, Index j, Index) { out(i, j, 2) = -0.5F * i - 10 * j; });
+  });
+  std::vector<float> seen;
+  program.loop([&](auto& loop) {
+    for (const Index i : {0, 3, 6}) seen.push_back(loop.read(flux, i, 2, 0, 2));
+    return false;
+  });
+  run_to_end(engine_of(program.definition(), Triple{3, 2, 1}));
+  EXPECT_THAT(seen, ElementsAre(-20, -21.5, -23));
+}
+
+TEST(Between, CanBeAmendedToGoOn) {
+  Program<int> program({.extent = {4}});
+  program.field<int>("u");
+  program.phase("p").kernel([](auto&) {});
+  const Phase second = program.phase("q").kernel([](auto&) {});
+  const auto lasting = [&](std::uint64_t steps) {
+    program.between(
+        [=](auto& step) { return ++step.globals(), step.number() < steps ? second : stop; });
+    return engine_of(program.definition());
+  };
+  const Decision last = run_to_end(lasting(3)).decision();
+  const Decision next = lasting(5)->take_over(3, last.globals, last.trail);
+  EXPECT_EQ(next.phase, second.id);
+  EXPECT_EQ(next.globals, last.globals);
+}
+
+}  // namespace
+}  // namespace bellows::grid
