@@ -39,10 +39,13 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
 }
 
 int verify_self(std::shared_ptr<const grid::Definition> definition) try {
-  wire::Settings job;
-  if (!job.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
+  wire::Candidacy asked;
+  if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
+  const wire::Settings& job = asked.settings();
   if (const auto difference = find_difference(*definition, job)) throw Error("{}", *difference);
-  grid::make_engine(std::move(definition), job.schema());
+  const auto engine = grid::make_engine(std::move(definition), job.schema());
+  const wire::Cursor& cursor = asked.cursor();
+  if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -47,6 +47,7 @@ void make_own(Job& copy) {
   event.set_event("copied");
   event.set_text(original);
   copy.note_in_history(event);
+  copy.settings.set_bygone_term(copy.last_term());
   copy.settings.set_job_id(new_job_id());
   *copy.settings.mutable_home() = home_of(copy.path);
   save_settings(*copy.disk, copy.settings);

@@ -55,11 +55,15 @@ std::string Job::resume_command() const {
 }
 
 // As a further segment of the last term, so that its final status still holds.
-void Job::note_in_history(wire::Event event) const {
-  const auto history = store::open_history(disk, store::read_head(*disk).value_or(store::Head{1}));
+std::unique_ptr<store::HistoryWriter> Job::open_history() const {
+  auto history = store::open_history(disk, store::read_head(*disk).value_or(store::Head{1}));
   if (!history) throw Error("{} has just begun to run; see `bellows status {}`", name, name);
+  return history;
+}
+
+void Job::note_in_history(wire::Event event) const {
   event.set_t(unix_seconds());
-  history->append({&event, 1}, true);
+  open_history()->append({&event, 1}, true);
 }
 
 std::uint64_t Job::tile_count() const {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "store/disk/disk.hpp"
+#include "store/history/history.hpp"
 #include "wire/client.pb.h"
 #include "wire/job.pb.h"
 #include "wire/record_codec.hpp"
@@ -29,10 +30,11 @@ struct Job {
   /// The command that resumes it, quoted.
   std::string resume_command() const;
 
-  /// Adds an event to the history of a job that has no coordinator, which stays as it is. Throws
-  /// Error if one has taken office meanwhile.
+  /// For a job that has no coordinator. Both throw Error if one has taken office meanwhile.
+  std::unique_ptr<store::HistoryWriter> open_history() const;
   void note_in_history(wire::Event event) const;
 
+  std::uint64_t last_term() const { return store::read_head(*disk).value_or(store::Head()).term; }
   bool was_submitted() const { return disk->size(kSubmissionFile).has_value(); }
   std::uint64_t tile_count() const;
 

@@ -10,6 +10,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history.hpp"
 
 namespace bellows::cli {
@@ -47,9 +48,15 @@ void check_state_fits(const wire::Settings& before, const wire::Settings& after)
   const std::vector<std::string> had = state_of(before);
   const std::vector<std::string> has = state_of(after);
   const auto [jobs, programs] = std::ranges::mismatch(had, has);
-  if (jobs == had.end()) return;
-  throw Error("this program has {} where the job has {}; export the job, and start a new one",
-              *programs, *jobs);
+  const char* const advice = "export the job, and start a new one";
+  if (jobs != had.end())
+    throw Error("this program has {} where the job has {}; {}", *programs, *jobs, advice);
+  for (int index = 0; index < before.schema().fields_size(); ++index) {
+    const std::string then = before.schema().fields(index).ShortDebugString();
+    const std::string now = after.schema().fields(index).ShortDebugString();
+    if (now != then)
+      throw Error("this program has {{{}}} where the job has {{{}}}; {}", now, then, advice);
+  }
 }
 
 std::string changes(const wire::Settings& before, const wire::Settings& after) {
@@ -70,13 +77,36 @@ std::string changes(const wire::Settings& before, const wire::Settings& after) {
   return changed.empty() ? "nothing is new" : fmt::format("new: {}", fmt::join(changed, ", "));
 }
 
+/// Gives the step that it will go on from.
+Step keep_and_try(const Job& job, wire::Settings& amended) try {
+  keep_program(job.path, amended);
+  const auto manifests = store::Checkpoints(job.disk).list().manifests;
+  if (manifests.empty()) return 0;
+  check_program(job.path, amended, &manifests.front().cursor());
+  return manifests.front().cursor().step();
+} catch (const Error&) {
+  drop_other_programs(job.path, job.settings);
+  throw;
+}
+
+/// A job that had finished or failed is like one that a user has suspended.
+void reopen(const Job& job, wire::JobStatus last, Step step) {
+  last.set_state(wire::SUSPENDED);
+  last.set_outcome(wire::kSuspendedOnRequest);
+  last.set_checkpoint_step(step);
+  last.clear_needs_mending();
+  job.open_history()->write_final_status(last);
+}
+
 }  // namespace
 
 void amend_job(const Job& job, const JobOptions& options) {
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
+  const wire::JobStatus& last = sighting.status;
   if (sighting.nodes_answer) throw Error("{0} is running; first `bellows suspend {0}`", job.name);
-  if (is_over(sighting.status)) throw Error("{}", job.explain_end(sighting.status));
+  if (is_over(last) && last.state() != wire::FINISHED)
+    throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
 
   wire::Settings amended = job.settings;
   *amended.mutable_command() = options.settings.command();
@@ -86,17 +116,18 @@ void amend_job(const Job& job, const JobOptions& options) {
   adopt_program(amended, {});
   check_state_fits(job.settings, amended);
   *amended.mutable_schema() = job.settings.schema();
-  keep_program(job.path, amended);
 
-  // The history comes first: it must never be silent about a change that has taken effect.
   wire::Event event;
   event.set_event("amended");
-  event.set_step(sighting.status.checkpoint_step());
+  event.set_step(keep_and_try(job, amended));
   event.set_text(fmt::format("{}", fmt::join(amended.command(), " ")));
   event.set_why(changes(job.settings, amended));
+  // The history comes first: it must never be silent about a change that has taken effect.
   job.note_in_history(event);
+  amended.set_bygone_term(job.last_term());
   save_settings(*job.disk, amended);
-  drop_earlier_programs(job.path, amended);
+  if (has_ended(last)) reopen(job, last, event.step());
+  drop_other_programs(job.path, amended);
   print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, event.why(),
                          event.step(), job.resume_command()));
 }

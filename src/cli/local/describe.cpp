@@ -119,10 +119,10 @@ wire::Settings describe_program(const Launch& launch) {
   return settings;
 }
 
-void verify_program(const Launch& launch, const wire::Settings& job) {
+void verify_program(const Launch& launch, const wire::Candidacy& asked) {
   const Capture question;
   const int descriptor = question.descriptor();
-  BELLOWS_CHECK(job.SerializeToFileDescriptor(descriptor) && lseek(descriptor, 0, SEEK_SET) == 0);
+  BELLOWS_CHECK(asked.SerializeToFileDescriptor(descriptor) && lseek(descriptor, 0, SEEK_SET) == 0);
   run_to_end(launch, question);
   if (lseek(descriptor, 0, SEEK_CUR) == 0) {
     throw Error("{} ended before it called program.run()", launch.program());

@@ -8,6 +8,6 @@
 namespace bellows::cli {
 
 wire::Settings describe_program(const Launch& launch);
-void verify_program(const Launch& launch, const wire::Settings& job);
+void verify_program(const Launch& launch, const wire::Candidacy& asked);
 
 }  // namespace bellows::cli

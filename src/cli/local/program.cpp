@@ -130,7 +130,7 @@ void keep_program(const fs::path& job, wire::Settings& settings) {
   }
 }
 
-void drop_earlier_programs(const fs::path& job, const wire::Settings& settings) {
+void drop_other_programs(const fs::path& job, const wire::Settings& settings) {
   std::error_code ignored;
   for (const fs::path& folder : fs::directory_iterator(job / kFolder, ignored)) {
     if (folder != job / settings.computation().folder()) fs::remove_all(folder, ignored);
@@ -157,8 +157,12 @@ Launch program_launch(const fs::path& job, const wire::Settings& settings, const
   return launch;
 }
 
-void check_program(const fs::path& job, const wire::Settings& settings) {
-  verify_program(program_launch(job, settings, node::kVerifyVariable, ""), settings);
+void check_program(const fs::path& job, const wire::Settings& settings,
+                   const wire::Cursor* cursor) {
+  wire::Candidacy asked;
+  *asked.mutable_settings() = settings;
+  if (cursor != nullptr) *asked.mutable_cursor() = *cursor;
+  verify_program(program_launch(job, settings, node::kVerifyVariable, ""), asked);
 }
 
 }  // namespace bellows::cli

@@ -20,13 +20,16 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
 /// Makes the copies for an adopted program, and tries them. Those of an earlier one stay.
 void keep_program(const std::filesystem::path& job, wire::Settings& settings);
 
-void drop_earlier_programs(const std::filesystem::path& job, const wire::Settings& settings);
+/// Deletes the copies of all but the one in `settings`.
+void drop_other_programs(const std::filesystem::path& job, const wire::Settings& settings);
 
 /// How to start the job's program, with one more variable in its environment.
 Launch program_launch(const std::filesystem::path& job, const wire::Settings& settings,
                       const std::string& name, const std::string& value);
 
-/// Throws what a node on this machine would be refused with.
-void check_program(const std::filesystem::path& job, const wire::Settings& settings);
+/// Throws what a node on this machine would be refused with; or, given the cursor that an earlier
+/// program left, why this one cannot go on from there.
+void check_program(const std::filesystem::path& job, const wire::Settings& settings,
+                   const wire::Cursor* cursor = nullptr);
 
 }  // namespace bellows::cli

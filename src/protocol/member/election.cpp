@@ -104,6 +104,8 @@ void Election::decide(const Files& files) {
   } else if (head.coordinator.id == context_.self() && !has_claimed_ &&
              ++awaited_rounds_ < kSuccessionRounds) {
     wait(kRoundInterval);  // It has been named as successor, and the order is on its way.
+  } else if (is_joining() && hearsay_.highest_term() <= context_.settings().bygone_term()) {
+    claim();  // No coordinator so far was one of this job as it is now.
   } else if (head.term == 0 && hearsay_.highest_term() > 0 &&
              context_.now() < knocked_at_ + kKnockPatience) {
     knocked_at_ == kNever ? knock() : wait(kRoundInterval);  // There was one, and nothing names it.

@@ -22,6 +22,8 @@ void include(Summary& summary, const wire::Event& event) {
   summary.resize = std::max(summary.resize, event.resize());
   const std::string& kind = event.event();
   if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
+  // What lies beyond the checkpoint will be computed by another program, which has its own output.
+  if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
   if (kind == "saved") summary.saved = event.step();
   if (kind == "rollback" && summary.saved > event.step()) summary.saved.reset();
   if (kind == "checkpoint") summary.checkpoint = event.step();

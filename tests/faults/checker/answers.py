@@ -25,12 +25,21 @@ def result_is_exact(record):
 
 def output_appears_once(record):
     """The output is that of an undisturbed run: no line twice, and none missing."""
-    lines = [event["text"] for event in record.events("output")]
+    said, left_behind = [], []
+    for event in record.events("output", "amended"):
+        if event["event"] == "output":
+            said.append(event)
+        else:  # The new program says anew what follows its checkpoint.
+            left_behind.append(said)
+            said = [line for line in said if line["step"] <= event["step"]]
     for reference in record.entries("reference"):
-        for number, (line, wanted) in enumerate(zip_longest(lines, reference["output"]), 1):
-            if line != wanted:
-                yield f"line {number} is {line!r}, and the reference's is {wanted!r}"
-                break
+        wanted = reference["output"]
+        for lines, whole in [(said, wanted), *((run, wanted[: len(run)]) for run in left_behind)]:
+            pairs = zip_longest([line["text"] for line in lines], whole)
+            for number, (line, right) in enumerate(pairs, 1):
+                if line != right:
+                    yield f"line {number} is {line!r}, and the reference's is {right!r}"
+                    break
 
 
 def export_is_exact(record):

@@ -1,0 +1,106 @@
+"""Day two: a job goes on from its checkpoint with another program."""
+
+import json
+import subprocess
+
+import pytest
+from harness import CONVERGE, GAUNTLET, HEAT, KESTREL, program
+
+
+def solo(command):
+    *output, last = subprocess.check_output(command, text=True).splitlines()
+    return output, last.split()[-1]
+
+
+def go_on(job, nodes):
+    """Resumes the job, and gives the digest that it finishes with."""
+    assert job.run(nodes).wait() == 0, job.runner.stderr
+    return job.status()["outcome"]
+
+
+def output_of(job):
+    lines = job.command("events").splitlines()
+    return [event["text"] for event in map(json.loads, lines) if event["event"] == "output"]
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("workload", [HEAT, CONVERGE, KESTREL], ids=["heat", "converge", "kestrel"])
+def test_a_finished_job_goes_on_as_if_it_had_not_stopped(job, workload):
+    job.run(2, workload.command(17))
+    job.digest()
+    assert "the arguments" in job.command("amend", "--", *workload.command(60))
+    assert job.status()["state"] == "suspended"
+    output, digest = solo(workload.command(60))
+    assert go_on(job, 3) == digest
+    assert output_of(job) == output
+    assert len(list(job.path.glob("program/*"))) == 1
+
+
+def test_a_finished_job_with_between_goes_on_under_a_scheduler(job):
+    job.start(["a", "b"], program("recipe", 20))
+    job.digest()
+    assert job.nodes["a"].wait() == job.nodes["b"].wait() == 0
+    job.command("amend", "--", *program("recipe", 20))
+    assert go_on(job, 1) == solo(program("recipe", 20))[1]
+    job.command("amend", "--", *program("recipe", 45))
+    job.ledger()
+    job.node("a")
+    assert job.nodes["a"].wait() == 0
+    assert job.status()["outcome"] == solo(program("recipe", 45))[1]
+
+
+def test_a_failed_job_is_mended(job):
+    assert job.run(3, (*GAUNTLET.command(30), "--throw-at", "20")).wait() == 1
+    assert job.status()["state"] == "failed"
+    job.command("amend", "--", *GAUNTLET.command(30))
+    assert go_on(job, 2) == solo(GAUNTLET.command(30))[1]
+
+
+def test_the_new_programs_output_is_not_taken_for_a_repeat(job):
+    """The job had come further than its checkpoint when it was killed."""
+    job.run(1, program("ported", 64, 10**9))
+    job.events.wait("step")
+    step = int(job.command("checkpoint").split()[-1])
+    last = (step // 100 + 2) * 100
+    job.events.wait("output", step=last)
+    job.runner.kill()
+    job.command("amend", "--", *program("ported", 64, last))
+    go_on(job, 1)
+    events = [json.loads(line) for line in job.command("events").splitlines()]
+    (amended,) = [at for at, event in enumerate(events) if event["event"] == "amended"]
+    assert events[amended]["step"] == step
+    again = [event["step"] for event in events[amended:] if event["event"] == "output"]
+    assert again == [last - 100, last]
+
+
+def test_what_cannot_be_amended_is_left_as_it_was(running):
+    job = running(1)
+    assert "is running" in job.refused("amend", "--", *GAUNTLET.command(9))
+    job.command("suspend")
+    settings = (job.path / "settings.json").read_text()
+    assert "a grid of 250 x 250" in job.refused("amend", "--", *HEAT.command())
+    assert "PROGRAM" in job.refused("amend")
+    assert "--no-such" in job.refused("amend", "--", *GAUNTLET.command(), "--no-such")
+    assert (job.path / "settings.json").read_text() == settings
+    job.command("cancel")
+    assert "final" in job.refused("amend", "--", *GAUNTLET.command())
+
+
+def test_another_field_is_refused_by_name(job, monkeypatch):
+    job.create(1, program("recipe", 5))
+    monkeypatch.setenv("RECIPE_SIDE_DISH", "1")
+    assert "'side' (f32" in job.refused("amend", "--", *program("recipe", 5))
+    monkeypatch.delenv("RECIPE_SIDE_DISH")
+    job.command("amend", "--", *program("recipe", 7))
+    assert go_on(job, 1) == solo(program("recipe", 7))[1]
+
+
+def test_a_program_that_cannot_finish_the_iteration_is_refused(job):
+    """With longer passes, it would still be in the forward one."""
+    command = program("kestrel", "--grid", "12,12,12", "--shots", 1, "--duration", 0.3)
+    steps = int(solo((*command, "--steps", "1"))[0][0].split("steps=")[1])
+    job.run(1, (*command, "--steps", str(2 * steps + 10)))
+    job.digest()
+    line = job.refused("amend", "--", *command[:-1], "0.6")
+    assert "begins with other phases" in line
+    assert job.status()["state"] == "finished" and len(list(job.path.glob("program/*"))) == 1
