@@ -1,8 +1,21 @@
 # The journal
 
-Each entry is about one decision or one investigation: the problem, the options with their numbers, what
-failed, and the wrong guesses. Figures are of the commit and the machine that the entry names. The
-current ones are in the [README](../README.md).
+Each entry is about one decision or one investigation. It opens with the problem, the choice, the number that decided it, and
+whether it still stands. The options, the failures and the wrong guesses follow, in the words of their day. Figures are of the commit
+and the machine that the entry names; the current ones are on [the page of benchmarks](../docs/benchmarks.md).
+
+## Start with these ten
+
+1. [Four ways to move tiles](moving-tiles.md): why a new owner computes along with the old one, and what the alternatives cost.
+2. [The shape of the protocol](protocol-shape.md): why messages carry state, and a recovery asks instead of remembering.
+3. [The deep shrink](deep-shrink.md): the case that we lose, and why.
+4. [One rule for debt](debt.md): how mending each failure by itself grew two dozen mechanisms.
+5. [A second opinion](second-opinion.md): telling a sick node from a faulty program.
+6. [The same bits on every node](same-bits.md): four ways in which correct C++ gives different answers.
+7. [The simulator](simulator.md): what a million simulated clusters found.
+8. [Auditing the checks](audit.md): how tests grow lenient, and how to count it.
+9. [Real machines](real-machines.md): what one machine had hidden.
+10. [At rest](at-rest.md): a long list of optimisations that did not help, because the design was the bottleneck.
 
 ## Resizing
 

@@ -1,5 +1,11 @@
 # What the runtime costs at rest
 
+A job that is not resizing should run as fast as the same job under MPI, and this entry is about where the first version lost
+time. It made saves rarer and woke the protocol's thread less often, which cut what saves cost from 10-14% of the run time to
+7-12%. With supersteps of 50 ms it still reached only 60-66% of MPI's speed. Those were patches on a design in which one
+thread handled every tile and every byte, and that design has since been replaced. The profiles and the wrong guesses still
+hold.
+
 **The problem.** With real compute, Bellows should reach 95% of the MPI version with saves off, and saves
 should cost at most 5% more at 4 s supersteps. The first figures, from a busy machine, were 92% and 17%.
 

@@ -1,5 +1,9 @@
 # Auditing the checks
 
+When a fault test fails, it is tempting to change the test. So someone who wrote none of the changes reads them all, and
+counts how many runs each one lets through. The first audit found an exemption that hid 18% of runs. This still stands, and
+is repeated after each set of changes.
+
 **The problem.** While the protocol was being debugged, some failures were answered by changing a check.
 Each change had a reason, and nobody had added them up. So someone who wrote none of them read them all.
 

@@ -1,5 +1,9 @@
 # Changing the tree while it carries the barrier
 
+Nodes report the end of a superstep up a tree, and that tree changes when nodes come or go. With 1,000 processes, one
+superstep waited 4.7 s for the new tree's connections. We chose to keep the old tree in use until the new one has answered
+once, and with four smaller changes the worst such wait fell to 0.9 s. This still stands.
+
 **The problem.** On 1,000 processes with 4.5 Mbit/s links, a doubling stalled 1.0 to 1.3 s, and one release 4.7 s.
 A tally counted only if the whole tree agreed on its shape. So after each change no superstep could end until the
 news had gone down, over new connections, and tallies had come up.

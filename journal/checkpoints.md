@@ -1,5 +1,11 @@
 # Checkpoints, the shelf and export
 
+This entry collects decisions about copies on disk: which checkpoints to keep, what to do when the disk fails during a
+recovery, how saved copies spill from memory, and how to write a checkpoint without delaying the job. The number that
+mattered most: written at full speed over the nodes' own links, a checkpoint stretched a 2 s superstep to 6.6 s, and written
+in small timed pieces it added 0.007 s. Most of this stands. What happens when one node reads or writes badly was [redesigned
+later](checkpoint-faults.md).
+
 ## Which two checkpoints are the newest?
 
 Those that have come furthest. At first age went by term and serial, for fear that after a rollback each

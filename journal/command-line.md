@@ -1,5 +1,10 @@
 # The command line
 
+`bellows run` must leave no process behind, even if it is killed, and a suspended job must stay suspended. Each local node
+now holds a socket to `run` that makes the kernel kill it when `run` goes. The hardest bug was a node that was still joining
+as the job was suspended, and resumed it: that happened in 19 of 24 tries, and in none of 48 after the fix. This still
+stands, except that tests now shorten a job with `bellows amend`.
+
 ## Nodes from `add` must die with `run`
 
 `add` returns at once, so its nodes are not children of `run`. Yet Ctrl-C, and even SIGKILL, of `run` must

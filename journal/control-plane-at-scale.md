@@ -1,5 +1,10 @@
 # The control plane at 2,400 nodes
 
+The protocol was written on a dozen nodes and must coordinate 2,400. We simulated that size, timed the coordinator's real
+code, and moved or batched whatever grew with the job. For example, 256 nodes joining made 349 requests to etcd, and
+afterwards 37. The entry also tells how the model that the SPIN checker searches was made small enough to finish. This still
+stands.
+
 **Problem.** The protocol was written on a dozen nodes. We played the target's stories in the
 simulator at up to 2,400 nodes and 250,000 tiles, and timed the real calls on the coordinator and on
 one node in a hundred. The machine was overloaded, so the times are rough. [docs/scale.md](../docs/scale.md) has the results.

@@ -1,5 +1,10 @@
 # Telling costly tiles from slow nodes, through noise
 
+To share out work evenly, the planner must tell a costly tile from a slow node, using timings that are noisy. We compare
+medians of logarithms, and treat any difference within the noise as none. On an even load with noisy timings, that cut
+needless resizes from 7 in 17 rounds to 0.05. This still stands. Its weakness is that on noisy machines a costly region takes
+more than three rounds to balance.
+
 ## The problem
 
 A census gives each tile's time on its node, which is the tile's cost over the node's speed. An even

@@ -1,5 +1,11 @@
 # The deep shrink
 
+The hardest resize takes 50 nodes of 64 at once, so that each survivor's link must carry nearly nine times its old share,
+counting second copies. We start the save that frees the leavers as soon as the tiles have crossed, and let each leaver go as
+its own data is safe. That released them in 74 s, where the links alone need 64 s. This still stands, and so does the miss:
+stopping an MPI job and relaunching it wastes about a third as many node-seconds here, because it keeps no second copy. The
+entry explains why no design that we tried closes that gap.
+
 Taking 50 nodes of 64 leaves each survivor to receive 229 MiB of seeds and 293 MiB of second copies. Its
 link needs 64 s for that. The figures are single runs from 32 nodes to 7 on the testbed, paced by sleeps.
 

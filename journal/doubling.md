@@ -1,5 +1,10 @@
 # A doubling, second by second
 
+Doubling a job needs 3.9 s on the wire, yet the new nodes could wait 10.2 s for work. This entry accounts for each second.
+Most of the rest was waiting for the current superstep to end, so we let tiles that were not moving start on the next one
+early, which brought the worst case to about 8.5 s. That *head start* no longer stands: it was removed as too intricate for a
+second or two of gain. Giving costly tiles to the newcomers, at the end of the entry, does.
+
 Figures are for 32 to 64 nodes at once, on the testbed on an 8-core virtual machine, paced by sleeps, with 40 to 50%
 of the cores busy. 64 to 128 does not fit in that machine's memory. Each figure is one run. Every digest was exact.
 

@@ -1,5 +1,10 @@
 # Estimating a release, and the memory that it needs
 
+`bellows release` predicts how long it will take to return nodes, and we aim to be within 25%. In 41 of 147 simulated
+releases it was not. We made the prediction step through the supersteps one by one, and measure rates for whole machines as
+well as for nodes. For a release of 48 nodes of 64 that took 63 s, the prediction went from 40 s to 60 s. The method still
+stands. It knows nothing of the links before the first save, and can always be one superstep out.
+
 ## The problem
 
 The estimate is to be good to 25%. Over 147 simulated releases, of many sizes and at three points of a

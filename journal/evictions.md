@@ -1,5 +1,10 @@
 # Who is evicted
 
+A healthy node must never be thrown out of the job because a connection broke. In 1.2% of simulated runs one was, since a
+broken connection lost messages. We chose to number messages and send them again, and to test a suspect link before blaming
+either end. With a strict check, 9 runs in 100,000 then failed, and the entry goes through those. This still stands. Links
+that work but crawl were [dealt with later](crawling-links.md).
+
 **The problem.** The simulator's first check on evictions was simple: while most working nodes are healthy,
 no healthy node is lost. Seeds failed it, and it grew four exemptions ([the audit](audit.md)). One of them
 saved 1.2% of all runs: a healthy newcomer was evicted for a reset, or for its link to a struggling peer.

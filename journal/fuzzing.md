@@ -1,5 +1,9 @@
 # Fuzzing the decoders
 
+Everything that Bellows reads from a socket or a file may be damaged, and must not crash it. We gave each of nine decoders
+ten million generated inputs, with correct checksums added so that they get past the first check. No fault was found in a
+decoder. This still stands, and a short run is part of the tests.
+
 A fuzzer cannot guess a checksum, so it would never get past one. The targets for the manifest, the part
 file and the history can therefore add a true checksum to the input. The real encoders make the seeds
 when a target starts. Each target also checks a property, such as that a face changes only the halo.

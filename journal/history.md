@@ -1,5 +1,10 @@
 # The history: one story from many coordinators
 
+`bellows events` must tell one unbroken story, though its writer changes with the coordinator, and a deposed coordinator may
+keep writing. Shared file systems offer no lock that survives a paused process. So each coordinator writes a file of its own,
+which begins by fixing where its predecessor's ends. An append costs 11 µs and a takeover 3 ms. This still stands, but has
+not been run on NFS or Lustre.
+
 ## The problem
 
 `bellows events` must tell one story, and a program's output must appear in it once. The writer changes

@@ -1,5 +1,10 @@
 # Hundreds of nodes on a quiet machine
 
+The first runs with hundreds of real processes on a quiet machine showed faults that small runs had hidden: healthy
+connections timed out, and a trickle of requests for nodes kept restarting the same move. With 50 requests over 150 s the
+last node left after 193 s; making later ones queue brought that to 79 s. The queue, the wider tree and the handling of large
+records still stand. The settings for slow links belong to a way of sending tiles that has been replaced.
+
 The scale suite had run once or never. We ran it on a quiet 32-core virtual machine. The lines are in
 `bench/results/scale.txt`, and the table is in `docs/scale.md`. Other figures here are single runs on a
 shared machine, or simulated.

@@ -1,5 +1,9 @@
 # Kestrel: a gradient without the forward wavefield
 
+Kestrel, our example of a seismic inversion, needs a gradient that is normally computed from hundreds of stored copies of the
+wavefield. We chose to sum the wave's spectrum at three frequencies instead, which costs six more fields. The gradient agrees
+with finite differences to within 0.8%. This still stands. The speeds given here are from before tiles were made larger.
+
 ## The problem
 
 The gradient is the product of the forward and the adjoint wave, summed over time. Storing the

@@ -1,5 +1,9 @@
 # The ledger
 
+The job records who its members are in etcd, and must not be fooled if etcd comes back with old data. So each write compares
+a stamp that the writer makes, and not etcd's own revision number, which a restored etcd would give out again. No measurement
+decided this: supersteps never wait for etcd, so its millisecond or two does not matter. This still stands.
+
 ## Two keys and one transaction
 
 The protocol needs one value for each job, and a compare-and-swap. Comparing etcd's revision would be

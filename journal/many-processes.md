@@ -1,5 +1,9 @@
 # A thousand processes, and the other scenarios that ran only once
 
+This is the record of the first runs with 1,000 processes, each made once on an overloaded machine. They decided nothing
+about speed, but showed four faults, such as a doubling whose last 2 MiB took 12 s. [Later runs](hundreds-of-nodes.md)
+supersede its figures.
+
 Each of these is one run on the testbed, paced by sleeps, with the digest checked. The 32-core machine was
 97 to 100% busy with other work, so the times are upper bounds and settle no gate. Undisturbed supersteps
 varied by 0.4 to 2.5 s. [Later runs](hundreds-of-nodes.md) had a quiet machine.

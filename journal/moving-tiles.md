@@ -1,5 +1,11 @@
 # Four ways to move tiles
 
+A stencil rewrites all its data in every superstep, so a copy made ahead of time is stale at once. We built four ways to move
+tiles all the same, and chose *shadows*: the new owner computes along with the old until the two agree. In a doubling,
+stopping to copy stalled the job for 2.65 s and shadows for 0.07 s. Handing over a few tiles at a time was as fast, but
+cannot be undone if a new node fails. This still stands. The other three are no longer in the product, and the benchmarks
+build them from `9af6f78`.
+
 A stencil rewrites all its state in every superstep, so a copy made ahead of time is stale at once.
 Shadow replay is one answer. To know that it is worth its complexity, three others were built on the
 same planner, bulk lane, saves and recovery. `--move-by` picks one. All four give the same digest.

@@ -1,5 +1,10 @@
 # A node as a process
 
+This entry is about a node as an operating-system process: which threads it has, how it leaves while a kernel is still
+running, and when it gives memory back. One thread runs the protocol and its sockets, so that a message costs no hand-over,
+and an idle node uses 0.05% of a core. That stands for the protocol's own messages. Tiles and their bytes have since been
+taken off that thread.
+
 ## One thread for the protocol and the sockets
 
 The protocol runs on the thread that polls the transport, so a message costs no hand-over. Everything

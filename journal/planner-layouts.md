@@ -1,5 +1,10 @@
 # Layouts: few bytes moved, and still compact
 
+A resize should move as few bytes as possible, and yet leave each node a compact region, so that little halo crosses the
+network. We grow regions tile by tile and then smooth them by annealing. After 100 random resizes that leaves 1.10 times the
+halo of a fresh layout, where cutting along a space-filling curve left 1.86 times. This still stands. Many resizes of one or
+two nodes each do worse, at up to 2.2 times.
+
 All figures are from `planner-bench` (`bench/planner/`), on a busy 32-core virtual machine.
 
 ## The problem

@@ -1,5 +1,10 @@
 # Checking the promises from outside
 
+The simulator shares its authors' assumptions, and has no real sockets, etcd or disks. So a second set of tests was written
+from the documents alone: it records everything that clients see while real nodes fail, and judges the record against each
+promise. It found breaches that a million simulated runs had not, such as a release that took 130 s. This still stands, and
+is repeated after each set of changes.
+
 **The problem.** The simulator runs the protocol, but shares its authors' assumptions and has no real
 sockets, etcd or disks. So `tests/faults/` was written from the documents alone, without reading `src/`.
 

@@ -1,5 +1,9 @@
 # The shape of the protocol
 
+Nodes come, go and die at any moment, and most bugs in similar runtimes are messages that straddle such a change. So every
+message carries its sender's whole state, the job keeps one record in etcd, and a recovery asks the nodes what they hold
+instead of remembering. These choices were made on paper, and no number decided them. They all still stand.
+
 The first commit that did the main job from start to finish is
 `527af915e1e92ac73ce60e32a39037a0e38d1438`, tagged `baseline`.
 

@@ -1,5 +1,10 @@
 # On separate machines
 
+Until these runs, all nodes had shared one machine. Sixteen jobs ran on up to 68 virtual machines, with power cuts,
+partitions and wrong clocks, and all sixteen ended on the right answer. They showed what one machine had hidden: checkpoints
+that delayed halos by up to 4.8 s, and predictions of a release that were half the truth. The fixes stand. The figures are of
+the first version, with small nodes that slept instead of computing.
+
 There were two rounds. [The second](#the-second-round) has the newer figures.
 
 Until the first, all nodes had shared one kernel, one clock and one disk. Six jobs were run on virtual machines,

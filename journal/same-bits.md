@@ -1,5 +1,10 @@
 # The same bits on every node
 
+Two nodes that compute the same tile must get the same bits, and four things in ordinary C++ can break that: cells left
+unwritten, fused multiply-adds, padding in structs, and the order of a sum. We clear buffers before a kernel writes them,
+which costs 2-4% on the lightest stencil, build no version for AVX-512, clear padding, and add exactly across tiles. This
+still stands. Libraries and processors that differ are [a later entry](one-computation.md).
+
 A shadow must match its owner, and a replay the first run. Four things could break that in a program
 that looks correct.
 

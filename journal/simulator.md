@@ -1,5 +1,10 @@
 # The simulator, and what it found
 
+The promises must hold whichever fault meets whichever moment, and failures of real processes are rare and do not repeat. So
+we run the shipped protocol in one thread, under a simulated network, clock, disk and etcd, all drawn from a seed. Of the
+first 1,000 seeds 161 failed, and by the end of the first version 8 in a million did, none on a wrong answer. This still
+stands, and it has found more bugs than anything else that we built.
+
 **The problem.** The promises must hold when a fault meets any phase. Real processes give a few faults
 a second, and a failure does not repeat. So `tests/sim/` runs the shipped protocol, engine, planner and
 store in one thread, under a seeded network, clock, ledger and disk.

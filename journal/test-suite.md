@@ -1,5 +1,9 @@
 # How long the tests take, and on what
 
+The tests took 20 minutes on 32 cores, and should take 15 without testing less. We had blamed the compiler, but most cores
+sat idle while one long test ran. Starting the long tests first, and running the linter and fuzzers on the idle cores, was
+enough. This still stands.
+
 **The problem.** `./run test` took about 20 minutes on 32 cores, and should take 15, without testing less.
 
 ## Where the time went

@@ -1,5 +1,9 @@
 # The testbed, and making MPI a fair rival
 
+Benchmarks need 1,000 nodes with slow links on one machine, and an MPI program that is a fair rival. Each node gets a network
+namespace with a capped link. We tuned the MPI program until it was 15% faster than our first version of it, which would have
+flattered Bellows by as much. This still stands.
+
 ## The testbed
 It has to hold 1,000 nodes, share a machine with other work, and leave nothing behind.
 

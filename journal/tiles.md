@@ -1,5 +1,10 @@
 # What tiles cost, and their shape
 
+Every tile has its own halo, so small tiles compute more slowly than the one large block of an MPI rank. Tiles of 34 cells a
+side ran at 65-69% of the speed of one block, and tiles of 60 at 92-97%. We made automatic tiles twice as long as they are
+wide, but kept them small for the sake of smooth resizes. That choice no longer stands: it cost far more at rest than it
+saved in resizes, and default tiles are now larger.
+
 **The problem.** Every tile has its own halo, also where its neighbour is on the same node. An MPI code
 has one block for each core. The target is 95% of its speed.
 

@@ -1,5 +1,9 @@
 # The transport
 
+All traffic between nodes is encrypted, and a node must send gigabits a second while it computes. We drive OpenSSL directly,
+in large batches, which took 15-24 µs for 16 KiB where Asio's own stream took 30. That still stands, and so do one-way
+connections. The faster cipher described here was removed as a risk to security.
+
 Figures are from `build/bin/transport-cost` on a shared 32-core AMD EPYC virtual machine, with a load
 average near 18. They are processor time for sender and receiver together, on loopback.
 

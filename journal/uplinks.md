@@ -1,5 +1,10 @@
 # Growing through thin uplinks
 
+When new nodes sit behind thin rack uplinks, copying all their tiles at once fills the uplink with the traffic that keeps the
+copies current, and the grow hardly ends. We plan the whole grow once, and then bring in a few nodes at a time. That took a
+doubling from 144 s to about 85 s with no stall, and wasted 5-10% fewer node-seconds than stopping the job would. This still
+stands.
+
 `grow-racks` doubles a job from 64 nodes onto four new racks, behind 8:1 uplinks of which another job wants
 30%. An uplink has 46 MiB a superstep to spare, and must carry 512 MiB of seeds. Stopping the job lost about
 5,900 node-seconds when we began. Shadows lose 64 for each second that the newcomers wait, so we aimed at 90 s.
