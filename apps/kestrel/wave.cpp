@@ -50,83 +50,122 @@ struct Leapfrog {
   float courant_per_velocity;
 };
 
-/// As Box::for_each, for a stencil too wide for the compiler to prove free of overlaps.
+/// Calls `visit(i)` along a row, for a stencil too wide for the compiler to prove free of overlaps.
 template <class Visit>
-[[gnu::always_inline]] inline void sweep(const Box box, Visit visit) {
+[[gnu::always_inline]] inline void along_row(const Box& box, Visit visit) {
   const Index end = box.upper[0];  // g++ drops the annotation if the condition holds a call.
+  BELLOWS_INDEPENDENT
+  for (Index i = box.lower[0]; i < end; ++i) visit(i);
+}
+
+/// The running sum for one frequency, and what a time step multiplies by.
+template <class T>
+struct Mode {
+  View<T> real;
+  View<T> imaginary;
+  float cosine;
+  float sine;
+};
+template <class T>
+using Modes = std::array<Mode<T>, kFrequencies>;
+
+template <class T, class ViewOf>
+Modes<T> modes_of(const Spectrum& factors, ViewOf view_of) {
+  const auto mode = [&](std::size_t f) {
+    return Mode<T>{view_of(2 * f), view_of(2 * f + 1), static_cast<float>(factors[f].real()),
+                   static_cast<float>(factors[f].imag())};
+  };
+  return {mode(0), mode(1), mode(2)};
+}
+
+// Both passes do all their work on a row before the next, while its pressure is in the cache. One
+// loop over all the sums also keeps several streams from memory going at once.
+
+[[gnu::always_inline]] inline void shoot_row(const Leapfrog& leapfrog, const Modes<float>& modes,
+                                             Index j, Index k) {
+  along_row(leapfrog.box, [&](Index i) __attribute__((always_inline)) { leapfrog.step(i, j, k); });
+  along_row(leapfrog.box, [&](Index i) __attribute__((always_inline)) {
+    const float pressure = leapfrog.pressure(i, j, k);
+    for (const Mode<float>& mode : modes) {
+      mode.real(i, j, k) += mode.cosine * pressure;
+      mode.imaginary(i, j, k) += mode.sine * pressure;
+    }
+  });
+}
+
+BELLOWS_VECTORISED void shoot_through_model(const Leapfrog leapfrog, const Modes<float> modes) {
+  const Box& box = leapfrog.box;
+  for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
+    for (Index j = box.lower[1]; j < box.upper[1]; ++j) shoot_row(leapfrog, modes, j, k);
+  }
+}
+
+/// The leapfrog's velocity is `row`, whatever its j and k.
+BELLOWS_VECTORISED void shoot_through_earth(const Leapfrog leapfrog, const Modes<float> modes,
+                                            const SyntheticEarth& earth, const View<float> row) {
+  const Box& box = leapfrog.box;
   for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
     for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
-      BELLOWS_INDEPENDENT
-      for (Index i = box.lower[0]; i < end; ++i) visit(i, j, k);
+      along_row(box,
+                [&](Index i) __attribute__((always_inline)) { row(i) = earth.velocity(i, j, k); });
+      shoot_row(leapfrog, modes, j, k);
     }
   }
 }
 
-BELLOWS_VECTORISED void step_all(const Leapfrog leapfrog) {
-  sweep(leapfrog.box,
-        [&](Index i, Index j, Index k) __attribute__((always_inline)) { leapfrog.step(i, j, k); });
+BELLOWS_VECTORISED void step_back(const Leapfrog leapfrog, const Modes<const float> modes,
+                                  const View<float> gradient) {
+  const Box& box = leapfrog.box;
+  for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
+    for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
+      along_row(box, [&](Index i) __attribute__((always_inline)) { leapfrog.step(i, j, k); });
+      along_row(box, [&](Index i) __attribute__((always_inline)) {
+        const float inertia = leapfrog.courant_squared(i, j, k) * leapfrog.velocity(i, j, k);
+        float sum = gradient(i, j, k);
+        for (const Mode<const float>& mode : modes) {
+          const float acceleration =
+              mode.cosine * mode.real(i, j, k) - mode.sine * mode.imaginary(i, j, k);
+          sum += acceleration * leapfrog.pressure(i, j, k) / inertia;
+        }
+        gradient(i, j, k) = sum;
+      });
+    }
+  }
 }
 
-BELLOWS_VECTORISED void add_to_spectrum(const Box box, const View<const float> pressure,
-                                        const View<float> real, const View<float> imaginary,
-                                        Complex phasor) {
-  const auto cosine = static_cast<float>(phasor.real());
-  const auto sine = static_cast<float>(phasor.imag());
-  sweep(box, [&](Index i, Index j, Index k) {
-    real(i, j, k) += cosine * pressure(i, j, k);
-    imaginary(i, j, k) += sine * pressure(i, j, k);
-  });
-}
-
-BELLOWS_VECTORISED void add_to_gradient(const Leapfrog leapfrog, const View<const float> real,
-                                        const View<const float> imaginary, Complex factor,
-                                        const View<float> gradient) {
-  const auto cosine = static_cast<float>(2 * factor.real());
-  const auto sine = static_cast<float>(2 * factor.imag());
-  sweep(leapfrog.box, [&](Index i, Index j, Index k) {
-    const float acceleration = cosine * real(i, j, k) - sine * imaginary(i, j, k);
-    gradient(i, j, k) += acceleration * leapfrog.pressure(i, j, k) /
-                         (leapfrog.courant_squared(i, j, k) * leapfrog.velocity(i, j, k));
-  });
+Modes<float> running_sums(const Scheme& scheme, const Fields& fields, Tile& tile) {
+  return modes_of<float>(scheme.phasors(static_cast<double>(tile.globals().time)),
+                         [&](std::size_t n) { return tile.write(fields.spectrum[n]); });
 }
 
 }  // namespace
 
-void Wave::shoot(Tile& tile, const Triple& source, View<const float> velocity) const {
-  const Leapfrog leapfrog(scheme_, fields_, tile, velocity);
-  step_all(leapfrog);
-  const Index time = tile.globals().time;
-  const Spectrum phasors = scheme_.phasors(static_cast<double>(time));
-  for (std::size_t f = 0; f < phasors.size(); ++f) {
-    add_to_spectrum(tile.box(), leapfrog.pressure, tile.write(fields_.spectrum[2 * f]),
-                    tile.write(fields_.spectrum[2 * f + 1]), phasors[f]);
-  }
-  const auto [i, j, k] = source;
-  if (tile.box().contains(i, j, k)) inject(tile, source, velocity(i, j, k), scheme_.wavelet(time));
-}
-
 void Wave::forward(Tile& tile, const Triple& source) const {
-  shoot(tile, source, tile.read(fields_.velocity));
+  const View<const float> velocity = tile.read(fields_.velocity);
+  shoot_through_model({scheme_, fields_, tile, velocity}, running_sums(scheme_, fields_, tile));
+  const auto [i, j, k] = source;
+  if (tile.box().contains(i, j, k))
+    inject(tile, source, velocity(i, j, k), scheme_.wavelet(tile.globals().time));
 }
 
 void Wave::observe(Tile& tile, const Triple& source, const SyntheticEarth& earth) const {
-  const Box box = tile.box();
-  std::vector<float> cells(box.cells());
-  const View<float> velocity(cells.data(), box.lower, box.size(0), box.size(0) * box.size(1));
-  sweep(box, [&](Index i, Index j, Index k) { velocity(i, j, k) = earth.velocity(i, j, k); });
-  shoot(tile, source, velocity);
+  std::vector<float> cells(tile.box().size(0));
+  const View<float> row(cells.data(), tile.box().lower, 0, 0);
+  shoot_through_earth({scheme_, fields_, tile, row}, running_sums(scheme_, fields_, tile), earth,
+                      row);
+  const auto [i, j, k] = source;
+  if (tile.box().contains(i, j, k))
+    inject(tile, source, earth.velocity(i, j, k), scheme_.wavelet(tile.globals().time));
 }
 
 void Wave::adjoint(Tile& tile) const {
-  const Leapfrog leapfrog(scheme_, fields_, tile, tile.read(fields_.velocity));
-  step_all(leapfrog);
-  const Spectrum phasors = scheme_.phasors(static_cast<double>(tile.globals().time));
+  Spectrum factors = scheme_.phasors(static_cast<double>(tile.globals().time));
   const Spectrum difference = scheme_.second_difference();
-  for (std::size_t f = 0; f < phasors.size(); ++f) {
-    add_to_gradient(leapfrog, tile.read(fields_.spectrum[2 * f]),
-                    tile.read(fields_.spectrum[2 * f + 1]), phasors[f] * difference[f],
-                    tile.write(fields_.gradient));
-  }
+  for (std::size_t f = 0; f < factors.size(); ++f) factors[f] = 2.0 * (factors[f] * difference[f]);
+  step_back(
+      {scheme_, fields_, tile, tile.read(fields_.velocity)},
+      modes_of<const float>(factors, [&](std::size_t n) { return tile.read(fields_.spectrum[n]); }),
+      tile.write(fields_.gradient));
 }
 
 void Wave::inject(Tile& tile, const Triple& cell, float velocity, double amplitude) const {

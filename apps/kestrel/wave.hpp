@@ -26,8 +26,6 @@ class Wave {
   void inject(Tile& tile, const Triple& cell, float velocity, double amplitude) const;
 
  private:
-  void shoot(Tile& tile, const Triple& source, bellows::View<const float> velocity) const;
-
   const Scheme& scheme_;
   const Fields& fields_;
 };

@@ -97,7 +97,7 @@ class Scenario:
         return self.slowdown if slot % 2 else 1
 
     def tiling_options(self):
-        return ["--tile", self.tile] if self.tile else []
+        return ["--tile", self.tile] if self.tile else ["--max-nodes", str(max(self.sizes()))]
 
     def answer_arguments(self):
         """The program's arguments that decide its answer."""

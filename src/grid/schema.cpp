@@ -14,17 +14,28 @@ namespace {
 
 constexpr Index kMaxTiles = Index{1} << 24;
 
-/// Many tiles spread evenly over many nodes and cross a link quickly; large ones have less halo.
-/// The square root shares growth between the two: 4 GiB gives 4,096 tiles of 1 MiB, and 6 TB gives
-/// 153,000 of 37 MiB.
-Index wanted_tiles(const Definition& definition) {
-  double bytes = 0;
+/// Many tiles spread evenly over many nodes and cross a link quickly; large ones compute faster.
+/// A small grid shares growth between the two, until it has 512 tiles. Then tiles grow to the size
+/// that is fast, and stay there until the job is very large: 4 GiB gives 683 tiles of 6 MiB, and
+/// 6 TB gives 153,000 of 37 MiB.
+///
+/// The answer depends on the tiling, so the nodes play a part only if there would be too few tiles
+/// for them, or if more tiles for their threads would cost no speed.
+Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
+  constexpr double kFastMib = 6;
+  constexpr double kTooFewForANode = 8;
+  constexpr double kEnoughForANode = 16;
+  constexpr double kPlentyForANode = 256;
+  double mib = 0;
   for (const FieldSpec& field : definition.fields) {
-    if (!field.per_tile) bytes += static_cast<double>(field.element_bytes);
+    if (!field.per_tile) mib += static_cast<double>(field.element_bytes) / (1 << 20);
   }
-  for (const Index extent : definition.grid.extent) bytes *= static_cast<double>(extent);
-  const double wanted = 64 * std::sqrt(bytes / (1 << 20));
-  return static_cast<Index>(std::clamp(wanted, 128.0, kMaxTiles / 2.0));
+  for (const Index extent : definition.grid.extent) mib *= static_cast<double>(extent);
+  const double if_small = std::clamp(16 * std::sqrt(mib), 128.0, 512.0);
+  const double if_large = std::max(64 * std::sqrt(mib), kPlentyForANode * max_nodes);
+  double wanted = std::max(if_small, std::min(mib / kFastMib, if_large));
+  if (wanted < kTooFewForANode * max_nodes) wanted = kEnoughForANode * max_nodes;
+  return static_cast<Index>(std::min(wanted, kMaxTiles / 2.0));
 }
 
 /// How many tiles the program allows along each dimension.
@@ -57,18 +68,22 @@ CountLimits count_limits(const Definition& definition) {
 }
 
 /// Cuts once more across whichever dimension has the longest tiles, until there are enough. Rows
-/// are left twice as long as the other edges: that adds 5% to a tile's surface, but short rows
-/// waste vector lanes (journal/tiles.md).
-Triple automatic_counts(const Definition& definition) {
+/// are left several times as long as the other edges: each one starts the processor's prefetching
+/// afresh, ends in a part of a vector, and has a halo that lies in cache lines of its own
+/// (journal/tiles.md).
+Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
+  const Index row_ratio = definition.grid.extent.size() == 3 ? 5 : 16;
   Index least_edge = 8;
   for (const Halo& halo : halos_of(definition, definition.phases)) {
     least_edge = std::max(least_edge, Index{4} * halo.depth);
   }
   const std::vector<Index>& extent = definition.grid.extent;
-  const Index wanted = wanted_tiles(definition);
+  const Index wanted = wanted_tiles(definition, max_nodes);
   const CountLimits limits = count_limits(definition);
   Triple counts = limits.fewest;
-  const auto length = [&](std::size_t d) { return extent[d] / counts[d] * (d == 0 ? 1 : 2); };
+  const auto length = [&](std::size_t d) {
+    return extent[d] / counts[d] * (d == 0 ? 1 : row_ratio);
+  };
   while (counts[0] * counts[1] * counts[2] < wanted) {
     std::optional<std::size_t> longest;
     for (std::size_t d = 0; d < extent.size(); ++d) {
@@ -124,10 +139,11 @@ wire::Schema schema_of(const Definition& definition, const Triple& counts) {
   return schema;
 }
 
-wire::Schema describe(const Definition& definition, std::optional<Triple> tile_shape) {
+wire::Schema describe(const Definition& definition, std::optional<Triple> tile_shape,
+                      std::uint32_t max_nodes) {
   validate(definition);
-  wire::Schema schema = schema_of(
-      definition, tile_shape ? counts_for(definition, *tile_shape) : automatic_counts(definition));
+  wire::Schema schema = schema_of(definition, tile_shape ? counts_for(definition, *tile_shape)
+                                                         : automatic_counts(definition, max_nodes));
   check_halos(definition, tiling_of(schema));
   for (const auto& preflight : definition.preflights) {
     run_user_code({.function = "the job"}, preflight, "was refused");

@@ -13,9 +13,10 @@
 namespace bellows::grid {
 
 /// Checks the program, runs its preflights, and cuts the grid into tiles no larger than
-/// `tile_shape`. Without one, the tiling depends only on the grid and the fields.
-wire::Schema describe(const Definition& definition,
-                      std::optional<Triple> tile_shape = std::nullopt);
+/// `tile_shape`. Without one, the tiling depends only on the grid, the fields and the most nodes
+/// that the job may get, which is zero if nobody has said.
+wire::Schema describe(const Definition& definition, std::optional<Triple> tile_shape = std::nullopt,
+                      std::uint32_t max_nodes = 0);
 
 /// The schema of a valid definition that is cut into `counts` tiles.
 wire::Schema schema_of(const Definition& definition, const Triple& counts);

@@ -29,8 +29,7 @@ std::optional<std::string> take_variable(const char* name) {
 // A complaint goes out bare, because `bellows` passes it on as its own.
 int describe_self(const grid::Definition& definition, const std::string& tile) try {
   wire::Settings answer;
-  *answer.mutable_schema() = grid::describe(
-      definition, tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)));
+  *answer.mutable_schema() = cut_into_tiles(definition, tile);
   describe_computation(definition, answer);
   return answer.SerializeToFileDescriptor(kDescriptionDescriptor) ? EXIT_SUCCESS : EXIT_FAILURE;
 } catch (const std::exception& error) {

@@ -19,6 +19,7 @@ namespace bellows::cli {
 struct JobOptions {
   wire::Settings settings;  ///< As far as the user chooses them.
   std::vector<std::int64_t> tile;
+  std::uint32_t max_nodes = 0;  ///< That tiles are cut for. Zero if it is not known.
 };
 
 struct ReleaseOptions {

@@ -100,7 +100,10 @@ void check_ledger_answers(const fs::path& job, const wire::Settings& settings) {
 Job create_job(const std::string& folder, JobOptions options) {
   wire::Settings& settings = options.settings;
   check_folder_is_free(folder);
-  adopt_program(settings, options.tile);
+  if (options.max_nodes != 0 && options.max_nodes < settings.nodes()) {
+    throw Error("--max-nodes is {}, but the job starts on {}", options.max_nodes, settings.nodes());
+  }
+  adopt_program(settings, options.tile, options.max_nodes);
   settings.set_job_id(new_job_id());
 
   catch_stop_signals();  // So that no half-made folder is left.

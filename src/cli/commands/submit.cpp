@@ -40,6 +40,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   // Before anything is made, so that a mistyped option leaves nothing behind.
   slurm::check_submission(Job{.path = std::filesystem::absolute(folder)}, submission);
   options.settings.set_nodes(submission.core);
+  if (options.max_nodes == 0) options.max_nodes = submission.core + submission.extras;
   Job job = resuming ? open_for_resuming(folder) : create_job(folder, options);
   job.settings.set_nodes(submission.core);
   save_settings(*job.disk, job.settings);

@@ -90,9 +90,10 @@ Launch node_launch(const Job& job, node::Options node) {
 
 std::optional<std::string> spares_note(const Job& job, std::uint64_t nodes) {
   if (nodes <= job.tile_count()) return std::nullopt;
-  return fmt::format("{} for {} leaves {}; a smaller --tile at creation would use them all",
-                     counted(nodes, "node"), counted(job.tile_count(), "tile"),
-                     counted(nodes - job.tile_count(), "spare"));
+  return fmt::format(
+      "{} for {} leaves {}; --max-nodes or a smaller --tile at creation would use them all",
+      counted(nodes, "node"), counted(job.tile_count(), "tile"),
+      counted(nodes - job.tile_count(), "spare"));
 }
 
 }  // namespace bellows::cli

@@ -78,13 +78,15 @@ void check_only_we_can_write(const fs::path& path) {
 
 }  // namespace
 
-void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile) {
+void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
+                   std::uint32_t max_nodes) {
   if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
   settings.set_command(0, find_program(settings.command(0)));
   settings.set_directory(fs::current_path());
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ","))),
                 settings.directory()};
+  launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
   launch.set(node::kKeptInputsVariable, "");
   if (settings.portable_math())
     launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));

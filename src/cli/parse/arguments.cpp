@@ -142,6 +142,10 @@ void add_job_options(CLI::App& command, JobOptions& job) {
   add_durability_options(command, settings);
   add_ports_option(command, settings);
   add_computation_options(command, settings);
+  command.add_option("--max-nodes", job.max_nodes, "Cut enough tiles for this many nodes")
+      ->check(between(1, 100'000))
+      ->option_text("N")
+      ->group(kJobOptions);
   command.add_option("--tile", job.tile, "The extent of a tile (default: chosen for the grid)")
       ->delimiter(',')
       ->allow_extra_args(false)

@@ -21,11 +21,22 @@ auto describing(std::shared_ptr<const Definition> definition,
 
 // A change here changes the digest of every job that does not give --tile.
 TEST(Schema, AutomaticTilingIsFixed) {
-  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{8, 16, 16}));
-  EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{34, 67, 68}));
-  EXPECT_EQ(counts({{2048, 128}}), (Triple{32, 4, 1}));
+  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{3, 13, 14}));
+  EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{19, 91, 91}));
+  EXPECT_EQ(counts({{2048, 128}}), (Triple{12, 11, 1}));
   EXPECT_EQ(counts({{100'000}}), (Triple{128, 1, 1}));
   EXPECT_EQ(counts({{50, 33, 5}}, 4), (Triple{3, 2, 1}));
+}
+
+TEST(Schema, TheMostNodesChangeTheTilingOnlyIfTheyNeedMoreTiles) {
+  const auto tiles = [](Index side, std::uint32_t max_nodes) {
+    return tiling_of(describe(*stencil({{side, side, side}}), {}, max_nodes)).tile_count();
+  };
+  EXPECT_EQ(tiles(512, 64), tiles(512, 0));
+  EXPECT_GE(tiles(512, 65), 16U * 65);
+  EXPECT_EQ(tiles(9100, 512), tiles(9100, 0));
+  EXPECT_GE(tiles(9100, 2400), 256U * 2400);
+  EXPECT_EQ(tiles(16, 1000), 8U);
 }
 
 TEST(Schema, AGivenShapeIsTheLargestTile) {
