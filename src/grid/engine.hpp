@@ -17,6 +17,9 @@ namespace bellows::grid {
 /// One of the directions in which this program's tiles exchange halos: 0 to side_count() - 1.
 using Side = std::uint32_t;
 
+/// A bit for each side.
+using SideSet = std::uint32_t;
+
 /// What one tile gives to the halo of a neighbour.
 struct Face {
   TileId tile = 0;  ///< The receiving tile.
@@ -51,6 +54,15 @@ class Tile {
   /// Takes a face of this tile's step, for the halo of the next compute().
   virtual void absorb(const Face& face) = 0;
 
+  /// Does what absorbing the neighbour's face would, straight from its cells. It must be at the
+  /// same step. Several threads may do this at once, for different sides, while others read this
+  /// tile's cells. So the tile keeps no count: absorb_in_place() tells it which sides have been
+  /// filled.
+  virtual void fill_halo(Side side, const Tile& neighbour) = 0;
+  virtual void absorb_in_place(SideSet sides) = 0;
+  /// A face that would fill that side as it has been filled.
+  virtual Face halo(Side side) const = 0;
+
   /// Runs superstep step() + 1. Every face of step() must have been absorbed. Throws Error, naming
   /// the tile and the superstep, if the kernel throws.
   virtual Partial compute(std::uint32_t phase, std::string_view globals) = 0;
@@ -58,6 +70,8 @@ class Tile {
   /// One face for each neighbour, with the fields that changed in the last superstep; or with all
   /// that any phase reads through a halo, if the tile has not computed since it was made.
   virtual std::vector<Face> faces() const = 0;
+  /// The one for the neighbour on that side.
+  virtual Face face(Side side) const = 0;
 
   /// A field's own cells, or its list. `packed` must have room for packed_size().
   virtual void pack_into(std::uint32_t field, char* packed) const = 0;
@@ -94,6 +108,9 @@ class Engine {
   /// Rebuilds a tile. `rim` may be empty. Throws Error if the sizes do not fit.
   virtual std::unique_ptr<Tile> unpack(TileId tile, Step step, std::span<const PackedField> fields,
                                        std::string_view rim) const = 0;
+
+  /// If not, the decision after that phase can be made before its superstep has run.
+  virtual bool has_reductions(std::uint32_t phase) const = 0;
 
   // These three run the program's loop, and throw Error if that does.
 

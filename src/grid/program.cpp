@@ -53,6 +53,10 @@ class ProgramEngine final : public Engine {
     return tile;
   }
 
+  bool has_reductions(std::uint32_t phase) const override {
+    return !definition_.phases.at(phase).reductions.empty();
+  }
+
   Decision first_decision(const Partial& start) const override { return loop_.begin(start); }
 
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,

@@ -11,10 +11,9 @@ namespace bellows::node {
 /// How `bellows` asks a program to describe itself. The variable holds the tile's extent as
 /// "X,Y,Z", or nothing. The answer is a wire::Settings with the schema and computation.
 inline constexpr const char* kDescribeVariable = "BELLOWS_DESCRIBE";
-/// How it asks whether a node would be let in. A wire::Candidacy is read from the
 /// Beside it, or for a program that runs by itself: the most nodes that tiles are to be cut for.
 inline constexpr const char* kMaxNodesVariable = "BELLOWS_MAX_NODES";
-/// How it asks whether a node would be let in. The job's wire::Settings are read from the
+/// How it asks whether a node would be let in. A wire::Candidacy is read from the
 /// descriptor, and the answer is the exit code.
 inline constexpr const char* kVerifyVariable = "BELLOWS_VERIFY";
 inline constexpr int kDescriptionDescriptor = 3;

@@ -37,6 +37,7 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
       transport_(std::move(transport)),
       doze_(process.threads >= usable_cores() ? kDoze / process.threads : 0),
       etcd_(std::move(etcd)),
+      server_(pools_.front(), process.threads, process.trace, [this] { process_.doorbell.ring(); }),
       pools_{{{"compute", process.threads, kBackgroundNiceness},
               {"copy", std::min(1 + process.threads / kThreadsPerCopier, kMaxCopiers), 0},
               {"decide", 1, 0},
@@ -99,6 +100,7 @@ void ProcessWorld::stop(protocol::Outcome outcome) {
 }
 
 void ProcessWorld::shut_down() {
+  server_.serve(nullptr);
   for (ThreadPool& pool : pools_) pool.cancel();
   transport_->drain(kDrainTimeout);
   transport_.reset();

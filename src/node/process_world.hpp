@@ -14,6 +14,7 @@
 #include "net/doorbell.hpp"
 #include "net/transport.hpp"
 #include "node/call_timer.hpp"
+#include "node/kernel_server.hpp"
 #include "node/thread_pool.hpp"
 #include "node/trace.hpp"
 #include "protocol/node.hpp"
@@ -53,6 +54,12 @@ class ProcessWorld final : public protocol::World {
   void connect(const wire::Peer& to, wire::Lane lane) override;
   void disconnect(NodeId node) override;
   void run(protocol::Task task) override;
+  void serve(std::shared_ptr<protocol::KernelSource> source) override {
+    server_.serve(std::move(source));
+  }
+  void with_source_locked(const std::function<void()>& change) override {
+    server_.with_lock(change);
+  }
   std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
@@ -86,6 +93,8 @@ class ProcessWorld final : public protocol::World {
   std::vector<std::function<void()>> completions_;
   Seconds wake_by_ = 0;  ///< The earliest among the completions.
   bool has_rung_ = false;
+
+  KernelServer server_;
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
   std::array<ThreadPool, 8> pools_;

@@ -10,6 +10,11 @@
 #include <utility>
 
 namespace bellows::node {
+namespace {
+
+thread_local std::uint32_t thread_number = 0;
+
+}  // namespace
 
 ThreadPool::ThreadPool(std::string name, std::size_t max_threads, int niceness)
     : name_(std::move(name)), max_threads_(max_threads), niceness_(niceness) {}
@@ -24,7 +29,7 @@ void ThreadPool::post(Job job) {
     if (cancelled_) return;
     jobs_.push_back(std::move(job));
     if (running_ + jobs_.size() > threads_.size() && threads_.size() < max_threads_) {
-      threads_.emplace_back(&ThreadPool::work, this, fmt::format("{} {}", name_, threads_.size()));
+      threads_.emplace_back(&ThreadPool::work, this, threads_.size());
     }
   }
   posted_.notify_one();
@@ -49,7 +54,13 @@ bool ThreadPool::wait_until_idle(Seconds timeout) {
                             [this] { return running_ == 0 && jobs_.empty(); });
 }
 
-void ThreadPool::work(const std::string& thread) {
+std::uint32_t ThreadPool::own_number() {
+  return thread_number;
+}
+
+void ThreadPool::work(std::uint32_t number) {
+  thread_number = number;
+  const std::string thread = fmt::format("{} {}", name_, number);
   pthread_setname_np(pthread_self(), thread.c_str());
   const auto self = static_cast<id_t>(gettid());
   setpriority(PRIO_PROCESS, self, getpriority(PRIO_PROCESS, self) + niceness_);

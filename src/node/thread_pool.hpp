@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -28,6 +29,9 @@ class ThreadPool {
 
   void post(Job job);
 
+  /// For a job: which of its pool's threads runs it, counting from zero.
+  static std::uint32_t own_number();
+
   /// Whether more jobs are waiting than there are threads.
   bool has_backlog();
 
@@ -38,7 +42,7 @@ class ThreadPool {
   bool wait_until_idle(Seconds timeout);
 
  private:
-  void work(const std::string& thread);
+  void work(std::uint32_t number);
 
   const std::string name_;
   const std::size_t max_threads_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/types.hpp"
@@ -31,6 +32,31 @@ struct Task {
   std::function<void()> work;
   /// Runs on the protocol's thread afterwards, with how long `work` took.
   std::function<void(Seconds)> done;
+};
+
+/// Kernels that the compute threads take by themselves, with no word from the protocol's thread.
+///
+/// A thread goes round: take(), compute() for each tile, computed(), exchange(), exchanged(). It
+/// gives its own number, counting from zero. The world holds one lock during every call but
+/// compute() and exchange(), which are the two that take time. None of them throws.
+class KernelSource {
+ public:
+  virtual ~KernelSource() = default;
+
+  /// How many tiles could be taken now.
+  virtual std::size_t ready() const = 0;
+
+  /// One tile, or a few whose kernels are very short. None if none is ready.
+  virtual std::span<const TileId> take(std::uint32_t thread) = 0;
+  virtual void compute(std::uint32_t thread, std::size_t nth) = 0;
+  virtual void computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) = 0;
+
+  /// Copies halos between those tiles and their neighbours.
+  virtual void exchange(std::uint32_t thread) = 0;
+  virtual void exchanged(std::uint32_t thread) = 0;
+
+  /// Whether something has happened, since the last call, that Node::advance() must see soon.
+  virtual bool take_alarm() = 0;
 };
 
 /// The ledger holds one value for each job. Its stamp is never reused, so that a swap cannot be
@@ -74,6 +100,11 @@ class World {
   virtual void disconnect(NodeId node) = 0;
 
   virtual void run(Task task) = 0;
+
+  /// Has the threads of Pool::kCompute serve this source, in place of any before. It may be null.
+  virtual void serve(std::shared_ptr<KernelSource> source) = 0;
+  /// Calls `change` at once, under the source's lock, and then wakes threads if tiles are ready.
+  virtual void with_source_locked(const std::function<void()>& change) = 0;
 
   /// A call of the program's code that has crashed; or else the one that has been running longest.
   /// A task that has crashed never ends.

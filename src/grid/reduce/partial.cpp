@@ -68,7 +68,7 @@ std::vector<std::string> Partial::lines() const {
 }
 
 std::uint64_t Partial::hash() const {
-  return columns_.empty() && output_.empty() ? 0 : hash_bytes(encode());
+  return is_identity() ? 0 : hash_bytes(encode());
 }
 
 Bytes Partial::encode() const {

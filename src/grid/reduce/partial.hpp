@@ -22,6 +22,9 @@ class Partial {
   Partial(TileId tile, std::vector<Column> columns, std::vector<std::string> lines);
 
   void merge(const Partial& other);
+  bool is_identity() const {
+    return columns_.empty() && output_.empty() && !overflowed_ && !mismatched_;
+  }
 
   Bytes encode() const;
   static std::optional<Partial> decode(std::string_view bytes);

@@ -118,11 +118,27 @@ const char* ArrayShape::scatter(std::byte* array, const Box& box, const char* pa
   return packed + bytes(box);
 }
 
-void ArrayShape::copy(const std::byte* array, const Box& box, std::byte* other) const {
-  const std::size_t length = ((box.size(1) - 1) * view_.stride_j + box.size(0)) * element_bytes_;
-  Box first_rows = box;
-  first_rows.upper[1] = box.lower[1] + 1;
-  for_each_row(first_rows, [=](Index row) { std::memcpy(other + row, array + row, length); });
+Index ArrayShape::offset_of(const Triple& cell, Index layer, Index plane) const {
+  const Index cells = cell[0] + cell[1] * view_.stride_j + (cell[2] + plane) * view_.stride_k +
+                      layer * view_.stride_m;
+  return first_ + cells * static_cast<Index>(element_bytes_);
+}
+
+void ArrayShape::copy(const std::byte* array, const Box& box, const ArrayShape& other_shape,
+                      std::byte* other, const Box& other_box) const {
+  const Index from_pitch = view_.stride_j * static_cast<Index>(element_bytes_);
+  const Index to_pitch = other_shape.view_.stride_j * static_cast<Index>(element_bytes_);
+  const Index rows = box.size(1);
+  with_length(row_bytes(box), [&](auto length) {
+    for (Index layer = 0; layer < layers_; ++layer) {
+      for (Index plane = 0; plane < box.size(2); ++plane) {
+        const std::byte* const from = array + offset_of(box.lower, layer, plane);
+        std::byte* const to = other + other_shape.offset_of(other_box.lower, layer, plane);
+        for (Index j = 0; j < rows; ++j)
+          std::memcpy(to + j * to_pitch, from + j * from_pitch, length);
+      }
+    }
+  });
 }
 
 void ArrayShape::fill(std::byte* array, const Box& box, std::string_view value) const {

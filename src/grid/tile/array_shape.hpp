@@ -54,8 +54,9 @@ class ArrayShape {
   /// The reverse of gather().
   const char* scatter(std::byte* array, const Box& box, const char* packed) const;
 
-  /// Copies a box to another array, along with what lies between the rows of each plane.
-  void copy(const std::byte* array, const Box& box, std::byte* other) const;
+  /// Copies a box to one of the same size in another array.
+  void copy(const std::byte* array, const Box& box, const ArrayShape& other_shape, std::byte* other,
+            const Box& other_box) const;
 
   /// Sets every value in a box.
   void fill(std::byte* array, const Box& box, std::string_view value) const;
@@ -78,6 +79,8 @@ class ArrayShape {
   }
 
  private:
+  Index offset_of(const Triple& cell, Index layer, Index plane) const;
+
   RawView view_;
   std::array<bool, 3> staggered_{};
   Index layers_ = 1;               ///< Arrays, if each of a cell's values has its own.

@@ -35,13 +35,6 @@ KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& pla
   }
 }
 
-void KernelRun::read_from_spare(std::uint32_t field) {
-  BELLOWS_CHECK(plan_.access[field] == Access::kOverwrite);
-  Buffer& spare = copies_[field].cells;
-  shapes_[field].copy(fields_[field].cells.data(), shapes_[field].own(), spare.data());
-  std::swap(fields_[field].cells, spare);
-}
-
 void KernelRun::require(std::uint32_t field, bool per_tile, Access least) const {
   const std::vector<FieldSpec>& specs = blueprint_.definition->fields;
   if (field >= specs.size() || specs[field].per_tile != per_tile) {

@@ -35,10 +35,6 @@ class KernelRun final : public KernelContext {
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 
-  /// Has the kernel read an overwritten field from the thread's spare buffer, and write it back to
-  /// the tile's own. Only its own cells move, so the halo must be filled afterwards.
-  void read_from_spare(std::uint32_t field);
-
   /// Puts the new values in place of the old.
   Partial finish();
 

@@ -61,7 +61,6 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
   run.tile = id_;
   run.step = step_ + 1;
   run.globals = globals;
-  fill_halos(run, blueprint_->phases[phase]);
   Partial partial = run_user_code({"phase", spec.name.c_str(), id_, run.step}, [&] {
     fill_edges(definition, blueprint_->phases[phase].halos, run);
     spec.kernel(run);
@@ -76,23 +75,6 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
     fill_outside(field);
   }
   return partial;
-}
-
-// A small tile's margin is as large as its cells, and to fetch it from memory and write it back
-// costs more than to copy the cells to a buffer that stays in the cache (journal/at-rest.md).
-void LiveTile::fill_halos(KernelRun& run, const Blueprint::PhasePlan& plan) {
-  constexpr std::size_t kFitsInCache = 512 << 10;
-  for (const std::uint32_t field : blueprint_->halo_fields) {
-    const bool margin_is_stale = versions_[field].step == step_;
-    if (plan.access[field] != Access::kOverwrite || !margin_is_stale) continue;
-    if (blueprint_->fields[field].buffer_bytes > kFitsInCache) continue;
-    run.read_from_spare(field);
-    fill_outside(field);
-  }
-  for (const Face& face : faces_) {
-    scatter_halos(fields_in(*face.cells), face.side, face.cells->data() + sizeof(FieldSet));
-  }
-  faces_.clear();
 }
 
 void LiveTile::fill_outside(std::uint32_t field) {
@@ -174,19 +156,47 @@ LiveTile::FieldSet LiveTile::fields_in(const Bytes& face) {
   return set;
 }
 
+Face LiveTile::face(Side side) const {
+  BELLOWS_CHECK(has_neighbour(side));
+  return {.tile = *blueprint_->tiling.neighbour(id_, blueprint_->sides[side]),
+          .side = static_cast<Side>(blueprint_->sides.size() - 1 - side),
+          .step = step_,
+          .cells = pack_face(fields_to_give(), side)};
+}
+
 std::vector<Face> LiveTile::faces() const {
-  const FieldSet set = has_computed_ ? changed_fields() : ~FieldSet{0};
-  const auto sides = static_cast<Side>(blueprint_->sides.size());
   std::vector<Face> faces;
   faces.reserve(std::popcount(neighbours_));
-  for (Side side = 0; side < sides; ++side) {
-    if (!has_neighbour(side)) continue;
-    faces.push_back({.tile = *blueprint_->tiling.neighbour(id_, blueprint_->sides[side]),
-                     .side = sides - 1 - side,
-                     .step = step_,
-                     .cells = pack_face(set, side)});
+  for (Side side = 0; side < blueprint_->sides.size(); ++side) {
+    if (has_neighbour(side)) faces.push_back(face(side));
   }
   return faces;
+}
+
+void LiveTile::fill_halo(Side side, const Tile& neighbour) {
+  const auto& giver = static_cast<const LiveTile&>(neighbour);
+  BELLOWS_CHECK(giver.blueprint_ == blueprint_ && giver.step_ == step_);
+  const Offset& towards = blueprint_->sides[side];
+  const FieldSet set = giver.fields_to_give();
+  for (std::size_t bit = 0; bit < blueprint_->halo_fields.size(); ++bit) {
+    const std::uint32_t field = blueprint_->halo_fields[bit];
+    const Halo& halo = blueprint_->fields[field].halo;
+    if ((set >> bit & 1) == 0 || !reaches(halo, towards)) continue;
+    const ArrayShape& from = giver.shapes_[field];
+    from.copy(giver.fields_[field].cells.data(), from.face(opposite(towards), halo), shapes_[field],
+              fields_[field].cells.data(), shapes_[field].halo(towards, halo));
+  }
+}
+
+Face LiveTile::halo(Side side) const {
+  constexpr FieldSet kAll = ~FieldSet{0};
+  Bytes face(sizeof kAll + halo_bytes(kAll, side), '\0');
+  std::memcpy(face.data(), &kAll, sizeof kAll);
+  char* packed = face.data() + sizeof kAll;
+  for_each_halo(kAll, side, [&](const ArrayShape& shape, const std::byte* cells, const Box& box) {
+    packed = shape.gather(cells, box, packed);
+  });
+  return {id_, side, step_, share(std::move(face))};
 }
 
 void LiveTile::absorb(const Face& face) {
@@ -201,7 +211,7 @@ void LiveTile::absorb(const Face& face) {
       throw Error("a face of {} bytes does not fit side {} of tile {}", bytes.size(), face.side,
                   id_);
     }
-    faces_.push_back(face);
+    scatter_halos(fields_in(bytes), face.side, bytes.data() + sizeof(FieldSet));
   }
   absorbed_ |= SideSet{1} << face.side;
 }

@@ -28,6 +28,10 @@ class LiveTile final : public Tile {
   void absorb(const Face& face) override;
   Partial compute(std::uint32_t phase, std::string_view globals) override;
   std::vector<Face> faces() const override;
+  Face face(Side side) const override;
+  void fill_halo(Side side, const Tile& neighbour) override;
+  void absorb_in_place(SideSet sides) override { absorbed_ |= sides; }
+  Face halo(Side side) const override;
   void pack_into(std::uint32_t field, char* packed) const override;
   std::size_t packed_size(std::uint32_t field) const override;
   Bytes pack_rim() const override;
@@ -36,8 +40,6 @@ class LiveTile final : public Tile {
  private:
   /// A bit for each of the blueprint's halo fields.
   using FieldSet = std::uint64_t;
-  /// A bit for each side.
-  using SideSet = std::uint32_t;
 
   struct Version {
     Step step = 0;
@@ -46,6 +48,7 @@ class LiveTile final : public Tile {
 
   bool has_neighbour(Side side) const { return (neighbours_ >> side & 1) != 0; }
   FieldSet changed_fields() const;
+  FieldSet fields_to_give() const { return has_computed_ ? changed_fields() : ~FieldSet{0}; }
 
   /// Calls `visit(shape, cells, box)` for each of `set` that has a halo on `side`.
   template <class Visit>
@@ -58,7 +61,6 @@ class LiveTile final : public Tile {
   std::size_t rim_bytes() const;
   const char* scatter_halos(FieldSet set, Side side, const char* packed);
   SharedBytes pack_face(FieldSet set, Side side) const;
-  void fill_halos(KernelRun& run, const Blueprint::PhasePlan& plan);
   void fill_outside(std::uint32_t field);
   void unpack_field(std::uint32_t field, std::string_view packed);
   std::uint64_t hash_field(std::uint32_t field) const;
@@ -70,7 +72,6 @@ class LiveTile final : public Tile {
   bool has_computed_ = false;
   SideSet neighbours_ = 0;
   SideSet absorbed_ = 0;
-  std::vector<Face> faces_;  ///< Absorbed, and not yet in the margins.
   std::vector<FieldData> fields_;
   std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;

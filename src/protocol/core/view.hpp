@@ -84,6 +84,17 @@ inline NodeId keeper_of(const wire::Layout& layout, TileId tile) {
 /// Whether the node owns any tile. Keepers are always owners too.
 bool takes_part(const wire::Layout& layout, NodeId node);
 
+/// The step at which the order's supersteps end, and the next barrier is.
+inline Step horizon_of(const wire::Order& order) {
+  return order.cursor().step() + (order.cursor().finished() ? 0 : 1 + order.ahead().size());
+}
+
+template <class Visit>
+void for_each_cursor(const wire::Order& order, Visit&& visit) {
+  visit(order.cursor());
+  for (const auto& cursor : order.ahead()) visit(cursor);
+}
+
 /// Calls `visit(tile, future_owner)` for each move of a resize.
 template <class Visit>
 void for_each_move(const wire::Resize& resize, Visit&& visit) {

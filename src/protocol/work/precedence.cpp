@@ -37,7 +37,8 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
 
   if (layout && owner_of(*layout, tile) == context_.self()) {
     // A forwarded cursor can overtake the order, which may ask for a save of this step.
-    if (replica.step != cursor_step_ || feeds_.awaits_seeding(tile)) return std::nullopt;
+    if (replica.step < cursor_step_ || replica.step >= horizon_ || feeds_.awaits_seeding(tile))
+      return std::nullopt;
     if (is_long) return Run{cursor, long_rank, true, feeds_.is_fed(tile)};
     if (feeds_.is_fed(tile)) return Run{cursor, rank(Precedence::kFed, tile), true, true};
     if (feeds_.is_wanted_later(tile)) return Run{cursor, rank(Precedence::kWanted, tile), true};

@@ -44,7 +44,7 @@ std::optional<wire::Tally> Work::advance() {
   read_watch_.advance(owned_, replicas_);
   sender_.advance();
   receiver_.advance();
-  replicas_.advance();
+  replicas_.advance(saves_.has_tiles_to_pin());
   outbox_.flush();
   if (share_.can_close()) share_.close();
   report_costs();
@@ -78,15 +78,48 @@ void Work::follow_record_and_order() {
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
   if (!new_view && !new_step) return;
-  set_layout(context_.layout_in_force());
+  if (replicas_.are_all_lent() && !is_at_rest()) {
+    replicas_.recall();
+    begin_agenda();
+  }
+  const auto in_force = context_.layout_in_force();
+  const bool is_as_before = replicas_.are_all_lent() && !new_view && in_force == layout_;
+  set_layout(in_force);
   if (new_step) start_step();
+  if (!is_as_before) follow_plan();
+  if (new_step) lend_tiles();
+  if (!new_view) return;
+  prepare_connections(context_.record().layout());
+  for (const auto& resize : context_.record().resizes()) prepare_connections(resize.target());
+}
+
+void Work::follow_plan() {
   feeds_.update_plan();
   shadows_.update_plan();
   reserve_memory();
   replicas_.reconsider_all();
-  if (!new_view) return;
-  prepare_connections(context_.record().layout());
-  for (const auto& resize : context_.record().resizes()) prepare_connections(resize.target());
+}
+
+/// Whether the threads can be left to themselves: no tile is moving, and no kernel is so long that
+/// it takes the Agenda to share the threads out.
+bool Work::is_at_rest() const {
+  const auto& record = context_.record();
+  return record.resizes().empty() &&
+         record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
+         shadows_.size() == 0 && replicas_.size() == owned_.size() &&
+         (context_.config().info.threads() <= 1 || replicas_.longest_cost() < Agenda::kShort);
+}
+
+void Work::lend_tiles() {
+  if (horizon_ == cursor_step_ || !is_at_rest()) return;
+  std::vector<SharedCursor> cursors;
+  for (Step step = cursor_step_; step < horizon_; ++step) cursors.push_back(cursors_.at(step));
+  replicas_.lend_all(cursors);
+}
+
+void Work::begin_agenda() {
+  agenda_.begin(step_began_at_,
+                [&](TileId tile) { return is_owned(tile) || shadows_.contains(tile); });
 }
 
 void Work::take_stock() {
@@ -99,8 +132,8 @@ void Work::take_stock() {
 
 void Work::restore() {
   set_layout(context_.layout(context_.record().layout().number()));
-  share_.begin(context_.record().restore().cursor().step(), owned_.size());
   const auto& restore = context_.record().restore();
+  share_.begin(restore.cursor().step(), restore.cursor().step(), owned_.size());
   if (restore.packed()) {
     for (std::size_t i = 0; i < owned_.size(); ++i) share_.add(restore.cursor().step(), {}, 0);
     return;
@@ -128,10 +161,14 @@ void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
 void Work::start_step() {
   const auto& cursor = context_.order().cursor();
   cursor_step_ = cursor.step();
-  agenda_.begin([&](TileId tile) { return is_owned(tile) || shadows_.contains(tile); });
-  if (!cursor.finished()) share_.begin(cursor_step_ + 1, owned_.size());
-  learn(cursor);
-  feeds_.forward(cursor);
+  horizon_ = horizon_of(context_.order());
+  step_began_at_ = context_.now();
+  if (!replicas_.are_all_lent()) begin_agenda();
+  if (!cursor.finished()) share_.begin(cursor_step_ + 1, horizon_, owned_.size());
+  for_each_cursor(context_.order(), [&](const wire::Cursor& each) {
+    learn(each);
+    feeds_.forward(each);
+  });
   cursors_.erase(cursors_.begin(),
                  cursors_.lower_bound(std::min(cursor_step_, shadows_.oldest_step())));
   inbox_.prune([&](TileId tile) {
@@ -186,7 +223,7 @@ void Work::computed(const Replica& replica, Computed computed) {
 
 /// Makes what an owned tile has computed a part of the superstep under way.
 void Work::count(TileId tile, const Computed& computed) {
-  BELLOWS_CHECK(is_owned(tile) && computed.run.cursor->step() == cursor_step_);
+  BELLOWS_CHECK(is_owned(tile));
   const Step step = computed.run.cursor->step() + 1;
   share_.add(step, computed.partial, computed.took);
   if (computed.run.hashed) feeds_.forward_hash(tile, step, computed);
@@ -212,7 +249,7 @@ void Work::route(const std::vector<grid::Face>& faces, bool as_owner) {
 
 void Work::deliver(const grid::Face& face) {
   feeds_.forward(face);
-  if (inbox_.add(face)) replicas_.reconsider(face.tile);
+  replicas_.add_face(face);
 }
 
 void Work::learn(const wire::Cursor& cursor) {

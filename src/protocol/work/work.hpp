@@ -43,8 +43,16 @@ class Work : private Replicas::Rules {
   bool may_start(const Replica& replica, const Run& run) override;
   void computed(const Replica& replica, Computed computed) override;
   void threw(TileId tile, const Run& run, const std::string& error) override;
+  void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
+  void gave(const std::vector<grid::Face>& faces) override { route(faces, true); }
+  void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
+  void failed(Step step, const std::string& error) override { context_.report_fault(error, step); }
 
   void follow_record_and_order();
+  void follow_plan();
+  bool is_at_rest() const;
+  void begin_agenda();
+  void lend_tiles();
   void take_stock();
   void restore();
   void start_step();
@@ -88,7 +96,9 @@ class Work : private Replicas::Rules {
   std::shared_ptr<const wire::Layout> layout_;  ///< In force; null if it predates this node.
   std::vector<TileId> owned_;
   Step cursor_step_ = kNoStep;  ///< Of the order.
-  std::map<Step, std::shared_ptr<const wire::Cursor>> cursors_;
+  Step horizon_ = 0;            ///< That the order lets tiles reach.
+  Seconds step_began_at_ = 0;
+  std::map<Step, SharedCursor> cursors_;
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t prepared_for_ = 0;
   std::uint64_t census_ = 0;

@@ -16,6 +16,8 @@ constexpr Seconds kUnixOrigin = 1.8e9;
 /// Callbacks that come this close together are followed by one advance(), as on a busy thread.
 constexpr Seconds kBatch = 2e-4;
 
+constexpr const char* kExchange = "exchange";
+
 bool is_kernel(const protocol::Task& task) {
   return task.tile && std::string_view(task.name) == "compute";
 }
@@ -89,11 +91,11 @@ void Process::timed(const char* task, Call call) {
 }
 
 template <class Call>
-void Process::enter(Call call) {
+void Process::enter(Call call, bool wakes) {
   if (!alive_) return;
   if (cluster_.now() < paused_until_ || !held_.empty()) return held_.push_back(std::move(call));
   call();
-  if (std::exchange(batching_, true)) return;
+  if (!wakes || std::exchange(batching_, true)) return;
   cluster_.timeline().after(kBatch, [this] { advance(); });
 }
 
@@ -223,8 +225,53 @@ void Process::run(protocol::Task task) {
   start_tasks(pool);
 }
 
+void Process::serve(std::shared_ptr<protocol::KernelSource> source) {
+  source_ = std::move(source);
+}
+
+void Process::with_source_locked(const std::function<void()>& change) {
+  change();
+  if (alive_) start_tasks(compute_pool());
+}
+
+/// Nothing else wakes the protocol for a source's kernels, which would hide a forgotten alarm.
+void Process::ring_if_asked(protocol::KernelSource& source) {
+  if (source.take_alarm()) enter([] {});
+}
+
+/// Makes a task of a thread's turn. With several threads its exchange is a second one, so that the
+/// others and the protocol can act while it is under way.
+bool Process::take_from_source() {
+  if (!source_) return false;
+  std::uint32_t thread = 0;
+  while (serving_.contains(thread)) ++thread;
+  const auto tiles = source_->take(thread);
+  if (tiles.empty()) {
+    ring_if_asked(*source_);
+    return false;
+  }
+  serving_.insert(thread);
+  const auto exchange = [this, source = source_, thread] {
+    source->exchange(thread);
+    source->exchanged(thread);
+    serving_.erase(thread);
+    ring_if_asked(*source);
+  };
+  const auto compute = [=, this, source = source_, count = tiles.size(), began = cluster_.now()] {
+    for (std::size_t nth = 0; nth < count; ++nth) source->compute(thread, nth);
+    const std::vector took(count, (cluster_.now() - began) / static_cast<double>(count));
+    source->computed(thread, took, now());
+    ring_if_asked(*source);
+    if (compute_pool().threads == 1) return exchange();
+    compute_pool().waiting.push_front({protocol::Pool::kCompute, kExchange, {}, exchange});
+  };
+  compute_pool().waiting.push_back({protocol::Pool::kCompute, "compute", tiles.front(), compute});
+  return true;
+}
+
 void Process::start_tasks(Pool& pool) {
-  while (pool.running.size() < pool.threads && !pool.waiting.empty()) {
+  while (pool.running.size() < pool.threads &&
+         (!pool.waiting.empty() || (&pool == &compute_pool() && take_from_source()))) {
     const auto running = pool.running.insert(pool.running.end(), std::move(pool.waiting.front()));
     pool.waiting.pop_front();
     if (is_kernel(*running) && !begin_kernel(*running)) continue;
@@ -245,7 +292,8 @@ void Process::start_tasks(Pool& pool) {
       // The decision belongs to the batch that asked for it, and is not charged for a second.
       if (task.pool == protocol::Pool::kDecide) advance();
     };
-    cluster_.timeline().after(took, [this, finish] { enter(finish); });
+    const bool wakes = &pool != &compute_pool() || running->done != nullptr;
+    cluster_.timeline().after(took, [this, finish, wakes] { enter(finish, wakes); });
   }
 }
 
@@ -257,6 +305,7 @@ Seconds Process::price(const protocol::Task& task) {
                random.uniform(0.98, 1.02) +
            std::exchange(machine_.next_kernel_delay, 0);
   }
+  if (std::string_view(task.name) == kExchange) return kBatch;
   switch (task.pool) {
     case protocol::Pool::kDecide:
       return 0;

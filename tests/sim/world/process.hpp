@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -70,6 +71,8 @@ class Process : public protocol::World, public Endpoint {
   void connect(const wire::Peer& to, wire::Lane lane) override;
   void disconnect(NodeId node) override;
   void run(protocol::Task task) override;
+  void serve(std::shared_ptr<protocol::KernelSource> source) override;
+  void with_source_locked(const std::function<void()>& change) override;
   std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
@@ -91,7 +94,7 @@ class Process : public protocol::World, public Endpoint {
 
   /// Calls into the node now, or when it is no longer paused, or never if it is dead.
   template <class Call>
-  void enter(Call call);
+  void enter(Call call, bool wakes = true);
   template <class Call>
   void timed(const char* task, Call call);
   void advance_by(Seconds time);
@@ -99,6 +102,9 @@ class Process : public protocol::World, public Endpoint {
   protocol::LedgerCallback entering(protocol::LedgerCallback callback);
 
   void start_tasks(Pool& pool);
+  Pool& compute_pool() { return pools_[static_cast<int>(protocol::Pool::kCompute)]; }
+  bool take_from_source();
+  void ring_if_asked(protocol::KernelSource& source);
   Seconds price(const protocol::Task& task);
   bool begin_kernel(const protocol::Task& task);
   void die_in_mid_task();
@@ -129,6 +135,8 @@ class Process : public protocol::World, public Endpoint {
   bool batching_ = false;
   std::shared_ptr<Volume> scratch_ = std::make_shared<Volume>();
   std::shared_ptr<Volume::Mount> job_disk_;
+  std::shared_ptr<protocol::KernelSource> source_;
+  std::set<std::uint32_t> serving_;  ///< The threads that have taken tiles from it.
   std::unique_ptr<protocol::Node> node_;
   std::array<Pool, 7> pools_;
 };

@@ -28,6 +28,8 @@ struct End : World {
   }
   void connect(const wire::Peer&, Lane) override {}
   void disconnect(NodeId) override {}
+  void serve(std::shared_ptr<KernelSource>) override {}
+  void with_source_locked(const std::function<void()>&) override {}
   void run(Task) override {}
   std::optional<wire::Fault> watch_calls() override { return {}; }
   void read_ledger(LedgerCallback) override {}

@@ -181,8 +181,9 @@ void Feeds::open(TileId tile, Move& move, const wire::Pull& pull, Step step) {
   close(move, false);
   move.taken_since = context_.now();
   move.feed = {pull.transfer(), step, {pull.supplied_from().begin(), pull.supplied_from().end()}};
-  const auto& cursor = context_.order().cursor();
-  if (cursor.step() >= step) *outbox_.inputs_for(move.to).add_cursors() = cursor;
+  for_each_cursor(context_.order(), [&](const wire::Cursor& cursor) {
+    if (cursor.step() >= step) *outbox_.inputs_for(move.to).add_cursors() = cursor;
+  });
   tell_costs(move.to);
   for (const auto& face : inbox_.peek_from(tile, step)) forward(face);
 }

@@ -25,6 +25,7 @@ class Saves : public Supply {
 
   /// To be called whenever a replica reaches a step.
   void pin_if_wanted(const Replica& replica);
+  bool has_tiles_to_pin() const { return duty_ && !duty_->to_pin.empty(); }
 
   Stock stock(NodeId receiver, const wire::Pull& pull) const override;
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;

@@ -11,8 +11,8 @@ Agenda::Agenda(Context& context, const Replicas& replicas)
       replicas_(replicas),
       threads_(std::max(1U, context.config().info.threads())) {}
 
-void Agenda::begin(const std::function<bool(TileId)>& runs) {
-  began_at_ = context_.now();
+void Agenda::begin(Seconds at, const std::function<bool(TileId)>& runs) {
+  began_at_ = at;
   if (threads_ == 1) return;
   Load load(threads_);
   std::size_t count = 0;

@@ -16,8 +16,9 @@ class Agenda {
 
   Agenda(Context& context, const Replicas& replicas);
 
-  /// Chooses the order of a superstep that begins now, among the replicas that will run in it.
-  void begin(const std::function<bool(TileId)>& runs);
+  /// Chooses the order of a superstep that began at that time, among the replicas that will run in
+  /// it.
+  void begin(Seconds at, const std::function<bool(TileId)>& runs);
 
   bool is_long(const Replica& replica) const { return replica.cost >= long_cost_; }
   /// Among the long ones. The lowest goes first, and all fit in 32 bits.

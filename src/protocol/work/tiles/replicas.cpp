@@ -10,7 +10,7 @@ namespace bellows::protocol {
 const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile, Seconds cost,
                              std::uint32_t samples) {
   const auto [entry, is_new] = slots_.try_emplace(id);
-  BELLOWS_CHECK(is_new);
+  BELLOWS_CHECK(is_new && !are_all_lent());
   entry->second.replica = {id, tile->step(), cost, samples};
   entry->second.tile = std::move(tile);
   reconsider(entry->second);
@@ -20,6 +20,7 @@ const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile, Second
 void Replicas::remove(TileId id) {
   auto removed = slots_.extract(id);
   if (!removed) return;
+  BELLOWS_CHECK(!removed.mapped().loan_index);
   if (removed.mapped().replica.is_running()) ++orphans_;
   if (removed.mapped().place) runnable_.erase(*removed.mapped().place);
   for (const auto& visitor : removed.mapped().visitors) visitor(nullptr);
@@ -28,6 +29,15 @@ void Replicas::remove(TileId id) {
 const Replica* Replicas::find(TileId id) const {
   const auto found = slots_.find(id);
   return found == slots_.end() ? nullptr : &found->second.replica;
+}
+
+Seconds Replicas::longest_cost() const {
+  if (are_all_lent()) return longest_arrival_;
+  Seconds longest = 0;
+  for_each([&](const Replica& replica) {
+    longest = std::max(longest, replica.samples > 0 ? replica.cost : kNever);
+  });
+  return longest;
 }
 
 bool Replicas::is_computing(TileId id) const {
@@ -63,11 +73,18 @@ void Replicas::reconsider(TileId id) {
 }
 
 void Replicas::reconsider_all() {
+  if (are_all_lent()) return;
   for (auto& [id, slot] : slots_) reconsider(slot);
 }
 
 void Replicas::reconsider(Slot& slot) {
   if (slot.place) runnable_.erase(*std::exchange(slot.place, std::nullopt));
+  if (slot.loan_index) {
+    const bool is_at_rest = are_all_lent() && slot.replica.step == loan_->horizon() && !slot.lent;
+    if (is_at_rest && !slot.visitors.empty() && start_visit(slot))
+      loan_->set_held(*slot.loan_index, true);
+    return;
+  }
   if (slot.lent || start_visit(slot)) return;
   const auto run = rules_.next_run(slot.replica);
   if (!run || !inbox_.is_complete(slot.replica.id, slot.replica.step)) return;
@@ -92,7 +109,8 @@ bool Replicas::start_visit(Slot& slot) {
         done(result.error);
         if (auto* returned = slot_of(id, tile)) {
           returned->lent = returned->visiting = false;
-          reconsider(*returned);
+          if (!are_all_lent()) return reconsider(*returned);
+          if (!start_visit(*returned)) loan_->set_held(*returned->loan_index, false);
         }
       });
   return true;
@@ -108,7 +126,14 @@ bool Replicas::has_free_thread() const {
          (running_ < kMaxAhead * threads && running_cost_ < kAhead * static_cast<double>(threads));
 }
 
-void Replicas::advance() {
+void Replicas::add_face(const grid::Face& face) {
+  const auto found = are_all_lent() ? slots_.find(face.tile) : slots_.end();
+  if (found != slots_.end()) return loan_->add(*found->second.loan_index, face);
+  if (inbox_.add(face)) reconsider(face.tile);
+}
+
+void Replicas::advance(bool wants_each) {
+  if (loan_) hear(loan_->exchange_news(wants_each));
   for (auto next = runnable_.begin(); next != runnable_.end() && has_free_thread();) {
     auto& slot = slots_.at((next++)->second);
     const auto run = rules_.next_run(slot.replica);
@@ -143,13 +168,9 @@ void Replicas::compute(Slot& slot, const Run& run) {
     auto* returned = slot_of(id, tile);
     if (returned == nullptr) return void(--orphans_);
     const Seconds began_at = std::exchange(returned->replica.running_since, kNever);
-    returned->replica.ran_until = context_.now();
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
-    constexpr std::uint32_t kAveragedSteps = 16;
     auto& replica = returned->replica;
-    replica.samples = std::min(replica.samples + 1, kAveragedSteps);
-    replica.cost += (result.took - replica.cost) / replica.samples;
-    ++replica.step;
+    replica.advance(result.took, context_.now());
     BELLOWS_CHECK(replica.step == tile->step());
     result.value->took = result.took;
     result.value->began_at = began_at;
@@ -159,6 +180,88 @@ void Replicas::compute(Slot& slot, const Run& run) {
     reconsider(*returned);
   };
   tasks_.run(Pool::kCompute, "compute", id, std::move(work), std::move(done));
+}
+
+// ---- Lending all at once.
+
+void Replicas::lend_all(std::span<const SharedCursor> cursors) {
+  if (!are_all_lent() && !begin_loan(cursors.front()->step())) return;
+  loan_->allow(cursors);
+  longest_arrival_ = 0;
+}
+
+bool Replicas::begin_loan(Step step) {
+  const auto is_at_step = [&](const auto& entry) { return entry.second.replica.step == step; };
+  if (loan_ || running_ > 0 || slots_.empty() || !std::ranges::all_of(slots_, is_at_step))
+    return false;
+  std::vector<Dataflow::Member> members;
+  on_loan_.clear();
+  runnable_.clear();
+  for (auto& [id, slot] : slots_) {
+    members.push_back({slot.replica, slot.tile});
+    slot.place.reset();
+    slot.loan_index = static_cast<Loan::Index>(on_loan_.size());
+    on_loan_.push_back(&slot);
+  }
+  loan_.emplace(context_, std::move(members));
+  for (const Slot* slot : on_loan_) {
+    if (slot->lent) loan_->set_held(*slot->loan_index, true);
+    for (const Step of : {step, step + 1}) {
+      for (auto& face : inbox_.take(slot->replica.id, of))
+        loan_->add(*slot->loan_index, std::move(face));
+    }
+  }
+  return true;
+}
+
+void Replicas::recall() {
+  if (!are_all_lent()) return;
+  const std::vector<Replica> replicas = loan_->recall();
+  to_take_back_ = on_loan_.size();
+  for (std::size_t index = 0; index < replicas.size(); ++index)
+    on_loan_[index]->replica = replicas[index];
+  hear(loan_->exchange_news(true));
+}
+
+void Replicas::hear(Dataflow::News news) {
+  rules_.gave(news.faces);
+  for (const auto& [index, replica] : news.arrived) {
+    Slot& slot = *on_loan_[index];
+    slot.replica = replica;
+    longest_arrival_ = std::max(longest_arrival_, replica.cost);
+    rules_.reached_horizon(replica);
+    reconsider(slot);
+  }
+  for (auto& returned : news.returned) take_back(std::move(returned));
+  for (const auto& [step, error] : news.failures) rules_.failed(step, error);
+  for (const auto& [step, sums] : news.sums) rules_.summed(step, sums);
+  if (loan_->is_recalled() && to_take_back_ == 0) loan_.reset();
+}
+
+/// A task, and a shadow, can use only faces. So the halos that were filled in place are made faces
+/// again, and the tile gives its own to the neighbours that it had not got round to.
+void Replicas::take_back(Dataflow::Returned returned) {
+  Slot& slot = *on_loan_[returned.index];
+  --to_take_back_;
+  slot.replica = returned.replica;
+  rules_.gave(returned.faces);
+  rules_.reached_horizon(slot.replica);
+  const auto work = [tile = slot.tile, filled = returned.filled, owed = returned.owed] {
+    std::vector<grid::Face> faces;
+    for (grid::Side side = 0; (filled | owed) >> side != 0; ++side) {
+      if ((filled >> side & 1) != 0) faces.push_back(tile->halo(side));
+      if ((owed >> side & 1) != 0) faces.push_back(tile->face(side));
+    }
+    return faces;
+  };
+  ++running_;
+  tasks_.run(Pool::kCompute, "faces", slot.replica.id, work, [this, &slot](auto faces) {
+    --running_;
+    if (!faces.value) return rules_.failed(slot.replica.step + 1, faces.error);
+    slot.loan_index.reset();
+    rules_.gave(*faces.value);
+    reconsider(slot);
+  });
 }
 
 }  // namespace bellows::protocol

@@ -12,21 +12,10 @@
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
 #include "protocol/work/tiles/inbox.hpp"
+#include "protocol/work/tiles/loan.hpp"
+#include "protocol/work/tiles/replica.hpp"
 
 namespace bellows::protocol {
-
-/// A tile that is live on this node: owned, a shadow, or handed over a moment ago.
-struct Replica {
-  TileId id = 0;
-  Step step = 0;
-  Seconds cost = 0;           ///< Of a superstep on one thread, averaged over the recent ones.
-  std::uint32_t samples = 0;  ///< With none, `cost` is a guess.
-  Seconds running_since = kNever;
-  Seconds ran_until = -kNever;
-
-  bool is_running() const { return running_since != kNever; }
-  Seconds time_left(Seconds now) const { return std::max(0.0, running_since + cost - now); }
-};
 
 /// A superstep that a replica may run now.
 struct Run {
@@ -45,7 +34,9 @@ struct Computed {
   Seconds began_at = 0;  ///< When it was handed to a thread.
 };
 
-/// Holds this node's live tiles, and lends each to one task at a time.
+/// Holds this node's live tiles. At rest, it lends them all to a Dataflow, and what it knows of
+/// them is then brought up to date as they reach the horizon. In a resize, where the order of
+/// kernels matters more than their overhead, it lends each to one task at a time, as the rules say.
 class Replicas {
  public:
   class Rules {
@@ -57,6 +48,12 @@ class Replicas {
     virtual bool may_start(const Replica& replica, const Run& run) = 0;
     virtual void computed(const Replica& replica, Computed computed) = 0;
     virtual void threw(TileId tile, const Run& run, const std::string& error) = 0;
+
+    // Of owned tiles, in the dataflow or coming back from it.
+    virtual void reached_horizon(const Replica& replica) = 0;
+    virtual void gave(const std::vector<grid::Face>& faces) = 0;
+    virtual void summed(Step step, const Sums& sums) = 0;
+    virtual void failed(Step step, const std::string& error) = 0;
   };
 
   /// A read of a tile's cells, off the protocol's thread.
@@ -78,6 +75,8 @@ class Replicas {
   bool is_computing(TileId id) const;
   bool is_being_visited(TileId id) const;
   std::size_t size() const { return slots_.size(); }
+  /// kNever if some replica has yet to be timed.
+  Seconds longest_cost() const;
 
   template <class Each>
   void for_each(Each&& each) const {
@@ -94,7 +93,17 @@ class Replicas {
   void reconsider(TileId id);
   void reconsider_all();
 
-  void advance();
+  void add_face(const grid::Face& face);
+
+  /// Has the threads run all replicas through these supersteps by themselves. Does nothing unless
+  /// all are at the first one's step, and at rest.
+  void lend_all(std::span<const SharedCursor> cursors);
+  /// Goes back to one task at a time. The replicas' steps are exact from now on.
+  void recall();
+  bool are_all_lent() const { return loan_ && !loan_->is_recalled(); }
+
+  /// `wants_each` if reached_horizon() should not wait for the end of the superstep.
+  void advance(bool wants_each);
   bool has_orphans() const { return orphans_ > 0; }
 
  private:
@@ -107,6 +116,7 @@ class Replicas {
     std::optional<Place> place;
     std::list<Visitor> visitors;
     bool visiting = false;
+    std::optional<Loan::Index> loan_index;  ///< Until it is back from the dataflow.
   };
 
   Slot* slot_of(TileId id, const std::shared_ptr<grid::Tile>& tile);
@@ -114,6 +124,9 @@ class Replicas {
   bool start_visit(Slot& slot);
   bool has_free_thread() const;
   void compute(Slot& slot, const Run& run);
+  bool begin_loan(Step step);
+  void hear(Dataflow::News news);
+  void take_back(Dataflow::Returned returned);
 
   Context& context_;
   Inbox& inbox_;
@@ -124,6 +137,10 @@ class Replicas {
   std::size_t running_ = 0;
   std::size_t orphans_ = 0;  ///< Those of them whose replica has been removed.
   Seconds running_cost_ = 0;
+  std::optional<Loan> loan_;
+  std::vector<Slot*> on_loan_;  ///< By their index there.
+  std::size_t to_take_back_ = 0;
+  Seconds longest_arrival_ = 0;  ///< The highest cost among those that have reached the horizon.
 };
 
 }  // namespace bellows::protocol

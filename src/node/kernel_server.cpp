@@ -1,0 +1,116 @@
+#include "node/kernel_server.hpp"
+
+#include <algorithm>
+#include <thread>
+#include <utility>
+
+#include "base/clock.hpp"
+
+namespace bellows::node {
+namespace {
+
+// To wake a sleeping core takes tens of microseconds. So a thread that has run out of tiles stays
+// awake for about as long as a face or a barrier takes, while it lets any other thread go first.
+constexpr Seconds kLinger = 300e-6;
+
+// The lock is held for a microsecond or so, which is far less than it takes to fall asleep.
+constexpr int kTriesToLock = 400;
+
+void relax() {
+#ifdef __x86_64__
+  __builtin_ia32_pause();
+#endif
+}
+
+}  // namespace
+
+KernelServer::KernelServer(ThreadPool& pool, std::uint32_t threads, Trace* trace,
+                           std::function<void()> alarm)
+    : pool_(pool), threads_(threads), trace_(trace), alarm_(std::move(alarm)) {}
+
+void KernelServer::serve(std::shared_ptr<protocol::KernelSource> source) {
+  // The old one may take long to free, which happens after the lock is let go.
+  with_lock([&] { source_.swap(source); });
+}
+
+void KernelServer::with_lock(const std::function<void()>& change) {
+  Lock held = lock();
+  change();
+  unlock(held, nullptr);
+}
+
+KernelServer::Lock KernelServer::lock() {
+  for (int tries = 0; tries < kTriesToLock && threads_ > 1; ++tries) {
+    if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
+    for (int pauses = std::min(tries, 8); pauses >= 0; --pauses) relax();
+  }
+  return Lock(mutex_);
+}
+
+/// Then does what `source`, and the tiles that are ready, call for.
+void KernelServer::unlock(Lock& held, protocol::KernelSource* source) {
+  const std::size_t ready = source_ ? source_->ready() : 0;
+  if (has_ready_.load(std::memory_order_relaxed) != (ready > 0)) has_ready_ = ready > 0;
+  auto wanted = static_cast<std::uint32_t>(
+      std::min<std::size_t>(threads_ - serving_, ready - std::min<std::size_t>(ready, looking_)));
+  serving_ += wanted;
+  looking_ += wanted;
+  const bool rings = source != nullptr && source->take_alarm();
+  held.unlock();
+  if (rings) alarm_();
+  for (; wanted > 0; --wanted) pool_.post([this](const std::string& name) { go_round(name); });
+}
+
+void KernelServer::go_round(const std::string& name) {
+  const std::uint32_t thread = ThreadPool::own_number();
+  std::shared_ptr<protocol::KernelSource> source;
+  std::vector<Seconds> took;
+  bool has_lingered = false;
+  Lock held = lock();
+  --looking_;
+  source = source_;
+  while (source && source == source_) {
+    const auto tiles = source->take(thread);
+    if (tiles.empty()) {
+      if (std::exchange(has_lingered, true)) break;
+      ++looking_;
+      unlock(held, source.get());
+      linger();
+      held = lock();
+      --looking_;
+      continue;
+    }
+    has_lingered = false;
+    unlock(held, source.get());
+    compute(*source, tiles, name, took);
+    const Seconds now = steady_seconds();
+    held = lock();
+    source->computed(thread, took, now);
+    unlock(held, source.get());
+    source->exchange(thread);
+    held = lock();
+    source->exchanged(thread);
+  }
+  --serving_;
+  unlock(held, source.get());
+}
+
+void KernelServer::compute(protocol::KernelSource& source, std::span<const TileId> tiles,
+                           const std::string& name, std::vector<Seconds>& took) const {
+  took.clear();
+  Seconds start = steady_seconds();
+  for (const TileId tile : tiles) {
+    source.compute(ThreadPool::own_number(), took.size());
+    const Seconds end = steady_seconds();
+    if (trace_ != nullptr) trace_->task(name, "compute", tile, start, end);
+    took.push_back(end - std::exchange(start, end));
+  }
+}
+
+void KernelServer::linger() const {
+  const Seconds until = steady_seconds() + kLinger;
+  while (!has_ready_.load(std::memory_order_relaxed) && steady_seconds() < until)
+    std::this_thread::yield();
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "node/thread_pool.hpp"
+#include "node/trace.hpp"
+#include "protocol/world.hpp"
+
+namespace bellows::node {
+
+/// Has the threads of a pool go round a KernelSource, for as long as it has tiles ready. A thread
+/// that finds none goes back to the pool, and is sent for when there are.
+class KernelServer {
+ public:
+  /// `alarm` wakes the protocol's thread. `trace` may be null. The pool must be stopped before this
+  /// is destroyed.
+  KernelServer(ThreadPool& pool, std::uint32_t threads, Trace* trace, std::function<void()> alarm);
+
+  void serve(std::shared_ptr<protocol::KernelSource> source);
+  void with_lock(const std::function<void()>& change);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  Lock lock();
+  void unlock(Lock& held, protocol::KernelSource* source);
+  void go_round(const std::string& name);
+  void compute(protocol::KernelSource& source, std::span<const TileId> tiles,
+               const std::string& name, std::vector<Seconds>& took) const;
+  void linger() const;
+
+  ThreadPool& pool_;
+  const std::uint32_t threads_;
+  Trace* const trace_;
+  const std::function<void()> alarm_;
+
+  std::mutex mutex_;
+  std::shared_ptr<protocol::KernelSource> source_;
+  std::uint32_t serving_ = 0;  ///< Threads that have been sent for, and have not gone back.
+  std::uint32_t looking_ = 0;  ///< Those of them that have no tiles.
+  alignas(64) std::atomic<bool> has_ready_ = false;
+};
+
+}  // namespace bellows::node

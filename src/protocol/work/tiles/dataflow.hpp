@@ -1,0 +1,178 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "grid/engine.hpp"
+#include "protocol/work/tiles/ready_tiles.hpp"
+#include "protocol/work/tiles/replica.hpp"
+#include "protocol/work/tiles/sums.hpp"
+#include "protocol/world.hpp"
+
+namespace bellows::protocol {
+
+using SharedCursor = std::shared_ptr<const wire::Cursor>;
+
+/// All of a node's tiles, while no resize is under way, for its threads to compute by themselves.
+///
+/// A tile may run once every side of its halo is filled. A side that faces another node is filled
+/// by a face. Two neighbours on this node fill each other's: whichever finishes a superstep second
+/// copies both ways, straight between their cells. That is safe because neither can begin the next
+/// superstep, and so change its cells, until it has the other's.
+///
+/// The protocol sets the *horizon*, the step that tiles may go as far as. It is woken to send
+/// faces, and when all tiles have reached the horizon. It must hold the world's lock for each call.
+class Dataflow final : public KernelSource {
+ public:
+  /// A tile's place in the list that the dataflow was made from.
+  using Index = std::uint32_t;
+
+  struct Member {
+    Replica replica;
+    std::shared_ptr<grid::Tile> tile;
+  };
+
+  /// A tile that no thread will touch again, after stop().
+  struct Returned {
+    Index index = 0;
+    Replica replica;
+    grid::SideSet filled = 0;  ///< Straight from a neighbour, which has had this tile's cells too.
+    grid::SideSet owed = 0;    ///< The other neighbours on this node.
+    std::vector<grid::Face> faces;  ///< That it was given, and has not used.
+  };
+
+  struct Failure {
+    Step step = 0;  ///< The superstep.
+    std::string what;
+  };
+
+  /// What has happened since the protocol last asked.
+  struct News {
+    std::vector<grid::Face> faces;                   ///< For other nodes.
+    std::vector<std::pair<Index, Replica>> arrived;  ///< At the horizon.
+    std::vector<Returned> returned;
+    std::vector<Failure> failures;  ///< Those tiles go no further, and are never returned.
+    /// By superstep. They come when all tiles are at the horizon, or have stopped.
+    std::map<Step, Sums> sums;
+  };
+
+  /// The tiles are in rising order and at one step, whose faces must all be given, even those that
+  /// they give each other.
+  Dataflow(const grid::Engine& engine, std::vector<Member> members, std::uint32_t threads);
+
+  // ---- For the protocol.
+
+  /// Moves the horizon on, by these supersteps. All tiles must have reached it.
+  void allow(std::span<const SharedCursor> cursors);
+  /// One that it has had already is ignored.
+  void add(Index index, grid::Face face);
+  /// A tile at the horizon stays there while it is held, so that its cells can be read.
+  void set_held(Index index, bool is_held);
+  /// Whether the protocol wants to hear soon of each tile that reaches the horizon.
+  void set_watched(bool is_watched) { is_watched_ = is_watched; }
+  /// No more kernels are begun. Gives every tile's state as of now.
+  std::vector<Replica> stop(Seconds now);
+  News take_news();
+
+  // ---- For the threads.
+
+  std::size_t ready() const override { return is_stopped_ ? 0 : ready_; }
+  std::span<const TileId> take(std::uint32_t thread) override;
+  void compute(std::uint32_t thread, std::size_t nth) override;
+  void computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) override;
+  void exchange(std::uint32_t thread) override;
+  void exchanged(std::uint32_t thread) override;
+  bool take_alarm() override { return std::exchange(alarm_, false); }
+
+ private:
+  static constexpr Index kElsewhere = ~Index{0};
+  static constexpr std::size_t kCacheLine = 64;
+
+  struct alignas(kCacheLine) Tile {
+    Replica replica;
+    grid::SideSet sides = 0;   ///< Those that have a neighbour.
+    grid::SideSet local = 0;   ///< Those whose neighbour is on this node.
+    grid::SideSet filled = 0;  ///< Straight from the neighbour, at this step.
+    /// A neighbour is never more than one step ahead, so these two go by the step's parity.
+    std::array<grid::SideSet, 2> present{};
+    std::array<std::vector<grid::Face>, 2> faces;
+    std::uint32_t home = 0;   ///< The thread that should compute it.
+    std::uint32_t users = 0;  ///< Threads that are computing it, or copying to or from it.
+    bool is_running = false;
+    bool is_queued = false;
+    bool is_held = false;
+
+    bool is_border() const { return sides != local; }
+  };
+
+  /// What one thread is working on. Only that thread touches it, without the lock.
+  struct alignas(kCacheLine) Turn {
+    struct Item {
+      Index index = 0;
+      grid::SideSet filled = 0;
+      grid::SideSet remote = 0;
+      std::vector<grid::Face> faces;  ///< Its inputs, and then its outputs.
+      std::optional<std::string> error;
+    };
+    struct Pair {
+      Index index = 0;
+      grid::Side side = 0;
+    };
+    SharedCursor cursor;
+    std::vector<TileId> ids;
+    std::vector<Item> items;
+    std::vector<Pair> pairs;
+    std::map<Step, grid::Partial> partials;  ///< The protocol takes them when no kernel is running.
+  };
+
+  /// One of the supersteps up to the horizon, or the one that begins there.
+  struct Stage {
+    SharedCursor cursor;
+    Sums sums;
+    std::size_t borders = 0;  ///< Tiles with faces for other nodes that are queued or running.
+  };
+
+  Index neighbour(Index index, grid::Side side) const {
+    return neighbours_[index * side_count_ + side];
+  }
+  grid::Side opposite(grid::Side side) const { return side_count_ - 1 - side; }
+  Stage& stage_at(Step step) { return stages_[step - stages_begin_]; }
+  void connect(const grid::Engine& engine, Index index);
+  void queue_if_ready(Index index);
+  void begin(Index index, Turn& turn);
+  void finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now);
+  void pair_with_neighbours(Index index, Turn& turn);
+  void let_go(Index index);
+  void give_back(Index index);
+  void collect_sums();
+
+  const grid::Side side_count_;
+  const Step first_step_;
+  // The threads read these three without the lock. They never change.
+  std::vector<TileId> ids_;
+  std::vector<std::shared_ptr<grid::Tile>> cells_;
+  std::vector<Index> neighbours_;  ///< By tile, and then by side.
+
+  std::vector<Tile> tiles_;
+  std::vector<Turn> turns_;
+  ReadyTiles queues_;
+  std::vector<Stage> stages_{1};
+  Step stages_begin_;
+  Step horizon_;
+  std::size_t ready_ = 0;    ///< Queued, and short of the horizon.
+  std::size_t waiting_ = 0;  ///< Queued at the horizon.
+  std::size_t running_ = 0;
+  std::size_t at_horizon_;
+  Seconds mean_cost_ = 0;
+  Seconds unreported_s_ = 0;  ///< Computed since the oldest news that the protocol should hear.
+  News news_;
+  bool is_watched_ = false;
+  bool is_stopped_ = false;
+  bool alarm_ = false;
+};
+
+}  // namespace bellows::protocol

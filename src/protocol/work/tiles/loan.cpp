@@ -1,0 +1,57 @@
+#include "protocol/work/tiles/loan.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+
+Loan::Loan(Context& context, std::vector<Dataflow::Member> members)
+    : world_(context.world()),
+      horizon_(members.at(0).replica.step),
+      dataflow_(std::make_shared<Dataflow>(context.engine(), std::move(members),
+                                           std::max(1U, context.config().info.threads()))) {
+  world_.serve(dataflow_);
+}
+
+Loan::~Loan() {
+  world_.serve(nullptr);
+}
+
+void Loan::allow(std::span<const SharedCursor> cursors) {
+  BELLOWS_CHECK(cursors_.empty() && !is_recalled_);
+  cursors_.assign(cursors.begin(), cursors.end());
+  horizon_ += cursors.size();
+}
+
+/// A tile that is to be held must be so before the horizon lets it go.
+void Loan::tell() {
+  for (const auto& [index, is_held] : holds_) dataflow_->set_held(index, is_held);
+  for (auto& [index, face] : faces_) dataflow_->add(index, std::move(face));
+  if (!cursors_.empty()) dataflow_->allow(cursors_);
+  holds_.clear();
+  faces_.clear();
+  cursors_.clear();
+}
+
+Dataflow::News Loan::exchange_news(bool watches_arrivals) {
+  Dataflow::News news;
+  world_.with_source_locked([&] {
+    tell();
+    dataflow_->set_watched(watches_arrivals);
+    news = dataflow_->take_news();
+  });
+  return news;
+}
+
+std::vector<Replica> Loan::recall() {
+  is_recalled_ = true;
+  std::vector<Replica> replicas;
+  world_.with_source_locked([&] {
+    tell();
+    replicas = dataflow_->stop(world_.now());
+  });
+  return replicas;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "protocol/work/tiles/dataflow.hpp"
+
+namespace bellows::protocol {
+
+/// The protocol's end of a Dataflow. It gathers what the threads are to be told, so that the lock
+/// is taken once for each turn of the protocol, and not for each face.
+class Loan {
+ public:
+  using Index = Dataflow::Index;
+
+  Loan(Context& context, std::vector<Dataflow::Member> members);
+  ~Loan();
+  Loan(const Loan&) = delete;
+  Loan& operator=(const Loan&) = delete;
+
+  Step horizon() const { return horizon_; }
+  bool is_recalled() const { return is_recalled_; }
+
+  void allow(std::span<const SharedCursor> cursors);
+  void add(Index index, grid::Face face) { faces_.emplace_back(index, std::move(face)); }
+  void set_held(Index index, bool is_held) { holds_.emplace_back(index, is_held); }
+
+  /// Passes on all that has been said, and gives what the threads have done.
+  Dataflow::News exchange_news(bool watches_arrivals);
+
+  /// Stops the dataflow, and gives the tiles' states. They come back one by one, in the news.
+  std::vector<Replica> recall();
+
+ private:
+  void tell();
+
+  World& world_;
+  Step horizon_;
+  std::shared_ptr<Dataflow> dataflow_;
+  std::vector<SharedCursor> cursors_;
+  std::vector<std::pair<Index, grid::Face>> faces_;
+  std::vector<std::pair<Index, bool>> holds_;
+  bool is_recalled_ = false;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "protocol/core/context.hpp"
+
+namespace bellows::protocol {
+
+/// A tile that is live on this node: owned, a shadow, or handed over a moment ago.
+struct Replica {
+  TileId id = 0;
+  Step step = 0;
+  Seconds cost = 0;           ///< Of a superstep on one thread, averaged over the recent ones.
+  std::uint32_t samples = 0;  ///< With none, `cost` is a guess.
+  Seconds running_since = kNever;
+  Seconds ran_until = -kNever;
+
+  bool is_running() const { return running_since != kNever; }
+  Seconds time_left(Seconds now) const { return std::max(0.0, running_since + cost - now); }
+
+  /// It has run one more superstep.
+  void advance(Seconds took, Seconds now) {
+    constexpr std::uint32_t kAveragedSteps = 16;
+    samples = std::min(samples + 1, kAveragedSteps);
+    cost += (took - cost) / samples;
+    running_since = kNever;
+    ran_until = now;
+    ++step;
+  }
+};
+
+}  // namespace bellows::protocol

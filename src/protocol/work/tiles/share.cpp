@@ -1,0 +1,63 @@
+#include "protocol/work/tiles/share.hpp"
+
+#include <algorithm>
+#include <span>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+
+void Share::begin(Step first, Step last, std::size_t tiles) {
+  BELLOWS_CHECK(first <= last);
+  step_ = last;
+  sums_.assign(last - first + 1, {});
+  tiles_ = tiles;
+  left_ = tiles * sums_.size();
+  tally_.reset();
+}
+
+Sums& Share::sums_of(Step step, std::size_t more_tiles) {
+  BELLOWS_CHECK(step <= step_ && step_ - step < sums_.size());
+  Sums& sums = sums_[sums_.size() - 1 - (step_ - step)];
+  BELLOWS_CHECK(sums.tiles + more_tiles <= tiles_);
+  left_ -= more_tiles;
+  return sums;
+}
+
+void Share::add(Step step, const Sums& sums) {
+  sums_of(step, sums.tiles).add(sums);
+}
+
+void Share::add(Step step, const grid::Partial& partial, Seconds cost) {
+  Sums& sums = sums_of(step, 1);
+  sums.count(cost, context_.now());
+  sums.partial.merge(partial);
+}
+
+void Share::close() {
+  auto& tally = tally_.emplace();
+  tally.set_step(step_);
+  tally.set_tiles(static_cast<std::uint32_t>(tiles_));
+  tally.set_partial(sums_.back().partial.encode());
+  for (const Sums& sums : std::span(sums_).first(sums_.size() - 1)) {
+    auto& earlier = *tally.add_earlier();
+    earlier.set_partial(sums.partial.encode());
+    if (tiles_ > 0) earlier.set_ended_at(sums.ended_at + (context_.job_time() - context_.now()));
+  }
+
+  const auto threads = std::max(1U, context_.config().info.threads());
+  Seconds busy = 0;
+  for (const Sums& sums : sums_) busy += std::max(sums.longest, sums.cost / threads);
+  tally.set_busy_sum_s(busy / static_cast<double>(sums_.size()));
+  tally.set_busy_max_s(tally.busy_sum_s());
+
+  const auto& sent = context_.sent();
+  auto& traffic = *tally.mutable_traffic();
+  traffic.set_halo_bytes(sent.halo_bytes() - counted_.halo_bytes());
+  traffic.set_follow_bytes(sent.follow_bytes() - counted_.follow_bytes());
+  traffic.set_seed_bytes(sent.seed_bytes() - counted_.seed_bytes());
+  traffic.set_save_bytes(sent.save_bytes() - counted_.save_bytes());
+  counted_ = sent;
+}
+
+}  // namespace bellows::protocol
