@@ -41,11 +41,12 @@ TEST_P(Steering, AGrowRelievesTheSurvivorThatALossHasOverloaded) {
 }
 
 TEST_P(Steering, ANewcomerDoesNotWaitForARoundOfBalancing) {
-  const auto more = [](Scenario& it) {
-    for (TileId tile = 0; tile < 16; ++tile) it.kernel_s[tile] = 0.2;
-  };
-  begin_at({.kernel_s = 0.02, .crossing_s = 1, .more = more}, 4, 1);
+  begin_at({.kernel_s = 0.02, .crossing_s = 1}, 4, 1);
+  // Only now, or the balancing might be over before the first save, which begin_at() waits for.
+  for (TileId tile = 0; tile < 16; ++tile) cluster().scenario().kernel_s[tile] = 0.2;
   run_until([&] { return !cluster().record().resizes().empty(); });
+  ASSERT_EQ(cluster().record().resizes_size(), 1);
+  ASSERT_FALSE(cluster().record().resizes(0).wave());
   join(4);
   run_for(1);
   EXPECT_TRUE(cluster().record().resizes(0).wave());
