@@ -39,6 +39,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
+- [The time loop](time-loop.md): straight-line code that another node can take over, and amending a job.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 
 ## What outlives a node
