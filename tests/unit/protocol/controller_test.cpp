@@ -142,7 +142,7 @@ TEST(Controller, TheJobStandsStillOnlyForADeepDebtAtTheLastMoment) {
     job.seeding_left_s = 0;
     return rule_on(job, {survivor(4, debt_s)}).stands_still;
   };
-  EXPECT_TRUE(stands_still(30, 20));
+  EXPECT_TRUE(stands_still(27, 20));
   EXPECT_FALSE(stands_still(40, 20));
   EXPECT_FALSE(stands_still(1, 2));
 }

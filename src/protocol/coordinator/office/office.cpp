@@ -60,9 +60,9 @@ std::optional<Seconds> Office::seeded_at(const wire::Resize& resize) const {
   const auto done = static_cast<double>(bytes_done(resize));
   if (elapsed < long_enough || (done == 0 && resize.tiles_size() > resize.nodes_size()))
     return std::nullopt;
-  // Each receiver has a seed on its way, which is not counted yet.
+  // Each receiver has a seed half way, which is not counted yet.
   const auto bytes = static_cast<double>(resize.bytes());
-  const double on_the_wire = bytes * resize.nodes_size() / resize.tiles_size();
+  const double on_the_wire = bytes * resize.nodes_size() / resize.tiles_size() / 2;
   return resize.began_at() + elapsed * bytes / std::min(bytes, done + on_the_wire);
 }
 

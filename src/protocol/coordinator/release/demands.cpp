@@ -192,6 +192,43 @@ bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
          std::ranges::any_of(office_.draft().members(), is_well_ahead);
 }
 
+/// It is no use waiting for a drain that will still be seeding when the queue must be called. And
+/// that drain is the best guide to how long the next will take.
+bool Demands::can_wait_until(Seconds deadline) {
+  const auto& record = office_.context.record();
+  const auto busiest_link = [](double tiles, double senders, double receivers) {
+    return tiles / std::max(1.0, std::min(senders, receivers));
+  };
+  std::set<NodeId> leavers;
+  std::set<NodeId> queued;
+  for (const auto& member : record.members()) {
+    if (member.has_deadline()) (member.queued() ? queued : leavers).insert(member.info().id());
+  }
+  Seconds free_at = office_.context.job_time();
+  if (!record.resizes().empty() && !record.resizes(0).wave()) {
+    const auto& drain = record.resizes(0);
+    if (const auto seeded_at = office_.seeded_at(drain);
+        seeded_at && office_.bytes_done(drain) < drain.bytes()) {
+      free_at = std::max(free_at, *seeded_at);
+      seed_s_ = (*seeded_at - drain.began_at()) /
+                busiest_link(drain.tiles_size(), leavers.size(), drain.nodes_size());
+    }
+  }
+  const auto& layout = record.resizes().empty() || record.resizes(0).wave()
+                           ? record.layout()
+                           : record.resizes(0).target();
+  const auto is_queued = [&](auto owner) {
+    return queued.contains(layout.nodes(static_cast<int>(owner)));
+  };
+  const auto staying = record.members().size() - leavers.size() - queued.size();
+  const Seconds by_the_last =
+      seed_s_ *
+      busiest_link(std::ranges::count_if(layout.owners(), is_queued), queued.size(), staying);
+  const Seconds least = tuning::kLeastTimeToDrain * release_within(office_.context.settings());
+  const Seconds expected = std::max(by_the_last, deadline_.time_to_drain().value_or(kNever));
+  return free_at + std::max(least, 2 * expected) < deadline;
+}
+
 /// The whole queue is called up when those before it have gone, or when it can wait no longer.
 void Demands::review_queue() {
   Seconds earliest = kNever;
@@ -204,13 +241,7 @@ void Demands::review_queue() {
   if (is_anyone_ahead && office_.is_running()) {
     if (!office_.context.due(next_queue_estimate_)) return;
     next_queue_estimate_ = office_.context.after(1);
-    const Seconds least = tuning::kLeastTimeToDrain * release_within(office_.context.settings());
-    const Seconds needed = std::max(least, 2 * deadline_.time_to_drain().value_or(kNever));
-    // It is no use waiting for a drain that will still be seeding when the queue must be called.
-    const auto& resizes = office_.context.record().resizes();
-    const bool is_draining = !resizes.empty() && !resizes[0].wave();
-    const Seconds free_at = is_draining ? office_.seeded_at(resizes[0]).value_or(0) : 0;
-    if (std::max(office_.context.job_time(), free_at) + needed < earliest) return;
+    if (can_wait_until(earliest)) return;
   }
   for (auto& member : *office_.scribe.edit().mutable_members()) member.clear_queued();
   deadline_.leavers_changed();

@@ -33,6 +33,7 @@ class Demands {
   void mark(NodeId node, Seconds deadline);
   void set_deadline(NodeId node, Seconds deadline);
   bool can_queue(const wire::Member& leaver, Seconds deadline) const;
+  bool can_wait_until(Seconds deadline);
   void review_queue();
 
   Office& office_;
@@ -41,6 +42,7 @@ class Demands {
   Deadline& deadline_;
   Seconds last_made_at_ = -kNever;
   Seconds next_queue_estimate_ = 0;
+  Seconds seed_s_ = 0;  ///< What each tile on its busiest link took the last long drain.
 };
 
 }  // namespace bellows::protocol

@@ -49,18 +49,22 @@ Seconds ceiling_of(const Conditions& job, const Baseline& baseline) {
   return (1 - kNoise) * baseline.settled_s + kMostWait * job.stall_budget_s;
 }
 
-/// A small share can hide a crawl. But once the node works, the barrier waits for it, and for
+/// A small share can hide this. But once the node works, the barrier waits for it, and for
 /// whatever it is given next.
+bool crawls(const Conditions& job, const Follower& follower) {
+  return follower.is_newcomer && follower.slowdown > kCrawlingSlowdown && !follower.is_known_slow &&
+         follower.settled_load_s > kUnnoticed * job.stall_budget_s;
+}
+
 bool is_too_slow(const Conditions& job, const Baseline& baseline, const Follower& follower) {
-  if (job.step_s == 0) return false;
+  if (job.step_s == 0) return crawls(job, follower) && !follower.is_needed;
   // Until the switch a node computes both what it gives and what it gets.
   if (!follower.is_newcomer)
     return job.time_left_s == job.kNone && follower.is_checked &&
            follower.load_s > ceiling_of(job, baseline);
   if (sets_the_pace(job, follower)) return false;
-  const bool crawls = follower.slowdown > kCrawlingSlowdown && !follower.is_known_slow &&
-                      follower.settled_load_s > kUnnoticed * job.stall_budget_s;
-  return crawls || (follower.slowdown > 0 && follower.settled_load_s > baseline.affordable_s);
+  return crawls(job, follower) ||
+         (follower.slowdown > 0 && follower.settled_load_s > baseline.affordable_s);
 }
 
 /// What is left of its debt after a superstep of `step_s`, and so many `more` that wait for
@@ -127,11 +131,14 @@ bool should_start_afresh(const Conditions& job, const Baseline& baseline, const 
 
 /// Whether letting one more boundary pass would make a leaver late. Until its seeds have come, a
 /// debt only grows; but the stop is to be about as long as the stall that it replaces.
-bool must_stand_still(const Conditions& job, const Ruling& ruling, Seconds debt) {
+bool must_stand_still(const Conditions& job, const Baseline& baseline, const Ruling& ruling,
+                      Seconds debt) {
   const Seconds step_s = ruling.longest_step_s;
   const Seconds to_boundary_after_next = std::max(0.0, step_s - job.elapsed_s) + step_s;
-  const Seconds needed = std::max(to_boundary_after_next, job.seeding_left_s) + debt;
-  return is_deep(job, debt) && job.seeding_left_s <= debt &&
+  const Seconds paid_by_then = job.seeding_left_s > 0 ? 0 : 2 * (step_s - baseline.now_s);
+  const Seconds needed =
+      std::max(to_boundary_after_next, job.seeding_left_s) + std::max(0.0, debt - paid_by_then);
+  return is_deep(job, debt) && job.seeding_left_s <= 2 * debt &&
          needed + job.stall_budget_s > job.time_left_s;
 }
 
@@ -139,10 +146,7 @@ bool must_stand_still(const Conditions& job, const Ruling& ruling, Seconds debt)
 bool may_commit_to(const Conditions& job, const Ruling& ruling, const Follower& follower) {
   const Seconds needed =
       kTimeInHand * job.release_within_s + (kStepsToLeave + 1) * ruling.longest_step_s;
-  const bool is_a_risk = follower.is_needed && follower.is_newcomer &&
-                         follower.slowdown > kCrawlingSlowdown && !follower.is_known_slow &&
-                         follower.settled_load_s > kUnnoticed * job.stall_budget_s;
-  return !is_a_risk || job.time_left_s < needed;
+  return !crawls(job, follower) || job.time_left_s < needed;
 }
 
 }  // namespace
@@ -218,7 +222,7 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
     return is_waited_for(it) && (!it.is_newcomer || it.slowdown > 0 || it.missed_s > 0);
   };
   ruling.stands_still =
-      std::ranges::all_of(followers, is_known) && must_stand_still(job, ruling, deepest);
+      std::ranges::all_of(followers, is_known) && must_stand_still(job, baseline, ruling, deepest);
   BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);
   return ruling;
 }

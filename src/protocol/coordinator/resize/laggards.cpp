@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -14,6 +15,11 @@ namespace bellows::protocol {
 std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ruling& ruling) {
   BELLOWS_CHECK(std::ssize(ruling.followers) == resize.nodes_size());
   const auto& view = office_.context.view();
+  // Others would need about as long for its seeds as the drain has taken so far.
+  const Seconds now = office_.context.job_time();
+  const bool has_time =
+      first_deadline(view, view.record().layout()) > 2 * now - resize.began_at() ||
+      now < resize.began_at() + office_.last_moments();
   const bool is_time_up = is_time_up_for_seeds(resize, ruling);
   std::optional<std::string> why;
   for (int i = 0; i < resize.nodes_size(); ++i) {
@@ -23,12 +29,13 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
     if (ruled.verdict == Verdict::kTooSlow || has_stopped_gaining(resize, node, ruled)) {
       if (!view.is_working(node)) give_less_to(node, resize, ruling);
       why = fmt::format("node {} cannot keep up with its share", name);
-    } else if (is_time_up && !view.is_working(node) && !office_.seeding_of(resize, node).seeded()) {
+    } else if (is_time_up && (has_time || ruled.verdict == Verdict::kSilent) &&
+               !view.is_working(node) && !office_.seeding_of(resize, node).seeded()) {
       set_aside(node, tuning::kAsideIfLate);
       why = fmt::format("node {} is far behind the others", name);
       // Its share may just be the larger. The next to get it has longer, or a drain might never
       // end.
-      if (!resize.wave()) seeding_s_ = office_.context.job_time() - resize.began_at();
+      if (!resize.wave()) seeding_s_ = now - resize.began_at();
     }
   }
   return why;
