@@ -20,6 +20,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 ## Resizing
 
 - [The shape of the protocol](protocol-shape.md): messages that carry state, one record, and no leases.
+- [One controller](one-controller.md): two dozen mechanisms replaced by one rule, and the three that had to come back.
 - [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
 - [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
 - [A doubling, second by second](doubling.md): where its 6 s go, the head start, and costly tiles.

@@ -3,7 +3,7 @@
 A node that joined a large job waited 24 s for work, although its tiles had arrived after 11 s. Its copies were out of date
 on arrival, and it had almost no spare time in which to bring them up to date. We made the new node forecast when its last
 tile would come, so that the old owners could send fresher ones, and the wait fell from about 21 s to 12.5 s. The forecast
-has since given way to a single controller for all resizes. Running several grows side by side still stands.
+has since given way to [a single controller](one-controller.md) for all resizes. Running several grows side by side still stands.
 
 Figures are for 32 to 58 nodes in dribs, or 32 to 64 at once, on the testbed on an 8-core virtual machine,
 paced by sleeps. Each is one run, and two figures are two runs. Every digest was exact.

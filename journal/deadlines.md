@@ -3,7 +3,7 @@
 A node that the scheduler asks for must be gone in 120 s, and a test with real processes found one that took 130 s with no
 warning. Each new request had restarted the move under way, so it never ended. We made later requests wait their turn, and a
 move that had not ended after 144 s then took under 60 s. That rule stands. The other means described here, such as stopping
-the job near a deadline, are now part of a single controller for all resizes.
+the job near a deadline, are now part of [a single controller](one-controller.md) for all resizes.
 
 **The problem.** A campaign with real processes found a release that took 130 s with no warning, and two leavers that took
 a second copy with them 100 s early. A million seeds had found neither. Each is now a script in

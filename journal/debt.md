@@ -2,7 +2,7 @@
 
 When a tile is copied to a new node, the copy falls behind while it travels, and the new node must catch up. We called that
 backlog its debt. Thirteen simulated runs in a million stalled or never finished because of it, and this entry mends each
-cause in turn. Despite its title it ended with many rules, not one, and they were later replaced by a single controller. What
+cause in turn. Despite its title it ended with many rules, not one, and they were later replaced by [a single controller](one-controller.md). What
 still holds is the arithmetic near the end: a tile that takes 30 s to cross, in supersteps of 8 s, cannot be moved in under
 150 s without stalling the job.
 

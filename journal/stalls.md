@@ -2,7 +2,7 @@
 
 The simulator's check on stalls had gathered five exemptions, and without them 195 of 6,000 runs failed. This entry removes
 the causes one by one, mostly copies that had fallen too far behind the job, until none of 12,000 runs missed its deadline.
-The checks still stand. The mechanisms have been replaced by a single controller for all resizes.
+The checks still stand. The mechanisms have been replaced by [a single controller](one-controller.md) for all resizes.
 
 **The problem.** [The audit](audit.md) found five exemptions in the checks of stalls, releases and idle nodes.
 With all five taken out, 195 of 6,000 calm seeds failed, and 2,453 of 60,000 with faulty newcomers. Most

@@ -13,9 +13,12 @@ check_model(deposed kept LOSSES=0)
 check_model(loss_and_deposed kept LAST_STEP=1)
 check_model(two_tiles kept TILES=2 ELECTIONS=0 LAST_STEP=1)
 
+check_model(steering kept STEERING=1 ELECTIONS=0)
+
 check_model(reaches_the_end witness WITNESS LAST_STEP=1)
 check_model(early_release releases BUG_EARLY_RELEASE ELECTIONS=0 LOSSES=0)
 check_model(saved_with_one_copy saves BUG_SAVED_WITH_ONE_COPY ELECTIONS=0 LOSSES=0)
 check_model(early_commit tiles BUG_EARLY_COMMIT ELECTIONS=0 LOSSES=0)
 check_model(swap_without_compare layouts BUG_SWAP_WITHOUT_COMPARE SAFETY_ONLY LAST_STEP=1)
 check_model(old_orders_obeyed tiles BUG_OLD_ORDERS_OBEYED LOSSES=0)
+check_model(stands_until_a_commit progress BUG_STANDS_UNTIL_A_COMMIT STEERING=1 ELECTIONS=0)

@@ -7,6 +7,9 @@
 #ifndef TILES
 #define TILES 1 /* Or 2. */
 #endif
+#ifndef STEERING
+#define STEERING 0
+#endif
 #ifndef LOSSES
 #define LOSSES 1
 #endif

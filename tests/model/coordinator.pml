@@ -70,6 +70,17 @@ inline plan() {
 #define IS_READY (R.target != NONE && EACH_TILE(IS_SEEDED, R.target))
 #endif
 
+/* ---- Controller. A boundary may wait for any time here, so only standing still needs a state. */
+
+#define MAY_STAND_STILL (STEERING && !has_stood && R.target != NONE)
+#ifdef BUG_STANDS_UNTIL_A_COMMIT
+#define STANDS_STILL (stands_for != NONE && stands_term == term && R.layout != stands_for)
+#else
+#define STANDS_STILL \
+  (stands_for != NONE && stands_term == term && \
+   (R.target == stands_for || (R.layout == stands_for && O.layout != R.layout && !ALL_KNOW)))
+#endif
+
 /* ---- Saver. */
 
 #define IS_KEPT SAME_SAVE(O.save, O.kept)
@@ -253,7 +264,8 @@ inline take_office(candidate) {
 proctype coordinator(byte term) provided (FEW_BEHIND(PACED_TERM)) {
 end:
   do
-  :: d_step { RUNS && BARRIER_REACHED -> next_step() }
+  :: d_step { RUNS && BARRIER_REACHED && !STANDS_STILL -> next_step() }
+  :: d_step { RUNS && MAY_STAND_STILL -> has_stood = 1; stands_for = R.target; stands_term = term }
 
   :: d_step { RUNS && MAY_SWAP && MAY_PLAN -> plan(); swap() }
   :: d_step { RUNS && MAY_SWAP && IS_READY -> R.layout = R.target; R.target = NONE; swap() }

@@ -77,6 +77,11 @@ inline hear_order(heard) {
   (IS_STEPPING && !ME.has[tile] && ME.knows > ME.order.layout && OWNER(ME.knows, tile) == me && \
    SERVES(SOURCE(tile)) && nodes[SOURCE(tile)].has[tile])
 
+/* A shadow that is far behind is dropped, and seeded again. Its debt keeps it from being ready. */
+#define MAY_START_AFRESH \
+  (STEERING && !has_started_afresh && IS_STEPPING && ME.has[0] && ledger.target == ME.knows && \
+   ME.order.layout == ledger.layout && OWNER(ledger.layout, 0) != me)
+
 #define OFFERS(node, tile) (SERVES(node) && HOLDS(node, tile, ME.order.save.step))
 #define CAN_PULL(tile) \
   (IS_STEPPING && ME.order.save.step != NONE && !HOLDS(me, tile, ME.order.save.step) && \
@@ -93,6 +98,7 @@ end:
   :: d_step { HAS_ORDER(me, 1) -> hear_order(coordinators[1].order) }
   :: d_step { CAN_SEED(0) -> ME.has[0] = 1 }
   :: d_step { CAN_SEED(TILES - 1) -> ME.has[TILES - 1] = 1 }
+  :: d_step { MAY_START_AFRESH -> ME.has[0] = 0; has_started_afresh = 1 }
   :: d_step { CAN_PULL(0) -> PULL(0) }
   :: d_step { CAN_PULL(TILES - 1) -> PULL(TILES - 1) }
   od

@@ -116,3 +116,7 @@ inline forget_first_coordinator() {
   FIRST.record.era = 0; FIRST.record.members = 0; FIRST.record.leavers = 0;
   FIRST.record.layout = 0; FIRST.record.target = NONE; FIRST.record.restore = 0
 }
+
+/* The controller stands the job still once at most, and has a shadow start afresh once. */
+bit has_stood, has_started_afresh, stands_term;
+byte stands_for = NONE;

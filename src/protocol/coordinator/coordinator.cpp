@@ -197,7 +197,7 @@ void Coordinator::advance() {
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
   const bool is_restoring = !office_.order().has_cursor();
-  if (stepper_.is_barrier_reached(resizer_.pace().boundary_not_before()) &&
+  if (stepper_.pass_barrier(resizer_.pace().boundary_not_before()) &&
       stepper_.has_decided()) {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
@@ -274,7 +274,7 @@ bool Coordinator::is_good_time_to_hand_over() const {
   constexpr Seconds kHandover = 1.5;
   const auto& order = office_.order();
   const Seconds now = context_.job_time();
-  if (!context_.due(demands_.last_made_at() + kQuiet)) return false;
+  if (!context_.has_passed(demands_.last_made_at() + kQuiet)) return false;
   const bool has_tiles = takes_part(office_.draft().layout(), context_.self());
   const Seconds into_step = now - order.cursor().issued_at();
   return !has_tiles || into_step < std::max({0.25, order.step_s() / 4, order.step_s() - kHandover});

@@ -7,7 +7,7 @@
 
 namespace bellows::protocol {
 
-bool Stepper::is_barrier_reached(Seconds not_before) {
+bool Stepper::pass_barrier(Seconds not_before) {
   const auto* total = office_.total;
   const auto& record = office_.context.record();
   if (total == nullptr || !total->has_step() || office_.next_cursor || !record.has_restore()) {

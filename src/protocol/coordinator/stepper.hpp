@@ -13,9 +13,9 @@ class Stepper {
  public:
   explicit Stepper(Office& office) : office_(office) {}
 
-  /// Whether every tile has done the superstep under way, or has been restored. The superstep
-  /// then lasts until `not_before`, in job time.
-  bool is_barrier_reached(Seconds not_before);
+  /// Waits until every tile has done the superstep under way, or has been restored, and then until
+  /// `not_before`, in job time. True once both have come.
+  bool pass_barrier(Seconds not_before);
 
   /// Once the barrier is reached: starts the program's decision, and says whether it has been made.
   bool has_decided();

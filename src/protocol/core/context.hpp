@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -43,7 +44,10 @@ class Context {
   void hear_job_time(Seconds job_time);
   bool has_heard_job_time() const { return heard_job_time_; }
 
-  /// Whether the time has come. If not, advance() will be called when it does.
+  bool has_passed(Seconds at) const { return now() >= at; }
+  /// Has advance() called by then. It holds for one turn, so whoever still waits must ask again.
+  void wake_at(Seconds at) { alarm_ = std::min(alarm_, at); }
+  /// Both, for one that acts: false if it must wait, and it is then woken. Not for a predicate.
   bool due(Seconds at);
   Seconds after(Seconds delay);
 

@@ -30,6 +30,11 @@ inline constexpr double kTimeToPay = 4;
 inline constexpr double kSeedAge = 0.5;
 /// The same where the receivers have time to spare, or where leavers wait and no link may idle.
 inline constexpr double kSeedAgeInHaste = 1;
+/// What balancing may add to a superstep, while nodes compute both what they give and what they
+/// get.
+inline constexpr double kMostOverlap = 0.35;
+/// The tree and the program's decision are taken to add no more than this to a superstep.
+inline constexpr double kOverhead = 0.25;
 /// Loads that differ by less than this, beside kNoise, count as equal.
 inline constexpr double kUnnoticed = 0.1;
 
@@ -58,16 +63,32 @@ inline constexpr double kUntimedCost = 0.5;
 /// debt, where giving up too early costs a whole superstep.
 inline constexpr double kHope = 0.75;
 
+/// Of a superstep: a smaller change is not worth moving tiles for, nor refusing a newcomer for.
+inline constexpr double kWorthwhile = 2 * kNoise;
+/// Of a superstep: newcomers whose tiles take less have time to spare.
+inline constexpr double kSpareBelow = 0.7;
+/// Of an even share: the least that a newcomer is given, however many are expected after it.
+inline constexpr double kLeastEarlyShare = 0.85;
+/// Of the best rate that newcomers have had across an uplink: above the first it can serve more of
+/// them, and below the second it has too many.
+inline constexpr double kUplinkKeepsUp = 0.8;
+inline constexpr double kUplinkIsFull = 0.6;
 /// Of an even share: with less than this a slow newcomer is not worth its place.
 inline constexpr double kLeastShare = 0.15;
 
 // ---- Counts.
 
 /// A newcomer that has been set aside this often is a slow machine, and not a sick one. Nor
-/// is a seed taken afresh more often.
+/// is a seed taken afresh more often, or a drain whose shadows differ tried again.
 inline constexpr int kTrials = 3;
 
+/// Waves at once, unless the job says otherwise. Each is in the record, and in every review.
+inline constexpr int kWaves = 16;
+
 // ---- In supersteps.
+
+/// Costs are averaged over this many, since phases differ.
+inline constexpr int kAveragedSteps = 16;
 
 /// From a boundary that is let pass to a leaver's release: the one to the next boundary, and the
 /// first of the new layout.
@@ -87,12 +108,25 @@ inline constexpr Seconds kReportGap = 0.004;
 inline constexpr Seconds kReportGapForEach = 2e-5;
 /// A report is about the present if its superstep is the current one, or began this much earlier.
 inline constexpr Seconds kReportLife = 1;
+/// Nodes come and go in bursts. A plan waits until they have stopped for this long, or at most
+/// that.
+inline constexpr Seconds kQuiet = 0.15;
+inline constexpr Seconds kLongestBurst = 1.5;
+/// The next wave gathers its newcomers this much longer for each that is under way.
+inline constexpr Seconds kGatheringForEach = 0.2;
+/// For a wave to begin, and for its newcomers to say what rate they get across an uplink.
+inline constexpr Seconds kUplinkLook = 1.2;
+/// Before a plan that found the uplinks full is tried again, and one that failed. The second grows.
+inline constexpr Seconds kUplinkRetry = 0.5;
+inline constexpr Seconds kPause = 5;
+/// For the ledger, the tree and a leaver's process to do their parts before its deadline.
+inline constexpr Seconds kExitMargin = 1;
 /// How long a newcomer is first set aside: if it was only late, and if it was found slow or wrong.
 /// It doubles each time, up to the last.
 inline constexpr Seconds kAsideIfLate = 5;
 inline constexpr Seconds kAsideIfSlow = 30;
 inline constexpr Seconds kAsideAtMost = 60;
-/// Between two rounds of balancing, if there have been many.
+/// The longest between two plans, if many have been in vain.
 inline constexpr Seconds kLongestPause = 600;
 
 }  // namespace tuning

@@ -36,9 +36,7 @@ void Courier::signed_by(NodeId node) {
   if (found != on_its_way_.end()) on_its_way_.erase(found);
 }
 
-bool Courier::has_room() {
-  while (!on_its_way_.empty() && context_.due(on_its_way_.front().give_up_at))
-    on_its_way_.pop_front();
+bool Courier::has_room() const {
   std::size_t bytes = 0;
   for (const auto& news : on_its_way_) bytes += news.bytes;
   const bool may_hold_back =
@@ -47,6 +45,8 @@ bool Courier::has_room() {
 }
 
 void Courier::advance() {
+  while (!on_its_way_.empty() && context_.has_passed(on_its_way_.front().give_up_at))
+    on_its_way_.pop_front();
   for (; !waiting_.empty() && has_room(); waiting_.pop_front()) {
     const auto& [to, message] = waiting_.front();
     if (context_.view().member(to.id) == nullptr) continue;
@@ -54,6 +54,7 @@ void Courier::advance() {
     if (needs_signature(message->news()))
       on_its_way_.push_back({to.id, message->news().packed().size(), context_.now() + kPatience});
   }
+  if (!waiting_.empty()) context_.wake_at(on_its_way_.front().give_up_at);
 }
 
 }  // namespace bellows::protocol

@@ -35,7 +35,7 @@ class Courier {
     Seconds give_up_at = 0;
   };
 
-  bool has_room();
+  bool has_room() const;
 
   Context& context_;
   std::deque<Waiting> waiting_;

@@ -157,7 +157,8 @@ void Election::judge() {
   } else if (is_joining() && contacts_.answered_at(coordinator) >= asked_at_ && !sample_) {
     wait(kRoundInterval / 10);  // It is about to take office.
   } else if (!may_depose()) {
-    if (context_.due(asked_at_ + kProbePatience + 0.01)) {
+    if (context_.due(asked_at_ + kProbePatience) &&
+        context_.due(asked_at_ + kProbePatience + 0.01)) {
       wait(is_joining() ? kRoundInterval : stagger() / 4);
     }
   } else if (is_sure() || asked_at_ > knocked_at_ + kKnockPatience) {
@@ -180,7 +181,7 @@ bool Election::may_depose() {
   // A ledger that has gone back may not list the members that there are.
   const bool knows_members = hearsay_.record().term() >= hearsay_.highest_term();
   if (is_gone && knows_members && std::ranges::all_of(sample_->nodes, dead)) return true;
-  if (!context_.due(asked_at_ + kProbePatience)) return false;
+  if (!context_.has_passed(asked_at_ + kProbePatience)) return false;
 
   const Seconds silence = context_.now() - std::max(unanswered_since_, contacts_.running_since());
   const Seconds timeout = context_.failure_timeout();

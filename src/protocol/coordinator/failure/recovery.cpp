@@ -97,7 +97,7 @@ std::vector<NodeId> Recovery::overdue() const {
   std::vector<NodeId> overdue;
   const auto& record = office_.draft();
   if (record.has_restore() || !office_.scribe.is_settled()) return overdue;
-  if (!office_.context.due(began_at_ + 1)) return overdue;
+  if (!office_.context.has_passed(began_at_ + 1)) return overdue;
   for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
     if (member.working() && !office_.report_of(node).has_inventory()) overdue.push_back(node);
@@ -200,7 +200,7 @@ bool Recovery::knows_the_last_save() {
     kept = std::max(kept, inventory.kept_step());
     for (const auto& save : inventory.saves()) newest = std::max(newest, save.step());
   }
-  return newest <= kept || office_.context.due(began_at_ + kDiskPatience);
+  return newest <= kept || office_.context.has_passed(began_at_ + kDiskPatience);
 }
 
 /// The last save, if every tile still has a copy of it. An older one that happens to be complete

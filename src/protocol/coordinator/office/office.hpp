@@ -54,7 +54,7 @@ class Office {
 
   /// The cursor of a superstep that has ended, while the job is held at that boundary.
   std::optional<wire::Cursor> next_cursor;
-  Tempo tempo;
+  Tempo tempo{stall_budget(context.settings())};
   /// The layout before the last switch, until the first superstep after it has ended.
   std::uint64_t layout_handing_over = 0;
 

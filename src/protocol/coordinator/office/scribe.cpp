@@ -113,7 +113,8 @@ void Scribe::reconcile(const store::Summary& history) {
 
 void Scribe::advance() {
   if (busy_ || deposed_) return;
-  if (!writing_ && dirty_ && written_.term() == term_ && is_worth_writing()) begin_write();
+  if (!writing_ && dirty_ && written_.term() == term_ && context_.due(next_write_at()))
+    begin_write();
   if (writing_) {
     if (context_.due(next_try_)) write();
   } else if (written_.term() == term_ && context_.due(next_audit_)) {
@@ -122,14 +123,14 @@ void Scribe::advance() {
 }
 
 /// Every member reads every version, so in a large job comings and goings wait for company.
-bool Scribe::is_worth_writing() {
+Seconds Scribe::next_write_at() const {
   constexpr Seconds kGapPerMember = 1e-4;
   const auto gist = [](const wire::Record& record) {
     return std::tuple(record.term(), record.era(), record.state(), record.layout().number(),
                       record.last_resize());
   };
-  return gist(draft_) != gist(written_) ||
-         context_.due(began_writing_at_ + kGapPerMember * draft_.members_size());
+  if (gist(draft_) != gist(written_)) return -kNever;
+  return began_writing_at_ + kGapPerMember * draft_.members_size();
 }
 
 void Scribe::begin_write() {

@@ -60,7 +60,7 @@ class Scribe {
   bool is_lost(NodeId node) const { return lost_.contains(node); }
 
  private:
-  bool is_worth_writing();
+  Seconds next_write_at() const;
   void begin_write();
   void write();
   void audit();

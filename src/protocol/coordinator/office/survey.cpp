@@ -202,7 +202,8 @@ bool Survey::has_room_for_saves() const {
 bool Survey::is_informed() const {
   constexpr Seconds kPatience = 0.3;
   if (censuses_ > 0) return true;
-  return !prices_.is_learning() && (awaited_ == 0 || office_.context.due(census_at_ + kPatience));
+  return !prices_.is_learning() &&
+         (awaited_ == 0 || office_.context.has_passed(census_at_ + kPatience));
 }
 
 bool Survey::is_current() const {

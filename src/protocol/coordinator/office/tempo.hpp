@@ -5,24 +5,25 @@
 #include <utility>
 
 #include "base/types.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
 /// How long supersteps take by themselves: until the barrier, before any waiting for shadows.
 class Tempo {
  public:
+  explicit Tempo(Seconds stall_budget_s) : overhead_s_(tuning::kOverhead * stall_budget_s) {}
+
   void barrier_reached(std::uint64_t layout, Seconds took, Seconds busiest_s) {
     // A layout's first superstep may have stalled. It has no other to be held against, but for the
     // time that its kernels took.
-    constexpr Seconds kOverhead = 0.5;
-    constexpr int kAveragedSteps = 16;  // As a tile's cost is.
     if (std::exchange(layout_, layout) != layout) {
-      last_s_ = busiest_s + kOverhead;
+      last_s_ = busiest_s + overhead_s_;
       samples_ = 0;
     }
     usual_s_ = std::min(took, std::exchange(last_s_, took));
     busiest_s_ = busiest_s;
-    samples_ = std::min(samples_ + 1, kAveragedSteps);
+    samples_ = std::min(samples_ + 1, tuning::kAveragedSteps);
     mean_busiest_s_ += (busiest_s - mean_busiest_s_) / samples_;
   }
 
@@ -33,6 +34,7 @@ class Tempo {
   Seconds mean_busiest_s() const { return mean_busiest_s_; }
 
  private:
+  Seconds overhead_s_;
   std::uint64_t layout_ = 0;
   int samples_ = 0;
   Seconds last_s_ = 0;

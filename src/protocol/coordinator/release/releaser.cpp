@@ -6,14 +6,9 @@
 
 #include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// For the ledger, the tree and the process to do their parts before the deadline.
-constexpr Seconds kExitMargin = 1;
-
-}  // namespace
 
 void Releaser::review() {
   // The job is writing its last save to disk, and then lets every node go.
@@ -42,7 +37,7 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const auto is_open = [](const auto& one) { return one.has_on_trial() && one.was_working(); };
   const bool has_time = office_.context.job_time() < leaver.deadline() - office_.last_moments();
   if (has_time && std::ranges::any_of(office_.draft().retirements(), is_open)) return false;
-  const bool is_overdue = office_.context.job_time() >= leaver.deadline() - kExitMargin;
+  const bool is_overdue = office_.context.job_time() >= leaver.deadline() - tuning::kExitMargin;
   return is_safe_to_release(node) || (is_overdue && release_exposed(node));
 }
 

@@ -7,7 +7,7 @@
 
 namespace bellows::protocol {
 
-bool Balancing::is_due() {
+bool Balancing::is_due() const {
   const auto& record = office_.draft();
   const auto workers = std::ranges::count_if(record.members(), [](const auto& member) {
     return member.working() && !member.has_deadline();
@@ -18,7 +18,7 @@ bool Balancing::is_due() {
   const bool may_balance = has_reason && office_.order().release_by() == 0 &&
                            record.resizes().empty() && office_.has_switched() &&
                            survey_.is_current();
-  return may_balance && survey_.censuses() != census_ && office_.context.due(next_);
+  return may_balance && survey_.censuses() != census_ && office_.context.has_passed(next_);
 }
 
 /// A move costs time too, and what looks uneven may be noise. So it is made only once the time that
@@ -32,7 +32,7 @@ bool Balancing::accept(const Proposal& proposal) {
   // Whoever granted a node expects to see it used, and costs are only estimates.
   const bool employs = resize.to_count() > resize.from_count();
   const bool has_cause = std::exchange(is_uneven_, false);
-  if (resize.tiles().empty() || (!employs && gain < 2 * tuning::kNoise * before)) {
+  if (resize.tiles().empty() || (!employs && gain < tuning::kWorthwhile * before)) {
     uneven_since_.reset();
     return false;
   }
@@ -46,7 +46,7 @@ bool Balancing::accept(const Proposal& proposal) {
 
   uneven_since_.reset();
   put_off();
-  pause_ = std::clamp(3 * pause_, tuning::kAsideIfLate, tuning::kLongestPause);
+  pause_ = std::clamp(3 * pause_, tuning::kPause, tuning::kLongestPause);
   return true;
 }
 

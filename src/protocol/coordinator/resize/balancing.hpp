@@ -22,7 +22,7 @@ class Balancing {
   void set_uneven(bool is_uneven) { is_uneven_ = is_uneven; }
   void put_off() { next_ = office_.context.now() + pause_; }
 
-  bool is_due();
+  bool is_due() const;
   /// Each census is planned for once.
   void planning() { census_ = survey_.censuses(); }
   bool accept(const Proposal& proposal);

@@ -10,7 +10,6 @@
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/core/tuning.hpp"
 
-#include "/tmp/control/trace.hpp"  // TRACE
 namespace bellows::protocol {
 
 void Pace::review() {
@@ -91,7 +90,6 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
           : std::max(0.0, office_.seeded_at(resize).value_or(kNever) - office_.context.job_time());
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
-  trace(office_.context, resize, conditions, followers, course.ruling);  // TRACE
   return course.ruling;
 }
 

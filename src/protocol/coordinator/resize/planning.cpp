@@ -80,27 +80,25 @@ bool Planning::was_misjudged(const wire::Resize& resize) {
          even + tuning::kMostLeftOver * stall_budget(office_.context.settings());
 }
 
-bool Planning::has_settled() {
-  constexpr Seconds kQuiet = 0.15;
-  constexpr Seconds kLongestWait = 1.5;
-  return office_.context.due(std::min(last_change_ + kQuiet, first_change_ + kLongestWait));
+bool Planning::has_settled() const {
+  return office_.context.has_passed(
+      std::min(last_change_ + tuning::kQuiet, first_change_ + tuning::kLongestBurst));
 }
 
 /// The more waves are under way, the longer the next one gathers. A steady trickle of newcomers so
 /// waits a little each, where a bare limit would have some wait for a whole wave to end.
 bool Planning::has_room_for_wave() const {
-  constexpr int kDefaultWaves = 16;
-  constexpr Seconds kGatheringForEach = 0.2;
   const auto& resizes = office_.draft().resizes();
   if (resizes.empty()) return true;
   const int max_waves = static_cast<int>(office_.context.settings().max_waves());
-  return resizes[0].wave() && resizes.size() < (max_waves > 0 ? max_waves : kDefaultWaves) &&
+  return resizes[0].wave() && resizes.size() < (max_waves > 0 ? max_waves : tuning::kWaves) &&
          office_.context.job_time() >
-             resizes.rbegin()->began_at() + kGatheringForEach * resizes.size();
+             resizes.rbegin()->began_at() + tuning::kGatheringForEach * resizes.size();
 }
 
 std::optional<Aim> Planning::choose_aim() {
-  if (!office_.context.due(not_before_) || !has_settled() || !survey_.is_informed()) return {};
+  if (!office_.context.has_passed(not_before_) || !has_settled() || !survey_.is_informed())
+    return {};
   const auto& record = office_.draft();
   if (has_tiles_on_leavers(office_.context.view(), record.layout())) {
     if (!flaw_ && !are_leavers_left_with_tiles()) return {};
@@ -165,8 +163,9 @@ void Planning::plan(Aim aim) {
   if (aim == Aim::kBalance) balancing_.planning();
   auto situation = situation_for(aim);
   auto ration = aim == Aim::kWave ? uplinks_.ration(situation) : std::nullopt;
-  const auto work = [situation = std::move(situation), aim, ration = std::move(ration)] {
-    return propose(situation, aim, ration);
+  const auto work = [situation = std::move(situation), aim, ration = std::move(ration),
+                     budget = stall_budget(office_.context.settings())] {
+    return propose(situation, aim, ration, budget);
   };
   const auto done = [this, aim, made_for = standing(), newcomers = waiting_newcomers()](auto made) {
     busy_ = false;
@@ -196,7 +195,7 @@ void Planning::note_spares(std::set<NodeId> newcomers, Standing made_for) {
 
 void Planning::planned(Aim aim, std::optional<Proposal> proposal) {
   if (aim == Aim::kDrain && !proposal) {
-    pause(5);
+    pause(tuning::kPause);
     return office_.suspend("it does not fit on the nodes that remain");
   }
   if (aim == Aim::kDrain || flaw_) {

@@ -27,7 +27,7 @@ class Planning {
 
   /// A node has come, or been asked to leave. Those that follow closely go into the same resize.
   void nodes_changed();
-  bool has_settled();
+  bool has_settled() const;
   /// An era has begun, so earlier plans are void.
   void recovered(bool is_uneven);
   /// Waves that overlap can each take only from what the others leave.

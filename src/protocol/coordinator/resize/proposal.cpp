@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -15,10 +16,9 @@ std::uint32_t owner_count(const plan::Assignment& owners) {
 }
 
 /// Until the switch a node computes what it gives away as well as what it gets. Leaves out the
-/// moves that would make a superstep much longer than `step_s` that way. A later round of
+/// moves that would make a superstep longer than `step_s` that way. A later round of
 /// balancing can make them.
 void limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignment& owners) {
-  constexpr Seconds kLongestStall = 0.7;
   std::vector<double> work(problem.nodes.size());
   std::vector<double> tiles(problem.nodes.size());
   for (TileId tile = 0; tile < owners.size(); ++tile) {
@@ -29,7 +29,7 @@ void limit_overlap(const plan::Problem& problem, Seconds step_s, plan::Assignmen
     const auto to = owners[tile];
     if (to == problem.owners[tile]) continue;
     const auto more = work[to] + problem.work[tile];
-    if (plan::time_in_rounds(problem.nodes[to], more, tiles[to] + 1) > step_s + kLongestStall) {
+    if (plan::time_in_rounds(problem.nodes[to], more, tiles[to] + 1) > step_s) {
       owners[tile] = problem.owners[tile];
     } else {
       work[to] = more;
@@ -75,7 +75,8 @@ std::optional<plan::Assignment> drain_beside_overfull(plan::Problem problem) {
   return plan::choose_owners(problem);
 }
 
-std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim) {
+std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim,
+                                              Seconds stall_budget_s) {
   auto owners = plan::choose_owners(problem);
   if (!owners && aim == Aim::kDrain) return drain_beside_overfull(problem);
   if (!owners && aim == Aim::kWave) {
@@ -95,10 +96,13 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
   const bool employs =
       std::ranges::all_of(problem.owners, [&](auto it) { return still_owners.contains(it); });
   if (aim == Aim::kWave)
-    return after <= (employs ? 1.05 : 0.95) * before ? *owners : only_employ(problem);
+    return after <= (1 + (employs ? 1 : -1) * tuning::kWorthwhile) * before ? *owners
+                                                                            : only_employ(problem);
   if (aim == Aim::kDrain) return owners;
-  limit_overlap(problem, std::max(before, after), *owners);
-  return plan::step_time(problem, *owners) < 0.95 * before ? *owners : only_employ(problem);
+  limit_overlap(problem, std::max(before, after) + tuning::kMostOverlap * stall_budget_s, *owners);
+  return plan::step_time(problem, *owners) < (1 - tuning::kWorthwhile) * before
+             ? *owners
+             : only_employ(problem);
 }
 
 }  // namespace
@@ -134,11 +138,10 @@ void add_to_waves(Situation& situation,
 
 void allow_for_later_arrivals(plan::Problem& problem,
                               const google::protobuf::RepeatedPtrField<wire::Resize>& waves) {
-  constexpr double kLeastShare = 0.85;
   double expected = 0;
   for (const auto& wave : waves) expected += wave.nodes_size();
   const auto nodes = static_cast<double>(problem.nodes.size());
-  const double share = std::max(nodes / (nodes + expected), kLeastShare);
+  const double share = std::max(nodes / (nodes + expected), tuning::kLeastEarlyShare);
   const std::set owners(problem.owners.begin(), problem.owners.end());
   for (plan::NodeIndex node = 0; node < problem.nodes.size(); ++node) {
     if (!owners.contains(node)) problem.nodes[node].speed *= share;
@@ -146,9 +149,9 @@ void allow_for_later_arrivals(plan::Problem& problem,
 }
 
 std::optional<Proposal> propose(const Situation& situation, Aim aim,
-                                const std::optional<plan::Ration>& ration) {
+                                const std::optional<plan::Ration>& ration, Seconds stall_budget_s) {
   const auto& problem = situation.problem;
-  const auto target = choose_owners(problem, aim);
+  const auto target = choose_owners(problem, aim, stall_budget_s);
   if (!target) return std::nullopt;
   const auto owners = ration ? plan::next_wave(problem, *target, *ration) : *target;
   Proposal proposal{{}, plan::step_time(problem, problem.owners), plan::step_time(problem, owners)};
@@ -167,7 +170,8 @@ std::optional<Proposal> propose(const Situation& situation, Aim aim,
   resize.set_from_count(owner_count(problem.owners));
   resize.set_to_count(owner_count(owners));
   resize.set_leaves_time_to_spare(resize.to_count() > resize.from_count() &&
-                                  time_of_receivers(problem, owners) < 0.7 * proposal.step_before);
+                                  time_of_receivers(problem, owners) <
+                                      tuning::kSpareBelow * proposal.step_before);
   resize.set_wave(aim == Aim::kWave);
   if (!resize.wave()) *resize.mutable_target() = make_layout(situation, owners);
   return proposal;

@@ -6,6 +6,7 @@
 
 #include "plan/uplinks.hpp"
 #include "protocol/coordinator/office/survey.hpp"
+#include "wire/promises.hpp"
 
 // The pure part of planning a resize, which runs off the protocol's thread.
 namespace bellows::protocol {
@@ -44,7 +45,8 @@ void allow_for_later_arrivals(plan::Problem& problem,
 
 /// Gives nothing if the tiles do not fit.
 std::optional<Proposal> propose(const Situation& situation, Aim aim,
-                                const std::optional<plan::Ration>& ration);
+                                const std::optional<plan::Ration>& ration,
+                                Seconds stall_budget_s = wire::kStallBudget);
 
 /// The situation's layout after a wave.
 wire::Layout layout_after(const Situation& situation, const wire::Resize& wave);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
@@ -44,11 +45,10 @@ bool Resizer::abort_on_mismatch() {
         note_dispute(office_, node, owner, seeding.mismatch());
         if (has_ended(office_.draft())) return true;
       }
-      constexpr int kMaxDoublings = 7;
-      planning_.pause(2 << std::min(mismatches_, kMaxDoublings));
+      planning_.pause(
+          std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
       // Leavers cannot wait for ever, and a checkpoint needs no replay.
-      constexpr int kMaxDrainAttempts = 3;
-      if (++mismatches_ >= kMaxDrainAttempts && planning_.are_leavers_left_with_tiles()) {
+      if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles()) {
         office_.suspend("its tiles cannot be moved, as the kernel is impure");
       }
       return true;

@@ -4,23 +4,23 @@
 #include <map>
 #include <utility>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 
 void Uplinks::review() {
   if (put_off_.empty()) return void(search_ = {});
-  // Long enough for a wave to begin, and for its newcomers to say what rate they get.
-  constexpr Seconds kLookInterval = 1.2;
-  if (search_.next_look == 0) search_.next_look = office_.context.after(kLookInterval);
+  if (search_.next_look == 0) search_.next_look = office_.context.after(tuning::kUplinkLook);
   const double rate = office_.context.due(search_.next_look) ? mean_rate() : 0;
   if (rate == 0) return;
-  search_.next_look = office_.context.after(kLookInterval);
+  search_.next_look = office_.context.after(tuning::kUplinkLook);
   search_.best_rate = std::max(search_.best_rate, rate);
-  if (rate < 0.6 * search_.best_rate) {
+  if (rate < tuning::kUplinkIsFull * search_.best_rate) {
     search_.shares = std::max(search_.shares / 2, Search{}.shares);
     search_.has_overshot = true;
     // Those who were let in already must be given time to finish.
-    search_.next_look = office_.context.after(4 * kLookInterval);
-  } else if (rate > 0.8 * search_.best_rate && !search_.has_overshot) {
+    search_.next_look = office_.context.after(4 * tuning::kUplinkLook);
+  } else if (rate > tuning::kUplinkKeepsUp * search_.best_rate && !search_.has_overshot) {
     search_.shares *= 2;
     next_try_ = 0;
   }
@@ -76,9 +76,8 @@ std::optional<plan::Ration> Uplinks::ration(const Situation& situation) const {
 }
 
 void Uplinks::planned(Moves put_off) {
-  constexpr Seconds kInterval = 0.5;
   put_off_ = std::move(put_off);
-  next_try_ = put_off_.empty() ? 0 : office_.context.after(kInterval);
+  next_try_ = put_off_.empty() ? 0 : office_.context.after(tuning::kUplinkRetry);
 }
 
 }  // namespace bellows::protocol

@@ -23,7 +23,7 @@ class Uplinks {
   void review();
 
   /// False for a while after a plan has found the uplinks full.
-  bool may_have_room() const { return office_.context.due(next_try_); }
+  bool may_have_room() const { return office_.context.has_passed(next_try_); }
 
   /// Has a wave's plan carry on with what was put off. False if nothing was, or others have come.
   bool recall_plan(Situation& situation, const std::set<NodeId>& waiting) const;

@@ -1,0 +1,77 @@
+# One controller for resizing
+
+**The problem.** Each seed that failed in the simulator had been given a mechanism of its own. There were about two dozen, eight
+of which could lengthen a superstep, and nobody could change one safely. **The choice** is one pure function, `rule()`, applied by
+the coordinator at a boundary. Nodes only measure and report. **The number that decided it:** its first draft, with no tuning at all, passed every
+scripted test but one that timed the head start, and 4,998 of 5,000 calm seeds. It stands. Three things that we had deleted had to come back in a smaller form, and this page says why.
+
+The old design is `9af6f78`. The first version of the new one is `258e1b8`, and `3252012` has most of what follows.
+
+## What went, and what answers for it
+
+| Gone | What does its work |
+|---|---|
+| A working node held the barrier; a newcomer asked for a pace; the stepper waited for news; closing tiles; the head start | The coordinator holds the boundary until shadows have caught up, or the ruled time is up |
+| Instalment, tolerance, impatience, shortfall | A debt is divided among the supersteps that are left to pay it in, and the first after the switch |
+| The brake, in its three forms | Forwarded faces that lag are a debt |
+| The last chance, and standing still | Standing still. A commit never leaves a deep debt now |
+| Suspects, crawlers, slowness, allowance, trials | One verdict, "too slow", from one measured slowdown |
+| Re-timing of crawlers, noticing pauses, orphans | A check expires after a superstep or two |
+| Wishes and forecasts, by each future owner | The ruling says which resizes will still be seeding at the boundary |
+| Renewal, with its own cost model | The ruling says "start afresh" |
+| Three limits on seeds in flight | One limit on their age, at both ends |
+| `--move-by stopping`, `storm`, `handover` | The benchmarks build them from `9af6f78` |
+
+Holding at the coordinator is what made the rest simple. It is a closed loop: the wait ends when the report comes, so no estimate of a
+kernel's cost decides how long it lasts. And it is safe by construction, since one clock times the whole superstep against one ceiling.
+
+## Old and new in the simulator
+
+The testbed's model, with 32 nodes of 64 MiB, supersteps of 4 s and 72 Mbit/s. Times are in seconds, one run each.
+
+| Story | Old: stall, time | New: stall, time |
+|---|---|---|
+| Doubling | 0, 8.1 | 0, 8.1 |
+| Doubling, skewed costs | 0.03, 9.4 | 0.02, 12.2 |
+| Doubling behind 2:1 uplinks | 0, 20.3 | 0, 20.4 or 24.4, by the boundary |
+| 16 newcomers in dribs: the slowest, at four moments of the saves' cycle | 0.02, 13.2 12.0 13.7 14.4 | 0.08, 13.9 11.4 12.1 13.0 |
+| 25 back from 64 | 0.09, 15.6 | 0.09, 15.7 |
+| 25 back from 32 | 0.17, 79.4 | 0.02, 79.0 |
+| The same on links four times as fast, at two moments | 0.02, 24.2 and 19.6 | 0.03, 23.9 and 19.5 |
+| 16 come and 20 go within 40 or 90 s: the longest wait of a newcomer | 54 and 69 | 27 and 28 |
+| The same with skewed costs | 45 and 43 | 42 and 27 |
+| A release asked for during a skewed drain: the estimate, for what it took | 629 for 46 | 42 for 45 |
+
+
+
+## What had to come back
+
+**Choosing whether to seed or compute first.** Without it a drain on fast links took 27 to 33 s in place of 20 to 24, as its last shadows
+were checked only in one more superstep of 18 s. Worse, the time then depended on where the boundaries fell, and no formula that we tried got 4 of 32
+releases within 25%. It is now two fields of the ruling. A leaver that computes from the low end, ahead of the seeds, also saved 2.5 s.
+
+**Starting afresh.** We had hoped that admitting only young seeds would make it needless, and it does for slow links. But a receiver that is paused for
+10 s owes 10 s however young its seeds were, and pays 1.5 s in each superstep of 13. With faulty newcomers, 25 seeds in 128,000 then stood still
+for a deadline that fresh seeds would have met. It is now one comparison in the rule.
+
+**Taking a seed again if it waited for the link.** Without it, 6 of 40 runs of one script missed their 55 s.
+
+## Wrong guesses
+
+- **A window that clocks itself.** Seeds were first admitted by how many had arrived in the last second. A save at the owner delays a seed without
+  filling the link, the window fell to one, and the slowest newcomer took 15.2 to 17.2 s. The link's measured rate is now a floor.
+- **Admitting by backlog,** as we had planned, was never needed. Early in a move a receiver has time to spare, and late in it a pause would only idle the link.
+- **Paying lag like any other debt.** With supersteps of 1 ms there are 8,000 to pay in, so 8 s of lag earned 1 ms of waiting. Two tests with real
+  processes failed, and no seed did. A third of the lag in each superstep then swung between 0.4 s and full speed, as the job outran the reports.
+  A lag is now forgotten only by degrees. Those two tests take 12 s together.
+- **A check that lasts.** A newcomer that matched, and then began to crawl, was committed on its old checks: 21 of 128,000 seeds with faulty newcomers.
+- **Waiting for every slow receiver,** once the others could not hold the tiles, paced a drain by a crawler when a merely slow machine would have done.
+- **A blocked owner.** It waited for word of a seed that had been corrupted, whose receiver had no slot left to ask again. Every wait needs an end.
+
+## The other cures
+
+- **Newcomers waited** for balancing, for a queue of leavers, and for a drain to end. Balancing now gives way, a queue holds up no wave, and a drain that is
+  short of receivers takes them on. They still wait for a drain that is more than half done, and in a deep shrink that can exceed 20 s.
+- **Estimates were too high** because they took the last superstep as the job's own, when an earlier drain had already lengthened it, and multiplied that again.
+- **One drain waited for another** until 70 s were left, whatever it needed. It now goes by the rate that the drain ahead is getting. That cured 8 of the 8 such seeds that we had.
+- **Balancing** is done only once what it would have saved, over censuses that agree, exceeds its cost. This is the rule for renting or buying skis.
