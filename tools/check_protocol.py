@@ -44,7 +44,7 @@ def predicates(folder):
         text = file.read_text()
         for match in PREDICATE.finditer(text):
             if ARMING.search(body(text, match.start())):
-                yield f"{file.name}: {match[1]}() arms a timer; ask has_passed(), and let its caller wait"
+                yield f"{file.name}: {match[1]}() arms a timer; let it ask has_passed()"
 
 
 def main():

@@ -62,6 +62,14 @@ TEST_P(Steering, ALongDrainTakesOnANewcomer) {
   EXPECT_TRUE(cluster().member(node(8).id())->working());
 }
 
+TEST_P(Steering, OneSlowKernelDoesNotSetANewcomerAside) {
+  begin_at({.kernel_s = 0.05}, 4, 1);
+  machine(4).next_kernel_delay = 0.2 * GetParam();
+  start(4);
+  EXPECT_LT(time_until_working(4), 10);
+  EXPECT_THAT(events("resize_abort"), IsEmpty());
+}
+
 // Each node in turn is half as fast for two supersteps.
 TEST_P(Steering, PassingUnevennessMovesNoTile) {
   begin_at({.kernel_s = 0.03}, 4, 0);

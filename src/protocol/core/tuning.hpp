@@ -93,6 +93,8 @@ inline constexpr int kAveragedSteps = 16;
 /// From a boundary that is let pass to a leaver's release: the one to the next boundary, and the
 /// first of the new layout.
 inline constexpr double kStepsToLeave = 2;
+/// A node must be too slow for this many, and a stall budget, before anything is done about it.
+inline constexpr double kStepsToConvict = 2;
 /// Forwarded faces that lag are waited for over this many, so no more than that pile up.
 inline constexpr double kStepsOfLag = 3;
 /// A future owner whose debt has not fallen for this many, and as many stall budgets, never will.

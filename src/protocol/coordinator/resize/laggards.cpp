@@ -26,7 +26,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
     const NodeId node = resize.nodes(i);
     const auto& name = view.member(node)->info().name();
     const auto& ruled = ruling.followers[i];
-    if (ruled.verdict == Verdict::kTooSlow || has_stopped_gaining(resize, node, ruled)) {
+    if (stays_too_slow(resize, node, ruled) || has_stopped_gaining(resize, node, ruled)) {
       if (!view.is_working(node)) give_less_to(node, resize, ruling);
       why = fmt::format("node {} cannot keep up with its share", name);
     } else if (is_time_up && (has_time || ruled.verdict == Verdict::kSilent) &&
@@ -39,6 +39,20 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
     }
   }
   return why;
+}
+
+/// Machines are noisy, and a shadow's first kernel meets cold memory. So the verdict must outlast
+/// the timings that first led to it, which each superstep renews.
+bool Laggards::stays_too_slow(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled) {
+  auto& too_slow = races_[resize.id()].too_slow_since;
+  if (ruled.verdict != Verdict::kTooSlow) {
+    too_slow.erase(node);
+    return false;
+  }
+  const Seconds now = office_.context.job_time();
+  const Seconds since = too_slow.try_emplace(node, now).first->second;
+  const Seconds steps_s = tuning::kStepsToConvict * office_.tempo.usual_s();
+  return now > since + std::max(steps_s, stall_budget(office_.context.settings()));
 }
 
 /// The rule waits for it as long as it may, and yet its debt does not fall.

@@ -37,6 +37,7 @@ class Laggards {
   };
   struct Race {
     std::map<NodeId, Best> seeded;
+    std::map<NodeId, Seconds> too_slow_since;
     std::optional<Seconds> half_ready_at;
   };
   struct Aside {
@@ -44,6 +45,7 @@ class Laggards {
     int times = 0;
   };
 
+  bool stays_too_slow(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled);
   bool has_stopped_gaining(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled);
   bool is_time_up_for_seeds(const wire::Resize& resize, const Ruling& ruling);
   void give_less_to(NodeId node, const wire::Resize& resize, const Ruling& ruling);
