@@ -197,8 +197,7 @@ void Coordinator::advance() {
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
   const bool is_restoring = !office_.order().has_cursor();
-  if (stepper_.pass_barrier(resizer_.pace().boundary_not_before()) &&
-      stepper_.has_decided()) {
+  if (stepper_.pass_barrier(resizer_.pace().boundary_not_before()) && stepper_.has_decided()) {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
       stepper_.end_restoring();

@@ -1,7 +1,6 @@
 #include "protocol/coordinator/release/releaser.hpp"
 
 #include <algorithm>
-#include <tuple>
 #include <vector>
 
 #include "protocol/coordinator/office/retirement.hpp"
@@ -49,10 +48,14 @@ bool Releaser::has_no_tiles(NodeId node) const {
 
 /// The kept save rests on it, or the next one will.
 bool Releaser::is_needed_for_saves(NodeId node) const {
-  const auto& [save, kept] = std::tie(office_.order().save(), office_.order().kept());
-  if (!office_.order().has_kept() || office_.may_be_in(kept.layout(), node)) return true;
-  return save.id() != kept.id() &&
-         (office_.may_be_in(save.layout(), node) || office_.may_be_in(save.source_layout(), node));
+  const auto& order = office_.order();
+  if (!order.has_kept() || office_.may_be_in(order.kept().layout(), node)) return true;
+  return order.save().id() != order.kept().id() && is_in_next_save(node);
+}
+
+bool Releaser::is_in_next_save(NodeId node) const {
+  const auto& save = office_.order().save();
+  return office_.may_be_in(save.layout(), node) || office_.may_be_in(save.source_layout(), node);
 }
 
 bool Releaser::is_safe_to_release(NodeId node) const {
@@ -71,6 +74,9 @@ bool Releaser::release_exposed(NodeId node) {
   if (office_.may_be_in(office_.order().cursor().layout(), node)) return false;
   if (checkpointer_.is_written_by(node) && !office_.draft().suspending()) checkpointer_.abandon();
   if (!has_no_tiles(node) || !office_.are_saves_on()) return false;
+  // The era has no save yet, and the first does without it.
+  if (!office_.order().has_kept() && office_.order().has_save() && !is_in_next_save(node))
+    return true;
   if (is_needed_for_saves(node)) {
     saver_.accept_one_copy();
     if (!saver_.can_spare_while_failing(node)) return false;

@@ -18,6 +18,7 @@ class Releaser {
   bool may_go(const wire::Member& leaver);
   bool has_no_tiles(NodeId node) const;
   bool is_needed_for_saves(NodeId node) const;
+  bool is_in_next_save(NodeId node) const;
   bool is_safe_to_release(NodeId node) const;
   bool release_exposed(NodeId node);
 

@@ -68,6 +68,8 @@ std::optional<std::string> Resizer::find_flaw() {
       if (office_.cut_off.contains(node)) return fmt::format("a link of node {} fails", name);
     }
     if (auto flaw = laggards_.review(resize, pace_.ruling_on(resize))) return flaw;
+    // A better plan is not worth a longer stop.
+    if (pace_.holds_the_job()) continue;
     if (planning_.should_take_on_newcomers(resize)) return "more nodes have come";
     if (planning_.was_misjudged(resize)) return "it was planned before the tiles had been timed";
   }
