@@ -66,6 +66,8 @@ for a deadline that fresh seeds would have met. It is now one comparison in the 
   A lag is now forgotten only by degrees. Those two tests take 12 s together.
 - **A check that lasts.** A newcomer that matched, and then began to crawl, was committed on its old checks: 21 of 128,000 seeds with faulty newcomers.
 - **Waiting for every slow receiver,** once the others could not hold the tiles, paced a drain by a crawler when a merely slow machine would have done.
+- **One slow kernel as a verdict.** Simulated kernels vary by 2%. On a loaded machine healthy newcomers were set aside 0.1 s after their plan, again and
+  again. A verdict must now last two supersteps.
 - **A blocked owner.** It waited for word of a seed that had been corrupted, whose receiver had no slot left to ask again. Every wait needs an end.
 
 ## The other cures

@@ -34,7 +34,7 @@ Baseline baseline_of(const Conditions& job, std::span<const Follower> followers)
           std::max(baseline.settled_s, std::min(follower.settled_load_s, job.step_s));
       continue;
     }
-    is_timed = is_timed && follower.is_checked;
+    is_timed = is_timed && follower.is_seeded && follower.slowdown > 0;
     if (!follower.is_heard) continue;
     baseline.now_s = std::max(baseline.now_s, follower.load_s);
     baseline.settled_s = std::max(baseline.settled_s, follower.settled_load_s);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/core/tuning.hpp"
@@ -44,15 +45,14 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
 /// Machines are noisy, and a shadow's first kernel meets cold memory. So the verdict must outlast
 /// the timings that first led to it, which each superstep renews.
 bool Laggards::stays_too_slow(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled) {
-  auto& too_slow = races_[resize.id()].too_slow_since;
-  if (ruled.verdict != Verdict::kTooSlow) {
-    too_slow.erase(node);
-    return false;
-  }
   const Seconds now = office_.context.job_time();
-  const Seconds since = too_slow.try_emplace(node, now).first->second;
+  auto& doubt = races_[resize.id()].doubts.try_emplace(node, Doubt{0, now}).first->second;
+  const Seconds passed = now - std::exchange(doubt.as_of, now);
+  const bool is_too_slow = ruled.verdict == Verdict::kTooSlow;
+  doubt.slow_for_s = std::max(0.0, doubt.slow_for_s + (is_too_slow ? passed : -passed));
   const Seconds steps_s = tuning::kStepsToConvict * office_.tempo.usual_s();
-  return now > since + std::max(steps_s, stall_budget(office_.context.settings()));
+  return is_too_slow &&
+         doubt.slow_for_s > std::max(steps_s, stall_budget(office_.context.settings()));
 }
 
 /// The rule waits for it as long as it may, and yet its debt does not fall.
@@ -60,7 +60,7 @@ bool Laggards::has_stopped_gaining(const wire::Resize& resize, NodeId node,
                                    const Ruling::Each& ruled) {
   auto& seeded = races_[resize.id()].seeded;
   if (ruled.verdict != Verdict::kBehind) {
-    if (ruled.verdict != Verdict::kSilent) seeded.erase(node);
+    if (ruled.verdict == Verdict::kReady || ruled.verdict == Verdict::kSeeding) seeded.erase(node);
     return false;
   }
   const Seconds now = office_.context.job_time();

@@ -35,9 +35,13 @@ class Laggards {
     Seconds debt_s = kNever;
     Seconds at = 0;
   };
+  struct Doubt {
+    Seconds slow_for_s = 0;  ///< Less the time for which it has not been.
+    Seconds as_of = 0;
+  };
   struct Race {
     std::map<NodeId, Best> seeded;
-    std::map<NodeId, Seconds> too_slow_since;
+    std::map<NodeId, Doubt> doubts;
     std::optional<Seconds> half_ready_at;
   };
   struct Aside {
