@@ -27,7 +27,13 @@ Job open_for_resuming(const std::string& folder) {
     throw Error("{} is in Slurm already, as job {}", folder, core->id);
   }
   if (!last && CoordinatorClient(job).glance()) throw Error("{} is running already", folder);
-  check_program(job.path, job.settings);
+  try {
+    check_program(job.path, job.settings);
+  } catch (const Error& error) {
+    // A login node need not be like those that compute.
+    fmt::print(stderr, "bellows: warning: a node on this machine would be refused: {}\n",
+               error.what());
+  }
   *job.settings.mutable_home() = home_of(job.path);
   return job;
 }
