@@ -142,6 +142,13 @@ def test_a_resume_is_refused_until_the_job_is_amended(job, tmp_path):
     assert job.digest() == expected
 
 
+def test_a_library_that_main_has_closed_again_still_counts(job, tmp_path):
+    plugin = shutil.copy(BIN / "libseasoning.so", tmp_path / "plugin.so")
+    job.create(1, program("recipe", 5, "visitor", plugin))
+    shutil.copy(BIN / "libsalt.so", plugin)
+    assert "plugin.so" in job.refused("run", nodes=1)
+
+
 def test_arguments_cannot_be_edited_by_hand(job):
     job.create(1, program("recipe", 77), failure_timeout=1)
     settings = job.path / "settings.json"

@@ -35,8 +35,10 @@ double take(const std::string& way, const char* path) {
   if (way == "size") value = take("open", path) + 1e-3 * std::filesystem::file_size(path);
   if (way == "log") dprintf(open(path, O_RDWR | O_CREAT, 0666), "process %d\n", getpid());
   if (way == "glance") take("stream", path);
-  if (way == "plugin") {
-    value = reinterpret_cast<double (*)()>(dlsym(dlopen(path, RTLD_NOW), "seasoning"))();
+  if (way == "plugin" || way == "visitor") {
+    void* const library = dlopen(path, RTLD_NOW);
+    value = reinterpret_cast<double (*)()>(dlsym(library, "seasoning"))();
+    if (way == "visitor") dlclose(library);
   }
   return value;
 }

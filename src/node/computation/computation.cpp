@@ -37,11 +37,13 @@ Ingredient declarations_of(const grid::Definition& definition) {
 /// In the order in which one may explain a difference in the next.
 wire::Computation take_stock(const grid::Definition& definition, const wire::Computation* job) {
   wire::Computation found;
-  if (Inputs* const inputs = watched_inputs()) inputs->close(job, found);
+  Inputs* const inputs = watched_inputs();
+  if (inputs != nullptr) inputs->close(job, found);
   const auto add = [&](const std::vector<Ingredient>& more) {
     found.mutable_ingredients()->Add(more.begin(), more.end());
   };
-  const std::vector<Ingredient> libraries = find_libraries();
+  const std::vector<Ingredient> libraries =
+      find_libraries(inputs != nullptr ? inputs->closed_libraries() : std::vector<std::string>());
   add(libraries);
   add(probe_arithmetic());
   for (const Ingredient& library : libraries) {

@@ -6,6 +6,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <link.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -134,6 +135,14 @@ BELLOWS_ASKS(lstat64, void*)
 BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
+
+BELLOWS_STANDS_IN(dlclose, int, void* handle) {
+  link_map* library = nullptr;
+  Inputs* const inputs = Inputs::of_process();
+  if (inputs != nullptr && handle != nullptr && dlinfo(handle, RTLD_DI_LINKMAP, &library) == 0)
+    inputs->closing_library(library->l_name);
+  return next_dlclose()(handle);
+}
 // NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp)
 
 Inputs* watched_inputs() {

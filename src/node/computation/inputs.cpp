@@ -145,6 +145,18 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
   return true;
 }
 
+void Inputs::closing_library(const char* path) {
+  if (!is_noting_ || path[0] == '\0') return;
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  closed_libraries_.insert(name_of(AT_FDCWD, path));
+}
+
+std::vector<std::string> Inputs::closed_libraries() {
+  const std::lock_guard lock(mutex_);
+  return {closed_libraries_.begin(), closed_libraries_.end()};
+}
+
 void Inputs::check_unchanged() const {
   const Inside inside;
   for (const auto& [name, version] : not_kept_) {

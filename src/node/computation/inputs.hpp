@@ -32,6 +32,10 @@ class Inputs {
   /// that has changed since this node was let in, which the program must then not read.
   bool opened(int folder, const char* path, int flags, int descriptor);
 
+  /// A library that main() has used and is about to close would otherwise go unseen.
+  void closing_library(const char* path);
+  std::vector<std::string> closed_libraries();
+
   /// What is opened from now on is the runtime's business.
   void stop_noting() { is_noting_ = false; }
 
@@ -65,6 +69,7 @@ class Inputs {
   std::mutex mutex_;
   std::map<std::string, Read> read_;
   std::set<std::string> written_;
+  std::set<std::string> closed_libraries_;
 };
 
 }  // namespace bellows::node

@@ -51,7 +51,7 @@ struct Object {
 };
 
 /// In the order of loading: the program, what was preloaded, what is needed, and what was opened.
-std::vector<Object> loaded_objects() {
+std::vector<Object> loaded_objects(const std::vector<std::string>& closed) {
   std::vector<Object> objects;
   dl_iterate_phdr(
       [](dl_phdr_info* info, std::size_t, void* found) {
@@ -61,6 +61,13 @@ std::vector<Object> loaded_objects() {
         return 0;
       },
       &objects);
+  for (const std::string& path : closed) {
+    const auto is_it = [&](const Object& object) {
+      std::error_code unknown;
+      return std::filesystem::equivalent(object.path, path, unknown);
+    };
+    if (std::ranges::none_of(objects, is_it)) objects.push_back({path});
+  }
   objects.front().path = "/proc/self/exe";
   for (Object& object : objects) object.linkage = read_linkage(MappedFile(object.path).bytes());
   return objects;
@@ -84,8 +91,8 @@ bool takes_over_computing(const Object& preloaded, const Object& library) {
 
 }  // namespace
 
-std::vector<wire::Ingredient> find_libraries() {
-  std::vector<Object> objects = loaded_objects();
+std::vector<wire::Ingredient> find_libraries(const std::vector<std::string>& closed) {
+  std::vector<Object> objects = loaded_objects(closed);
   const auto is_programs = [&](const Object& object) { return object.is_needed_by(objects[0]); };
   const auto first_needed = std::ranges::find_if(objects, is_programs);
   count_with_needs(objects[0], objects);

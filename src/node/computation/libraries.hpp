@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "wire/job.pb.h"
@@ -10,8 +11,9 @@ namespace bellows::node {
 /// has opened, those that they need in turn, and any that was preloaded to take the place of their
 /// functions. Left out are the ones that only carry the runtime's messages, so that a patch to TLS
 /// stops no job, and preloaded ones that only watch system calls or replace the allocator, as a
-/// site's profilers do. Throws Error if one cannot be read.
-std::vector<wire::Ingredient> find_libraries();
+/// site's profilers do. `closed` are those that were loaded, and may no longer be. Throws Error if
+/// one cannot be read.
+std::vector<wire::Ingredient> find_libraries(const std::vector<std::string>& closed);
 
 /// Whether it is one of those that are known to pick an algorithm to suit the processor.
 bool tunes_itself(const wire::Ingredient& library);
