@@ -13,7 +13,7 @@ ORDER = {
     "src/grid": "tiling call user_code validate reduce engine loop tile check",
     "src/plan": "problem geometry planner owners",
     "src/store": "disk shelf checkpoint history",
-    "src/protocol": "world core bulk member work coordinator",
+    "src/protocol": "carrier world core bulk member work coordinator",
     "src/protocol/work": "tiles save move",
     "src/protocol/coordinator": "office save failure resize release",
     "src/node": "computation",

@@ -43,7 +43,7 @@ void carry(End& from, End& to, const wire::Message& message, std::size_t count) 
 void measure_messages(const Credentials& credentials, std::size_t size, std::size_t batch) {
   fmt::print("{:>8} B x {:<3}", size, batch);
   wire::Message message;
-  message.mutable_chunk()->mutable_data()->assign(size, 'x');
+  message.mutable_news()->mutable_packed()->assign(size, 'x');
   for (const bool encrypt : {false, true}) {
     End from(credentials, encrypt);
     End to(credentials, encrypt);

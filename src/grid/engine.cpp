@@ -9,9 +9,16 @@
 namespace bellows::grid {
 
 Bytes Tile::pack(std::uint32_t field) const {
-  Bytes packed(packed_size(field), '\0');
-  pack_into(field, packed.data());
-  return packed;
+  return Bytes(pin(field).pack().text());
+}
+
+std::unique_ptr<Tile> Engine::unpack(TileId tile, Step step, std::span<const PackedField> fields,
+                                     std::string_view rim) const {
+  std::vector<FieldBuffer> buffers;
+  buffers.reserve(fields.size());
+  for (const auto& [version, bytes] : fields)
+    buffers.push_back({version, bytes ? Buffer::copy_of(*bytes) : Buffer()});
+  return adopt(tile, step, buffers, rim);
 }
 
 std::uint64_t digest_term(TileId tile, std::uint32_t field, std::uint64_t hash) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "base/types.hpp"
 #include "grid/reduce/partial.hpp"
 #include "grid/tiling.hpp"
@@ -32,6 +34,21 @@ struct Face {
 struct PackedField {
   Step version = 0;  ///< The superstep that last changed it; zero for the start.
   SharedBytes bytes;
+};
+
+/// The same, in memory that a tile may take over.
+struct FieldBuffer {
+  Step version = 0;
+  Buffer bytes;
+};
+
+/// One field as it was when it was pinned, whatever the tile has computed since.
+struct PinnedField {
+  Step version = 0;
+
+  /// Whether pack() gives the tile's own memory, and so copies nothing.
+  bool is_by_reference = false;
+  std::function<Buffer()> pack;  ///< May be called on any thread.
 };
 
 /// What is to happen next, as the program decides between two supersteps.
@@ -73,9 +90,9 @@ class Tile {
   /// The one for the neighbour on that side.
   virtual Face face(Side side) const = 0;
 
-  /// A field's own cells, or its list. `packed` must have room for packed_size().
-  virtual void pack_into(std::uint32_t field, char* packed) const = 0;
-  virtual std::size_t packed_size(std::uint32_t field) const = 0;
+  /// A field's own cells, or its list. It takes no time, since the cells are shared and not copied.
+  /// If they are still pinned when a kernel is to change them in place, compute() copies them.
+  virtual PinnedField pin(std::uint32_t field) const = 0;
   Bytes pack(std::uint32_t field) const;
 
   /// The rim: the halos of the fields that did not change in the last superstep. No face will
@@ -106,8 +123,11 @@ class Engine {
   virtual std::unique_ptr<Tile> start(TileId tile) const = 0;
 
   /// Rebuilds a tile. `rim` may be empty. Throws Error if the sizes do not fit.
-  virtual std::unique_ptr<Tile> unpack(TileId tile, Step step, std::span<const PackedField> fields,
-                                       std::string_view rim) const = 0;
+  std::unique_ptr<Tile> unpack(TileId tile, Step step, std::span<const PackedField> fields,
+                               std::string_view rim) const;
+  /// The same, but a field that has no halo is not copied: the tile goes on in that very buffer.
+  virtual std::unique_ptr<Tile> adopt(TileId tile, Step step, std::span<const FieldBuffer> fields,
+                                      std::string_view rim) const = 0;
 
   /// If not, the decision after that phase can be made before its superstep has run.
   virtual bool has_reductions(std::uint32_t phase) const = 0;

@@ -46,8 +46,8 @@ class ProgramEngine final : public Engine {
     return tile;
   }
 
-  std::unique_ptr<Tile> unpack(TileId id, Step step, std::span<const PackedField> fields,
-                               std::string_view rim) const override {
+  std::unique_ptr<Tile> adopt(TileId id, Step step, std::span<const FieldBuffer> fields,
+                              std::string_view rim) const override {
     auto tile = blank(id);
     tile->unpack(step, fields, rim);
     return tile;

@@ -1,9 +1,11 @@
 #include "net/connection.hpp"
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "net/socket_options.hpp"
 #include "wire/hello.pb.h"
 
@@ -40,6 +42,7 @@ std::shared_ptr<Connection> Connection::dial(Station& station, Owner& owner, con
       std::make_shared<Connection>(station, owner, Role::kDialler, asio::ip::tcp::socket(io));
   made->peer_ = to;
   made->lane_ = lane;
+  made->carries_tiles_ = station.landings != nullptr;
   asio::error_code error;
   made->socket_.open(endpoint.protocol(), error);
   if (!error) made->socket_.non_blocking(true, error);
@@ -65,6 +68,33 @@ std::shared_ptr<Connection> Connection::accept(Station& station, Owner& owner,
   return made;
 }
 
+void Connection::hand_over() {
+  Handover handover{.peer = peer_,
+                    .tls = std::move(tls_),
+                    .reader = std::move(reader_),
+                    .unsent = std::exchange(unsent_, {})};
+  asio::error_code error;
+  handover.protocol = socket_.local_endpoint(error).protocol();
+  if (!error) handover.socket = socket_.release(error);
+  close();
+  if (!error) station_.hand_over(std::move(handover));
+}
+
+std::shared_ptr<Connection> Connection::take_over(Station& station, Owner& owner,
+                                                  Handover handover) {
+  auto made =
+      accept(station, owner,
+             asio::ip::tcp::socket(station.reactor.io(), handover.protocol, handover.socket));
+  made->peer_ = std::move(handover.peer);
+  made->lane_ = wire::Lane::kBulk;
+  made->tls_ = std::move(handover.tls);
+  made->reader_ = std::move(handover.reader);
+  made->unsent_ = std::move(handover.unsent);
+  made->said_hello_ = made->greeted_ = made->carries_tiles_ = true;
+  made->schedule();
+  return made;
+}
+
 void Connection::connected(const asio::error_code& error) {
   if (error) fail(error);
   if (owner_ == nullptr) return;
@@ -73,9 +103,10 @@ void Connection::connected(const asio::error_code& error) {
   schedule();
 }
 
-void Connection::send(const wire::Message& message) {
+void Connection::send(const wire::Message& message, std::span<const Slice> bytes) {
   BELLOWS_CHECK(greeted_);
   queue_.push(message);
+  for (const Slice& slice : bytes) queue_.push(slice);
   if (writable_) schedule();
 }
 
@@ -153,7 +184,7 @@ void Connection::take(std::string_view received) {
   if (!greeted_) {
     handshake_bytes_ += received.size();
     if (handshake_bytes_ > kMaxHandshakeBytes) return end(Ending::kStranger, "endless handshake");
-    if (!tls_) tls_.emplace(station_.tls, role_);
+    if (!tls_) tls_ = std::make_unique<TlsSession>(*station_.tls, role_);
   }
   if (tls_) {
     const auto plain = tls_->open(received, station_.scratch->opened, unsent_);
@@ -166,9 +197,11 @@ void Connection::take(std::string_view received) {
     }
   }
   const bool understood = reader_.feed(received, kMaxFrameBytes, [this](std::string_view frame) {
-    return greeted_ ? take_message(frame) : take_hello(frame);
+    if (!greeted_) return take_hello(frame);
+    return carries_tiles_ ? take_chunk(frame) : take_message(frame);
   });
-  if (!understood) end(Ending::kBroken, "malformed frame");
+  if (!understood) return end(Ending::kBroken, "malformed frame");
+  if (greeted_ && carries_tiles_ && station_.landings == nullptr) hand_over();
 }
 
 bool Connection::say_hello() {
@@ -177,6 +210,7 @@ bool Connection::say_hello() {
   hello.set_address(station_.address);
   hello.set_expected(peer_.id);
   hello.set_lane(static_cast<std::uint32_t>(lane_));
+  hello.set_carries_tiles(carries_tiles_);
   Bytes frame;
   append_frame(hello, frame);
   said_hello_ = true;
@@ -200,6 +234,7 @@ bool Connection::take_hello(std::string_view frame) {
   if (role_ == Role::kAcceptor) {
     peer_ = {hello.id(), hello.address()};
     lane_ = static_cast<wire::Lane>(hello.lane());
+    carries_tiles_ = hello.carries_tiles();
   }
   greeted_ = true;
   if (!station_.options.encrypt) tls_.reset();
@@ -209,9 +244,43 @@ bool Connection::take_hello(std::string_view frame) {
 
 bool Connection::take_message(std::string_view frame) {
   Arrival arrival{peer_, lane_, {}};
-  if (!parse(frame, arrival.message)) return false;
+  // A header without its bytes would pass for a chunk that has landed.
+  if (!parse(frame, arrival.message) || arrival.message.has_chunk()) return false;
   station_.events.emplace_back(std::move(arrival));
   return true;
+}
+
+/// Is given a header, and then its bytes as they come.
+bool Connection::take_chunk(std::string_view frame) {
+  if (landing_) {
+    land(frame);
+    return true;
+  }
+  wire::Message header;
+  if (station_.landings == nullptr || !parse(frame, header) || header.chunk().size() == 0)
+    return false;
+  header.mutable_chunk()->set_began_at(steady_seconds());
+  reader_.expect_bare(header.chunk().size());
+  auto places = station_.landings->places_for(peer_.id, header.chunk());
+  std::ranges::reverse(places);
+  const bool is_wanted = !places.empty();
+  landing_ = {std::move(header), std::move(places), is_wanted};
+  return true;
+}
+
+void Connection::land(std::string_view bytes) {
+  auto& [header, places, is_wanted] = *landing_;
+  while (!bytes.empty() && !places.empty()) {
+    Slice& place = places.back();
+    const std::size_t copied = bytes.copy(place.buffer.chars() + place.offset, place.size);
+    bytes.remove_prefix(copied);
+    place.offset += copied;
+    place.size -= copied;
+    if (place.size == 0) places.pop_back();
+  }
+  if (reader_.bare_left() > 0) return;
+  if (is_wanted) station_.events.emplace_back(Arrival{peer_, lane_, std::move(header)});
+  landing_.reset();
 }
 
 // ---- Writing
@@ -230,9 +299,11 @@ void Connection::write() {
   } else if (!queue_.empty()) {
     Bytes& sealed = station_.scratch->sealed;
     sealed.clear();
-    const std::string_view plain = queue_.front();
-    if (!tls_->seal(plain, sealed)) return end(Ending::kBroken, take_openssl_error());
-    queue_.consume(plain.size());
+    while (!queue_.empty() && sealed.size() < kBatchBytes / 2) {
+      const std::string_view plain = queue_.front();
+      if (!tls_->seal(plain, sealed)) return end(Ending::kBroken, take_openssl_error());
+      queue_.consume(plain.size());
+    }
     unsent_ = sealed.substr(write_some(sealed));
   }
 }

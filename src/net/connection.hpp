@@ -41,10 +41,12 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   static std::shared_ptr<Connection> accept(Station& station, Owner& owner,
                                             asio::ip::tcp::socket socket);
 
+  static std::shared_ptr<Connection> take_over(Station& station, Owner& owner, Handover handover);
+
   Connection(Station& station, Owner& owner, Role role, asio::ip::tcp::socket socket);
 
   /// Only once greeted. The second form takes the place of an empty queue.
-  void send(const wire::Message& message);
+  void send(const wire::Message& message, std::span<const Slice> bytes = {});
   void send(FrameQueue frames);
 
   /// Says that nothing more will come. The peer closes its end once it has read everything.
@@ -53,6 +55,8 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
 
   const wire::Peer& peer() const { return peer_; }
   wire::Lane lane() const { return lane_; }
+  /// If so, the station that accepted it hands it over once it is greeted.
+  bool carries_tiles() const { return carries_tiles_; }
   std::size_t queued_bytes() const { return queue_.bytes() + unsent_.size(); }
 
   /// Of the bytes that the kernel has been given.
@@ -63,7 +67,7 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   Progress progress();
 
   /// Whether the dialler, be it this end or the other, has begun the TLS handshake.
-  bool has_spoken() const { return greeted_ || tls_.has_value(); }
+  bool has_spoken() const { return greeted_ || tls_ != nullptr; }
 
  private:
   void serve() override;
@@ -75,7 +79,10 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   void take(std::string_view received);
   bool take_hello(std::string_view frame);
   bool take_message(std::string_view frame);
+  bool take_chunk(std::string_view frame);
+  void land(std::string_view bytes);
   bool say_hello();
+  void hand_over();
 
   void write();
   std::size_t write_some(std::string_view bytes);
@@ -91,10 +98,19 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   wire::Peer peer_;
   wire::Lane lane_ = wire::Lane::kControl;
 
-  std::optional<TlsSession> tls_;  // From the first byte; until the hellos, if not encrypting.
+  std::unique_ptr<TlsSession> tls_;  // From the first byte; until the hellos, if not encrypting.
   std::size_t handshake_bytes_ = 0;
   bool said_hello_ = false;
   bool greeted_ = false;
+  bool carries_tiles_ = false;
+
+  /// A chunk whose bytes are coming in.
+  struct Landing {
+    wire::Message header;
+    std::vector<Slice> places;  ///< Those still to be filled, the last first.
+    bool is_wanted = false;
+  };
+  std::optional<Landing> landing_;
 
   FrameReader reader_;
   FrameQueue queue_;

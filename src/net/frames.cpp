@@ -35,26 +35,37 @@ void append_frame(const google::protobuf::MessageLite& message, Bytes& out) {
   append_sized(message, message.ByteSizeLong(), out);
 }
 
-void FrameQueue::push(const google::protobuf::MessageLite& message) {
-  const std::size_t size = message.ByteSizeLong();
-  const std::size_t frame_bytes = kHeaderBytes + size;
-  if (segments_.empty() || segments_.back().size() + frame_bytes > kBatchBytes) {
+Bytes& FrameQueue::room_for(std::size_t bytes) {
+  if (segments_.empty() || segments_.back().shared.buffer ||
+      segments_.back().copied.size() + bytes > kBatchBytes) {
     segments_.emplace_back();
   }
-  append_sized(message, size, segments_.back());
-  bytes_ += frame_bytes;
+  bytes_ += bytes;
+  return segments_.back().copied;
+}
+
+void FrameQueue::push(const google::protobuf::MessageLite& message) {
+  const std::size_t size = message.ByteSizeLong();
+  append_sized(message, size, room_for(kHeaderBytes + size));
+}
+
+void FrameQueue::push(Slice bytes) {
+  constexpr std::size_t kWorthSharing = 32 << 10;
+  if (bytes.size < kWorthSharing) return void(room_for(bytes.size).append(bytes.text()));
+  bytes_ += bytes.size;
+  segments_.push_back({.shared = std::move(bytes)});
 }
 
 std::string_view FrameQueue::front() const {
   if (segments_.empty()) return {};
-  return std::string_view(segments_.front()).substr(consumed_, kBatchBytes);
+  return segments_.front().text().substr(consumed_, kBatchBytes);
 }
 
 void FrameQueue::consume(std::size_t bytes) {
   BELLOWS_CHECK(bytes <= front().size());
   bytes_ -= bytes;
   consumed_ += bytes;
-  if (!segments_.empty() && consumed_ == segments_.front().size()) {
+  if (!segments_.empty() && consumed_ == segments_.front().text().size()) {
     segments_.pop_front();
     consumed_ = 0;
   }
@@ -70,6 +81,13 @@ bool FrameReader::fill(std::string_view& bytes, std::size_t size) {
 
 bool FrameReader::feed(std::string_view bytes, std::size_t max_bytes, const Sink& sink) {
   while (!bytes.empty()) {
+    if (bare_left_ > 0) {
+      const std::string_view bare = bytes.substr(0, bare_left_);
+      bytes.remove_prefix(bare.size());
+      bare_left_ -= bare.size();
+      if (!sink(bare)) return false;
+      continue;
+    }
     // Whole frames are parsed where they lie.
     if (partial_.empty() && bytes.size() >= kHeaderBytes) {
       const std::size_t size = message_size(bytes);

@@ -7,6 +7,7 @@
 #include <list>
 #include <string_view>
 
+#include "base/buffer.hpp"
 #include "base/types.hpp"
 
 namespace bellows::net {
@@ -25,6 +26,9 @@ void append_frame(const google::protobuf::MessageLite& message, Bytes& out);
 class FrameQueue {
  public:
   void push(const google::protobuf::MessageLite& message);
+  /// Bare bytes, which the frame before them has announced. Unless they are few, they are not
+  /// copied.
+  void push(Slice bytes);
 
   /// The next bytes to write: at most kBatchBytes, and some unless the queue is empty.
   std::string_view front() const;
@@ -34,7 +38,15 @@ class FrameQueue {
   bool empty() const { return bytes_ == 0; }
 
  private:
-  std::list<Bytes> segments_;
+  struct Segment {
+    Bytes copied;
+    Slice shared;
+    std::string_view text() const { return shared.buffer ? shared.text() : copied; }
+  };
+
+  Bytes& room_for(std::size_t bytes);
+
+  std::list<Segment> segments_;
   std::size_t consumed_ = 0;  // Of the first segment.
   std::size_t bytes_ = 0;
 };
@@ -48,6 +60,10 @@ class FrameReader {
   /// False if the sink said so, or a frame is over `max_bytes`. The stream is then of no more use.
   bool feed(std::string_view bytes, std::size_t max_bytes, const Sink& sink);
 
+  /// For the sink to call: so many bare bytes follow its frame. It is given them as they come.
+  void expect_bare(std::uint64_t bytes) { bare_left_ = bytes; }
+  std::uint64_t bare_left() const { return bare_left_; }
+
   std::size_t held_bytes() const { return partial_.capacity(); }
 
  private:
@@ -55,6 +71,7 @@ class FrameReader {
   bool fill(std::string_view& bytes, std::size_t size);
 
   Bytes partial_;
+  std::uint64_t bare_left_ = 0;
 };
 
 }  // namespace bellows::net

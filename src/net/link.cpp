@@ -40,15 +40,16 @@ void Link::connect() {
   if (state_ == State::kUnused) begin_dialling(State::kDialling, station_.options.failure_timeout);
 }
 
-void Link::send(const wire::Message& message) {
+void Link::send(const wire::Message& message, std::span<const Slice> bytes) {
   if (queued_bytes() > station_.options.max_queued_bytes) {
     return fail(Suspicion::RESET, "too much is queued");
   }
   if (state_ == State::kOpen) {
-    connection_->send(message);
+    connection_->send(message, bytes);
     watch();
   } else {
     waiting_.push(message);
+    for (const Slice& slice : bytes) waiting_.push(slice);
   }
   connect();
 }
@@ -154,7 +155,8 @@ void Link::check_progress() {
 
 void Link::report(Suspicion::Sign sign, const std::string& why) {
   waiting_ = {};
-  station_.events.emplace_back(LinkFailure{peer_.id, lane_, sign, peer_.address + ": " + why});
+  station_.events.emplace_back(
+      LinkFailure{peer_.id, lane_, sign, peer_.address + ": " + why, station_.landings != nullptr});
 }
 
 void Link::fail(Suspicion::Sign sign, const std::string& why) {

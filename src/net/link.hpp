@@ -17,7 +17,7 @@ class Link final : public Connection::Owner, public std::enable_shared_from_this
   ~Link();
 
   void connect();
-  void send(const wire::Message& message);
+  void send(const wire::Message& message, std::span<const Slice> bytes = {});
 
   /// It has no connection and nothing to send, so it may as well not exist.
   bool unused() const { return state_ == State::kUnused; }

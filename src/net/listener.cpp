@@ -96,6 +96,7 @@ void Listener::forget_stranger(const Connection& connection) {
 }
 
 void Listener::greeted(Connection& connection) {
+  if (connection.carries_tiles()) return forget_stranger(connection);
   // The peer has given up on its older connection, whose stragglers must not follow newer messages.
   std::shared_ptr<Connection>& place = peers_[{connection.peer().id, connection.lane()}];
   if (place) place->close();

@@ -1,18 +1,31 @@
 #pragma once
 
 #include <array>
+#include <asio/ip/tcp.hpp>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "net/frames.hpp"
+#include "net/landings.hpp"
 #include "net/reactor.hpp"
 #include "net/tcp.hpp"
 #include "net/tls.hpp"
 
 namespace bellows::net {
 
-/// What all the connections of one TCP transport share.
+/// A connection that has been greeted, on its way to another thread.
+struct Handover {
+  asio::ip::tcp protocol = asio::ip::tcp::v4();
+  int socket = -1;
+  wire::Peer peer;
+  std::unique_ptr<TlsSession> tls;
+  FrameReader reader;
+  Bytes unsent;
+};
+
+/// What all the connections on one thread share.
 struct Station {
   /// Used only within one connection's turn, so that an idle connection has no buffers.
   struct Scratch {
@@ -21,13 +34,17 @@ struct Station {
     Bytes sealed;
   };
 
-  explicit Station(const TcpOptions& chosen)
-      : options(chosen), tls(chosen.credentials), reactor(chosen.doorbell) {}
+  Station(const TcpOptions& chosen, std::shared_ptr<const TlsContext> context)
+      : options(chosen), tls(std::move(context)), reactor(chosen.doorbell) {}
 
   const TcpOptions options;
-  const TlsContext tls;
+  const std::shared_ptr<const TlsContext> tls;
   Reactor reactor;
   std::string address;
+  /// Set on a lane's thread, whose connections carry tiles and nothing else.
+  const Landings* landings = nullptr;
+  /// Set on the protocol's, to pass those connections on.
+  std::function<void(Handover)> hand_over;
   const std::unique_ptr<Scratch> scratch = std::make_unique_for_overwrite<Scratch>();
   std::vector<Event> events;  ///< For the next poll() to give.
 };

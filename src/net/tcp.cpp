@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "net/lanes.hpp"
 #include "net/link.hpp"
 #include "net/listener.hpp"
 
@@ -15,13 +16,18 @@ namespace {
 
 class TcpTransport final : public Transport {
  public:
-  explicit TcpTransport(const TcpOptions& options) : station_(options) {
+  explicit TcpTransport(const TcpOptions& options)
+      : station_(options, std::make_shared<TlsContext>(options.credentials)) {
+    station_.hand_over = [this](Handover handover) { lanes_->take_over(std::move(handover)); };
     if (!options.listen) return;
     listen(*options.listen);
     if (!options.bulk_listen.empty()) listen(options.bulk_listen);
   }
 
+  ~TcpTransport() override { lanes_->stop(); }
+
   const std::string& address() const override { return station_.address; }
+  std::shared_ptr<protocol::Carrier> carrier() override { return lanes_; }
 
   void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) override {
     // The receiver would drop the connection, and the protocol would try again for ever.
@@ -42,6 +48,7 @@ class TcpTransport final : public Transport {
   void disconnect(NodeId node) override {
     links_.erase(links_.lower_bound({node, wire::Lane::kControl}),
                  links_.upper_bound({node, wire::Lane::kBulk}));
+    lanes_->disconnect(node);
   }
 
   std::vector<Event> poll(Seconds timeout, Seconds doze) override {
@@ -50,6 +57,7 @@ class TcpTransport final : public Transport {
     do {
       station_.reactor.turn(deadline, doze_until);
     } while (!station_.reactor.take_ring() && station_.events.empty() && Clock::now() < deadline);
+    lanes_->take_events(station_.events);
     return std::exchange(station_.events, {});
   }
 
@@ -85,6 +93,7 @@ class TcpTransport final : public Transport {
   }
 
   Station station_;
+  std::shared_ptr<Lanes> lanes_ = std::make_shared<Lanes>(station_);
   std::vector<std::shared_ptr<Listener>> listeners_;
   std::map<std::pair<NodeId, wire::Lane>, std::shared_ptr<Link>> links_;
   std::size_t sweep_at_ = 0;  // Unused links are forgotten whenever the links have doubled.

@@ -21,7 +21,8 @@ struct TcpOptions {
   std::optional<std::string> listen;
   std::string bulk_listen;  ///< Empty: as `listen`.
   PortRange ports;
-  bool encrypt = true;  ///< If not, connections go plain once both ends are authenticated.
+  bool encrypt = true;      ///< If not, connections go plain once both ends are authenticated.
+  std::uint32_t lanes = 1;  ///< The most threads that carry tiles.
   Seconds failure_timeout = 10;
   Seconds idle_timeout = 60;
   std::size_t max_queued_bytes = std::size_t{8} << 30;  ///< For one peer on one lane.

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "base/types.hpp"
+#include "protocol/carrier.hpp"
 #include "wire/message.pb.h"
 #include "wire/peer.hpp"
 
@@ -22,6 +24,8 @@ struct LinkFailure {
   wire::Lane lane = wire::Lane::kControl;
   wire::Suspicion::Sign sign = wire::Suspicion::RESET;
   std::string why;
+  bool of_chunks =
+      false;  ///< It was the carrier's connection, so chunks were lost and no messages.
 };
 
 using Event = std::variant<Arrival, LinkFailure>;
@@ -37,6 +41,10 @@ class Transport {
 
   /// Messages to one peer on one lane arrive in order, or poll() gives a LinkFailure.
   virtual void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) = 0;
+
+  /// For the bytes of tiles. What it has to tell comes from poll() too. It outlives the transport,
+  /// idle.
+  virtual std::shared_ptr<protocol::Carrier> carrier() = 0;
 
   /// Opens a connection ahead of its first message.
   virtual void connect(const wire::Peer& to, wire::Lane lane) = 0;

@@ -5,11 +5,16 @@
 #include <mutex>
 #include <utility>
 
+#include "base/buffer_pool.hpp"
+
 namespace bellows::node {
 namespace {
 
 constexpr std::chrono::milliseconds kChoresEvery{500};
 constexpr std::size_t kFilesInARound = 256;  // So that the other chores are not kept waiting.
+
+// Saves that follow each other closely reuse their memory. Between others it goes back.
+constexpr std::uint64_t kRoundsToKeepSpares = 6;
 
 }  // namespace
 
@@ -46,8 +51,12 @@ void Housekeeper::work(const std::stop_token& stop) {
   std::unique_lock lock(mutex);
   std::condition_variable_any alarm;
   while (!alarm.wait_for(lock, stop, kChoresEvery, [&] { return stop.stop_requested(); })) {
+    buffer_pool().free_idle(kRoundsToKeepSpares);
     memory_.check();
-    if (const auto current = shelf()) current->sweep(kFilesInARound);
+    if (const auto current = shelf()) {
+      current->sweep(kFilesInARound);
+      current->spill_ahead(kFilesInARound);
+    }
     write_files();
   }
 }

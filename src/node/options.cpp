@@ -7,8 +7,8 @@
 namespace bellows::node {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Options, job, name, listen, bulk_listen, host_id,
-                                                rack, scratch, threads, memory_bytes, link_mbit,
-                                                preemptible, metrics, trace, may_resume)
+                                                rack, scratch, threads, lanes, memory_bytes,
+                                                link_mbit, preemptible, metrics, trace, may_resume)
 
 bool is_address(const std::string& metrics) {
   return metrics.find(':') != std::string::npos && metrics.find('/') == std::string::npos;

@@ -18,6 +18,7 @@ struct Options {
   std::string rack;
   std::string scratch;             ///< Gets a private subfolder. Default: the temporary folder.
   std::uint32_t threads = 0;       ///< Default: all the cores that the process may use.
+  std::uint32_t lanes = 0;         ///< Threads that carry tiles. Default: see with_defaults().
   std::uint64_t memory_bytes = 0;  ///< Default: the cgroup's limit, or the machine's memory.
   double link_mbit = 0;
   bool preemptible = false;

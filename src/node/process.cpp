@@ -80,13 +80,15 @@ class Process {
     tcp.listen = options_.listen;
     tcp.bulk_listen = options_.bulk_listen;
     tcp.doorbell = &doorbell_;
+    tcp.lanes = options_.lanes;
     catch_crashes(options_.job, tcp.id);
     std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
     const auto shelf = std::make_shared<store::Shelf>(
         store::posix_disk(scratch_.path()), tile_budget(options_.memory_bytes), scratch_.calls());
     housekeeper_.look_after(shelf);
-    protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()), engine_,
-                                job_disk_, shelf};
+    protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
+                                engine_,   job_disk_,
+                                shelf,     transport->carrier()};
     config.may_resume = options_.may_resume;
     ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads},
                        std::move(transport),

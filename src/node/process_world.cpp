@@ -14,7 +14,7 @@ namespace {
 constexpr int kBackgroundNiceness = 5;
 
 constexpr std::uint32_t kThreadsPerCopier = 2;
-constexpr std::uint32_t kMaxCopiers = 4;
+constexpr std::uint32_t kMaxCopiers = 8;
 constexpr Seconds kDrainTimeout = 1;
 
 // Waking the protocol's thread for each short kernel would cost half as much as the kernel, and
@@ -70,7 +70,8 @@ void ProcessWorld::deliver(protocol::Node& node, Seconds deadline) {
 void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
   if (auto* arrival = std::get_if<net::Arrival>(&event)) {
     if (process_.trace != nullptr) {
-      process_.trace->message(arrival->lane, Trace::Direction::kIn, arrival->message.ByteSizeLong(),
+      process_.trace->message(arrival->lane, Trace::Direction::kIn,
+                              arrival->message.ByteSizeLong() + arrival->message.chunk().size(),
                               now());
     }
     return node.receive(arrival->from, std::move(arrival->message));
@@ -81,6 +82,7 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
         failure.sign == wire::Suspicion::GONE ? spdlog::level::debug : spdlog::level::info,
         "link to {}", failure.why);
   }
+  if (failure.of_chunks) return node.chunks_lost(failure.node);
   node.link_failed(failure.node, failure.lane, failure.sign);
 }
 

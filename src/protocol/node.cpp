@@ -25,6 +25,9 @@ class Node::Parts {
 
   void receive(const wire::Peer& from, wire::Message message);
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
+  void chunks_lost(NodeId node) {
+    if (work_) work_->chunks_lost(node);
+  }
   void demand_release(Seconds within) { exit_.demand_release(within); }
   Seconds advance();
   NodeGauges gauges();
@@ -237,6 +240,10 @@ void Node::receive(const wire::Peer& from, wire::Message message) {
 
 void Node::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
   parts_->link_failed(node, lane, sign);
+}
+
+void Node::chunks_lost(NodeId node) {
+  parts_->chunks_lost(node);
 }
 
 void Node::demand_release(Seconds within) {

@@ -19,6 +19,9 @@ class Node {
   /// A connection to `node` failed, so messages to it may have been lost. The sign is never QUIET.
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
 
+  /// The Carrier may have lost chunks that were on their way to `node`.
+  void chunks_lost(NodeId node);
+
   /// The scheduler wants this node back within so many seconds.
   void demand_release(Seconds within);
 

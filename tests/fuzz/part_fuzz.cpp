@@ -16,7 +16,7 @@ const Bytes kData = "the cells of a field";
 
 std::vector<Bytes> seeds() {
   const auto disk = std::make_shared<testing::FakeDisk>();
-  const auto blob = store::Shelf(disk, 1000).put(share(kData), hash_bytes(kData));
+  const auto blob = store::Shelf(disk, 1000).put(Buffer::copy_of(kData), hash_bytes(kData));
   store::PartWriter(disk, kPath, "new", {store::Copy{0, 3, {{2, blob}}}}).write();
   wire::PartIndex index;
   index.add_tiles()->set_step(3);

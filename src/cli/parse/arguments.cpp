@@ -182,6 +182,9 @@ void add_node_options(CLI::App& command, node::Options& node) {
   };
   add("--threads", node.threads, "N", "Compute threads (default: the node's share of the cores)")
       ->check(between(1, 4096));
+  add("--lanes", node.lanes, "N",
+      "Threads that send and receive tiles (default: 1 to 8, by --threads)")
+      ->check(between(1, 64));
   add("--memory", node.memory_bytes, "SIZE", "Such as 512M or 64G (default: the node's share)")
       ->transform(CLI::AsSizeValue(false));
   add("--link-mbit", node.link_mbit, "N", "The link's rate, as a hint (default: measured)")

@@ -35,6 +35,7 @@ class ArrayShape {
   std::size_t bytes(const Box& box) const { return box.cells() * element_bytes_ * layers_; }
   std::size_t row_bytes(const Box& box) const { return box.size(0) * element_bytes_; }
 
+  bool has_margin() const { return bytes_ != bytes(own()); }
   Box own() const { return relative(view_.box); }
   Box relative(Box global) const;
 

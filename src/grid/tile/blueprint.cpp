@@ -165,6 +165,10 @@ Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cu
   start = plan_of(*definition, std::vector(fields.size(), Access::kUpdate), {});
 }
 
+std::size_t Blueprint::buffer_bytes(std::uint32_t field, const ArrayShape& shape) const {
+  return shape.has_margin() ? fields[field].buffer_bytes : shape.bytes();
+}
+
 ArrayShape Blueprint::shape_of(std::uint32_t field, const Box& box) const {
   const FieldSpec& spec = definition->fields[field];
   if (spec.per_tile) return {};

@@ -40,6 +40,8 @@ struct Blueprint {
 
   /// How a field lies in the tile that covers `box`.
   ArrayShape shape_of(std::uint32_t field, const Box& box) const;
+  /// One with no margin is just as long as its cells, so that it can be saved and sent as it is.
+  std::size_t buffer_bytes(std::uint32_t field, const ArrayShape& shape) const;
 
   struct FieldPlan {
     Halo halo;

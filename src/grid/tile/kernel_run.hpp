@@ -6,11 +6,11 @@
 #include <string_view>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "bellows/detail/definition.hpp"
 #include "grid/reduce/column.hpp"
 #include "grid/reduce/partial.hpp"
 #include "grid/tile/blueprint.hpp"
-#include "grid/tile/buffer.hpp"
 #include "grid/user_code.hpp"
 
 namespace bellows::grid {

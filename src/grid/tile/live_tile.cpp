@@ -30,12 +30,14 @@ LiveTile::LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id)
   }
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {
     shapes_.push_back(blueprint_->shape_of(field, box_));
-    if (blueprint_->definition->fields[field].per_tile) continue;
-    fields_[field].cells = Buffer::zeroed(blueprint_->fields[field].buffer_bytes);
   }
 }
 
 void LiveTile::start() {
+  for (std::uint32_t field = 0; field < fields_.size(); ++field) {
+    if (blueprint_->definition->fields[field].per_tile) continue;
+    fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shapes_[field]));
+  }
   KernelRun run(*blueprint_, blueprint_->start, nullptr, fields_, shapes_);
   run.box = box_;
   run.tile = id_;
@@ -239,22 +241,33 @@ Bytes LiveTile::pack_rim() const {
   return rim;
 }
 
-std::size_t LiveTile::packed_size(std::uint32_t field) const {
-  BELLOWS_CHECK(field < fields_.size());
-  if (blueprint_->definition->fields[field].per_tile) return fields_[field].list.size();
-  return shapes_[field].bytes(shapes_[field].own());
+/// With no margin, a field's buffer is its packed form. To share a small one would save little.
+bool LiveTile::is_packed_already(std::uint32_t field) const {
+  constexpr std::size_t kWorthSharing = 64 << 10;
+  const ArrayShape& shape = shapes_[field];
+  return shape.bytes() >= kWorthSharing && !shape.has_margin();
 }
 
-void LiveTile::pack_into(std::uint32_t field, char* packed) const {
+PinnedField LiveTile::pin(std::uint32_t field) const {
   BELLOWS_CHECK(field < fields_.size());
+  const auto as_it_is = [&](const Buffer& packed, bool is_by_reference) {
+    return PinnedField{version(field), is_by_reference, [packed] { return packed; }};
+  };
   if (blueprint_->definition->fields[field].per_tile) {
-    std::ranges::copy(as_text(fields_[field].list), packed);
-  } else {
-    shapes_[field].gather(fields_[field].cells.data(), shapes_[field].own(), packed);
+    return as_it_is(Buffer::copy_of(as_text(fields_[field].list)), false);
   }
+  if (is_packed_already(field)) return as_it_is(fields_[field].cells, true);
+  // The margins may go on being written meanwhile. They are not read.
+  const ArrayShape& shape = shapes_[field];
+  const auto gather = [shape, own = shape.own(), cells = fields_[field].cells] {
+    Buffer packed = Buffer::dirty(shape.bytes(own));
+    shape.gather(cells.data(), own, packed.chars());
+    return packed;
+  };
+  return {version(field), false, gather};
 }
 
-void LiveTile::unpack_field(std::uint32_t field, std::string_view packed) {
+void LiveTile::unpack_field(std::uint32_t field, const Buffer& packed) {
   const FieldSpec& spec = blueprint_->definition->fields[field];
   const ArrayShape& shape = shapes_[field];
   if (spec.per_tile ? packed.size() % spec.element_bytes != 0
@@ -262,25 +275,27 @@ void LiveTile::unpack_field(std::uint32_t field, std::string_view packed) {
     throw Error("a copy of {} bytes does not fit '{}' on tile {}", packed.size(), spec.name, id_);
   }
   if (spec.per_tile) {
-    const auto bytes = std::as_bytes(std::span(packed));
-    fields_[field].list.assign(bytes.begin(), bytes.end());
+    fields_[field].list.assign(packed.data(), packed.data() + packed.size());
+  } else if (is_packed_already(field)) {
+    fields_[field].cells = packed;
   } else {
-    shape.scatter(fields_[field].cells.data(), shape.own(), packed.data());
+    fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shape));
+    shape.scatter(fields_[field].cells.data(), shape.own(), packed.chars());
     fill_outside(field);
   }
 }
 
-void LiveTile::unpack(Step step, std::span<const PackedField> fields, std::string_view rim) {
+void LiveTile::unpack(Step step, std::span<const FieldBuffer> fields, std::string_view rim) {
   if (fields.size() != fields_.size()) {
     throw Error("a copy of tile {} has {} fields, not {}", id_, fields.size(), fields_.size());
   }
   step_ = step;
   for (std::uint32_t field = 0; field < fields.size(); ++field) {
-    if (fields[field].bytes == nullptr || fields[field].version > step) {
+    if (!fields[field].bytes || fields[field].version > step) {
       throw Error("a copy of tile {} lacks field {} as of step {}", id_, field, step);
     }
     versions_[field].step = fields[field].version;
-    unpack_field(field, *fields[field].bytes);
+    unpack_field(field, fields[field].bytes);
   }
   if (rim.empty()) return;
   if (rim.size() != rim_bytes()) {

@@ -17,11 +17,11 @@ namespace bellows::grid {
 /// field changes.
 class LiveTile final : public Tile {
  public:
-  /// All zeros, at step zero. Follow with start() or unpack().
+  /// With no cells yet. Follow with start() or unpack().
   LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id);
 
   void start();
-  void unpack(Step step, std::span<const PackedField> fields, std::string_view rim);
+  void unpack(Step step, std::span<const FieldBuffer> fields, std::string_view rim);
 
   Step step() const override { return step_; }
   Step version(std::uint32_t field) const override { return versions_.at(field).step; }
@@ -32,8 +32,7 @@ class LiveTile final : public Tile {
   void fill_halo(Side side, const Tile& neighbour) override;
   void absorb_in_place(SideSet sides) override { absorbed_ |= sides; }
   Face halo(Side side) const override;
-  void pack_into(std::uint32_t field, char* packed) const override;
-  std::size_t packed_size(std::uint32_t field) const override;
+  PinnedField pin(std::uint32_t field) const override;
   Bytes pack_rim() const override;
   std::uint64_t hash() const override;
 
@@ -62,7 +61,8 @@ class LiveTile final : public Tile {
   const char* scatter_halos(FieldSet set, Side side, const char* packed);
   SharedBytes pack_face(FieldSet set, Side side) const;
   void fill_outside(std::uint32_t field);
-  void unpack_field(std::uint32_t field, std::string_view packed);
+  bool is_packed_already(std::uint32_t field) const;
+  void unpack_field(std::uint32_t field, const Buffer& packed);
   std::uint64_t hash_field(std::uint32_t field) const;
 
   std::shared_ptr<const Blueprint> blueprint_;

@@ -5,6 +5,19 @@
 
 namespace bellows::protocol {
 
+std::vector<Buffer> Cargo::buffers() const {
+  std::vector<Buffer> all;
+  all.reserve(pieces.size());
+  for (const auto& piece : pieces) all.push_back(piece.bytes);
+  return all;
+}
+
+std::uint64_t Cargo::size() const {
+  std::uint64_t bytes = 0;
+  for (const auto& piece : pieces) bytes += piece.bytes.size();
+  return bytes;
+}
+
 wire::Offer offer_of(std::uint64_t transfer, const Cargo& cargo) {
   wire::Offer offer;
   offer.set_transfer(transfer);
@@ -13,28 +26,25 @@ wire::Offer offer_of(std::uint64_t transfer, const Cargo& cargo) {
     auto& listed = *offer.add_pieces();
     listed.set_version(piece.version);
     listed.set_hash(piece.hash);
-    listed.set_omitted(piece.bytes == nullptr);
-    listed.set_size(piece.bytes ? piece.bytes->size() : 0);
+    listed.set_omitted(!piece.bytes);
+    listed.set_size(piece.bytes.size());
   }
   return offer;
 }
 
-Cargo assemble(const wire::Offer& offer, const std::vector<Bytes>& chunks, store::Shelf& shelf) {
+Cargo room_for(const wire::Offer& offer) {
   Cargo cargo{offer.step()};
-  auto next = chunks.begin();
-  std::string_view left;
   for (const auto& listed : offer.pieces()) {
-    const auto bytes = listed.omitted() ? nullptr : shelf.blank(listed.size());
-    for (std::size_t filled = 0; bytes && filled < bytes->size();) {
-      if (left.empty()) left = *next++;
-      const auto copied = left.copy(bytes->data() + filled, bytes->size() - filled);
-      left.remove_prefix(copied);
-      filled += copied;
-    }
-    if (bytes && hash_bytes(*bytes) != listed.hash()) throw Damage("a bad checksum");
-    cargo.pieces.push_back({listed.version(), listed.hash(), bytes});
+    cargo.pieces.push_back({listed.version(), listed.hash(),
+                            listed.omitted() ? Buffer() : Buffer::dirty(listed.size())});
   }
   return cargo;
+}
+
+void check(const Cargo& cargo) {
+  for (const auto& piece : cargo.pieces) {
+    if (piece.bytes && hash_bytes(piece.bytes.text()) != piece.hash) throw Damage("a bad checksum");
+  }
 }
 
 }  // namespace bellows::protocol

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "base/types.hpp"
-#include "store/shelf/shelf.hpp"
 #include "wire/message.pb.h"
 
 namespace bellows::protocol {
@@ -14,17 +14,22 @@ struct Cargo {
   struct Piece {
     Step version = 0;
     std::uint64_t hash = 0;
-    SharedBytes bytes;  ///< Null if the receiver has this version already.
+    Buffer bytes;  ///< Null if the receiver has this version already.
   };
   Step step = 0;
   std::vector<Piece> pieces;
+
+  std::vector<Buffer> buffers() const;
+  std::uint64_t size() const;
 };
 
 /// Tells a receiver what is to come.
 wire::Offer offer_of(std::uint64_t transfer, const Cargo& cargo);
 
-/// The chunks must add up to what was offered. Throws Error if they do not match its checksums. Not
-/// for the protocol's thread, as the memory may have to be faulted in.
-Cargo assemble(const wire::Offer& offer, const std::vector<Bytes>& chunks, store::Shelf& shelf);
+/// Memory for what is to come, as yet untouched. Throws std::bad_alloc.
+Cargo room_for(const wire::Offer& offer);
+
+/// Throws Damage unless each piece has its checksum. Not for the protocol's thread.
+void check(const Cargo& cargo);
 
 }  // namespace bellows::protocol

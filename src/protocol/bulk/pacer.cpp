@@ -1,6 +1,7 @@
 #include "protocol/bulk/pacer.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace bellows::protocol {
 namespace {
@@ -8,7 +9,17 @@ namespace {
 /// Well under the 20 ms or so that a switch with short queues holds.
 constexpr Seconds kTargetDelay = 0.005;
 constexpr Seconds kSlowLinkDelay = 0.03;
-constexpr Seconds kHurriedDelay = 0.05;
+/// The share of a link that tiles keep, however much the halos would like. When halos fill the
+/// link, a save then takes two and a half times what it would alone, and a superstep two thirds
+/// longer.
+constexpr double kFloor = 0.4;
+/// A save that would be out of date after the resize under way keeps only this.
+constexpr double kYieldingFloor = 0.1;
+/// The floor rises to this while a leaver's deadline comes from the first of these times to the
+/// second.
+constexpr double kHurriedFloor = 0.8;
+constexpr Seconds kAmpleTime = 120;
+constexpr Seconds kScantTime = 30;
 
 }  // namespace
 
@@ -34,6 +45,11 @@ void Pacer::view_changed() {
   });
 }
 
+/// A node is taken to receive as many faces as it sends.
+void Pacer::advance() {
+  load_.note(meter_.bytes() + context_.sent().halo_bytes(), context_.now());
+}
+
 Window& Pacer::window_of(const Flow& flow) {
   using enum Window::Path;
   const auto across_racks = flow.purpose == wire::SAVE ? kUplinkLeftovers : kUplink;
@@ -52,13 +68,14 @@ std::uint64_t Pacer::window_bytes() const {
 // ---- Granting.
 
 std::uint64_t Pacer::grant(std::uint64_t transfer, std::uint64_t most_bytes) {
-  auto& [flow, grants] = transfers_.at(transfer);
+  auto& [flow, grants, granted_bytes] = transfers_.at(transfer);
   auto& window = window_of(flow);
   if (!context_.due(window.resting_until())) return 0;
-  const auto bytes = std::min(most_bytes, window.room(window_bytes()));
-  if (bytes == 0 || is_link_full()) return 0;
+  const auto bytes = std::min(most_bytes, window.room(window_bytes(), meter_.bytes_per_s()));
+  if (bytes == 0 || (!window.is_below_floor() && is_link_full())) return 0;
   window.granted(bytes, context_.now());
-  grants.push_back({bytes, context_.now()});
+  grants.push_back({granted_bytes, bytes, context_.now()});
+  granted_bytes += bytes;
   return bytes;
 }
 
@@ -75,7 +92,7 @@ bool Pacer::is_link_full() {
   double coming = 0;
   Seconds oldest = kNever;
   for (const auto& [id, transfer] : transfers_) {
-    for (const auto& [bytes, at] : transfer.grants) {
+    for (const auto& [offset, bytes, at] : transfer.grants) {
       if (now >= at + kOverdue) continue;
       coming += static_cast<double>(bytes);
       oldest = std::min(oldest, at);
@@ -88,16 +105,42 @@ bool Pacer::is_link_full() {
 // ---- Learning from what arrives.
 
 bool Pacer::arrived(std::uint64_t transfer, const wire::Chunk& chunk) {
-  auto& [flow, grants] = transfers_.at(transfer);
-  if (grants.empty() || grants.front().bytes != chunk.data().size()) return false;
-  const auto [bytes, granted_at] = grants.front();
-  grants.pop_front();
+  auto& [flow, grants, granted_bytes] = transfers_.at(transfer);
+  const auto grant = std::ranges::find(grants, chunk.offset(), &Grant::offset);
+  if (grant == grants.end() || grant->bytes != chunk.size()) return false;
+  const auto [offset, bytes, granted_at] = *grant;
+  grants.erase(grant);
+  const Seconds now = context_.now();
   auto& window = window_of(flow);
   if (window.is_new()) window.assume_queue(common_queue());
-  window.arrived({bytes, granted_at, chunk.sent_at(), context_.now()},
-                 target_delay(flow, transfer == transfers_.begin()->first));
-  meter_.arrived(bytes, granted_at, context_.now());
+  window.arrived({bytes, granted_at, chunk.sent_at(), now, now - chunk.began_at()},
+                 aim_of(flow, transfer == transfers_.begin()->first, chunk));
+  meter_.arrived(bytes, granted_at, now);
   return true;
+}
+
+double Pacer::floor_share(wire::Purpose purpose) const {
+  if (purpose == wire::SAVE && !context_.record().resizes().empty()) return kYieldingFloor;
+  const Seconds deadline = context_.order().release_by();
+  if (deadline == 0) return kFloor;
+  const double nearness =
+      (kAmpleTime - (deadline - context_.job_time())) / (kAmpleTime - kScantTime);
+  return std::lerp(kFloor, kHurriedFloor, std::clamp(nearness, 0.0, 1.0));
+}
+
+/// The floor is divided among the flows at whichever end has more, so that at no link do they add
+/// up to more than its share. The two links are taken to be alike: a newcomer has not yet seen what
+/// its own can carry.
+Window::Aim Pacer::aim_of(const Flow& flow, bool is_oldest, const wire::Chunk& chunk) const {
+  const double capacity =
+      std::max<double>(load_.capacity_bytes_per_s(), chunk.capacity_bytes_per_s());
+  const double load = std::max<double>(load_.bytes_per_s(), chunk.load_bytes_per_s());
+  const auto flows = std::ranges::count_if(
+      windows_, [&](const auto& entry) { return entry.second.is_in_use(context_.now()); });
+  const double sharing =
+      std::max<double>({1.0, static_cast<double>(flows), static_cast<double>(chunk.receivers())});
+  return {target_delay(flow, is_oldest), floor_share(flow.purpose) * capacity / sharing,
+          capacity > 0 ? load / capacity : 0};
 }
 
 /// On a slow link a few small chunks are a longer queue than the target, and to stay below that it
@@ -112,7 +155,7 @@ Seconds Pacer::usual_delay(NodeId source) const {
 Seconds Pacer::target_delay(const Flow& flow, bool is_oldest) const {
   const Seconds usual = usual_delay(flow.source);
   if (flow.purpose == wire::SAVE && !context_.record().resizes().empty()) return usual / 4;
-  if (context_.order().hurry()) return kHurriedDelay;
+
   // A flow that began behind a queue takes that for the empty path, and would starve older ones.
   // On an uplink each receiver has an oldest, and their windows see to that.
   const bool is_on_uplink = flow.purpose != wire::SAVE && is_in_other_rack(context_, flow.source);

@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "protocol/bulk/link_load.hpp"
 #include "protocol/bulk/link_meter.hpp"
 #include "protocol/bulk/window.hpp"
 #include "protocol/core/context.hpp"
@@ -12,7 +13,8 @@
 namespace bellows::protocol {
 
 /// Says when a receiver may grant each transfer's next chunk, and how large. It keeps a window for
-/// each flow, chooses the delay that each may cause, and holds them all to what the link carries.
+/// each flow, chooses the delay that each may cause and the floor that it keeps, and holds them all
+/// to what the link carries.
 class Pacer {
  public:
   explicit Pacer(Context& context) : context_(context) {}
@@ -21,13 +23,19 @@ class Pacer {
   void open(NodeId source, const wire::Pull& pull);
   void close(std::uint64_t transfer);
   void view_changed();
+  void advance();
 
   /// The size of a chunk that is hereby granted, or zero if there is no room for one.
   std::uint64_t grant(std::uint64_t transfer, std::uint64_t most_bytes);
-  /// False if it is not the chunk that was granted first.
+  /// False if it is not a chunk that was granted.
   bool arrived(std::uint64_t transfer, const wire::Chunk& chunk);
 
+  bool awaits_chunks(std::uint64_t transfer) const {
+    return !transfers_.at(transfer).grants.empty();
+  }
+
   const LinkMeter& meter() const { return meter_; }
+  const LinkLoad& load() const { return load_; }
   std::uint64_t window_bytes() const;
 
  private:
@@ -38,22 +46,27 @@ class Pacer {
     auto operator<=>(const Flow&) const = default;
   };
   struct Grant {
+    std::uint64_t offset = 0;
     std::uint64_t bytes = 0;
     Seconds at = 0;
   };
   struct Transfer {
     Flow flow;
     std::deque<Grant> grants;
+    std::uint64_t granted_bytes = 0;
   };
 
   Window& window_of(const Flow& flow);
   Seconds usual_delay(NodeId source) const;
   Seconds target_delay(const Flow& flow, bool is_oldest) const;
+  double floor_share(wire::Purpose purpose) const;
+  Window::Aim aim_of(const Flow& flow, bool is_oldest, const wire::Chunk& chunk) const;
   Seconds common_queue() const;
   bool is_link_full();
 
   Context& context_;
   LinkMeter meter_;
+  LinkLoad load_{context_.config().info.link_bytes_per_s()};
   std::map<std::uint64_t, Transfer> transfers_;  ///< Oldest first.
   std::map<Flow, Window> windows_;
 };

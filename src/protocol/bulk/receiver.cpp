@@ -17,6 +17,10 @@ constexpr std::size_t kMaxFreeing = 3 * kMaxFromOneSource;
 
 }  // namespace
 
+Receiver::~Receiver() {
+  for (const auto& [id, transfer] : transfers_) context_.config().carrier->forget(id);
+}
+
 void Receiver::add(Errand errand) {
   BELLOWS_CHECK(!errand.sources.empty());
   queued_[errand.pull.purpose()].push_back({std::move(errand)});
@@ -32,13 +36,17 @@ void Receiver::cancel_if(const std::function<bool(const wire::Pull&)>& unwanted)
       ++next;
       continue;
     }
-    wire::Message message;
-    message.mutable_grant()->set_transfer(next->first);
-    message.mutable_grant()->set_cancel(true);
-    context_.send(next->second.queued.source(), wire::Lane::kBulk, std::move(message));
+    cancel(next);
     next = drop(next);
   }
   may_start_ = true;
+}
+
+void Receiver::cancel(Transfers::const_iterator transfer) {
+  wire::Message message;
+  message.mutable_grant()->set_transfer(transfer->first);
+  message.mutable_grant()->set_cancel(true);
+  context_.send(transfer->second.queued.source(), wire::Lane::kBulk, std::move(message));
 }
 
 void Receiver::view_changed() {
@@ -52,6 +60,7 @@ void Receiver::view_changed() {
 }
 
 void Receiver::advance() {
+  pacer_.advance();
   if (std::exchange(may_start_, false) || context_.due(next_start_)) start_pulls();
   for (auto& [id, transfer] : transfers_) grant(id, transfer);
 }
@@ -78,7 +87,8 @@ void Receiver::start_pulls() {
 /// Also moves the errand on from any source that has left.
 Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& full) {
   const Errand& errand = queued.errand;
-  if (transfers_.size() + delivering_ >= kMaxTransfers) return Verdict::kAllWait;
+  if (transfers_.size() + delivering_ >= kMaxTransfers + 2 * more_for_speed())
+    return Verdict::kAllWait;
   if (std::ranges::find(full, queued.source()) != full.end()) return Verdict::kWaits;
   // Those that free their sources come last, but for any that are being tried again.
   const bool must_wait = errand.frees_source && !has_room_to_free_sources();
@@ -121,12 +131,12 @@ bool Receiver::has_room_to_free_sources() const {
     if (transfer.verifying) continue;
     const bool frees = transfer.queued.errand.frees_source;
     // Its tile has yet to be computed, which may take the rest of a long superstep.
-    if (!frees && !transfer.offer && context_.now() > transfer.pulled_at + kOfferDue) continue;
-    if (!frees && transfer.offer && meter().is_at_its_best()) return false;
+    if (!frees && !transfer.is_offered && context_.now() > transfer.pulled_at + kOfferDue) continue;
+    if (!frees && transfer.is_offered && meter().is_at_its_best()) return false;
     any_other = any_other || !frees;
     if (frees) ++freeing;
   }
-  return freeing < (any_other ? 1 : kMaxFreeing);
+  return freeing < (any_other ? 1 : kMaxFreeing + more_for_speed());
 }
 
 bool Receiver::has_room_at(const Queued& next) const {
@@ -139,7 +149,11 @@ bool Receiver::has_room_at(const Queued& next) const {
     return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
            !entry.second.verifying;
   });
-  return std::cmp_less(count, kMaxFromOneSource);
+  return std::cmp_less(count, kMaxFromOneSource + more_for_speed());
+}
+
+std::size_t Receiver::more_for_speed() const {
+  return pacer_.load().tiles_in_a_moment(context_.engine().packed_bytes(0));
 }
 
 // ---- One transfer.
@@ -149,6 +163,7 @@ void Receiver::pull(Queued queued) {
   auto& pull = *message.mutable_pull() = queued.errand.pull;
   const auto id = context_.unique_number();
   pull.set_transfer(id);
+  pull.set_came_damaged(queued.times_damaged > 0);
   queued.errand.prepare(pull);
   pacer_.open(queued.source(), pull);
   context_.send(queued.source(), wire::Lane::kBulk, std::move(message));
@@ -156,14 +171,33 @@ void Receiver::pull(Queued queued) {
 }
 
 void Receiver::receive(NodeId from, const wire::Offer& offer) {
+  if (offer.chunks_lost()) return pull_again_from(from);
   const auto found = transfers_.find(offer.transfer());
   if (found == transfers_.end() || found->second.queued.source() != from) return;
   if (offer.missing()) return void(retry(found));
   auto& transfer = found->second;
-  transfer.offer = offer;
-  for (const auto& piece : offer.pieces()) transfer.ungranted += piece.size();
-  transfer.awaited = transfer.ungranted;
-  if (transfer.awaited == 0) verify(found);
+  try {
+    transfer.cargo = room_for(offer);
+  } catch (const std::bad_alloc& error) {
+    context_.tried_to(Chore::kReceive, error.what());
+    cancel(found);
+    return void(retry(found));
+  }
+  transfer.is_offered = true;
+  transfer.awaited = transfer.ungranted = transfer.cargo.size();
+  if (transfer.awaited == 0) return verify(found);
+  context_.config().carrier->expect(from, found->first, transfer.cargo.buffers());
+}
+
+/// Connections seldom break, and a tile is soon sent again. So nobody keeps track of which chunks
+/// were lost.
+void Receiver::pull_again_from(NodeId source) {
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    const bool may_be_hit =
+        next->second.queued.source() == source && pacer_.awaits_chunks(next->first);
+    if (may_be_hit) cancel(next);
+    next = may_be_hit ? retry(next) : std::next(next);
+  }
 }
 
 void Receiver::grant(std::uint64_t id, Transfer& transfer) {
@@ -178,15 +212,14 @@ void Receiver::grant(std::uint64_t id, Transfer& transfer) {
   }
 }
 
-void Receiver::receive(NodeId from, wire::Chunk chunk) {
+void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
   const auto found = transfers_.find(chunk.transfer());
   if (found == transfers_.end() || found->second.queued.source() != from) return;
   const auto samples = meter().samples();
   if (!pacer_.arrived(found->first, chunk)) return;
   may_start_ = may_start_ || meter().samples() != samples;
   auto& transfer = found->second;
-  transfer.awaited -= chunk.data().size();
-  transfer.chunks.push_back(std::move(*chunk.mutable_data()));
+  transfer.awaited -= chunk.size();
   if (transfer.awaited == 0) verify(found);
 }
 
@@ -194,10 +227,13 @@ void Receiver::verify(Transfers::iterator transfer) {
   auto& [id, arrived] = *transfer;
   arrived.verifying = true;
   may_start_ = true;
-  auto check = [offer = *arrived.offer, chunks = std::move(arrived.chunks),
-                shelf = context_.config().shelf] { return assemble(offer, chunks, *shelf); };
+  context_.config().carrier->forget(id);
+  auto work = [cargo = std::move(arrived.cargo)]() mutable {
+    check(cargo);
+    return std::move(cargo);
+  };
   const TileId tile = arrived.queued.errand.pull.tile();
-  tasks_.run(Pool::kCopy, "verify", tile, std::move(check), [this, tile, id = id](auto checked) {
+  tasks_.run(Pool::kCopy, "verify", tile, std::move(work), [this, tile, id = id](auto checked) {
     const auto found = transfers_.find(id);
     if (found == transfers_.end()) return;
     // Damage may come from anywhere on the way. Only if it never stops is this node suspect.
@@ -231,6 +267,7 @@ Receiver::Transfers::iterator Receiver::retry(Transfers::iterator transfer) {
 
 Receiver::Transfers::iterator Receiver::drop(Transfers::iterator transfer) {
   pacer_.close(transfer->first);
+  context_.config().carrier->forget(transfer->first);
   may_start_ = true;
   return transfers_.erase(transfer);
 }

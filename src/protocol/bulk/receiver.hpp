@@ -32,11 +32,13 @@ class Receiver {
   explicit Receiver(Context& context)
       : context_(context), pacer_(context), tasks_(context.world()) {}
 
+  ~Receiver();
+
   void add(Errand errand);
   void cancel_if(const std::function<bool(const wire::Pull&)>& unwanted);
 
   void receive(NodeId from, const wire::Offer& offer);
-  void receive(NodeId from, wire::Chunk chunk);
+  void receive(NodeId from, const wire::Chunk& chunk);
   void view_changed();
   void advance();
 
@@ -55,8 +57,8 @@ class Receiver {
   struct Transfer {
     Queued queued;
     Seconds pulled_at = 0;
-    std::optional<wire::Offer> offer;
-    std::vector<Bytes> chunks;
+    bool is_offered = false;
+    Cargo cargo;  ///< The carrier writes into it, until it is whole.
     std::uint64_t ungranted = 0;
     std::uint64_t awaited = 0;
     bool verifying = false;
@@ -70,10 +72,13 @@ class Receiver {
   bool is_uplink_taken(const Queued& queued) const;
   bool has_room_to_free_sources() const;
   bool has_room_at(const Queued& next) const;
+  std::size_t more_for_speed() const;
 
   void pull(Queued queued);
   void grant(std::uint64_t id, Transfer& transfer);
   void verify(Transfers::iterator transfer);
+  void pull_again_from(NodeId source);
+  void cancel(Transfers::const_iterator transfer);
   Transfers::iterator retry(Transfers::iterator transfer);
   Transfers::iterator drop(Transfers::iterator transfer);
 

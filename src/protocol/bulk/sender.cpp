@@ -7,7 +7,6 @@ namespace bellows::protocol {
 namespace {
 
 constexpr std::size_t kSlots = 12;
-constexpr std::size_t kMaxTransfers = 2 * kSlots;
 
 /// A transfer that has been idle this long gives up its slot, so a hung receiver blocks nobody.
 constexpr Seconds kIdle = 0.5;
@@ -36,7 +35,16 @@ void Sender::view_changed() {
   std::erase_if(transfers_, [&](const auto& entry) { return has_left(entry.first.first); });
 }
 
+void Sender::chunks_lost(NodeId receiver) {
+  wire::Message message;
+  message.mutable_offer()->set_chunks_lost(true);
+  context_.send(receiver, wire::Lane::kBulk, std::move(message));
+}
+
 void Sender::advance() {
+  const auto& sent = context_.sent();
+  load_.note(sent.halo_bytes() + sent.follow_bytes() + sent.seed_bytes() + sent.save_bytes(),
+             context_.now());
   for (auto next = transfers_.begin(); next != transfers_.end();) {
     next = serve_grants(next->first, next->second) ? std::next(next) : transfers_.erase(next);
   }
@@ -66,7 +74,8 @@ bool Sender::has_slot_for(wire::Purpose purpose) {
   const auto busy = std::ranges::count_if(transfers_, [&](const auto& entry) {
     return entry.second.pull.purpose() <= purpose && !context_.due(entry.second.active_at + kIdle);
   });
-  return static_cast<std::size_t>(busy) < kSlots && transfers_.size() < kMaxTransfers;
+  const auto slots = kSlots + load_.tiles_in_a_moment(context_.engine().packed_bytes(0));
+  return std::cmp_less(busy, slots) && transfers_.size() < 2 * slots;
 }
 
 void Sender::start(NodeId receiver, const wire::Pull& pull) {
@@ -86,20 +95,11 @@ void Sender::offer(const Key& key, std::optional<Cargo> cargo) {
   wire::Message message;
   *message.mutable_offer() = offer_of(key.second, *cargo);
   context_.send(key.first, wire::Lane::kBulk, std::move(message));
-  found->second.cargo = std::move(cargo);
-  found->second.active_at = context_.now();
-  if (!skip_what_is_sent(found->second)) transfers_.erase(found);
-}
-
-/// Returns whether anything is left.
-bool Sender::skip_what_is_sent(Transfer& transfer) {
-  auto& pieces = transfer.cargo->pieces;
-  for (; transfer.piece < pieces.size(); ++transfer.piece, transfer.offset = 0) {
-    auto& bytes = pieces[transfer.piece].bytes;
-    if (bytes && transfer.offset < bytes->size()) return true;
-    bytes.reset();
-  }
-  return false;
+  auto& transfer = found->second;
+  transfer.buffers = cargo->buffers();
+  transfer.size = cargo->size();
+  transfer.active_at = context_.now();
+  if (transfer.size == 0) transfers_.erase(found);
 }
 
 void Sender::receive(NodeId from, const wire::Grant& grant) {
@@ -111,7 +111,7 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
     return;
   }
   const auto found = transfers_.find({from, grant.transfer()});
-  if (found != transfers_.end() && found->second.cargo)
+  if (found != transfers_.end() && found->second.size > 0)
     found->second.grants.push_back(grant.bytes());
 }
 
@@ -119,40 +119,52 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
 bool Sender::serve_grants(const Key& key, Transfer& transfer) {
   for (; !transfer.grants.empty() && may_send(transfer.pull.purpose());
        transfer.grants.pop_front()) {
-    if (!std::exchange(transfer.has_begun, true) &&
-        supply(transfer.pull).has_grown_old(transfer.pull)) {
+    if (transfer.sent == 0 && supply(transfer.pull).has_grown_old(transfer.pull)) {
       context_.send(key.first, wire::Lane::kBulk, missing(key.second));
       return false;
     }
-    if (!send_chunk(key, transfer, transfer.grants.front())) return false;
+    send_chunk(key, transfer, std::min(transfer.grants.front(), transfer.size - transfer.sent));
+    if (transfer.sent == transfer.size) return false;
   }
   return true;
 }
 
-bool Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t granted) {
-  wire::Message message;
-  message.mutable_chunk()->set_transfer(key.second);
-  message.mutable_chunk()->set_sent_at(context_.now());
-  auto& data = *message.mutable_chunk()->mutable_data();
-  bool more = true;
-  while (more && data.size() < granted) {
-    const auto& bytes = *transfer.cargo->pieces[transfer.piece].bytes;
-    const auto size = std::min(bytes.size() - transfer.offset, granted - data.size());
-    data.append(bytes, transfer.offset, size);
-    transfer.offset += size;
-    more = skip_what_is_sent(transfer);
+/// Those that are being served now. The transfers are in order of their receivers.
+std::uint32_t Sender::receivers() const {
+  std::uint32_t count = 0;
+  NodeId last = 0;
+  for (const auto& [key, transfer] : transfers_) {
+    if (context_.now() < transfer.active_at + kIdle && std::exchange(last, key.first) != key.first)
+      ++count;
   }
+  return count;
+}
+
+void Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t size) {
+  wire::Message header;
+  header.set_era(context_.record().era());
+  auto& chunk = *header.mutable_chunk();
+  chunk.set_transfer(key.second);
+  chunk.set_offset(transfer.sent);
+  chunk.set_size(size);
+  chunk.set_sent_at(context_.now());
+  chunk.set_load_bytes_per_s(static_cast<float>(load_.bytes_per_s()));
+  chunk.set_capacity_bytes_per_s(static_cast<float>(load_.capacity_bytes_per_s()));
+  chunk.set_receivers(receivers());
+  if (const auto* member = context_.view().member(key.first)) {
+    context_.config().carrier->send(peer_of(*member), std::move(header),
+                                    slices_of(transfer.buffers, transfer.sent, size));
+  }
+  transfer.sent += size;
 
   auto& sent = context_.sent();
   if (transfer.pull.has_step()) {
-    sent.set_save_bytes(sent.save_bytes() + data.size());
+    sent.set_save_bytes(sent.save_bytes() + size);
   } else {
-    sent.set_seed_bytes(sent.seed_bytes() + data.size());
+    sent.set_seed_bytes(sent.seed_bytes() + size);
   }
   transfer.active_at = context_.now();
-  right_of_way_.sent(transfer.pull.purpose(), data.size(), context_.now());
-  context_.send(key.first, wire::Lane::kBulk, std::move(message));
-  return more;
+  right_of_way_.sent(transfer.pull.purpose(), size, context_.now());
 }
 
 }  // namespace bellows::protocol

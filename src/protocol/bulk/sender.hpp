@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "protocol/bulk/cargo.hpp"
+#include "protocol/bulk/link_load.hpp"
 #include "protocol/bulk/right_of_way.hpp"
 #include "protocol/core/context.hpp"
 
@@ -35,6 +36,7 @@ class Sender {
 
   void receive(const wire::Peer& from, const wire::Pull& pull);
   void receive(NodeId from, const wire::Grant& grant);
+  void chunks_lost(NodeId receiver);
   void view_changed();
   void advance();
 
@@ -46,10 +48,9 @@ class Sender {
   struct Transfer {
     wire::Pull pull;
     Seconds active_at = 0;
-    std::optional<Cargo> cargo;
-    bool has_begun = false;
-    std::size_t piece = 0;
-    std::size_t offset = 0;
+    std::vector<Buffer> buffers;  ///< Once it has been offered.
+    std::uint64_t size = 0;
+    std::uint64_t sent = 0;
     std::deque<std::uint64_t> grants;  ///< Not served yet. The receiver's window bounds them.
   };
 
@@ -59,8 +60,8 @@ class Sender {
   void start(NodeId receiver, const wire::Pull& pull);
   void offer(const Key& key, std::optional<Cargo> cargo);
   bool serve_grants(const Key& key, Transfer& transfer);
-  bool send_chunk(const Key& key, Transfer& transfer, std::uint64_t granted);
-  static bool skip_what_is_sent(Transfer& transfer);
+  void send_chunk(const Key& key, Transfer& transfer, std::uint64_t size);
+  std::uint32_t receivers() const;
 
   Context& context_;
   Supply& seeds_;
@@ -68,6 +69,7 @@ class Sender {
   std::list<std::pair<NodeId, wire::Pull>> waiting_;  ///< By urgency. Receivers bound their share.
   std::map<Key, Transfer> transfers_;
   RightOfWay right_of_way_;
+  LinkLoad load_{context_.config().info.link_bytes_per_s()};
 };
 
 }  // namespace bellows::protocol

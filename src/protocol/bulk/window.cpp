@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace bellows::protocol {
 namespace {
@@ -15,43 +16,79 @@ Seconds longest_rest(Window::Path path) {
 
 }  // namespace
 
-std::uint64_t Window::room(std::uint64_t all_windows) const {
+/// An uplink is seldom as wide as all its rack's links together.
+Window::Window(Path path) : path_(path), reach_(path == Path::kLinks ? 1 : 0.25) {}
+
+std::uint64_t Window::room(std::uint64_t all_windows, double link_bytes_per_s) const {
   // Each chunk costs both ends a wake-up, so its size follows all that the node is receiving. It
-  // would otherwise shrink with every further sender.
+  // would otherwise shrink with every further sender. Its limit is a time, so that a faster link
+  // means larger chunks, and not more of them.
+  constexpr Seconds kLongestChunk = 0.002;
   const double wanted = std::min(static_cast<double>(all_windows) / 3, 4 * bytes_);
-  const double chunk = std::clamp(wanted, kMinChunk, kMaxChunk);
+  const double chunk =
+      std::clamp(wanted, kMinChunk, std::max(8 * kMinChunk, kLongestChunk * link_bytes_per_s));
   const bool fits = in_flight_ == 0 || static_cast<double>(in_flight_) + chunk / 2 <= bytes_;
   return fits ? static_cast<std::uint64_t>(chunk) : 0;
 }
 
 void Window::granted(std::uint64_t bytes, Seconds now) {
   // Others have taken up the path in the meantime, and a burst would overflow its queue.
-  if (!is_in_use(now)) bytes_ = std::min(bytes_, kInitial);
+  if (!is_in_use(now)) {
+    bytes_ = std::min(bytes_, kInitial);
+    mean_round_trip_ = floor_bytes_ = 0;
+  }
   in_flight_ += bytes;
   was_full_ = was_full_ || static_cast<double>(in_flight_ + bytes) > bytes_;
 }
 
-void Window::arrived(const Arrival& chunk, Seconds target_delay) {
-  const auto [bytes, granted_at, sent_at, now] = chunk;
+void Window::arrived(const Arrival& chunk, const Aim& aim) {
+  const auto [bytes, granted_at, sent_at, now, crossing_s] = chunk;
   in_flight_ -= bytes;
-  if (is_new()) base_transit_ = now - sent_at - queueing_;
+  const Seconds transit = now - crossing_s - sent_at;
+  if (is_new()) {
+    base_transit_ = transit - queueing_;
+    last_arrival_ = now;
+  }
   constexpr double kClockDrift = 5e-5;
-  base_transit_ =
-      std::min(base_transit_ + kClockDrift * std::abs(now - last_arrival_), now - sent_at);
-  last_arrival_ = now;
+  const Seconds passed = now - std::exchange(last_arrival_, now);
+  base_transit_ = std::min(base_transit_ + kClockDrift * passed, transit);
+  // The least of a round is the standing queue. The rest is noise, such as a busy processor.
+  round_trip_ = std::min(round_trip_, now - granted_at);
+  wait_ = std::min(wait_, now - crossing_s - granted_at);
+  base_round_trip_ = std::min(base_round_trip_, wait_);
+  transit_ = std::min(transit_, transit);
+  mean_round_trip_ += (now - granted_at - mean_round_trip_) / (mean_round_trip_ > 0 ? 16 : 1);
+  if (granted_at >= round_began_) end_round(now, aim.delay);
+  keep_floor(aim, passed);
   // A chunk larger than the window is paid for by a rest, which keeps the mean within it.
   resting_until_ = granted_at + (now - granted_at) * static_cast<double>(bytes) / bytes_;
   resting_until_ = std::min(resting_until_, now + longest_rest(path_));
-  // The least of a round is the standing queue. The rest is noise, such as a busy processor.
-  round_trip_ = std::min(round_trip_, now - granted_at);
-  base_round_trip_ = std::min(base_round_trip_, round_trip_);
-  transit_ = std::min(transit_, now - sent_at);
-  if (granted_at < round_began_) return;
+}
 
+/// To keep a rate, a round trip's worth of it must be in flight, however long a queue has made
+/// that.
+///
+/// The floor is a share of the two ends' links, and something between them may be narrower. To push
+/// on would then only fill its queue without end. That shows as a long delay while neither link is
+/// busy, and the floor then gives way until it is a share of what the path does carry.
+void Window::keep_floor(const Aim& aim, Seconds passed) {
+  constexpr Seconds kOverfull = 0.1;
+  constexpr Seconds kToGiveWay = 0.2;
+  constexpr Seconds kToRecover = 60;
+  constexpr double kLeastReach = 0.01;
+  constexpr Seconds kLongestRoundTrip = 0.25;
+  const Seconds time = std::min(passed, kToGiveWay);
+  reach_ *= std::exp(queueing_ > kOverfull ? -time / kToGiveWay : time / kToRecover);
+  reach_ = std::min(1.0, std::max({reach_, aim.links_use, kLeastReach}));
+  floor_bytes_ = reach_ * aim.floor_bytes_per_s * std::min(mean_round_trip_, kLongestRoundTrip);
+  bytes_ = std::min(std::max(bytes_, floor_bytes_), kMax);
+}
+
+void Window::end_round(Seconds now, Seconds target_delay) {
   // Grants wait behind others' chunks, which is no reason to leave this direction idle. But they
   // may then arrive in a bunch, so only so much of their wait is forgiven.
   queueing_ = transit_ - base_transit_;
-  Seconds queueing = std::max(queueing_, round_trip_ - base_round_trip_ - 2 * target_delay);
+  Seconds queueing = std::max(queueing_, wait_ - base_round_trip_ - 2 * target_delay);
   // A flow that has only ever seen a queue takes it for the empty path, adds its own on top, and
   // starves the older flows. An empty path in a cluster is short, so a long one is taken for a
   // queue.
@@ -67,7 +104,7 @@ void Window::arrived(const Arrival& chunk, Seconds target_delay) {
   const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + step;
   if (next < bytes_ || was_full_) bytes_ = std::clamp(next, kMin, kMax);
   round_began_ = now;
-  round_trip_ = transit_ = kUnknown;
+  round_trip_ = wait_ = transit_ = kUnknown;
   was_full_ = false;
 }
 

@@ -10,6 +10,9 @@ namespace bellows::protocol {
 /// How many bytes may be on their way from one sender. It holds the queueing delay on that path
 /// near a target, so a link is kept full while halos and cursors pass with little wait and no loss.
 /// Delay counts wherever it arises: at either end, on a rack's uplink, or behind another job.
+///
+/// Delay alone would starve it, since halos' own bursts make a queue whether or not the link has
+/// room. So it has a *floor*: a rate that it keeps whatever the delay.
 class Window {
  public:
   static constexpr double kMinChunk = 4 << 10;
@@ -19,6 +22,13 @@ class Window {
     Seconds granted_at = 0;
     Seconds sent_at = 0;  ///< By the sender's clock, which has another origin.
     Seconds now = 0;
+    Seconds crossing_s = 0;  ///< From its first byte to its last, which is no delay.
+  };
+
+  struct Aim {
+    Seconds delay = 0;
+    double floor_bytes_per_s = 0;
+    double links_use = 0;  ///< From 0 to 1: how busy the busier of the two ends' links is.
   };
 
   enum class Path : std::uint8_t {
@@ -27,14 +37,15 @@ class Window {
     kUplinkLeftovers,  ///< The same, for a flow that should give way to those.
   };
 
-  explicit Window(Path path = Path::kLinks) : path_(path) {}
+  explicit Window(Path path = Path::kLinks);
 
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
   bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }
 
   /// The size of the next grant, or zero if the window is full. `all_windows` is the sum of those
-  /// that the receiver is using.
-  std::uint64_t room(std::uint64_t all_windows) const;
+  /// that the receiver is using, and `link_bytes_per_s` what they have been seen to bring.
+  std::uint64_t room(std::uint64_t all_windows, double link_bytes_per_s) const;
+  bool is_below_floor() const { return static_cast<double>(in_flight_) < floor_bytes_; }
   /// No grant may be made before this.
   Seconds resting_until() const { return resting_until_; }
 
@@ -44,14 +55,15 @@ class Window {
   void assume_queue(Seconds delay) { queueing_ = delay; }
 
   void granted(std::uint64_t bytes, Seconds now);
-  void arrived(const Arrival& chunk, Seconds target_delay);
+  void arrived(const Arrival& chunk, const Aim& aim);
   void cancelled(std::uint64_t bytes) { in_flight_ -= bytes; }
 
  private:
-  static constexpr double kMaxChunk = 512 << 10;
+  void end_round(Seconds now, Seconds target_delay);
+  void keep_floor(const Aim& aim, Seconds passed);
   static constexpr double kInitial = kMinChunk;
   static constexpr double kMin = kMinChunk / 512;
-  static constexpr double kMax = 16 << 20;
+  static constexpr double kMax = 1 << 30;
   static constexpr Seconds kIdle = 0.05;
   static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
 
@@ -61,11 +73,15 @@ class Window {
   Seconds base_round_trip_ = kUnknown;
   Seconds base_transit_ = kUnknown;  ///< Includes the difference between the two clocks.
   Seconds queueing_ = 0;             ///< On the way here, in the last round.
+  Seconds mean_round_trip_ = 0;      ///< Zero after a pause.
+  double reach_;  ///< From 0 to 1: how much of its floor the path is taken to allow.
+  double floor_bytes_ = 0;
   Seconds last_arrival_ = 0;
   Seconds resting_until_ = 0;
   // A round ends when a chunk arrives that was granted after it began.
   Seconds round_began_ = 0;
   Seconds round_trip_ = kUnknown;
+  Seconds wait_ = kUnknown;  ///< For the first byte.
   Seconds transit_ = kUnknown;
   bool was_full_ = false;
 };

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "grid/engine.hpp"
+#include "protocol/carrier.hpp"
 #include "protocol/core/news_reader.hpp"
 #include "store/disk/disk.hpp"
 #include "store/shelf/shelf.hpp"
@@ -16,6 +17,7 @@ struct NodeConfig {
   std::shared_ptr<const grid::Engine> engine;
   std::shared_ptr<store::Disk> job_disk;
   std::shared_ptr<store::Shelf> shelf;
+  std::shared_ptr<Carrier> carrier;
   std::shared_ptr<NewsReader> news_reader = std::make_shared<NewsReader>();
   /// False for a node that was started before a user or a fault stopped the job, and so must not
   /// undo that.

@@ -6,10 +6,10 @@
 namespace bellows::protocol {
 
 /// Live tiles need room beyond their cells: for faces on their way, and for tiles being copied.
-/// A quarter more is what they cannot do without. Saved copies leave them half, since in a drain
-/// the peak was seen to pass the quarter.
-inline std::uint64_t memory_for(std::uint64_t live_bytes) {
-  return live_bytes + live_bytes / 2;
+/// A quarter more is what they cannot do without. While tiles move, saved copies leave them half,
+/// since in a drain the peak was seen to pass the quarter.
+inline std::uint64_t memory_for(std::uint64_t live_bytes, bool are_tiles_moving = true) {
+  return live_bytes + live_bytes / (are_tiles_moving ? 2 : 4);
 }
 
 /// How many bytes of live tiles a node can own. Saved copies do not count, as they can spill.

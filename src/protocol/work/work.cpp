@@ -199,10 +199,11 @@ void Work::reserve_memory(const std::function<void()>& then) {
   for (const TileId tile : owned_) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
-  if (live == std::exchange(reserved_bytes_, live) && !then) return;
+  const auto needed = memory_for(live, shadows_.size() > 0 || !feeds_.empty());
+  if (needed == std::exchange(reserved_bytes_, needed) && !then) return;
   tasks_.run(
       Pool::kCopy, "reserve", {},
-      [shelf = context_.config().shelf, live] { shelf->reserve(memory_for(live)); },
+      [shelf = context_.config().shelf, needed] { shelf->reserve(needed); },
       [this, then](auto result) {
         if (!result.value) context_.world().log("cannot spill saved copies: " + result.error);
         if (then) then();
@@ -273,7 +274,7 @@ void Work::receive(const wire::Peer& from, wire::Message message) {
     case Kind::kOffer:
       return receiver_.receive(from.id, message.offer());
     case Kind::kChunk:
-      return receiver_.receive(from.id, std::move(*message.mutable_chunk()));
+      return receiver_.receive(from.id, message.chunk());
     case Kind::kKept:
       return saves_.receive(message.kept());
     default:

@@ -33,6 +33,8 @@ class Work : private Replicas::Rules {
 
   void receive(const wire::Peer& from, wire::Message message);
 
+  void chunks_lost(NodeId to) { sender_.chunks_lost(to); }
+
   /// Returns this node's tally, if it has changed.
   std::optional<wire::Tally> advance();
 

@@ -14,9 +14,9 @@ constexpr std::uint64_t kUnpacedPieceBytes = 16 << 20;
 constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{256} << 20;
 
 /// A bit that has flipped in memory would otherwise be found only when the checkpoint is needed.
-SharedBytes fetch_verified(const Blob& blob) try {
+Buffer fetch_verified(const Blob& blob) try {
   auto bytes = blob.fetch();
-  if (hash_bytes(*bytes) != blob.hash()) throw Error("a saved copy is damaged");
+  if (!blob.is_intact(bytes)) throw Error("a saved copy is damaged");
   return bytes;
 } catch (const Error& error) {
   throw Damage("{}", error.what());
@@ -77,13 +77,13 @@ void PartWriter::append(std::string_view bytes) {
 void PartWriter::write_cells(std::uint64_t most) {
   while (most > 0 && !unwritten_.empty()) {
     if (!field_) field_ = fetch_verified(*unwritten_.front());
-    const auto bytes = std::string_view(*field_).substr(offset_, most);
+    const auto bytes = field_.text().substr(offset_, most);
     append(bytes);
     most -= bytes.size();
     offset_ += bytes.size();
-    if (offset_ < field_->size()) return;
+    if (offset_ < field_.size()) return;
     unwritten_.pop_front();
-    field_.reset();
+    field_ = {};
     offset_ = 0;
   }
 }

@@ -47,7 +47,7 @@ class PartWriter {
   std::deque<std::shared_ptr<const Blob>> unwritten_;
   std::uint64_t size_ = 0;
   std::optional<Draft> draft_;
-  SharedBytes field_;  ///< Of the first of `unwritten_`, once it is begun.
+  Buffer field_;  ///< Of the first of `unwritten_`, once it is begun.
   std::uint64_t offset_ = 0;
   std::uint64_t written_ = 0;
   bool remote_ = false;

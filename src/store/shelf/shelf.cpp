@@ -5,9 +5,9 @@
 #include <map>
 #include <mutex>
 
+#include "base/buffer_pool.hpp"
 #include "base/check.hpp"
 #include "base/hash.hpp"
-#include "store/shelf/spares.hpp"
 
 namespace bellows::store {
 
@@ -19,9 +19,9 @@ class Shelf::Store {
   Store(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller caller)
       : scratch_(std::move(scratch)), budget_bytes_(budget_bytes), caller_(std::move(caller)) {}
 
-  Key add(SharedBytes bytes) {
+  Key add(Buffer bytes) {
     const std::lock_guard lock(mutex_);
-    memory_bytes_ += bytes->size();
+    memory_bytes_ += bytes.size();
     resident_.emplace(next_key_, std::move(bytes));
     return next_key_++;
   }
@@ -29,24 +29,27 @@ class Shelf::Store {
   void drop(Key key) {
     const std::lock_guard lock(mutex_);
     if (const auto dropped = resident_.extract(key)) {
-      memory_bytes_ -= dropped.mapped()->size();
+      memory_bytes_ -= dropped.mapped().size();
     } else if (const auto leaving = spilling_.extract(key)) {
-      memory_bytes_ -= leaving.mapped()->size();
+      memory_bytes_ -= leaving.mapped().size();
     } else {
       garbage_.push_back(std::move(spilled_.extract(key).mapped()));
     }
   }
 
-  SharedBytes fetch(Key key, std::uint64_t hash) {
+  Buffer fetch(Key key, std::uint64_t hash) {
     std::unique_lock lock(mutex_);
     for (const Memory* memory : {&resident_, &spilling_}) {
       if (const auto found = memory->find(key); found != memory->end()) return found->second;
     }
     const File file = spilled_.at(key);
     lock.unlock();
-    const auto bytes = std::make_shared<Bytes>();
-    caller_([bytes, file, disk = scratch_] { *bytes = disk->read(file.path, 0, file.size); });
-    if (bytes->size() != file.size || hash_bytes(*bytes) != hash) {
+    const auto read = std::make_shared<Buffer>();
+    caller_([read, file, disk = scratch_] {
+      *read = Buffer::copy_of(disk->read(file.path, 0, file.size));
+    });
+    Buffer bytes = *read;
+    if (bytes.size() != file.size || hash_bytes(bytes.text()) != hash) {
       throw Damage("the scratch file {} is truncated or damaged", file.path);
     }
     return bytes;
@@ -57,12 +60,38 @@ class Shelf::Store {
     live_bytes_ = bytes;
   }
 
-  Spares& spares() const { return *spares_; }
+  void expect(std::uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    expected_bytes_ = bytes;
+  }
+
+  bool claim(std::uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    expected_bytes_ -= std::min(expected_bytes_, bytes);
+    if (memory_bytes_ + live_bytes_ + claimed_bytes_ + bytes > budget_bytes_) return false;
+    claimed_bytes_ += bytes;
+    return true;
+  }
+
+  void drop_claim(std::uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    claimed_bytes_ -= bytes;
+  }
 
   void make_room() {
-    spares_->free_beyond(room_for_spares());
-    while (spill_oldest()) spares_->free_beyond(room_for_spares());
+    do {
+      buffer_pool().free_beyond(room_for_spares());
+    } while (spill_oldest(false));
   }
+
+  /// If the disk will not take them, the pins find that out in their turn.
+  void spill_ahead(std::size_t most) try {
+    for (; most > 0 && spill_oldest(true); --most) buffer_pool().free_beyond(room_for_spares());
+  } catch (const Error&) {
+    return;
+  }
+
+  std::atomic<bool> has_found_live_damage = false;
 
   void sweep(std::size_t most) {
     std::unique_lock lock(mutex_);
@@ -91,7 +120,7 @@ class Shelf::Store {
   }
 
  private:
-  using Memory = std::map<Key, SharedBytes>;
+  using Memory = std::map<Key, Buffer>;
   struct File {
     std::string path;
     std::uint64_t size = 0;
@@ -99,23 +128,23 @@ class Shelf::Store {
 
   std::uint64_t staying_bytes() const {
     std::uint64_t bytes = memory_bytes_;
-    for (const auto& [key, leaving] : spilling_) bytes -= leaving->size();
+    for (const auto& [key, leaving] : spilling_) bytes -= leaving.size();
     return bytes;
   }
 
   /// A few may stay even when the budget is spent, so that what comes in can take the place of what
-  /// has just been spilled. More than the next save is likely to need would only hoard memory.
+  /// has just been spilled.
   std::uint64_t room_for_spares() const {
     const std::lock_guard lock(mutex_);
-    const std::uint64_t unused =
-        budget_bytes_ - std::min(budget_bytes_, memory_bytes_ + live_bytes_);
-    return std::min(std::max(unused, budget_bytes_ / 256), memory_bytes_ + memory_bytes_ / 8);
+    const std::uint64_t used = memory_bytes_ + live_bytes_ + claimed_bytes_;
+    return std::max(budget_bytes_ - std::min(budget_bytes_, used), budget_bytes_ / 256);
   }
 
   /// False if all that nobody else is spilling fits in the budget.
-  bool spill_oldest() {
+  bool spill_oldest(bool is_ahead) {
     std::unique_lock lock(mutex_);
-    if (resident_.empty() || staying_bytes() + live_bytes_ <= budget_bytes_) return false;
+    const std::uint64_t others = live_bytes_ + claimed_bytes_ + (is_ahead ? expected_bytes_ : 0);
+    if (resident_.empty() || staying_bytes() + others <= budget_bytes_) return false;
     const auto [key, bytes] = *resident_.begin();
     spilling_.insert(resident_.extract(key));
     lock.unlock();
@@ -137,13 +166,13 @@ class Shelf::Store {
   }
 
   /// False if the file exists already.
-  bool write(const File& file, const SharedBytes& bytes) {
+  bool write(const File& file, const Buffer& bytes) {
     const auto is_made = std::make_shared<std::atomic<bool>>(false);
     try {
       caller_([disk = scratch_, file, bytes, is_made] {
         const auto writer = disk->create(file.path);
         *is_made = writer != nullptr;
-        if (writer) writer->append(*bytes);
+        if (writer) writer->append(bytes.text());
       });
     } catch (const Error&) {
       const std::lock_guard lock(mutex_);
@@ -154,7 +183,7 @@ class Shelf::Store {
   }
 
   // Nothing is synced: a node that loses power comes back as a newcomer, with no use for its files.
-  void spill(Key key, const SharedBytes& bytes) {
+  void spill(Key key, const Buffer& bytes) {
     // More goes than comes. But removing a whole save's files takes seconds, and a superstep may be
     // waiting for this.
     sweep(2);
@@ -163,7 +192,7 @@ class Shelf::Store {
     do {  // An earlier shelf may have used this folder.
       file.path = fmt::format("spill/{}-{}", key, copy++);
     } while (!write(file, bytes));
-    file.size = bytes->size();
+    file.size = bytes.size();
     const std::lock_guard lock(mutex_);
     disk_bytes_ += file.size;
     if (spilling_.erase(key) == 0) {  // It was dropped meanwhile.
@@ -177,7 +206,6 @@ class Shelf::Store {
   const std::shared_ptr<Disk> scratch_;
   const std::uint64_t budget_bytes_;
   const Caller caller_;
-  const std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
 
   mutable std::mutex mutex_;
   Key next_key_ = 0;
@@ -187,15 +215,18 @@ class Shelf::Store {
   std::map<Key, File> spilled_;
   std::vector<File> garbage_;
   std::uint64_t live_bytes_ = 0;
+  std::uint64_t claimed_bytes_ = 0;
+  std::uint64_t expected_bytes_ = 0;
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
 };
 
 class Shelf::Item final : public Blob {
  public:
-  Item(std::shared_ptr<Store> store, SharedBytes bytes, std::uint64_t hash)
+  Item(std::shared_ptr<Store> store, Buffer bytes, std::uint64_t hash, Origin origin)
       : store_(std::move(store)),
-        size_(bytes->size()),
+        origin_(origin),
+        size_(bytes.size()),
         hash_(hash),
         key_(store_->add(std::move(bytes))) {}
   Item(const Item&) = delete;
@@ -204,10 +235,17 @@ class Shelf::Item final : public Blob {
 
   std::uint64_t size() const override { return size_; }
   std::uint64_t hash() const override { return hash_; }
-  SharedBytes fetch() const override { return store_->fetch(key_, hash_); }
+  Buffer fetch() const override { return store_->fetch(key_, hash_); }
+
+  bool is_intact(const Buffer& fetched) const override {
+    if (hash_bytes(fetched.text()) == hash_) return true;
+    if (origin_ == Origin::kLiveTile) store_->has_found_live_damage = true;
+    return false;
+  }
 
  private:
   std::shared_ptr<Store> store_;
+  Origin origin_;
   std::uint64_t size_;
   std::uint64_t hash_;
   Store::Key key_;
@@ -216,14 +254,28 @@ class Shelf::Item final : public Blob {
 Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller caller)
     : store_(std::make_shared<Store>(std::move(scratch), budget_bytes, std::move(caller))) {}
 
-std::shared_ptr<Bytes> Shelf::blank(std::size_t size) {
-  return store_->spares().take(size);
+std::shared_ptr<const Blob> Shelf::put(Buffer bytes, std::uint64_t hash, Origin origin) {
+  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash, origin);
+  store_->make_room();
+  store_->spill_ahead(2);  // More goes than comes, so copies from others leave the pins their room.
+  return blob;
 }
 
-std::shared_ptr<const Blob> Shelf::put(SharedBytes bytes, std::uint64_t hash) {
-  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
-  store_->make_room();
-  return blob;
+void Shelf::expect(std::uint64_t pinned_bytes) {
+  store_->expect(pinned_bytes);
+}
+
+std::shared_ptr<void> Shelf::claim(std::uint64_t bytes) {
+  if (!store_->claim(bytes)) return nullptr;
+  return {store_.get(), [store = store_, bytes](void*) { store->drop_claim(bytes); }};
+}
+
+void Shelf::spill_ahead(std::size_t most) {
+  store_->spill_ahead(most);
+}
+
+bool Shelf::has_found_live_damage() const {
+  return store_->has_found_live_damage;
 }
 
 void Shelf::reserve(std::uint64_t live_bytes) {
@@ -237,10 +289,6 @@ void Shelf::sweep(std::size_t most) {
 
 std::uint64_t Shelf::bytes_in_memory() const {
   return store_->memory_bytes();
-}
-
-std::uint64_t Shelf::bytes_spare() const {
-  return store_->spares().bytes();
 }
 
 std::uint64_t Shelf::bytes_on_disk() const {

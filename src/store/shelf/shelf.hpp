@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "base/types.hpp"
 #include "store/disk/disk.hpp"
 
@@ -18,7 +19,10 @@ class Blob {
   virtual std::uint64_t hash() const = 0;
 
   /// May block. Throws Error if the bytes were spilled and come back damaged or not at all.
-  virtual SharedBytes fetch() const = 0;
+  virtual Buffer fetch() const = 0;
+
+  /// Whether what fetch() gave still has the hash, though it may never have left memory.
+  virtual bool is_intact(const Buffer& fetched) const = 0;
 };
 
 /// One tile as of one superstep. Copies share the blobs of the fields that did not change.
@@ -44,24 +48,34 @@ class Shelf {
       std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes,
       Caller caller = [](const auto& call) { call(); });
 
-  /// Room for a copy on its way to or from a shelf, holding anything. It is reused once its last
-  /// holder lets go, as far as the budget allows. May block.
-  std::shared_ptr<Bytes> blank(std::size_t size);
+  /// Whether a live tile has, or has had, that very memory.
+  enum class Origin : bool { kCopy, kLiveTile };
 
   /// May block. `hash` is hash_bytes() of the bytes. Throws Error if they fit neither in the budget
   /// nor on the disk.
-  std::shared_ptr<const Blob> put(SharedBytes bytes, std::uint64_t hash);
+  std::shared_ptr<const Blob> put(Buffer bytes, std::uint64_t hash, Origin origin = Origin::kCopy);
 
   /// Sets aside this much of the budget for live tiles, spilling to make room. May block. Throws
   /// Error if the disk will not take what has to go.
   void reserve(std::uint64_t live_bytes);
+
+  /// A tile that is pinned for a save must have room at once, or its superstep would wait for the
+  /// disk. So the next save's pins are announced, and room is made for them ahead of time.
+  void expect(std::uint64_t pinned_bytes);
+  /// Holds room for a pin, for as long as the claim is kept. Null if there is none. Never blocks.
+  std::shared_ptr<void> claim(std::uint64_t bytes);
+  /// Spills up to so many blobs for the sake of the pins that are expected. May block.
+  void spill_ahead(std::size_t most);
+
+  /// Whether a blob that was not intact is a live tile's memory, which is then damaged too.
+  bool has_found_live_damage() const;
 
   /// Frees the disk space of blobs that have gone, or of so many. May block. Each spill frees a
   /// little too.
   void sweep(std::size_t most = SIZE_MAX);
 
   std::uint64_t bytes_in_memory() const;
-  std::uint64_t bytes_spare() const;
+
   std::uint64_t bytes_on_disk() const;
 
  private:

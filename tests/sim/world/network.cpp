@@ -48,11 +48,11 @@ void Network::silence(NodeId node) {
   }
 }
 
-void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message message) {
+void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message message, Bytes chunk) {
   Connection& connection = this->connection(from, to, lane);
-  if (message.has_chunk() && chunks_to_corrupt_ > 0 && !message.chunk().data().empty()) {
+  if (!chunk.empty() && chunks_to_corrupt_ > 0) {
     --chunks_to_corrupt_;
-    char& byte = random_.pick(*message.mutable_chunk()->mutable_data());
+    char& byte = random_.pick(chunk);
     byte = static_cast<char>(byte ^ (1 << random_.below(8)));
   }
   const double bytes = wire_bytes(message);
@@ -61,6 +61,7 @@ void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message messag
   Seconds start = cross(source.out, fabric_.link_bytes_per_s, bytes, lane, timeline_.now());
   if (message.has_news())
     start = cross(source.news, fabric_.link_bytes_per_s, bytes, wire::Lane::kBulk, start);
+  if (message.has_chunk()) connection.chunks.push_back(std::move(chunk));
   connection.queue.push_back(std::move(message));
   if (lane != wire::Lane::kBulk) return enter(connection, bytes, start - timeline_.now());
   // A receiver's link is booked only when the bytes get there, or a backlog at one sender would
@@ -146,7 +147,7 @@ Network::Connection& Network::connection(NodeId from, NodeId to, wire::Lane lane
 
 double Network::wire_bytes(const wire::Message& message) const {
   double bytes = kHeaderBytes + static_cast<double>(message.ByteSizeLong());
-  bytes += (fabric_.chunk_scale - 1) * static_cast<double>(message.chunk().data().size());
+  bytes += fabric_.chunk_scale * static_cast<double>(message.chunk().size());
   for (const auto& face : message.inputs().faces()) {
     bytes += (fabric_.face_scale - 1) * static_cast<double>(face.cells().size());
   }
@@ -203,7 +204,13 @@ void Network::deliver(Connection& connection) {
     --connection.arrived;
     wire::Message message = std::move(connection.queue.front());
     connection.queue.pop_front();
-    to.endpoint->receive(from.peer, std::move(message));
+    if (!message.has_chunk()) {
+      to.endpoint->receive(from.peer, std::move(message));
+      continue;
+    }
+    Bytes bytes = std::move(connection.chunks.front());
+    connection.chunks.pop_front();
+    to.endpoint->land(from.peer, std::move(message), std::move(bytes));
   }
 }
 
@@ -274,6 +281,7 @@ void Network::drop(Connection& connection) {
   connection.trickled = 0;
   connection.last_arrival = 0;
   connection.queue.clear();
+  connection.chunks.clear();
 }
 
 void Network::fail(Connection& connection, wire::Suspicion::Sign sign) {

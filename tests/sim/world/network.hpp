@@ -38,6 +38,8 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
   virtual void receive(const wire::Peer& from, wire::Message message) = 0;
+  /// A chunk, with its bytes. Only nodes are sent those.
+  virtual void land(const wire::Peer& /*from*/, wire::Message /*header*/, Bytes /*bytes*/) {}
   virtual void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) = 0;
 };
 
@@ -55,7 +57,8 @@ class Network {
   /// The machine loses power: nothing comes back, not even a refusal.
   void silence(NodeId node);
 
-  void send(NodeId from, NodeId to, wire::Lane lane, wire::Message message);
+  /// `chunk` holds the bytes that a Chunk heads.
+  void send(NodeId from, NodeId to, wire::Lane lane, wire::Message message, Bytes chunk = {});
   void connect(NodeId from, NodeId to, wire::Lane lane);
   void disconnect(NodeId from, NodeId to);
 
@@ -118,7 +121,8 @@ class Network {
     Seconds last_arrival = 0;
     std::size_t arrived = 0;  ///< How many at the front of the queue wait only for a cut to mend.
     std::deque<wire::Message> queue;
-    double trickled = 0;  ///< The bytes at the front that a crawling link has let through.
+    std::deque<Bytes> chunks;  ///< The bytes of those in the queue.
+    double trickled = 0;       ///< The bytes at the front that a crawling link has let through.
   };
 
   Connection& connection(NodeId from, NodeId to, wire::Lane lane);

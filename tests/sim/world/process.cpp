@@ -53,6 +53,11 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id)
   pools_[static_cast<int>(protocol::Pool::kCompute)].threads = machine.spec.threads;
   pools_[static_cast<int>(protocol::Pool::kCopy)].threads = 2;
   cluster.network().attach({id, machine.name}, machine.port, *this);
+  carrier_ = std::make_shared<Carrier>([this](NodeId to, wire::Message header, Bytes bytes) {
+    if (!alive_) return;
+    cluster_.tell(&Watcher::on_message, header);
+    cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
+  });
   node_ = std::make_unique<protocol::Node>(*this, make_config());
   enter([] {});
 }
@@ -78,6 +83,7 @@ protocol::NodeConfig Process::make_config() {
           .job_disk = job_disk_,
           .shelf = std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id_),
                                                   scenario.shelf_bytes),
+          .carrier = carrier_,
           .news_reader = machine_.spec.news_reader ? machine_.spec.news_reader
                                                    : std::make_shared<protocol::NewsReader>()};
 }
@@ -214,8 +220,17 @@ void Process::receive(const wire::Peer& from, wire::Message message) {
   });
 }
 
+void Process::land(const wire::Peer& from, wire::Message header, Bytes bytes) {
+  if (!alive_ || !carrier_->land(from.id, header.chunk(), bytes)) return;
+  header.mutable_chunk()->set_began_at(now());
+  receive(from, std::move(header));
+}
+
 void Process::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
-  enter([this, node, lane, sign] { node_->link_failed(node, lane, sign); });
+  enter([this, node, lane, sign] {
+    node_->link_failed(node, lane, sign);
+    if (lane == wire::Lane::kBulk) node_->chunks_lost(node);
+  });
 }
 
 void Process::run(protocol::Task task) {

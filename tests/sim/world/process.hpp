@@ -11,6 +11,7 @@
 
 #include "protocol/node.hpp"
 #include "sim/scenario.hpp"
+#include "sim/world/carrier.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/volume.hpp"
 
@@ -81,6 +82,7 @@ class Process : public protocol::World, public Endpoint {
   void stop(protocol::Outcome outcome) override;
 
   void receive(const wire::Peer& from, wire::Message message) override;
+  void land(const wire::Peer& from, wire::Message header, Bytes bytes) override;
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) override;
 
  private:
@@ -137,6 +139,7 @@ class Process : public protocol::World, public Endpoint {
   std::shared_ptr<Volume::Mount> job_disk_;
   std::shared_ptr<protocol::KernelSource> source_;
   std::set<std::uint32_t> serving_;  ///< The threads that have taken tiles from it.
+  std::shared_ptr<Carrier> carrier_;
   std::unique_ptr<protocol::Node> node_;
   std::array<Pool, 7> pools_;
 };

@@ -15,8 +15,8 @@ namespace bellows::net {
 
 inline wire::Message numbered(std::uint64_t number, std::size_t size = 0) {
   wire::Message message;
-  message.mutable_chunk()->set_transfer(number);
-  message.mutable_chunk()->mutable_data()->assign(size, static_cast<char>('a' + number % 26));
+  message.mutable_news()->set_version(number);
+  message.mutable_news()->mutable_packed()->assign(size, static_cast<char>('a' + number % 26));
   return message;
 }
 

@@ -102,8 +102,8 @@ TEST_F(SecurityTest, AnotherJobCanNeitherSendNorReceive) {
 
 TEST_F(SecurityTest, TheWireShowsMessagesOnlyWithoutEncryption) {
   const wire::Message message = numbered(3, 200);
-  EXPECT_EQ(overhear(true, message).find(message.chunk().data()), Bytes::npos);
-  EXPECT_NE(overhear(false, message).find(message.chunk().data()), Bytes::npos);
+  EXPECT_EQ(overhear(true, message).find(message.news().packed()), Bytes::npos);
+  EXPECT_NE(overhear(false, message).find(message.news().packed()), Bytes::npos);
 }
 
 TEST_F(SecurityTest, NodesOfOneJobExchangeNoCertificates) {

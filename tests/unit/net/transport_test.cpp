@@ -125,7 +125,7 @@ TEST_F(TransportTest, APeerThatStopsReadingIsUnreachable) {
   End b(options());
   establish(a, b);
   wire::Message large;
-  large.mutable_chunk()->set_data(Bytes(48 << 20, 'x'));
+  large.mutable_news()->set_packed(Bytes(48 << 20, 'x'));
   a.transport->send(b.peer, Lane::kControl, large);
   ASSERT_TRUE(run_until({&a}, [&] { return !a.failures.empty(); }));
   EXPECT_EQ(a.failures[0].sign, Suspicion::UNREACHABLE);
@@ -178,7 +178,7 @@ TEST_F(TransportTest, AFullQueueIsAReset) {
   for (int n = 0; n < 3; ++n) a.transport->send(b.peer, Lane::kHalo, numbered(n, 6000));
   a.transport->send(b.peer, Lane::kHalo, numbered(3));
   ASSERT_TRUE(run_until({&a, &b}, [&] { return !b.arrivals.empty(); }));
-  EXPECT_EQ(b.arrivals[0].message.chunk().transfer(), 3U);
+  EXPECT_EQ(b.arrivals[0].message.news().version(), 3U);
   ASSERT_EQ(a.failures.size(), 1U);
   EXPECT_EQ(a.failures[0].sign, Suspicion::RESET);
 }
@@ -198,7 +198,7 @@ TEST_F(TransportTest, IdleConnectionsCloseWithoutLossOrReport) {
   }
   ASSERT_TRUE(run_until({&a, &b},
                         [&] { return b.arrivals.size() == 300 && descriptors() == unconnected; }));
-  for (std::uint64_t n = 0; n < 300; ++n) ASSERT_EQ(b.arrivals[n].message.chunk().transfer(), n);
+  for (std::uint64_t n = 0; n < 300; ++n) ASSERT_EQ(b.arrivals[n].message.news().version(), n);
   EXPECT_TRUE(a.failures.empty());
 }
 
@@ -220,7 +220,7 @@ TEST_F(TransportTest, DisconnectingDropsTheQueueQuietly) {
   a.transport->disconnect(b.peer.id);
   a.transport->send(b.peer, Lane::kBulk, numbered(2));
   ASSERT_TRUE(run_until({&a, &b}, [&] { return !b.arrivals.empty(); }));
-  EXPECT_EQ(b.arrivals[0].message.chunk().transfer(), 2U);
+  EXPECT_EQ(b.arrivals[0].message.news().version(), 2U);
   EXPECT_TRUE(a.failures.empty());
 }
 

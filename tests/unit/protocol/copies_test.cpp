@@ -15,7 +15,7 @@ class CopiesTest : public ::testing::Test {
  protected:
   void add(Step step, TileId tile) {
     const Bytes bytes(100, 'a');
-    copies_.add({tile, step, {{step, shelf_.put(share(bytes), hash_bytes(bytes))}}});
+    copies_.add({tile, step, {{step, shelf_.put(Buffer::copy_of(bytes), hash_bytes(bytes))}}});
   }
 
   std::vector<Step> steps_held() const {

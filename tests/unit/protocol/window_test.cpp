@@ -9,6 +9,7 @@ namespace bellows::protocol {
 namespace {
 
 constexpr Seconds kTarget = 0.005;
+constexpr double kFastLink = 2.5e8;
 
 /// One sender behind one link with an endless queue, and a clock of its own.
 class Path {
@@ -23,7 +24,7 @@ class Path {
   Figures run(double bytes_per_s, Seconds duration) {
     Figures figures;
     for (const Seconds end = now_ + duration; now_ < end;) {
-      while (now_ >= window.resting_until() && window.room(window.bytes()) > 0) {
+      while (now_ >= window.resting_until() && window.room(window.bytes(), kFastLink) > 0) {
         figures.longest_wait = std::max(figures.longest_wait, grant(bytes_per_s));
       }
       if (in_flight_.empty()) {
@@ -33,7 +34,7 @@ class Path {
       const auto chunk = in_flight_.front();
       in_flight_.pop_front();
       now_ = chunk.now;
-      window.arrived(chunk, kTarget);
+      window.arrived(chunk, {kTarget});
       figures.use += static_cast<double>(chunk.bytes) / (bytes_per_s * duration);
     }
     return figures;
@@ -45,7 +46,7 @@ class Path {
   /// Returns how long the chunk waits for the link.
   Seconds grant(double bytes_per_s) {
     constexpr Seconds kClockOffset = -12345;
-    const auto bytes = window.room(window.bytes());
+    const auto bytes = window.room(window.bytes(), kFastLink);
     window.granted(bytes, now_);
     const Seconds sent = now_ + latency_;
     const Seconds starts = std::max(sent, free_at_);
@@ -89,7 +90,8 @@ std::uint64_t window_of_a_latecomer(Window::Path path) {
     const auto bytes = window.bytes();
     window.granted(bytes, now);
     // Its own bytes lengthen the queue, on a link of 10 MB/s.
-    window.arrived({bytes, now, now, now + round_trip + static_cast<double>(bytes) / 1e7}, kTarget);
+    window.arrived({bytes, now, now, now + round_trip + static_cast<double>(bytes) / 1e7},
+                   {kTarget});
   }
   return window.bytes();
 }
@@ -100,6 +102,53 @@ TEST(Window, OnAnUplinkALatecomerDoesNotAddAQueueOfItsOwn) {
   EXPECT_LT(window_of_a_latecomer(Window::Path::kUplink), kTargetsWorth / 2);
 }
 
+/// A link of 100 MB/s on which others keep a queue of so many seconds, and take what this flow
+/// leaves. The path beyond it carries `narrows` bytes a second. Gives the flow's rate and its
+/// longest delay, once settled.
+std::pair<double, Seconds> behind_a_standing_queue(Seconds queue, const Window::Aim& aim,
+                                                   double narrows) {
+  Window window;
+  std::deque<Window::Arrival> in_flight;
+  Seconds free_at = 0;
+  double bytes = 0;
+  Seconds longest = 0;
+  for (Seconds now = 0; now < 10;) {
+    while (now >= window.resting_until() && window.room(window.bytes(), 1e8) > 0) {
+      const auto size = window.room(window.bytes(), 1e8);
+      window.granted(size, now);
+      // The first chunk meets no queue, so the window knows that the rest do.
+      free_at = std::max(free_at, now + (window.is_new() ? 1e-4 : queue)) +
+                static_cast<double>(size) / narrows;
+      in_flight.push_back({size, now, now, free_at});
+    }
+    if (in_flight.empty()) {
+      now = window.resting_until();
+      continue;
+    }
+    const auto chunk = in_flight.front();
+    in_flight.pop_front();
+    window.arrived(chunk, aim);
+    now = chunk.now;
+    if (now < 5) continue;
+    bytes += static_cast<double>(chunk.bytes);
+    longest = std::max(longest, now - chunk.granted_at);
+  }
+  return {bytes / 5, longest};
+}
+
+TEST(Window, KeepsItsFloorBehindAQueueThatNeverEmpties) {
+  for (const Seconds queue : {0.02, 0.06, 0.2}) {
+    EXPECT_LT(behind_a_standing_queue(queue, {kTarget, 0, 1}, 1e8).first, 1e6) << queue;
+    EXPECT_NEAR(behind_a_standing_queue(queue, {kTarget, 4e7, 1}, 1e8).first, 4e7, 8e6) << queue;
+  }
+}
+
+TEST(Window, GivesUpAFloorThatThePathCannotCarry) {
+  const auto [rate, longest] = behind_a_standing_queue(1e-4, {kTarget, 4e7, 0.05}, 5e6);
+  EXPECT_GT(rate, 4.5e6);
+  EXPECT_LT(longest, 0.2);
+}
+
 TEST(Window, StartsSmallAgainAfterAPause) {
   Window window;
   const auto initial = window.bytes();
@@ -107,7 +156,7 @@ TEST(Window, StartsSmallAgainAfterAPause) {
   while (window.bytes() < 20 * initial) {
     const auto bytes = window.bytes();
     window.granted(bytes, now);
-    window.arrived({bytes, now, now, now + 1e-3}, kTarget);
+    window.arrived({bytes, now, now, now + 1e-3}, {kTarget});
     now += 1e-3;
   }
   window.granted(1, now + 1);
@@ -117,9 +166,9 @@ TEST(Window, StartsSmallAgainAfterAPause) {
 TEST(Window, HasRoomAgainForWhatWasCancelled) {
   Window window;
   window.granted(window.bytes(), 1);
-  EXPECT_EQ(window.room(window.bytes()), 0);
+  EXPECT_EQ(window.room(window.bytes(), kFastLink), 0);
   window.cancelled(window.bytes());
-  EXPECT_GT(window.room(window.bytes()), 0);
+  EXPECT_GT(window.room(window.bytes(), kFastLink), 0);
 }
 
 }  // namespace

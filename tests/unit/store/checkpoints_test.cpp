@@ -34,7 +34,7 @@ wire::Manifest write_parts(const DiskPtr& disk, Step step, int term = 1, int ser
     Copy& copy = copies[tile % 2].emplace_back(Copy{tile, step});
     for (int field = 0; field < 2; ++field) {
       const Bytes bytes = field_bytes(step, tile, field);
-      copy.fields.push_back({step - field, shelf.put(share(bytes), hash_bytes(bytes))});
+      copy.fields.push_back({step - field, shelf.put(Buffer::copy_of(bytes), hash_bytes(bytes))});
     }
   }
   for (int writer = 0; writer < 2; ++writer) {
@@ -87,7 +87,7 @@ TEST(Checkpoints, APartThatIsAbandonedHalfWayLeavesNothing) {
   const auto disk = std::make_shared<FakeDisk>();
   disk->remote = true;
   Shelf shelf(disk, 1 << 20);
-  const Copy copy{0, 3, {{3, shelf.put(share(Bytes("cells")), hash_bytes("cells"))}}};
+  const Copy copy{0, 3, {{3, shelf.put(Buffer::copy_of("cells"), hash_bytes("cells"))}}};
   const std::string name = checkpoint_name(3, 1, 1);
   auto part = Checkpoints(disk).part_writer(name, 1, 1, std::vector(5, copy));
   part.write(7);

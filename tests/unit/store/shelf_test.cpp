@@ -22,19 +22,19 @@ using ::testing::ThrowsMessage;
 
 std::shared_ptr<const Blob> put(Shelf& shelf, char letter) {
   const Bytes bytes(100, letter);
-  return shelf.put(share(bytes), hash_bytes(bytes));
+  return shelf.put(Buffer::copy_of(bytes), hash_bytes(bytes));
 }
 
 TEST(Shelf, SpillsTheOldestAndLetsGoOfItsMemory) {
   const auto disk = std::make_shared<FakeDisk>();
   Shelf shelf(disk, 250);
   auto oldest = put(shelf, 'a');
-  const std::weak_ptr<const Bytes> memory = oldest->fetch();
+  const Buffer memory = oldest->fetch();
   const std::array newer{put(shelf, 'b'), put(shelf, 'c')};
-  EXPECT_TRUE(memory.expired());
+  EXPECT_FALSE(memory.is_shared());
   EXPECT_EQ(shelf.bytes_in_memory(), 200);
   EXPECT_EQ(shelf.bytes_on_disk(), 100);
-  EXPECT_EQ(*oldest->fetch(), Bytes(100, 'a'));
+  EXPECT_EQ(oldest->fetch().text(), Bytes(100, 'a'));
 
   disk->on_call = [] { ADD_FAILURE() << "dropping a blob must not touch the disk"; };
   oldest.reset();
@@ -44,44 +44,30 @@ TEST(Shelf, SpillsTheOldestAndLetsGoOfItsMemory) {
   EXPECT_THAT(disk->list("spill"), ElementsAre());
 }
 
-constexpr std::uint64_t kBlock = 8 << 10;
+TEST(Shelf, MakesRoomAheadOfTimeForThePinsOfTheNextSave) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 350);
+  const std::array blobs{put(shelf, 'a'), put(shelf, 'b'), put(shelf, 'c')};
+  EXPECT_EQ(shelf.claim(100), nullptr);
+  shelf.expect(200);
+  shelf.spill_ahead(10);
+  EXPECT_EQ(shelf.bytes_in_memory(), 100);
+  auto claims = std::vector{shelf.claim(100), shelf.claim(100)};
+  EXPECT_THAT(claims, ::testing::Each(::testing::NotNull()));
+  EXPECT_EQ(shelf.claim(100), nullptr);
+  claims.pop_back();
+  EXPECT_NE(shelf.claim(100), nullptr);
+}
 
-std::vector<std::shared_ptr<const Blob>> put_blanks(Shelf& shelf, int count) {
-  std::vector<std::shared_ptr<const Blob>> blobs;
-  for (int i = 0; i < count; ++i) {
-    const auto bytes = shelf.blank(kBlock);
-    blobs.push_back(shelf.put(bytes, hash_bytes(*bytes)));
+TEST(Shelf, KnowsWhenDamageIsInALiveTilesMemory) {
+  for (const auto origin : {Shelf::Origin::kCopy, Shelf::Origin::kLiveTile}) {
+    Shelf shelf(std::make_shared<FakeDisk>(), 1000);
+    const Buffer cells = Buffer::copy_of("cells");
+    const auto blob = shelf.put(cells, hash_bytes("cells"), origin);
+    EXPECT_TRUE(blob->is_intact(blob->fetch()));
+    cells.chars()[0] ^= 1;
+    EXPECT_FALSE(blob->is_intact(blob->fetch()));
+    EXPECT_EQ(shelf.has_found_live_damage(), origin == Shelf::Origin::kLiveTile);
   }
-  return blobs;
-}
-
-TEST(Shelf, ReusesMemoryOnlyOnceItsLastHolderLetsGo) {
-  Shelf shelf(std::make_shared<FakeDisk>(), 10 * kBlock);
-  auto being_sent = put_blanks(shelf, 1).front()->fetch();
-  const void* const memory = being_sent->data();
-  EXPECT_EQ(shelf.bytes_spare(), 0);
-  being_sent.reset();
-  EXPECT_EQ(shelf.bytes_spare(), kBlock);
-  EXPECT_EQ(shelf.blank(kBlock)->data(), memory);
-}
-
-TEST(Shelf, FreesSparesForOtherSizesAndBeforeItSpills) {
-  Shelf shelf(std::make_shared<FakeDisk>(), 12 * kBlock);
-  const auto kept = put_blanks(shelf, 4);
-  put_blanks(shelf, 8);
-  EXPECT_EQ(shelf.bytes_spare(), 8 * kBlock);
-  const auto larger = shelf.blank(2 * kBlock);
-  EXPECT_EQ(shelf.bytes_spare(), 6 * kBlock);
-  shelf.reserve(7 * kBlock);
-  EXPECT_EQ(shelf.bytes_spare(), kBlock);
-  EXPECT_EQ(shelf.bytes_on_disk(), 0);
-}
-
-TEST(Shelf, KeepsFewSparesWhenItHoldsLittle) {
-  Shelf shelf(std::make_shared<FakeDisk>(), 100 * kBlock);
-  put_blanks(shelf, 20);
-  const auto kept = put_blanks(shelf, 1);
-  EXPECT_EQ(shelf.bytes_spare(), kBlock);
 }
 
 TEST(Shelf, ASpillRemovesSomeOfADroppedSavesFilesButNotAll) {
@@ -117,8 +103,8 @@ TEST(Shelf, BlobsOutliveItBesideAnotherShelf) {
   const auto disk = std::make_shared<FakeDisk>();
   const auto old = put(*std::make_unique<Shelf>(disk, 0), 'a');
   Shelf shelf(disk, 0);
-  EXPECT_EQ(*put(shelf, 'b')->fetch(), Bytes(100, 'b'));
-  EXPECT_EQ(*old->fetch(), Bytes(100, 'a'));
+  EXPECT_EQ(put(shelf, 'b')->fetch().text(), Bytes(100, 'b'));
+  EXPECT_EQ(old->fetch().text(), Bytes(100, 'a'));
 }
 
 TEST(Shelf, AFailingDiskLosesNothingAndKeepsTheBudget) {
@@ -132,7 +118,7 @@ TEST(Shelf, AFailingDiskLosesNothingAndKeepsTheBudget) {
       EXPECT_EQ(shelf.bytes_in_memory(), 100);
     }
     point.stop();
-    EXPECT_EQ(*held->fetch(), Bytes(100, 'a'));
+    EXPECT_EQ(held->fetch().text(), Bytes(100, 'a'));
     held.reset();
     shelf.sweep();
     EXPECT_EQ(shelf.bytes_in_memory() + shelf.bytes_on_disk(), 0);
@@ -144,7 +130,8 @@ TEST(Shelf, ABlobCanBeFetchedAndDroppedWhileItSpills) {
   EveryPoint::play([](const std::shared_ptr<FakeDisk>& disk, EveryPoint& point) {
     Shelf shelf(disk, 100);
     auto spilling = put(shelf, 'a');
-    point.once([&] { EXPECT_EQ(*std::exchange(spilling, nullptr)->fetch(), Bytes(100, 'a')); });
+    point.once(
+        [&] { EXPECT_EQ(std::exchange(spilling, nullptr)->fetch().text(), Bytes(100, 'a')); });
     const auto kept = put(shelf, 'b');
     point.stop();
     spilling.reset();
@@ -163,7 +150,7 @@ TEST(Shelf, ServesManyThreads) {
       std::deque<std::shared_ptr<const Blob>> held;
       for (int i = 0; i < 300; ++i) {
         held.push_back(put(shelf, letter));
-        EXPECT_EQ(*held.front()->fetch(), Bytes(100, letter));
+        EXPECT_EQ(held.front()->fetch().text(), Bytes(100, letter));
         if (held.size() > 8) held.pop_front();
       }
     });

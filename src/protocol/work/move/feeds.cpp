@@ -153,15 +153,7 @@ void Feeds::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
       return std::nullopt;
     }
     open(replica->id, moves_.at(replica->id), pull, replica->step);
-    const auto cargo = std::make_shared<std::optional<Cargo>>();
-    return Replicas::Visit{"seed",
-                           [cargo, fields = context_.engine().field_count()](const auto& tile) {
-                             *cargo = pack_seed(tile, fields);
-                           },
-                           [this, cargo, loaded](const std::string& error) {
-                             context_.tried_to(Chore::kPack, error);
-                             loaded(std::move(*cargo));
-                           }};
+    return seed_visit(replica->id, loaded);
   };
   replicas_.visit(pull.tile(), seed);
 }
@@ -175,6 +167,22 @@ bool Feeds::has_grown_old(const wire::Pull& pull) {
   auto& move = found->second;
   return context_.now() > move.taken_since + 2 * context_.order().steering().seed_age_s() &&
          replica->step > move.feed->step + 1 && move.retakes++ < tuning::kTrials;
+}
+
+Replicas::Visit Feeds::seed_visit(TileId tile, const Loaded& loaded) {
+  const auto seed = std::make_shared<PinnedSeed>();
+  const auto packed = [this, loaded](Result<Cargo> cargo) {
+    context_.tried_to(Chore::kPack, cargo.error);
+    loaded(std::move(cargo.value));
+  };
+  auto pin = [seed, fields = context_.engine().field_count()](const grid::Tile& at_rest) {
+    *seed = pin_seed(at_rest, fields);
+  };
+  auto pack = [=, this](const std::string& error) {
+    if (!error.empty()) return packed({.error = error});
+    tasks_.run(Pool::kCopy, "seed", tile, [seed] { return pack_seed(std::move(*seed)); }, packed);
+  };
+  return {"pin", std::move(pin), std::move(pack), true};
 }
 
 void Feeds::open(TileId tile, Move& move, const wire::Pull& pull, Step step) {

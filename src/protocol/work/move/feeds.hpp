@@ -70,6 +70,7 @@ class Feeds : public Supply {
   void review_admission(double link_bytes_per_s);
   void seed_arrived(TileId tile);
   void open(TileId tile, Move& move, const wire::Pull& pull, Step step);
+  Replicas::Visit seed_visit(TileId tile, const Loaded& loaded);
   void tell_costs(NodeId to);
   void close(Move& move, bool tell);
   void send_if_needed(NodeId to, const Feed& feed, Logged& logged);
@@ -79,6 +80,7 @@ class Feeds : public Supply {
   Replicas& replicas_;
   const Inbox& inbox_;
   Outbox& outbox_;
+  Tasks tasks_{context_.world()};
   std::map<TileId, Move> moves_;
   std::vector<std::uint64_t> still_seeding_;  ///< As the tiles were last ranked.
   bool are_seeds_first_ = false;

@@ -79,8 +79,8 @@ void Pulls::ask(NodeId source, wire::Purpose purpose) {
 }
 
 void Pulls::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
-  auto work = [engine = context_.config().engine, tile, cargo = std::move(cargo)] {
-    const auto unpacked = unpack_seed(*engine, tile, cargo);
+  auto work = [engine = context_.config().engine, tile, cargo = std::move(cargo)]() mutable {
+    const auto unpacked = unpack_seed(*engine, tile, std::move(cargo));
     return Unpacked{unpacked, unpacked->faces()};
   };
   const auto transfer = asked_.at(tile).transfer;

@@ -8,27 +8,31 @@
 
 namespace bellows::protocol {
 
-Cargo pack_seed(const grid::Tile& tile, std::uint32_t field_count) {
-  Cargo cargo{tile.step()};
-  const auto add = [&](Step version, Bytes bytes) {
-    const auto hash = hash_bytes(bytes);
-    cargo.pieces.push_back({version, hash, share(std::move(bytes))});
-  };
-  for (std::uint32_t field = 0; field < field_count; ++field) {
-    add(tile.version(field), tile.pack(field));
+PinnedSeed pin_seed(const grid::Tile& tile, std::uint32_t field_count) {
+  PinnedSeed seed{tile.step()};
+  for (std::uint32_t field = 0; field < field_count; ++field)
+    seed.pieces.push_back(tile.pin(field));
+  seed.pieces.push_back(
+      {tile.step(), false, [rim = Buffer::copy_of(tile.pack_rim())] { return rim; }});
+  return seed;
+}
+
+Cargo pack_seed(PinnedSeed seed) {
+  Cargo cargo{seed.step};
+  for (auto& piece : seed.pieces) {
+    Buffer bytes = std::exchange(piece.pack, nullptr)();
+    cargo.pieces.push_back({piece.version, hash_bytes(bytes.text()), std::move(bytes)});
   }
-  add(tile.step(), tile.pack_rim());
   return cargo;
 }
 
-std::shared_ptr<grid::Tile> unpack_seed(const grid::Engine& engine, TileId tile,
-                                        const Cargo& seed) {
+std::shared_ptr<grid::Tile> unpack_seed(const grid::Engine& engine, TileId tile, Cargo seed) {
   BELLOWS_CHECK(seed.pieces.size() == engine.field_count() + 1);
-  std::vector<grid::PackedField> fields;
-  for (const auto& piece : seed.pieces) fields.push_back({piece.version, piece.bytes});
-  const auto rim = fields.back().bytes;
+  std::vector<grid::FieldBuffer> fields;
+  for (auto& piece : seed.pieces) fields.push_back({piece.version, std::move(piece.bytes)});
+  const Buffer rim = std::move(fields.back().bytes);
   fields.pop_back();
-  return engine.unpack(tile, seed.step, fields, *rim);
+  return engine.adopt(tile, seed.step, fields, rim.text());
 }
 
 }  // namespace bellows::protocol

@@ -16,11 +16,12 @@ Make from_memory(const Context& context, const Copies& copies, TileId tile) {
   const auto* held = copies.find(step, tile);
   return [engine = context.config().engine, tile, step, copy = held ? *held : store::Copy{}] {
     if (copy.fields.empty()) throw Damage("the saved copy of tile {} is gone", tile);
-    std::vector<grid::PackedField> fields;
+    // The tile gets memory of its own, so that the save stays good whatever befalls that.
+    std::vector<grid::FieldBuffer> fields;
     for (const auto& [version, blob] : copy.fields) {
-      fields.push_back({version, fetch_checked(tile, *blob)});
+      fields.push_back({version, Buffer::copy_of(fetch_checked(tile, *blob).text())});
     }
-    return engine->unpack(tile, step, fields, {});
+    return engine->adopt(tile, step, fields, {});
   };
 }
 

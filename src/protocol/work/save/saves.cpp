@@ -33,6 +33,7 @@ void Saves::order_changed() {
     if (was_kept && duty_->error.empty() && duty_->missing.empty())
       context_.tried_to(Chore::kSave, "");
     duty_.reset();
+    if (order.has_kept()) context_.config().shelf->expect(pinned_bytes_);
     receiver_.cancel_if(
         [](const wire::Pull& pull) { return pull.has_step() && !pull.for_checkpoint(); });
     // What an abandoned attempt pinned may have come from a shadow that was never checked.
@@ -73,6 +74,9 @@ void Saves::begin(const wire::SaveOrder& order) {
       to_pull.push_back(tile);
     }
   }
+  pinned_bytes_ = 0;
+  for (const TileId tile : duty.owned) pinned_bytes_ += context_.engine().packed_bytes(tile);
+  context_.config().shelf->expect(duty.to_pin.empty() ? 0 : pinned_bytes_);
   pull_in_order(std::move(to_pull));
   replicas_.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
 }
@@ -94,6 +98,10 @@ void Saves::advance(const LinkUse& link) {
   part_.advance(link);
   for (auto& [node, message] : std::exchange(kept_notices_, {})) {
     context_.send(node, wire::Lane::kBulk, std::move(message));
+  }
+  if (context_.config().shelf->has_found_live_damage()) {
+    context_.report_fault("a tile was damaged in this node's memory",
+                          context_.order().cursor().step());
   }
   if (!duty_) return;
   constexpr Seconds kReviewInterval = 0.2;
@@ -197,19 +205,31 @@ void Saves::pin_if_wanted(const Replica& replica) {
     if (at_rest->step != duty_->order.step() || duty_->to_pin.erase(at_rest->id) == 0) {
       return std::nullopt;
     }
-    const auto copy = std::make_shared<Result<store::Copy>>();
-    auto work = [copy, id = at_rest->id, earlier = copies_.newest(at_rest->id),
-                 fields = context_.engine().field_count(),
-                 shelf = context_.config().shelf](const grid::Tile& tile) {
-      copy->value = shelve(id, tile, fields, earlier, *shelf);
-    };
-    return Replicas::Visit{"pin", std::move(work),
-                           [this, save, copy, tile = at_rest->id](const std::string& error) {
-                             copy->error = error;
-                             hold(save, tile, std::move(*copy));
-                           }};
+    return pin_visit(at_rest->id);
   };
   replicas_.visit(replica.id, pin);
+}
+
+/// A tile is pinned in no time and shelved later, while it computes on. Until then its old values
+/// take up memory. So if there is no room for them, it waits until it has been shelved.
+Replicas::Visit Saves::pin_visit(TileId tile) {
+  const auto shelf = context_.config().shelf;
+  auto room = shelf->claim(context_.engine().packed_bytes(tile));
+  const bool has_room = room != nullptr;
+  const auto snapshot = std::make_shared<std::optional<Snapshot>>();
+  const auto copy = std::make_shared<std::optional<store::Copy>>();
+  const auto to_shelf = [=] { return shelve(*std::exchange(*snapshot, std::nullopt), *shelf); };
+  auto work = [=, room = std::move(room), earlier = copies_.newest(tile),
+               fields = context_.engine().field_count()](const grid::Tile& at_rest) {
+    snapshot->emplace(tile, at_rest, fields, earlier).room = room;
+    if (!has_room) *copy = to_shelf();
+  };
+  auto done = [=, this, save = duty_->order.id()](const std::string& error) {
+    if (!has_room || !error.empty()) return hold(save, tile, {std::move(*copy), error});
+    tasks_.run(Pool::kCopy, "shelve", tile, to_shelf,
+               [=, this](auto shelved) { hold(save, tile, std::move(shelved)); });
+  };
+  return {"pin", std::move(work), std::move(done), has_room};
 }
 
 /// A shadow may have been seeded, or have run on, past the step.

@@ -63,6 +63,7 @@ class Saves : public Supply {
   void pull_in_order(std::vector<TileId> tiles);
   std::vector<NodeId> sources_of(TileId tile, bool frees_old_owner) const;
   void pull(TileId tile);
+  Replicas::Visit pin_visit(TileId tile);
   void pull_what_cannot_be_pinned();
   void hold(std::uint64_t save, TileId tile, Result<store::Copy> copy);
   void count_as_held(const store::Copy& copy);
@@ -83,6 +84,7 @@ class Saves : public Supply {
   Seconds next_review_ = 0;
   std::uint64_t bytes_received_ = 0;
   int waits_in_vain_ = 0;
+  std::uint64_t pinned_bytes_ = 0;  ///< In the last save, and so most likely in the next.
   PartWriting part_;
 };
 

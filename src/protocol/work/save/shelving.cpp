@@ -1,5 +1,7 @@
 #include "protocol/work/save/shelving.hpp"
 
+#include <utility>
+
 #include "base/check.hpp"
 #include "base/hash.hpp"
 
@@ -12,19 +14,30 @@ bool has_version(const store::Copy& copy, std::size_t field, Step version) {
 
 }  // namespace
 
-store::Copy shelve(TileId id, const grid::Tile& tile, std::uint32_t field_count,
-                   const store::Copy& earlier, store::Shelf& shelf) {
-  store::Copy copy{id, tile.step()};
+Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
+                   const store::Copy& earlier)
+    : copy{id, tile.step()} {
   for (std::uint32_t field = 0; field < field_count; ++field) {
     if (has_version(earlier, field, tile.version(field))) {
       copy.fields.push_back(earlier.fields[field]);
     } else {
-      const auto bytes = shelf.blank(tile.packed_size(field));
-      tile.pack_into(field, bytes->data());
-      copy.fields.push_back({tile.version(field), shelf.put(bytes, hash_bytes(*bytes))});
+      copy.fields.push_back({tile.version(field), nullptr});
+      changed[field] = tile.pin(field);
     }
   }
-  return copy;
+}
+
+store::Copy shelve(Snapshot snapshot, store::Shelf& shelf) {
+  using enum store::Shelf::Origin;
+  snapshot.room.reset();
+  for (auto& [field, pinned] : snapshot.changed) {
+    // The tile's memory is let go at once, so that a kernel need not copy it.
+    Buffer bytes = std::exchange(pinned.pack, nullptr)();
+    const auto hash = hash_bytes(bytes.text());
+    snapshot.copy.fields[field].blob =
+        shelf.put(std::move(bytes), hash, pinned.is_by_reference ? kLiveTile : kCopy);
+  }
+  return std::move(snapshot.copy);
 }
 
 store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, store::Shelf& shelf) {
@@ -41,9 +54,9 @@ store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, st
   return copy;
 }
 
-SharedBytes fetch_checked(TileId tile, const store::Blob& blob) {
+Buffer fetch_checked(TileId tile, const store::Blob& blob) {
   auto bytes = blob.fetch();
-  if (hash_bytes(*bytes) != blob.hash()) throw Damage("the saved copy of tile {} is damaged", tile);
+  if (!blob.is_intact(bytes)) throw Damage("the saved copy of tile {} is damaged", tile);
   return bytes;
 }
 
@@ -52,8 +65,9 @@ Cargo fetch(const store::Copy& copy, const wire::Pull& pull) {
   for (const auto& [version, blob] : copy.fields) {
     const int field = static_cast<int>(cargo.pieces.size());
     const bool has_it = field < pull.have_size() && pull.have(field) == version + 1;
-    cargo.pieces.push_back(
-        {version, blob->hash(), has_it ? nullptr : fetch_checked(copy.tile, *blob)});
+    auto& piece = cargo.pieces.emplace_back(Cargo::Piece{version, blob->hash()});
+    if (!has_it)
+      piece.bytes = pull.came_damaged() ? fetch_checked(copy.tile, *blob) : blob->fetch();
   }
   return cargo;
 }

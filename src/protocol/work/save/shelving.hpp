@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 
 #include "grid/engine.hpp"
 #include "protocol/bulk/cargo.hpp"
@@ -11,14 +13,26 @@
 // shared with it. These may block and may throw, so they run off the protocol's thread.
 namespace bellows::protocol {
 
-store::Copy shelve(TileId id, const grid::Tile& tile, std::uint32_t field_count,
-                   const store::Copy& earlier, store::Shelf& shelf);
+/// A tile as of one step, on its way to the shelf.
+struct Snapshot {
+  /// Takes no time, and so may be called anywhere.
+  Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
+           const store::Copy& earlier);
+
+  store::Copy copy;  ///< Lacks the blobs of the fields that have changed.
+  std::map<std::uint32_t, grid::PinnedField> changed;
+
+  std::shared_ptr<void> room;  ///< On the shelf, if it was claimed.
+};
+
+store::Copy shelve(Snapshot snapshot, store::Shelf& shelf);
 store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, store::Shelf& shelf);
 
 /// Checks the bytes even if they never left memory.
-SharedBytes fetch_checked(TileId tile, const store::Blob& blob);
+Buffer fetch_checked(TileId tile, const store::Blob& blob);
 
-/// Leaves out the fields that the pull says it has, and checks the others.
+/// Leaves out the fields that the pull says it has. The receiver checks the others, so they are
+/// checked here only once it has found damage.
 Cargo fetch(const store::Copy& copy, const wire::Pull& pull);
 
 }  // namespace bellows::protocol

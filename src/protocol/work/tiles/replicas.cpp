@@ -6,6 +6,19 @@
 #include "base/check.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+void make_at_once(const Replicas::Visit& visit, const grid::Tile& tile) {
+  std::string error;
+  try {
+    visit.work(tile);
+  } catch (const std::exception& thrown) {
+    error = thrown.what();
+  }
+  visit.done(error);
+}
+
+}  // namespace
 
 const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile, Seconds cost,
                              std::uint32_t samples) {
@@ -99,6 +112,7 @@ bool Replicas::start_visit(Slot& slot) {
     const auto visitor = std::move(slot.visitors.front());
     slot.visitors.pop_front();
     visit = visitor(&slot.replica);
+    if (visit && visit->is_brief) make_at_once(*std::exchange(visit, std::nullopt), *slot.tile);
   }
   slot.lent = slot.visiting = visit.has_value();
   if (!visit) return false;

@@ -1,0 +1,184 @@
+#include "base/buffer_pool.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iterator>
+#include <new>
+
+namespace bellows {
+namespace {
+
+constexpr std::size_t kCacheLine = 64;
+constexpr std::size_t kHugePage = 2 << 20;
+constexpr std::size_t kLargestSlab = 64 << 20;
+
+/// Malloc does well enough with less. AddressSanitizer sees only what malloc gives.
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::size_t kLeastPooled = SIZE_MAX;
+#else
+constexpr std::size_t kLeastPooled = 16 << 10;
+#endif
+
+std::size_t round_up(std::size_t bytes, std::size_t unit) {
+  return (bytes + unit - 1) / unit * unit;
+}
+
+std::size_t page_bytes() {
+  static const auto bytes = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  return bytes;
+}
+
+/// How far it is from there to the next multiple of `unit`.
+std::size_t gap_to(const std::byte* address, std::size_t unit) {
+  const auto number = reinterpret_cast<std::uintptr_t>(address);
+  return round_up(number, unit) - number;
+}
+
+/// Fields are often a power of two long. Laid end to end, the same cell of each would then compete
+/// for one place in the cache.
+std::size_t stride_of(std::size_t size) {
+  const std::size_t stagger = 5 * kCacheLine + (size >= (256 << 10) ? 4096 : 0);
+  return round_up(size, kCacheLine) + stagger;
+}
+
+std::byte* map_slab(std::size_t bytes) {
+  const std::size_t slack = bytes >= kHugePage ? kHugePage : 0;
+  void* mapped =
+      mmap(nullptr, bytes + slack, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped == MAP_FAILED) throw std::bad_alloc();
+  auto* slab = static_cast<std::byte*>(mapped);
+  if (slack == 0) return slab;
+  const std::size_t head = gap_to(slab, kHugePage);
+  if (head > 0) munmap(slab, head);
+  munmap(slab + head + bytes, slack - head);
+  madvise(slab + head, bytes, MADV_HUGEPAGE);  // A system that refuses gives small pages.
+  return slab + head;
+}
+
+/// Only the pages that lie wholly within.
+void drop_pages(std::byte* from, std::byte* to) {
+  from += gap_to(from, page_bytes());
+  if (to <= from) return;
+  madvise(from, static_cast<std::size_t>(to - from) / page_bytes() * page_bytes(), MADV_DONTNEED);
+}
+
+}  // namespace
+
+BufferPool::~BufferPool() {
+  for (const auto& [start, slab] : slabs_) munmap(start, slab.bytes);
+}
+
+std::byte* BufferPool::take(std::size_t size) {
+  if (size < kLeastPooled) {
+    return static_cast<std::byte*>(::operator new(size, std::align_val_t{kCacheLine}));
+  }
+  std::unique_lock lock(mutex_);
+  Bin& bin = bins_[size];
+  if (!bin.spares.empty()) {
+    std::byte* block = bin.spares.back().block;
+    bin.spares.pop_back();
+    spare_bytes_ -= size;
+    return block;
+  }
+  if (bin.roomy.empty()) add_slab(bin, size);
+  auto& unbacked = slabs_.at(bin.roomy.back()).unbacked;
+  std::byte* block = unbacked.back();
+  unbacked.pop_back();
+  if (unbacked.empty()) bin.roomy.pop_back();
+  return block;
+}
+
+/// Slabs grow with the bin, so that a small job's memory is not rounded up to huge pages.
+void BufferPool::add_slab(Bin& bin, std::size_t size) {
+  const std::size_t stride = stride_of(size);
+  const std::size_t blocks =
+      std::max<std::size_t>(1, std::min(bin.blocks / 2, kLargestSlab / stride));
+  Slab slab{round_up(blocks * stride, page_bytes()), blocks};
+  slab.unbacked.reserve(blocks);
+  std::byte* start = map_slab(slab.bytes);
+  for (std::size_t i = blocks; i > 0; --i) slab.unbacked.push_back(start + (i - 1) * stride);
+  slabs_.emplace(start, std::move(slab));
+  bin.roomy.push_back(start);
+  bin.blocks += blocks;
+}
+
+void BufferPool::give_back(std::byte* block, std::size_t size) noexcept {
+  if (size < kLeastPooled) return ::operator delete(block, std::align_val_t{kCacheLine});
+  const std::lock_guard lock(mutex_);
+  try {
+    bins_.at(size).spares.push_back({block, calls_});
+    spare_bytes_ += size;
+  } catch (const std::exception&) {
+    drop_pages(block, block + size);  // With no memory even to note it, only its address is lost.
+  }
+}
+
+void BufferPool::free_idle(std::uint64_t calls) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++calls_;
+  }
+  free_while([&](const Spare& spare) { return calls_ - spare.since > calls; });
+}
+
+void BufferPool::free_beyond(std::uint64_t bytes) {
+  free_while([&](const Spare&) { return spare_bytes_ > bytes; });
+}
+
+/// The system calls are made without the lock, and one for each run of neighbours.
+template <class Wanted>
+void BufferPool::free_while(Wanted wanted) {
+  std::vector<Block> blocks;
+  std::unique_lock lock(mutex_);
+  for (auto& [size, bin] : bins_) {
+    for (; !bin.spares.empty() && wanted(bin.spares.front()); bin.spares.pop_front()) {
+      blocks.push_back({bin.spares.front().block, size});
+      spare_bytes_ -= size;
+    }
+  }
+  if (blocks.empty()) return;
+  lock.unlock();
+  std::ranges::sort(blocks, {}, &Block::data);
+  std::byte* run = blocks.front().data;
+  for (auto block = blocks.begin(); block != blocks.end(); ++block) {
+    std::byte* end = block->data + stride_of(block->size);
+    const auto next = std::next(block);
+    if (next != blocks.end() && next->data == end) continue;
+    drop_pages(run, end);
+    if (next != blocks.end()) run = next->data;
+  }
+  std::vector<Block> empty_slabs;
+  lock.lock();
+  for (const Block& block : blocks) note_unbacked(block, empty_slabs);
+  lock.unlock();
+  for (const Block& slab : empty_slabs) munmap(slab.data, slab.size);
+}
+
+void BufferPool::note_unbacked(const Block& block, std::vector<Block>& empty_slabs) {
+  const auto found = std::prev(slabs_.upper_bound(block.data));
+  auto& [start, slab] = *found;
+  Bin& bin = bins_.at(block.size);
+  if (slab.unbacked.empty()) bin.roomy.push_back(start);
+  slab.unbacked.push_back(block.data);
+  if (slab.unbacked.size() < slab.blocks) return;
+  std::erase(bin.roomy, start);
+  bin.blocks -= slab.blocks;
+  if (bin.blocks == 0) bins_.erase(block.size);
+  empty_slabs.push_back({start, slab.bytes});
+  slabs_.erase(found);
+}
+
+std::uint64_t BufferPool::spare_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return spare_bytes_;
+}
+
+/// Never destroyed, since threads that are left behind at exit may still hold buffers.
+BufferPool& buffer_pool() {
+  static auto* const pool = new BufferPool;
+  return *pool;
+}
+
+}  // namespace bellows

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <vector>
+
+namespace bellows {
+
+/// Where the memory of Buffers comes from. To touch a fresh page costs more than all else that a
+/// save does with it. So blocks are cut from slabs of huge pages, of which far fewer are needed,
+/// and a block that is given back is kept as a *spare* for a few seconds, since a save that follows
+/// another wants the very same sizes. Thread-safe.
+class BufferPool {
+ public:
+  BufferPool() = default;
+  BufferPool(const BufferPool&) = delete;
+  BufferPool& operator=(const BufferPool&) = delete;
+  ~BufferPool();
+
+  /// Aligned to a cache line. It touches no page, so it is quick. Throws std::bad_alloc.
+  std::byte* take(std::size_t size);
+  /// Makes no system call, so a whole save may be dropped on any thread.
+  void give_back(std::byte* block, std::size_t size) noexcept;
+
+  /// Returns to the system the spares that have lain unused through this many calls.
+  void free_idle(std::uint64_t calls);
+  /// Returns spares to the system until no more than this is left.
+  void free_beyond(std::uint64_t bytes);
+
+  std::uint64_t spare_bytes() const;
+
+ private:
+  struct Slab {
+    std::size_t bytes = 0;
+    std::size_t blocks = 0;
+    std::vector<std::byte*> unbacked;  ///< Its free blocks that have no pages.
+  };
+  struct Spare {
+    std::byte* block = nullptr;
+    std::uint64_t since = 0;
+  };
+  /// All blocks of one size.
+  struct Bin {
+    std::deque<Spare> spares;       ///< The oldest first.
+    std::vector<std::byte*> roomy;  ///< The slabs that have unbacked blocks.
+    std::size_t blocks = 0;
+  };
+  struct Block {
+    std::byte* data = nullptr;
+    std::size_t size = 0;
+  };
+
+  void add_slab(Bin& bin, std::size_t size);
+  template <class Wanted>
+  void free_while(Wanted wanted);
+  void note_unbacked(const Block& block, std::vector<Block>& empty_slabs);
+
+  mutable std::mutex mutex_;
+  std::map<std::size_t, Bin> bins_;
+  std::map<std::byte*, Slab> slabs_;
+  std::uint64_t spare_bytes_ = 0;
+  std::uint64_t calls_ = 0;
+};
+
+/// The one that Buffers use.
+BufferPool& buffer_pool();
+
+}  // namespace bellows

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "base/types.hpp"
+#include "wire/message.pb.h"
+#include "wire/peer.hpp"
+
+namespace bellows::protocol {
+
+/// Carries the bytes of tiles from one node's memory into another's, so that the protocol decides
+/// what goes and when, and never touches a byte. This is all that a fabric with remote memory
+/// access would have to provide. Called on the protocol's thread, and never blocks.
+class Carrier {
+ public:
+  virtual ~Carrier() = default;
+
+  /// Opens these buffers, taken as lying end to end, to the chunks of a transfer from that node.
+  virtual void expect(NodeId from, std::uint64_t transfer, std::vector<Buffer> places) = 0;
+  /// Later chunks of the transfer are thrown away. One that is arriving may still be written.
+  virtual void forget(std::uint64_t transfer) = 0;
+
+  /// `header` holds a Chunk. Once `bytes` are in their place, the receiver's Node is given the
+  /// header as any other message, with `began_at` set. Chunks may overtake each other. If some
+  /// may have been lost, this node is told by Node::chunks_lost().
+  virtual void send(const wire::Peer& to, wire::Message header, std::vector<Slice> bytes) = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,63 @@
+#include "base/buffer_pool.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <set>
+
+#include "base/buffer.hpp"
+
+namespace bellows {
+namespace {
+
+constexpr std::size_t kBlock = 256 << 10;
+
+class Pool : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    pool_.give_back(pool_.take(kBlock), kBlock);
+    if (pool_.spare_bytes() == 0) GTEST_SKIP() << "a sanitizer has the pool leave all to malloc";
+    pool_.free_beyond(0);
+  }
+
+  BufferPool pool_;
+};
+
+TEST_F(Pool, ReusesASpareUntilItHasLainIdle) {
+  std::byte* block = pool_.take(kBlock);
+  pool_.give_back(block, kBlock);
+  pool_.free_idle(1);
+  EXPECT_EQ(pool_.take(kBlock), block);
+  pool_.give_back(block, kBlock);
+  pool_.free_idle(1);
+  EXPECT_EQ(pool_.spare_bytes(), kBlock);
+  pool_.free_idle(1);
+  EXPECT_EQ(pool_.spare_bytes(), 0);
+}
+
+TEST_F(Pool, FreeingABlockLeavesItsNeighboursAsTheyWere) {
+  std::vector<std::byte*> blocks;
+  for (int i = 0; i < 100; ++i) std::memset(blocks.emplace_back(pool_.take(kBlock)), i, kBlock);
+  for (int i = 0; i < 100; ++i) {
+    if (i % 3 != 0) pool_.give_back(blocks[i], kBlock);
+  }
+  pool_.free_beyond(0);
+  for (int i = 0; i < 70; ++i) std::memset(pool_.take(kBlock), 255, kBlock);
+  for (int i = 0; i < 100; i += 3) {
+    EXPECT_EQ(std::set(blocks[i], blocks[i] + kBlock), std::set{static_cast<std::byte>(i)});
+    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(blocks[i]) % 64, 0);
+  }
+}
+
+TEST(Buffer, IsNotRecycledWhileAnotherHoldsIt) {
+  Buffer live = Buffer::copy_of("cells");
+  const Buffer pinned = live;
+  EXPECT_TRUE(live.is_shared());
+  Buffer::recycle(std::move(live));
+  EXPECT_FALSE(pinned.is_shared());
+  EXPECT_NE(Buffer::zeroed(5).data(), pinned.data());
+  EXPECT_EQ(pinned.text(), "cells");
+}
+
+}  // namespace
+}  // namespace bellows
