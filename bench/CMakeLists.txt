@@ -21,6 +21,8 @@ target_compile_options(grid-bench PRIVATE -O3)
 
 add_executable(transport-cost transport/main.cpp)
 target_link_libraries(transport-cost PRIVATE bellows_net)
+add_executable(bulk-limit bulk/limit.cpp)
+target_link_libraries(bulk-limit PRIVATE bellows_net)
 add_subdirectory(planner)
 
 add_test(NAME bench_harness

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 # Put before a command, makes it end when we do, by whatever signal.
 TETHERED = ["setpriv", "--pdeathsig", "KILL"]
@@ -31,6 +32,10 @@ class Process:
                 env={**os.environ, **(environment or {})},
             )
         _reaper.watch(self._child.pid, self._reap)
+
+    def folder(self):
+        """What the system says of it."""
+        return Path(f"/proc/{self._child.pid}")
 
     def kill(self):
         if self.ended is None:

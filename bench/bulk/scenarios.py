@@ -1,0 +1,185 @@
+"""Each scenario gives rows of: what was measured, the figure, its limit, and the target."""
+
+import json
+import math
+import statistics
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.processes import RunFailed, output_of
+from harness.scenario import MIB, PAYLOAD_SHARE, Scenario
+from harness.testbed import Testbed
+
+from .job import Job
+
+
+@dataclass(frozen=True)
+class Site:
+    programs: Path
+    limit: Path  # The program that shows what the machine can carry.
+    node_mib: int
+    threads: int
+
+    def kestrel(self, nodes, steps):
+        return ["--state-mib", nodes * self.node_mib, "--noise", 7, "--steps", steps]
+
+    def carried(self, streams):
+        return json.loads(output_of([str(self.limit), str(streams)]))
+
+
+@dataclass(frozen=True)
+class Row:
+    what: str
+    figure: float
+    limit: float | None = None
+    at_most: float = math.inf
+    at_least: float = 0
+
+    def __str__(self):
+        target = f"at least {self.at_least:.2f}" if self.at_least else f"at most {self.at_most:.2f}"
+        verdict = "met" if self.at_least <= self.figure <= self.at_most else "MISSED"
+        limit = f"; limit {self.limit:.2f}" if self.limit is not None else ""
+        has_target = self.at_least or self.at_most < math.inf
+        return f"{self.what}: {self.figure:.2f}{limit}" + (
+            f"; {target}: {verdict}" * bool(has_target)
+        )
+
+
+def _undisturbed(site, nodes, arguments):
+    """The same job with no saves and no resize. Gives its digest and its `step` events."""
+    with Job(site.programs, nodes, arguments, ["--save-every", 0]) as job:
+        job.start(nodes, "--threads", site.threads)
+        return job.digest(), job.of("step")
+
+
+def _check(job, digest):
+    if job.digest() != digest or job.of("rollback"):
+        raise RunFailed("the answer is wrong, or the job rolled back")
+
+
+def _durations(steps):
+    return [later["t"] - step["t"] for step, later in zip(steps, steps[1:])]
+
+
+def _between(job, first, last):
+    return [step for step in job.of("step") if first["t"] < step["t"] <= last["t"]]
+
+
+def saves(site, lanes=None):
+    """Two nodes save back to back, on loopback"""
+    arguments = site.kestrel(2, 150)
+    digest, _ = _undisturbed(site, 2, arguments)
+    limit = site.carried(4)["gbit_per_s"] / 2
+    with Job(site.programs, 2, arguments, ["--save-every", 1]) as job:
+        job.start(2, "--threads", site.threads, *(["--lanes", lanes] if lanes else []))
+        _check(job, digest)
+    first_s = job.wait("saved")["t"] - job.wait("started")["t"]
+    # The first two saves touch memory that the node has never had. A slow one may make no more.
+    saved = job.of("saved")
+    steps = _between(job, saved[1], saved[-1]) if len(saved) > 3 else job.of("step")
+    rate = sum(step["save_bytes"] for step in steps[1:]) / 2 / (steps[-1]["t"] - steps[0]["t"])
+    return [
+        Row("the first save, s", first_s),
+        Row("saves back to back, Gbit/s each way", 8e-9 * rate, limit, at_least=0.8 * limit),
+    ]
+
+
+def seeds(site):
+    """One node becomes two, with saves off"""
+    arguments = site.kestrel(2, 80)
+    digest, _ = _undisturbed(site, 1, arguments)
+    limit = site.carried(2)["core_s_per_gb"]
+    with Job(site.programs, 1, arguments, ["--save-every", 0]) as job:
+        job.start(1, "--threads", site.threads)
+        job.wait("step", 5)
+        job.start(1, "--threads", site.threads)
+        began, before = job.wait("resize_begin"), job.runtime_core_s()
+        committed, after = job.wait("resize_commit"), job.runtime_core_s()
+        _check(job, digest)
+    gigabytes = 1e-9 * sum(step["seed_bytes"] for step in job.of("step"))
+    return [
+        Row("the doubling, s", committed["t"] - began["t"]),
+        Row("core-seconds for a GB seeded", (after - before) / gigabytes, limit, at_most=1.5),
+    ]
+
+
+def _added_by_saves(job, plain):
+    """The most that a superstep took beyond the same one of an undisturbed run."""
+    return max(ours - theirs for ours, theirs in zip(_durations(job.of("step")), _durations(plain)))
+
+
+def budget(site):
+    """Two nodes save as often as they do by default"""
+    arguments = site.kestrel(2, 500)
+    digest, plain = _undisturbed(site, 2, arguments)
+    with Job(site.programs, 2, arguments) as job:
+        job.start(2, "--threads", site.threads)
+        memory = job.watch_memory()
+        _check(job, digest)
+    steps = job.of("step")
+    slower = sum(_durations(steps)) / sum(_durations(plain)) - 1
+    since = job.wait("saved", min(2, len(job.of("saved"))))["t"]
+    held = [size for at, size in memory if since < at < steps[-1]["t"]] or [memory[-1][1]]
+    return [
+        Row("saves made", len(job.of("saved"))),
+        Row("what they cost, %", 100 * slower, 0, at_most=2),
+        Row("the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5),
+        Row("memory at rest, in shares", statistics.median(held) / site.node_mib / MIB, 3, 3.3),
+    ]
+
+
+def spills(site):
+    """Two nodes with memory for 2.5 times their share save every 30 supersteps"""
+    arguments = site.kestrel(2, 150)
+    digest, plain = _undisturbed(site, 2, arguments)
+    with Job(site.programs, 2, arguments, ["--save-every", 30]) as job:
+        job.start(2, "--threads", site.threads, "--memory", f"{int(2.5 * site.node_mib)}M")
+        memory = job.watch_memory()
+        _check(job, digest)
+    peak = max(size for _, size in memory)
+    return [
+        Row("saves made", len(job.of("saved"))),
+        Row("the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5),
+        Row("memory at its peak, in shares", peak / site.node_mib / MIB, at_most=2.5),
+    ]
+
+
+def floor(site):
+    """Four nodes become eight, on links that halos fill in supersteps of about 60 ms"""
+    node_mib, link_mbit = 48, 200
+    wire = link_mbit * 125_000 * PAYLOAD_SHARE
+    arguments = ["--state-mib", 4 * node_mib, "--noise", 7, "--steps", 500]
+    testbed = Testbed(Scenario("floor", "", 0, nodes=8, link_mbit=link_mbit))
+    digest, _ = _undisturbed(site, 4, arguments)
+    options = ["--save-every", 100_000]
+    with Job(site.programs, 4, arguments, options, testbed.hosts, testbed.driver_address) as job:
+        job.start(4, "--threads", 2)
+        save_s = job.wait("saved")["t"] - job.wait("started")["t"]
+        rested = len(job.of("step")) + 20
+        job.wait("step", rested)
+        quiet = job.of("step")[rested - 15 : rested]
+        job.start(4, "--threads", 2)
+        _check(job, digest)
+    grown = next((step for step in job.of("step") if step["nodes"] == 8), {"t": math.inf})
+    step_s = statistics.median(_durations(quiet))
+    save_need_s = node_mib * MIB / wire
+    return [
+        Row("a superstep, ms", 1000 * step_s),
+        Row("halos' share of the link, %", 100 * quiet[-1]["halo_bytes"] / 4 / step_s / wire),
+        Row("a save, s", save_s, save_need_s, at_most=4 * save_need_s),
+        Row(
+            "the doubling, s",
+            grown["t"] - job.wait("resize_begin")["t"],
+            save_need_s / 2,
+            at_most=2 * save_need_s,
+        ),
+    ]
+
+
+SCENARIOS = {
+    "bulk-saves": saves,
+    "bulk-seeds": seeds,
+    "bulk-budget": budget,
+    "bulk-spills": spills,
+    "bulk-floor": floor,
+}

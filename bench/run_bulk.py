@@ -1,0 +1,41 @@
+#!/usr/bin/python3
+"""Measures the bulk data path with real compute, beside its limits. See docs/benchmarks.md."""
+
+import argparse
+import os
+import sys
+from pathlib import Path
+
+from bulk.scenarios import SCENARIOS, Site
+from harness.processes import RunFailed
+
+BIN = Path(__file__).resolve().parent.parent / "build/bin"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("names", nargs="+", choices=["bulk", *SCENARIOS], help="`bulk` is all of them")
+    add("--bin", type=Path, default=BIN, metavar="DIR", help="the build to measure")
+    add("--node-mib", type=int, default=4096, help="a node's share of the state")
+    add("--threads", type=int, default=8)
+    add("--lanes", type=int, help="for bulk-saves (default: the node's own choice)")
+    arguments = parser.parse_args()
+    names = list(SCENARIOS) if "bulk" in arguments.names else arguments.names
+    if "bulk-floor" in names and not os.environ.get("OWN_NETWORK"):
+        if os.geteuid() != 0:
+            sys.exit("bulk-floor makes network namespaces: run this as root")
+        script = 'ip link set lo up && OWN_NETWORK=1 exec "$@"'
+        os.execvp("unshare", ["unshare", "-n", "sh", "-c", script, "-", sys.executable, *sys.argv])
+    site = Site(arguments.bin.resolve(), BIN / "bulk-limit", arguments.node_mib, arguments.threads)
+    for name in names:
+        print(f"{name}: {SCENARIOS[name].__doc__}", flush=True)
+        options = {"lanes": arguments.lanes} if name == "bulk-saves" else {}
+        try:
+            print(*(f"  {row}" for row in SCENARIOS[name](site, **options)), sep="\n", flush=True)
+        except RunFailed as error:
+            sys.exit(f"{name} failed: {error}")
+
+
+if __name__ == "__main__":
+    main()
