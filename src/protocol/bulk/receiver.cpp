@@ -149,7 +149,9 @@ bool Receiver::has_room_at(const Queued& next) const {
     return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
            !entry.second.verifying;
   });
-  return std::cmp_less(count, kMaxFromOneSource + more_for_speed());
+  // What is on the wire cannot give way to a seed, so a save keeps less there while tiles move.
+  const bool yields = purpose == wire::SAVE && !context_.record().resizes().empty();
+  return std::cmp_less(count, (yields ? 1 : kMaxFromOneSource) + more_for_speed());
 }
 
 std::size_t Receiver::more_for_speed() const {
