@@ -45,7 +45,7 @@ fourth superstep. The profile was flat. What we changed, in the order of its eff
 - **Saves come less often.** The saved superstep may trail by 8, and trailed by 5. The coordinator now times
   its saves, and leaves 4 to 7 supersteps between them. This is most of the gain. Its price is that a crash
   costs up to three supersteps more.
-- **A save reuses the memory of the last but one** (`store/shelf/spares`). Malloc had been left to do that, and gave
+- **A save reuses the memory of the last but one**. Malloc had been left to do that, and gave
   pages back in between. A node's peak fell from 1,627 to 1,415 MiB, and in the half-size deep shrink from 96%
   of `--memory` to 89%.
 - **Chunks are put together on a copying thread.** The protocol's thread had faulted in each tile's pages.
