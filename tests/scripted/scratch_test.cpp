@@ -38,6 +38,18 @@ TEST_P(FullScratch, TheNodeIsDrainedAndSavesGoOn) {
   EXPECT_THAT(events("exposed"), IsEmpty());
 }
 
+TEST_P(FullScratch, ADiskThatFailsOnlyEveryOtherSaveIsFoundToo) {
+  begin_spilling(4);
+  for (int round = 0; round < 10 && events("sick").empty(); ++round) {
+    node(2).scratch().set_full(true);
+    run_until_event("warning");
+    run_for(0.6);
+    if (machine(2).process != nullptr) node(2).scratch().set_full(false);
+    run_until_event("saved");
+  }
+  EXPECT_THAT(events("sick"), ElementsAre("n2"));
+}
+
 TEST_P(FullScratch, AHealthyLeaverIsNotHeldUp) {
   begin_spilling(5);
   node(2).scratch().set_full(true);
@@ -76,6 +88,8 @@ TEST_P(FullScratch, WhenAllAreFullNobodyIsBlamedAndALeaverGoesOnTime) {
   EXPECT_THAT(events("exposed"), ::testing::SizeIs(1));
   EXPECT_THAT(events("sick"), IsEmpty());
   for (Process* process : cluster().alive()) process->scratch().set_full(false);
+  run_for(20);
+  EXPECT_THAT(events("sick"), IsEmpty());
   run_until_event("saved");
 }
 

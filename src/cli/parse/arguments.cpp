@@ -47,9 +47,13 @@ void add_durability_options(CLI::App& command, wire::Settings& settings) {
       ->option_text("URL,...")
       ->group(kJobOptions);
   add_setting(command, "--save-every", settings, &Settings::set_save_every,
-              "Between saves on two nodes; 0 for none (default: 4 to 7, more if they are short)")
+              "Between saves on two nodes; 0 for none (default: as --save-budget allows)")
       ->check(between(0, 1e9))
       ->option_text("SUPERSTEPS");
+  add_setting(command, "--save-budget", settings, &Settings::set_save_budget_percent,
+              "The share of the job's time that saves may cost (default: 2)")
+      ->check(between(0.01, 100))
+      ->option_text("PERCENT");
   add_setting(command, "--checkpoint-every", settings, &Settings::set_checkpoint_every_s,
               "Between checkpoints; 0 for only on request and at the end (default: 600)")
       ->check(between(0, kYear))

@@ -12,7 +12,7 @@ namespace bellows::protocol {
 enum class Chore : std::uint8_t { kPack, kReceive, kUnpack, kSave };
 
 /// Tells a mishap from a lasting fault. One flipped bit or one failed allocation is mended by
-/// trying again. When every try at the same chore fails for some time, the node is at fault.
+/// trying again. When the same chore fails again and again for some time, the node is at fault.
 class Streaks {
  public:
   /// `error` is empty if it went well.
@@ -25,7 +25,10 @@ class Streaks {
  private:
   struct Streak {
     Seconds began = 0;
-    int failures = 0;
+    Seconds failed_at = 0;
+    double failures = 0;
+    bool has_succeeded = false;
+    bool comes_and_goes = false;
     std::string lasting_fault;
   };
   std::map<Chore, Streak> streaks_;

@@ -23,12 +23,10 @@ void Triage::review() {
     const NodeId node = member.info().id();
     if (!office_.report_of(node).keeps_failing().empty()) failing.push_back(node);
   }
-  if (failing.empty()) {
-    failing_since_ = kNever;
-    has_warned_ = false;
-    return;
-  }
-  failing_since_ = std::min(failing_since_, office_.context.now());
+  std::ranges::sort(failing);
+  // Reports come one by one, both when a fault of the site begins and when it ends.
+  if (std::exchange(failing_, failing) != failing) failing_since_ = office_.context.now();
+  if (failing.empty()) return void(has_warned_ = false);
   if (!office_.context.due(failing_since_ + kSecondOpinion)) return;
 
   const auto witnesses = std::ranges::count_if(record.members(), [&](const wire::Member& member) {

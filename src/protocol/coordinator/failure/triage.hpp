@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 
@@ -17,6 +19,7 @@ class Triage {
  private:
   Office& office_;
   const Survey& survey_;
+  std::vector<NodeId> failing_;
   Seconds failing_since_ = kNever;
   bool has_warned_ = false;
 };

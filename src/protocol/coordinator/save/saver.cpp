@@ -38,6 +38,7 @@ void Saver::note_flaw(const wire::Flaw& flaw) {
 // ---- The save under way.
 
 void Saver::follow() {
+  budget_.watch();
   if (office_.total != nullptr && office_.total->has_flaw()) note_flaw(office_.total->flaw());
   const auto& order = office_.order();
   if (!order.has_save() || keeping_) return;
@@ -111,7 +112,7 @@ void Saver::keep(wire::SaveLevel level) {
   save.set_level(level);
   if (level >= wire::SAVE_SAFE) report_saved(save);
   failures_ = 0;
-  took_ = {took_[1], office_.context.now() - ordered_at_};
+  if (!save.repair()) budget_.succeeded();
   keeping_ = true;
   const auto replace_kept = [this, save] {
     keeping_ = false;
@@ -245,38 +246,14 @@ bool Saver::is_due() const {
   if (flaw_.save() == kept.id()) return true;
   if (!is_on_two_nodes(kept.layout()) && is_on_two_nodes(order.cursor().layout())) return true;
   const auto& settings = office_.context.settings();
-  const Step since = order.cursor().step() + 1 - kept.step();
-  if (settings.has_save_every()) return since >= settings.save_every();
-  // It would only wait behind the seeds, and grow stale. And a loss goes back to the save's layout,
-  // so one made just before a switch would undo the whole resize.
-  constexpr Step kLongestWait = 8;
+  if (settings.has_save_every())
+    return order.cursor().step() + 1 - kept.step() >= settings.save_every();
+  // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
+  // save's layout, so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
-  if (is_moving && since < kLongestWait) return false;
-  return since >= usual_interval() && office_.context.now() >= ordered_at_ + usual_rest();
-}
-
-/// Saves cost processor time, so they come as seldom as keeps the saved superstep within eight of
-/// the current one, should the next take a quarter longer than the slower of the last two.
-Step Saver::usual_interval() const {
-  constexpr double kLongestTrail = 8;
-  const Seconds step_s = office_.order().step_s();
-  const Seconds took = std::ranges::max(took_);
-  const double steps_taken = step_s > 0 ? std::floor(1.25 * took / step_s) : kNever;
-  // A save is ordered as its own superstep begins, and that one adds nothing to the trail.
-  return static_cast<Step>(std::clamp(kLongestTrail + 1 - steps_taken, 4.0, kLongestTrail - 1));
-}
-
-/// Short supersteps would have one save follow another. Copying, sealing and sending this much
-/// takes a twentieth of a thread, and to do that work again after a loss takes only seconds.
-Seconds Saver::usual_rest() const {
-  constexpr double kBytesPerThreadSecond = 14e6;
-  const auto& context = office_.context;
-  double threads = 0;
-  for (const auto& member : context.record().members()) {
-    if (member.working()) threads += member.info().threads();
-  }
-  const auto bytes = static_cast<double>(context.engine().packed_bytes(0) * context.tile_count());
-  return std::clamp(bytes / (std::max(threads, 1.0) * kBytesPerThreadSecond), 0.5, 10.0);
+  const Seconds interval = budget_.interval();
+  return budget_.since_last() >=
+         (is_moving ? std::min(2 * interval, SaveBudget::kMostAtRisk) : interval);
 }
 
 void Saver::review() {
@@ -349,7 +326,8 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   save.set_replicate(replicate);
   if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
   *office_.edit_order().mutable_save() = std::move(save);
-  ordered_at_ = office_.context.now();
+
+  if (replicate) budget_.began();
   follow();
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/save/save_budget.hpp"
 
 namespace bellows::protocol {
 
@@ -59,8 +59,7 @@ class Saver {
   bool has_leavers(std::uint64_t layout) const;
   std::optional<std::uint64_t> layout_to_drain_into() const;
   bool is_due() const;
-  Step usual_interval() const;
-  Seconds usual_rest() const;
+
   void review_in_drain();
   bool are_earlier_leavers_due() const;
   void order(std::uint64_t layout, bool replicate);
@@ -70,9 +69,8 @@ class Saver {
   bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
   std::uint64_t one_copy_will_do_ = 0;
   wire::Flaw flaw_;
-  Seconds ordered_at_ = -kNever;
-  /// The last two saves, each from its order until it could be kept.
-  std::array<Seconds, 2> took_{kNever, kNever};
+
+  SaveBudget budget_{office_};
   Seconds retry_at_ = 0;
   std::uint64_t failed_ = 0;     ///< The last save that did.
   int failures_ = 0;             ///< Since a save last succeeded.

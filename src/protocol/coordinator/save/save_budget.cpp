@@ -1,0 +1,78 @@
+#include "protocol/coordinator/save/save_budget.hpp"
+
+#include <algorithm>
+
+namespace bellows::protocol {
+
+void SaveBudget::watch() {
+  const auto& order = office_.order();
+  const auto& cursor = order.cursor();
+  if (cursor.issued_at() != cursor_.issued_at()) {
+    // Supersteps on other nodes, or before a rollback, say nothing of these.
+    if (cursor.layout() != cursor_.layout() || cursor.step() <= cursor_.step()) {
+      undisturbed_.clear();
+    } else if (!is_moving_) {
+      superstep_ended(cursor_.phase(), cursor.issued_at() - cursor_.issued_at(),
+                      static_cast<double>(cursor.step() - cursor_.step()));
+    }
+    if (office_.total != nullptr) sent_bytes_ += office_.total->step().traffic().save_bytes();
+    cursor_.set_step(cursor.step());
+    cursor_.set_phase(cursor.phase());
+    cursor_.set_layout(cursor.layout());
+    cursor_.set_issued_at(cursor.issued_at());
+    is_saving_ = is_moving_ = false;
+  }
+  is_saving_ = is_saving_ || order.has_save();
+  is_moving_ = is_moving_ || !office_.context.record().resizes().empty();
+}
+
+void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double supersteps) {
+  constexpr double kAveraged = 8;
+  const auto usual = undisturbed_.find(phase);
+  if (usual == undisturbed_.end()) {
+    if (!is_saving_) undisturbed_[phase] = took / supersteps;
+  } else if (is_saving_) {
+    lost_[0] += took - supersteps * usual->second;
+  } else {
+    usual->second += (took / supersteps - usual->second) / kAveraged;
+  }
+}
+
+void SaveBudget::began() {
+  began_at_ = office_.context.now();
+  sent_bytes_ = 0;
+  lost_ = {0, lost_[0], lost_[1]};
+}
+
+void SaveBudget::succeeded() {
+  if (began_at_ > -kNever) took_ = since_last();
+}
+
+/// The middle one of three, since a single hiccup may have nothing to do with saving. Noise can
+/// also hide a cost, so it is never taken for less than the processor time that the bytes needed.
+Seconds SaveBudget::cost() const {
+  constexpr Seconds kCoreSecondsPerByte = 2e-9;
+  double threads = 0;
+  for (const auto& member : office_.context.record().members()) {
+    if (member.working()) threads += member.info().threads();
+  }
+  auto lost = lost_;
+  std::ranges::sort(lost);
+  return std::max(lost[1],
+                  kCoreSecondsPerByte * static_cast<double>(sent_bytes_) / std::max(threads, 1.0));
+}
+
+/// Even saves that cost this job nothing leave the network to others for half of the time.
+Seconds SaveBudget::interval() const {
+  constexpr Seconds kLeast = 0.5;
+  constexpr double kLeastSupersteps = 4;
+  const auto& settings = office_.context.settings();
+  const double percent =
+      settings.save_budget_percent() > 0 ? settings.save_budget_percent() : kDefaultPercent;
+  const Seconds wanted = std::max(
+      {cost() * 100 / percent, 2 * took_, kLeastSupersteps * office_.order().step_s(), kLeast});
+  // The last save counts until the next is whole.
+  return std::min(wanted, kMostAtRisk - took_);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+
+#include "protocol/coordinator/office/office.hpp"
+
+namespace bellows::protocol {
+
+/// Says how often a job can afford to save. A save costs the time by which it lengthens supersteps.
+/// That is measured, and saves are spaced so that it stays within a share of the job's time. The
+/// price is the work that a loss would take back, and that has a ceiling.
+class SaveBudget {
+ public:
+  static constexpr double kDefaultPercent = 2;
+  static constexpr Seconds kMostAtRisk = 300;
+
+  explicit SaveBudget(const Office& office) : office_(office) {}
+
+  /// To be called whenever the order may have changed.
+  void watch();
+  /// A save has been ordered, or could be kept.
+  void began();
+  void succeeded();
+
+  /// From the order of one save to that of the next.
+  Seconds interval() const;
+  Seconds since_last() const { return office_.context.now() - began_at_; }
+
+ private:
+  void superstep_ended(std::uint32_t phase, Seconds took, double supersteps);
+  Seconds cost() const;
+
+  const Office& office_;
+  wire::Cursor cursor_;
+  bool is_saving_ = false;  ///< At any time in the superstep under way.
+  bool is_moving_ = false;
+  std::map<std::uint32_t, Seconds> undisturbed_;  ///< A superstep of each phase.
+  Seconds began_at_ = -kNever;
+  Seconds took_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  std::array<Seconds, 3> lost_{};  ///< To each of the last saves, the latest first.
+};
+
+}  // namespace bellows::protocol

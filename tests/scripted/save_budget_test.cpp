@@ -1,0 +1,62 @@
+// How often a job saves when it is not told.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+class Budget : public Script {
+ protected:
+  /// Supersteps take half a second. Each save makes one node's kernel take so much longer.
+  Seconds interval_when_a_save_costs(Seconds cost, double percent) {
+    adjust_ = [percent](Scenario& scenario) {
+      scenario.settings.clear_save_every();
+      scenario.settings.set_save_budget_percent(percent);
+    };
+    begin(4);
+    cluster().add(burden_.emplace(machine(1), cost));
+    Seconds interval = 0;
+    for (int save = 0; save < 6; ++save) {
+      const Seconds since = cluster().now();
+      const auto seen = events("saved").size();
+      for (int waited = 0; waited < 400 && events("saved").size() == seen; ++waited) run_for(1);
+      interval = cluster().now() - since;
+    }
+    return interval;
+  }
+
+ private:
+  struct Burden : sim::Watcher {
+    Burden(Machine& slowed, Seconds by) : machine(slowed), cost(by) {}
+    void on_message(const wire::Message& message) override {
+      const auto save = message.order().save().id();
+      if (save > last_save) machine.next_kernel_delay = cost;
+      last_save = std::max(last_save, save);
+    }
+
+    Machine& machine;
+    Seconds cost;
+    std::uint64_t last_save = 0;
+  };
+  std::optional<Burden> burden_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Budget, ::testing::Range(1, 3));
+
+TEST_P(Budget, FreeSavesAreFrequent) {
+  EXPECT_LT(interval_when_a_save_costs(0, 0), 5);
+}
+
+TEST_P(Budget, CostlyOnesTakeTwoPercentOfTheTime) {
+  EXPECT_NEAR(interval_when_a_save_costs(1, 0), 50, 6);
+}
+
+TEST_P(Budget, OrWhatTheJobAllows) {
+  EXPECT_NEAR(interval_when_a_save_costs(1, 10), 10, 2);
+}
+
+TEST_P(Budget, ButNoMoreThanFiveMinutesOfWorkAreAtRisk) {
+  EXPECT_NEAR(interval_when_a_save_costs(3, 0.5), 295, 5);
+}
+
+}  // namespace
+}  // namespace bellows::sim
