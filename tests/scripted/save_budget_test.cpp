@@ -10,6 +10,7 @@ class Budget : public Script {
   /// Supersteps take half a second. Each save makes one node's kernel take so much longer.
   Seconds interval_when_a_save_costs(Seconds cost, double percent) {
     adjust_ = [percent](Scenario& scenario) {
+      scenario.fabric.queue = 1e-4;  // So that a save holds up no face.
       scenario.settings.clear_save_every();
       scenario.settings.set_save_budget_percent(percent);
     };
