@@ -49,6 +49,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 - [The history](history.md): one story from many coordinators.
 - [A second opinion](second-opinion.md): telling a sick node from a faulty program.
 - [Uneven work after a loss](uneven-recovery.md): costs that outlive a coordinator, and costly tiles that land on one survivor.
+- [Stalls after losses and releases](stalls-after-losses.md): two reports that we could not repeat, and what was changed all the same.
 - [Links that crawl](crawling-links.md): a node tests its own link against two others, and a coordinator doubts its own.
 - [Who is evicted](evictions.md): resending instead of evicting, trying a link, and verdicts that lapse.
 - [When a save fails](failing-saves.md): flipped bits, full and hung scratch disks, and a save that does not fit.

@@ -3,7 +3,7 @@
 A link that passes heartbeats and little else is no silence, so nothing found it. One such node held a superstep for 100 s, and
 a coordinator behind one evicted healthy nodes. Now a node whose faces are late tests its own link against two other nodes, and is
 retired if it is at least four times as slow. With real processes and the default timeout, a link cut from 16 to 0.3 Mbit/s costs
-16 s, or 38 s if it is the coordinator's. The worst that we saw was 41 s, at 0.1 Mbit/s. This still stands.
+18 s, or 27 s if it is the coordinator's. The worst that we saw was 34 s, at 0.1 Mbit/s. This still stands.
 
 ## Finding the node
 
@@ -26,13 +26,14 @@ At rest the cost is one empty echo a heartbeat for each working node.
 ## What real processes showed
 
 Five nodes of `kestrel` on 16 Mbit/s links with 50 kB queues, supersteps of 0.35 s, a failure timeout of 10 s. The time is from the
-fault until the job had rolled back without the node. Each figure is one run.
+fault until the job had rolled back without the node. Each figure is one run. Those in brackets, and the first and last rows, are from
+the first version, which waited for a second timing.
 
 | The link falls to | A follower | The coordinator |
 |---|---|---|
 | 0.8 Mbit/s | stays: supersteps take 1.5 s, and faces are never 3 s late | 19 s |
-| 0.3 Mbit/s | 16 s | 38 s |
-| 0.1 Mbit/s | 40 s | 26, 30 and 39 s |
+| 0.3 Mbit/s | 18 s (16 s) | 27 s (38 s) |
+| 0.1 Mbit/s | 28 s (40 s) | 34 s (26, 30 and 39 s) |
 | 0.05 and 0.07 Mbit/s | 11 s, as a silence | 24 s, as a silence |
 
 The simulator had passed most of the following mistakes.
@@ -42,7 +43,8 @@ The simulator had passed most of the following mistakes.
   first witness is a neighbour in the tree, and the confession goes up the tree: those connections are open already.
 - **Waiting for each timing before asking for the next** took 51 s at 0.1 Mbit/s, where a round trip is 15 s. Waiting for a second timing at all still failed
   one script in a hundred. Now the first starts the clock, and later ones can only stop it.
-- **A crawling coordinator cannot reach the ledger,** so it could not retire itself. It now writes `sick` to the history, and gives up its role anyway.
+- **A crawling coordinator cannot reach the ledger,** so it could not retire itself. It now writes `sick` to the history, and stops anyway.
+  At first it then asked to rejoin, to learn its verdict; but with no verdict in the ledger it was taken back.
 - **A deposed coordinator held up the recovery** for over a minute. It could not open a connection to its new parent, and so could not test
   itself, but it answered pings in the end. A recovery now leaves behind a node that never answers quickly, if the save is whole without it.
 - **The roll call's own pings** clogged a crawling coordinator's link, and delayed its test by up to 10 s (simulated). A round that fails is

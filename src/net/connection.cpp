@@ -189,8 +189,8 @@ void Connection::take(std::string_view received) {
   if (tls_) {
     const auto plain = tls_->open(received, station_.scratch->opened, unsent_);
     if (!plain)
-      return greeted_ ? end(Ending::kBroken, take_openssl_error())
-                      : turn_away(take_openssl_error());
+      return greeted_ || is_internal_openssl_error() ? end(Ending::kBroken, take_openssl_error())
+                                                     : turn_away(take_openssl_error());
     received = *plain;
     if (!said_hello_ && tls_->established() && !say_hello()) {
       return end(Ending::kBroken, take_openssl_error());

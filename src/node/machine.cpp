@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/check.hpp"
@@ -69,6 +70,19 @@ Options with_defaults(Options options) {
   if (options.scratch.empty()) options.scratch = variable("TMPDIR");
   if (options.scratch.empty()) options.scratch = "/tmp";
   return options;
+}
+
+Seconds process_age() {
+  constexpr int kFieldsBeforeStart = 19;  // After the name, which may itself hold spaces.
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat") >> std::ws, line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 0; field < kFieldsBeforeStart; ++field) fields >> skipped;
+  double start_ticks = 0;
+  Seconds uptime = 0;
+  if (!(fields >> start_ticks) || !(std::ifstream("/proc/uptime") >> uptime)) return 0;
+  return std::max(0.0, uptime - start_ticks / static_cast<double>(sysconf(_SC_CLK_TCK)));
 }
 
 std::uint64_t resident_bytes() {

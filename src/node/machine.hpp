@@ -17,6 +17,8 @@ std::uint32_t usable_cores();
 Options with_defaults(Options options);
 
 std::uint64_t resident_bytes();
+/// Since the process was started, and so before its program was loaded. Zero if that is not known.
+Seconds process_age();
 
 /// Lifts the limit on open files as far as is allowed: a coordinator hears from every newcomer.
 void raise_file_limit();

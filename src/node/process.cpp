@@ -6,8 +6,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdio>
 #include <cstdlib>
+#include <thread>
 #include <utility>
 
 #include "base/check.hpp"
@@ -90,6 +92,7 @@ class Process {
                                 engine_,   job_disk_,
                                 shelf,     transport->carrier()};
     config.may_resume = options_.may_resume;
+    config.age_s = process_age();
     ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads},
                        std::move(transport),
                        std::make_unique<ledger::Etcd>(options_.job, settings_));
@@ -97,6 +100,7 @@ class Process {
 
     Outcome outcome = drive(world, node, *shelf);
     world.shut_down();
+    std::this_thread::sleep_for(std::chrono::duration<Seconds>(outcome.linger_s));
     if (outcome.kind == Outcome::Kind::kFenced) {
       log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
       const std::optional<std::string> obstacle = wait_to_rejoin(world, tcp.id);

@@ -147,13 +147,6 @@ void Node::Parts::follow_view() {
     }
     return exit_.leave(record);
   }
-  if (previous) {
-    for (const auto& departure : record.departures()) {
-      const bool is_lost = departure.why() != wire::Departure::RELEASED &&
-                           previous->member(departure.id()) != nullptr;
-      if (is_lost) context_.world().disconnect(departure.id());
-    }
-  }
   if (!previous || previous->record().term() != record.term()) election_.reset();
   if (!work_ || work_->era() != record.era()) work_.emplace(context_, copies_);
   contacts_.forget_strangers();

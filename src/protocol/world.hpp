@@ -78,6 +78,7 @@ struct Outcome {
   };
   Kind kind = Kind::kDone;
   std::string why;
+  Seconds linger_s = 0;  ///< The process stays for this long, with its connections closed.
 };
 
 /// All that the protocol asks of the outside, so that a process and a simulator run the same code.

@@ -23,13 +23,7 @@ def test_a_working_node_whose_link_crawls_is_retired(new_job, victim):
     assert job.client.wait("rollback")["source"] == "memory"
     job.steps(3)
     heal()
-    # A coordinator that could not even reach the ledger may come back, now that it is well.
-    if victim == "follower":
-        job.client.wait_until(lambda: name not in job.alive(), "the sick node to exit")
-    else:
-        job.client.wait_until(
-            lambda: name not in job.alive() or name in job.layout()["owners"], "its fate"
-        )
+    job.client.wait_until(lambda: name not in job.alive(), "the sick node to exit")
     job.settle()
     assert named(job, "sick") == named(job, "lost") == {name}
 

@@ -22,6 +22,8 @@ struct NodeConfig {
   /// False for a node that was started before a user or a fault stopped the job, and so must not
   /// undo that.
   bool may_resume = true;
+  /// How long its process had run before this incarnation, loading the program included.
+  Seconds age_s = 0;
 };
 
 }  // namespace bellows::protocol

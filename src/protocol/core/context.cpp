@@ -167,8 +167,8 @@ void Context::tried_to(Chore chore, const std::string& error) {
   edit_report().set_cannot_be_drained(streaks_.keeps_failing(Chore::kPack));
 }
 
-void Context::stop(Outcome::Kind kind, std::string why) {
-  if (!std::exchange(stopped_, true)) world_.stop({kind, std::move(why)});
+void Context::stop(Outcome::Kind kind, std::string why, Seconds linger_s) {
+  if (!std::exchange(stopped_, true)) world_.stop({kind, std::move(why), linger_s});
 }
 
 }  // namespace bellows::protocol

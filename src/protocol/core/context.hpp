@@ -101,7 +101,7 @@ class Context {
   wire::Traffic& sent() { return sent_; }
   std::uint64_t unique_number() { return ++last_number_; }
 
-  void stop(Outcome::Kind kind, std::string why);
+  void stop(Outcome::Kind kind, std::string why, Seconds linger_s = 0);
   bool has_stopped() const { return stopped_; }
 
  private:

@@ -35,7 +35,15 @@ void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* receiv
   context_.set_view(std::move(view));
   asked_ = {};
   forward(previous.get(), received);
-  if (previous) dismiss_released_below(context_.self(), *previous);
+  if (!previous) return;
+  // Those who have left may be switched off by now, and nothing is to wait or be sent again for
+  // them.
+  for (const auto& departure : context_.record().departures()) {
+    const NodeId node = departure.id();
+    if (previous->member(node) != nullptr && context_.view().member(node) == nullptr)
+      context_.world().disconnect(node);
+  }
+  dismiss_released_below(context_.self(), *previous);
 }
 
 void Broadcast::forward(const View* previous, const wire::News* received) {

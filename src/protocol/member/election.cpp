@@ -138,7 +138,7 @@ void Election::ask() {
     wire::Message message;
     *message.mutable_join()->mutable_info() = context_.config().info;
     message.mutable_join()->set_amendments(context_.settings().amendments());
-    message.mutable_join()->set_age_s(context_.now() - began_at_);
+    message.mutable_join()->set_age_s(context_.config().age_s + context_.now() - began_at_);
     context_.send(hearsay_.head().coordinator, wire::Lane::kControl, std::move(message));
     asked_to_join_ = true;
   }

@@ -28,6 +28,7 @@ class ReleaseCheck : public Watcher {
     if (ids.size() != release.any() + release.names_size()) {
       cluster_.fail("releases: {} nodes for {}", ids.size(), release.ShortDebugString());
     }
+    if (!granted_.contains(asked.id())) note_who_was_named(reply.names());
     if (granted_.try_emplace(asked.id(), ids).first->second != ids) {
       cluster_.fail("releases: a repeated request was granted again");
     }
@@ -41,8 +42,7 @@ class ReleaseCheck : public Watcher {
     check_exposure(before, written);
     for (const wire::Receipt& receipt : written.receipts()) {
       leavers_.insert(receipt.ids().begin(), receipt.ids().end());
-      for (const auto& name : receipt.names())
-        named_at_.try_emplace({name, receipt.request()}, cluster_.now());
+      if (receipts_.insert(receipt.request()).second) note_who_was_named(receipt.names());
     }
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) {
       last_stop_ = cluster_.now();
@@ -76,18 +76,20 @@ class ReleaseCheck : public Watcher {
     if (process.gauges().tiles > 0 && cluster_.member(process.id()) != nullptr) {
       cluster_.fail("releases: {} left with tiles", name);
     }
-    if (!leavers_.contains(process.id()) && !was_named(process) &&
-        process.started_at() > last_stop_) {
+    if (!leavers_.contains(process.id()) && process.started_at() > last_stop_) {
       cluster_.fail("releases: {} left, and nobody had asked", name);
     }
   }
 
  private:
-  /// A request is for whichever process has that name, even one that is only just starting.
-  bool was_named(const Process& process) const {
-    return std::ranges::any_of(named_at_, [&](const auto& entry) {
-      return entry.first.first == process.machine().name && process.started_at() < entry.second + 1;
-    });
+  /// A request is for the process that runs on the named machine when the request is granted or
+  /// first answered. Just after a restart, that is not the process that the record lists. One that
+  /// starts any later is a new grant.
+  void note_who_was_named(const auto& names) {
+    for (const Machine& machine : cluster_.machines()) {
+      if (machine.process != nullptr && std::ranges::count(names, machine.name) > 0)
+        leavers_.insert(machine.process->id());
+    }
   }
 
   /// Being exposed excuses the loss of a save, so the job may be only if it has no choice.
@@ -117,21 +119,12 @@ class ReleaseCheck : public Watcher {
   /// For a second node that had joined, with time left for a save on one if it never worked.
   bool could_leavers_have_waited(const wire::Record& before, const wire::Record& written,
                                  Seconds at) const {
-    // While the ledger is away, much can happen between an event and its record.
-    const auto asked_since = [&](const wire::Member& member) {
-      return std::ranges::any_of(written.events(), [&](const wire::Event& event) {
-        return event.event() == "release_requested" && event.node() == member.info().name() &&
-               event.version() == written.version() && event.t() > at;
-      });
-    };
     Seconds earliest = std::numeric_limits<Seconds>::infinity();
     for (const wire::Record* record : {&before, &written}) {
       int staying = 0;
       for (const wire::Member& member : record->members()) {
-        // The record still lists one that is dead if its eviction lapsed with the ledger.
-        const bool is_alive = cluster_.process(member.info().id()).alive();
-        if (is_alive && !member.has_deadline() && member.joined_at() < at) ++staying;
-        if (member.has_deadline() && member.working() && !asked_since(member))
+        if (!member.has_deadline() && member.joined_at() < at) ++staying;
+        if (member.has_deadline() && member.working())
           earliest = std::min(earliest, member.deadline());
       }
       if (staying < 2) return false;
@@ -176,7 +169,7 @@ class ReleaseCheck : public Watcher {
   const DrainClock& drains_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
   std::set<NodeId> leavers_;
-  std::map<std::pair<std::string, std::uint64_t>, Seconds> named_at_;  ///< By name and request.
+  std::set<std::uint64_t> receipts_;
   std::map<std::string, Seconds> asked_at_;  ///< In job time, like the warnings.
   std::set<Seconds> warnings_;
   Seconds stepped_at_ = 0;

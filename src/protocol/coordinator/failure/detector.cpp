@@ -180,12 +180,13 @@ void Detector::stand_down(const wire::Retirement& retirement) {
   const bool crawls = !context.report().crawl().empty();
   const bool has_waited = context.job_time() > retirement.at() + context.failure_timeout() / 2;
   if (office_.scribe.is_settled() || (crawls && has_waited)) {
-    // Over such a link the others learn of its end only much later, and it must not exit while the
-    // job still counts on it. So it drops everything, and asks its successor for the verdict.
-    const bool asks_again =
-        is_set_aside(office_.draft(), context.self()) || (crawls && !retirement.is_wanted_back());
-    return context.stop(asks_again ? Outcome::Kind::kFenced : Outcome::Kind::kFailed,
-                        "this node was retired: " + retirement.evidence());
+    // Over such a link the others learn of its end only by its silence, and whoever started it must
+    // not see it exit while the job still counts on it.
+    const Seconds linger_s =
+        crawls && !retirement.is_wanted_back() ? 2 * context.failure_timeout() : 0;
+    const bool may_rejoin = is_set_aside(office_.draft(), context.self());
+    return context.stop(may_rejoin ? Outcome::Kind::kFenced : Outcome::Kind::kFailed,
+                        "this node was retired: " + retirement.evidence(), linger_s);
   }
   const auto is_its_sickness = [&](const wire::Event& event) {
     return event.event() == "sick" && event.node() == retirement.name();

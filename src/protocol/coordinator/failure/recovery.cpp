@@ -98,9 +98,15 @@ std::vector<NodeId> Recovery::overdue() const {
   const auto& record = office_.draft();
   if (record.has_restore() || !office_.scribe.is_settled()) return overdue;
   if (!office_.context.has_passed(began_at_ + 1)) return overdue;
+  const auto is_awaited = [&](NodeId node) {
+    return office_.context.view().is_working(node) && !office_.report_of(node).has_inventory();
+  };
   for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
-    if (member.working() && !office_.report_of(node).has_inventory()) overdue.push_back(node);
+    if (!is_awaited(node)) continue;
+    // Reports come through the parent. On busy machines hundreds may be late at once, and to dial
+    // them all would only make them later.
+    if (!is_awaited(office_.context.view().parent(node))) overdue.push_back(node);
   }
   return overdue;
 }

@@ -38,7 +38,7 @@ class Recovery {
 
   void review();
 
-  /// The working members that have not said what they hold, once they should have.
+  /// The working members that have not said what they hold, though their parents have.
   std::vector<NodeId> overdue() const;
 
   /// Every tile is live again.

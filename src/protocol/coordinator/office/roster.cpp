@@ -57,14 +57,14 @@ void reinstate_member(wire::Record& record, const wire::Member& member) {
 
 bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now,
                    Seconds age_s) {
-  // A process loads its program before it begins to count its age.
-  constexpr Seconds kLoading = 1;
+  // Its age has grown a little on the way here.
+  constexpr Seconds kTransit = 0.05;
   for (const auto& receipt : record.receipts()) {
     for (int i = 0; i < receipt.ids_size(); ++i) {
       if (receipt.ids(i) == node.id()) return true;
       // One from the future was timed by an earlier coordinator's clock.
       const bool was_running = receipt.names(i) == node.name() && receipt.at() <= now &&
-                               now - age_s < receipt.at() + kLoading;
+                               now - age_s < receipt.at() + kTransit;
       if (was_running && why_departed(record, receipt.ids(i)) == wire::Departure::RECLAIMED)
         return true;
     }

@@ -20,12 +20,31 @@ void Releaser::review() {
     const auto& member = *find_member(office_.draft(), node);
     if (member.working() && office_.order().has_kept())
       saver_.report_if_exposed(office_.order().kept());
+    if (leaves_tree_first(member)) continue;
     // A sick node that nobody asked for must not exit as if all were well.
     const bool is_released = is_wanted_back(office_.draft(), member);
     office_.announce(is_released ? "released" : "lost", member);
     remove_member(office_.scribe.edit(), node,
                   is_released ? wire::Departure::RELEASED : wire::Departure::REFUSED);
   }
+}
+
+/// A machine may be switched off the moment that it is reported released, and its parent would wait
+/// for its tally until the news had come. So it first stops being a working member, and is reported
+/// only when tallies have come by a shape of the tree that has no need of it.
+bool Releaser::leaves_tree_first(const wire::Member& leaver) {
+  const NodeId node = leaver.info().id();
+  const bool has_time = office_.context.job_time() < leaver.deadline() - office_.last_moments();
+  if (has_time && office_.is_running() && !office_.is_exposed()) {
+    if (leaver.working()) {
+      find_member(office_.scribe.edit(), node)->set_working(false);
+      awaited_shapes_[node] = office_.draft().shape() + 1;
+    }
+    const auto awaited = awaited_shapes_.find(node);
+    if (awaited != awaited_shapes_.end() && office_.order().shape() < awaited->second) return true;
+  }
+  awaited_shapes_.erase(node);
+  return false;
 }
 
 bool Releaser::may_go(const wire::Member& leaver) {

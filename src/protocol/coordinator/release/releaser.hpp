@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
+
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/coordinator/save/saver.hpp"
@@ -15,6 +18,7 @@ class Releaser {
   void review();
 
  private:
+  bool leaves_tree_first(const wire::Member& leaver);
   bool may_go(const wire::Member& leaver);
   bool has_no_tiles(NodeId node) const;
   bool is_needed_for_saves(NodeId node) const;
@@ -25,6 +29,7 @@ class Releaser {
   Office& office_;
   Saver& saver_;
   Checkpointer& checkpointer_;
+  std::map<NodeId, std::uint64_t> awaited_shapes_;  ///< The first in which each does not work.
 };
 
 }  // namespace bellows::protocol

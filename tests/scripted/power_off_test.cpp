@@ -1,0 +1,35 @@
+// A scheduler may switch a machine off the moment that it is reported released.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using PowerOff = Script;
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerOff, ::testing::Range(1, 5));
+
+TEST_P(PowerOff, ALeaverIsOutOfTheBarrierBeforeItIsReportedReleased) {
+  constexpr int kNodes = 24;
+  constexpr int kStaying = 12;
+  begin(kNodes);
+  for (int number = kStaying; number < kNodes; ++number) node(number).demand_release(120);
+  wire::Record before;
+  run_until([&] {
+    if (cluster().record().members_size() < kNodes) return true;
+    if (cluster().record().version() != before.version()) before = cluster().record();
+    return false;
+  });
+  for (const auto& member : before.members()) {
+    const bool is_released = cluster().member(member.info().id()) == nullptr;
+    EXPECT_FALSE(is_released && member.working()) << member.info().name();
+    if (is_released) cluster().process(member.info().id()).cut_power();
+  }
+  const Seconds began = cluster().now();
+  for (int step = 0; step < 3; ++step) run_until_event("step");
+  EXPECT_LT(cluster().now() - began, 3 * 1.3);
+  run_until([&] { return events("released").size() == kNodes - kStaying; });
+  EXPECT_THAT(events("lost"), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace bellows::sim
