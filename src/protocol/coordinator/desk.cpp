@@ -36,12 +36,18 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   if (why_departed(draft, from.id)) return;  // It will read that in the ledger.
   if (join.amendments() != draft.amendments()) return refuse(from, wire::kAmendedSince);
   if (const auto why = why_unwelcome(office_, join.info().name())) return refuse(from, *why);
+  // A request to join may have queued on its way, so the quickest of them tells its age best.
+  const Seconds now = office_.context.now();
+  if (applicants_.size() >= kMaxWaiting) applicants_.clear();
+  auto& applicant = applicants_.try_emplace(from.id, Applicant{now, now}).first->second;
+  applicant.started_by = std::min(applicant.started_by, now - join.age_s());
+  const Seconds age_s = now - applicant.started_by;
   if (!is_name_free(from, join.info().name())) return;
   office_.unfit.erase(join.info().name());
   auto& member = add_member(office_.scribe.edit_aside(), join.info());
   member.set_joined_at(office_.context.job_time());
   office_.announce("joined", member);
-  if (was_asked_for(draft, join.info(), member.joined_at(), join.age_s()))
+  if (was_asked_for(draft, join.info(), member.joined_at(), age_s))
     member.set_deadline(member.joined_at());
   parts_.planning.nodes_changed();
 }
@@ -52,14 +58,13 @@ bool Desk::is_name_free(const wire::Peer& from, const std::string& name) {
   const auto holder = std::ranges::find_if(
       members, [&](const wire::Member& member) { return member.info().name() == name; });
   if (holder == members.end()) {
-    first_asked_.erase(from.id);
+    applicants_.erase(from.id);
     return true;
   }
-  if (first_asked_.size() >= kMaxWaiting) first_asked_.clear();
   const NodeId id = holder->info().id();
-  const Seconds asked = first_asked_.try_emplace(from.id, office_.context.now()).first->second;
+  const Seconds asked = applicants_.at(from.id).first_asked;
   if (id == office_.context.self() || parts_.contacts.answered_at(id) > asked) {
-    first_asked_.erase(from.id);
+    applicants_.erase(from.id);
     refuse(from, fmt::format("the job has a node named '{}' already; choose another --name", name));
   } else {
     parts_.detector.probe(id);

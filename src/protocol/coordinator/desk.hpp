@@ -33,6 +33,11 @@ class Desk {
   void receive(const wire::Peer& from, const wire::Request& request, bool may_change);
 
  private:
+  struct Applicant {
+    Seconds first_asked = 0;
+    Seconds started_by = 0;  ///< Its process was running by then.
+  };
+
   void refuse(const wire::Peer& from, std::string why);
   bool is_name_free(const wire::Peer& from, const std::string& name);
   void note_unfit(const wire::Request::Unfit& unfit);
@@ -43,7 +48,7 @@ class Desk {
 
   Parts parts_;
   Office& office_;
-  std::map<NodeId, Seconds> first_asked_;                  ///< By those whose name was taken.
+  std::map<NodeId, Applicant> applicants_;                 ///< Those whose name was taken.
   std::map<std::uint64_t, wire::Peer> awaits_checkpoint_;  ///< By request.
   wire::Reply last_checkpoint_answer_;
   std::size_t waiting_replies_ = 0;
