@@ -1,8 +1,8 @@
-# find_package(Bellows) gives the targets Bellows::bellows and Bellows::hdf5. The libraries are
+# find_package(Bellows) gives the targets Bellows::bellows, ::fortran and ::hdf5. The libraries are
 # static, so a program also links what they use.
 include(CMakeFindDependencyMacro)
 
-enable_language(C)  # CMake finds HDF5 by compiling C.
+enable_language(C CXX)  # CMake finds HDF5 by compiling C, and links the libraries as C++.
 find_dependency(HDF5 COMPONENTS C)
 find_dependency(CURL)
 find_dependency(OpenSSL 3)

@@ -6,7 +6,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 # Contraction into fused multiply-adds would make a result depend on the processor.
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+add_compile_options(-Wall -ffp-contract=off
+                    "$<$<COMPILE_LANGUAGE:C,CXX>:-Wextra;-Wno-missing-field-initializers>"
+                    $<$<COMPILE_LANGUAGE:Fortran>:-Wno-unused-dummy-argument>)
 
 set(BELLOWS_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize")
 if(BELLOWS_SANITIZE)

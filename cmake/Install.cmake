@@ -22,3 +22,28 @@ write_basic_package_version_file(BellowsConfigVersion.cmake COMPATIBILITY SameMi
 install(EXPORT Bellows NAMESPACE Bellows:: FILE BellowsTargets.cmake DESTINATION ${package_dir})
 install(FILES cmake/BellowsConfig.cmake ${PROJECT_BINARY_DIR}/BellowsConfigVersion.cmake
         DESTINATION ${package_dir})
+
+# For programs that are built without CMake. A static library must come before those that it uses.
+set(pkgconfig_dir ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+file(RELATIVE_PATH up_to_prefix /prefix/${pkgconfig_dir} /prefix)
+list(REVERSE libraries)
+list(JOIN libraries " -l" own_libraries)
+string(PREPEND own_libraries -l)
+get_property(outside_libraries GLOBAL PROPERTY BELLOWS_OUTSIDE_LIBRARIES)
+list(REMOVE_DUPLICATES outside_libraries)
+list(JOIN outside_libraries " " outside_libraries)
+configure_file(cmake/bellows.pc.in bellows.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/bellows.pc DESTINATION ${pkgconfig_dir})
+
+if(TARGET bellows_fortran)
+  # A compiled module serves one compiler only, so its source is installed beside it.
+  set(module_dir ${CMAKE_INSTALL_INCLUDEDIR}/bellows/fortran)
+  install(TARGETS bellows_fortran EXPORT Bellows INCLUDES DESTINATION ${module_dir})
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/fortran/ src/bindings/ DESTINATION ${module_dir}
+          FILES_MATCHING REGEX "\\.(mod|[fF]90|inc)$")
+  if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+    set(fortran_flags -frecursive)
+  endif()
+  configure_file(cmake/bellows-fortran.pc.in bellows-fortran.pc @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/bellows-fortran.pc DESTINATION ${pkgconfig_dir})
+endif()

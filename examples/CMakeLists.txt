@@ -18,3 +18,11 @@ if(MPI_C_FOUND)
   target_compile_definitions(flow-mpi PRIVATE OMPI_SKIP_MPICXX)
   target_link_libraries(flow-mpi euler MPI::MPI_C)
 endif()
+
+add_executable(heat-c heat.c)
+target_link_libraries(heat-c Bellows::bellows)
+target_compile_options(heat-c PRIVATE -Wno-unused-parameter)
+
+if(TARGET Bellows::fortran)
+  add_subdirectory(elastic)
+endif()

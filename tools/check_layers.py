@@ -9,7 +9,7 @@ from pathlib import Path
 # The parts of each folder, lowest first. A part may include only itself and those before it. Every
 # sub-folder must be listed. Files that are not listed lie above all that is.
 ORDER = {
-    "src": "base wire grid plan store hdf5 protocol net ledger node cli",
+    "src": "base wire grid plan store hdf5 protocol net ledger node bindings cli",
     "src/grid": "tiling call user_code validate reduce engine loop tile check",
     "src/plan": "problem geometry planner owners",
     "src/store": "disk shelf checkpoint history",

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 #include <string>
 #include <type_traits>
 #include <vector>
@@ -20,13 +20,8 @@ struct Hdf5Dataset {
 
 namespace hdf5 {
 
-/// Throws unless the dataset has this extent, and numbers that a field of `type` can hold.
-void check_dataset(const Hdf5Dataset& dataset, const std::vector<Index>& extent,
-                   const std::string& type);
-
-/// Reads the cells of `box`, and no others, as `type`.
-void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& type,
-              const grid::RawView& cells);
+/// What the template below does, for a field that the definition has.
+void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset);
 
 }  // namespace hdf5
 
@@ -38,14 +33,7 @@ std::vector<Index> extent_of(const Hdf5Dataset& dataset);
 template <class Globals, class T>
 void load(Program<Globals>& program, Field<T> field, const Hdf5Dataset& dataset) {
   static_assert(std::is_arithmetic_v<T> && sizeof(T) <= 8, "only a field of numbers can be loaded");
-  const std::string type = detail::type_name<T>();
-  program.preflight(
-      [=, extent = program.extent_of(field)] { hdf5::check_dataset(dataset, extent, type); });
-  program.start([=](Tile<Globals>& tile) {
-    const View<T> cells = tile.write(field);
-    hdf5::read_box(dataset, cells.box(), type,
-                   {reinterpret_cast<std::byte*>(cells.data()), cells.stride(1), cells.stride(2)});
-  });
+  hdf5::load(detail::definition_of(program), field.id, dataset);
 }
 
 }  // namespace bellows

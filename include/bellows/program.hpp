@@ -30,6 +30,13 @@ int run_program(std::shared_ptr<const grid::Definition> definition);
 
 struct NoGlobals {};
 
+namespace detail {
+template <class AnyProgram>
+grid::Definition& definition_of(AnyProgram& program) {
+  return program.definition_;
+}
+}  // namespace detail
+
 template <class T>
 struct FieldOptions {
   T outside{};  ///< What a halo shows beyond a fixed edge.
@@ -75,15 +82,6 @@ class Program {
     spec.margin = options.margin;
     spec.has_fixed_layout = options.margin.has_value();
     return {append(definition_.fields, std::move(spec))};
-  }
-
-  /// How many points a field has along each dimension.
-  std::vector<Index> extent_of(AnyField field) const {
-    std::vector<Index> extent = grid().extent;
-    for (std::size_t d = 0; d < extent.size() && d < 3; ++d) {
-      extent[d] += definition_.fields.at(field.id).staggered[d] ? 1 : 0;
-    }
-    return extent;
   }
 
   /// Beyond these edges, halos show the field's mirror image, times `sign`, which is 1 or -1.
@@ -153,7 +151,8 @@ class Program {
   }
 
   /// Adds a kernel that sets up a tile before the first superstep. It may change every field and
-  /// list in place, and sees no halos. Several run in the order given.
+  /// list in place, emit, and make any reduction for the first iteration. It sees no halos. Several
+  /// run in the order given.
   template <class Function>
   void start(Function function) {
     definition_.starts.push_back([function = std::move(function)](grid::KernelContext& context) {
@@ -220,6 +219,8 @@ class Program {
   [[nodiscard]] int run() const { return node::run_program(definition()); }
 
  private:
+  friend grid::Definition& detail::definition_of<>(Program&);
+
   template <class Spec>
   static std::uint32_t append(std::vector<Spec>& specs, Spec spec) {
     specs.push_back(std::move(spec));

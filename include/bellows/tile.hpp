@@ -13,6 +13,20 @@
 #include "bellows/view.hpp"
 
 namespace bellows {
+namespace detail {
+
+template <class T>
+void combine(Combine how, T& partial, T value) {
+  if (how == Combine::kSum) {
+    partial += value;
+  } else if (how == Combine::kMin ? value < partial : value > partial) {
+    partial = value;
+  } else if (std::isnan(value)) {
+    partial = value;  // A NaN must not go unnoticed.
+  }
+}
+
+}  // namespace detail
 
 /// All that a kernel may depend on, and all that it may change. A kernel runs on many threads at
 /// once, and may run more than once for the same tile and superstep. Asking for anything that the
@@ -72,14 +86,8 @@ class Tile {
   /// Combines `value` into this tile's partial. Keep a local total in a loop, and call this once.
   template <class T>
   void reduce(Reduction<T> reduction, std::type_identity_t<T> value) {
-    T& partial = *reinterpret_cast<T*>(context_.partial(reduction.id));
-    if (reduction.combine == Combine::kSum) {
-      partial += value;
-    } else if (reduction.combine == Combine::kMin ? value < partial : value > partial) {
-      partial = value;
-    } else if (std::isnan(value)) {
-      partial = value;  // A NaN must not go unnoticed.
-    }
+    detail::combine(reduction.combine, *reinterpret_cast<T*>(context_.partial(reduction.id)),
+                    value);
   }
 
   /// This tile's partials, to combine values into. Each begins as the identity: zero for a sum.

@@ -6,8 +6,24 @@
 #include <atomic>
 #include <limits>
 
+// Null, unless the program links such a library.
+extern "C" {
+[[gnu::weak]] void omp_set_num_threads(int threads);
+[[gnu::weak]] void omp_set_max_active_levels(int levels);
+[[gnu::weak]] void openblas_set_num_threads(int threads);
+}
+
 namespace bellows::grid {
 namespace {
+
+/// Every core already runs a tile, so a team of threads in each kernel would only fight the others.
+/// And a sum over a team would depend on its size, which differs from node to node. OpenMP keeps
+/// these settings for each thread; the second also stops a `num_threads` clause.
+void forbid_teams_of_threads() {
+  if (omp_set_num_threads != nullptr) omp_set_num_threads(1);
+  if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
+  if (openblas_set_num_threads != nullptr) openblas_set_num_threads(1);
+}
 
 constexpr TileId kNoTile = std::numeric_limits<TileId>::max();
 constexpr int kSlotShift = 48;
@@ -49,6 +65,7 @@ Slot* take_slot() {
 struct Lease {
   Lease() {
     own_slot = take_slot();
+    forbid_teams_of_threads();
     if (const auto prepare = prepare_thread.load()) prepare();
   }
   ~Lease() { own_slot->is_taken = own_slot->is_in_call(); }

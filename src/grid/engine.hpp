@@ -68,6 +68,9 @@ class Tile {
   virtual Step step() const = 0;
   virtual Step version(std::uint32_t field) const = 0;
 
+  /// What the start kernels reduced and emitted. Empty the second time, and if they did not run.
+  virtual Partial take_start() = 0;
+
   /// Takes a face of this tile's step, for the halo of the next compute().
   virtual void absorb(const Face& face) = 0;
 

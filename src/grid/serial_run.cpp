@@ -7,13 +7,15 @@
 
 namespace bellows::grid {
 
-SerialRun::SerialRun(std::shared_ptr<const Engine> engine)
-    : engine_(std::move(engine)), decision_(engine_->first_decision()) {
+SerialRun::SerialRun(std::shared_ptr<const Engine> engine) : engine_(std::move(engine)) {
+  Partial start;
   for (auto& inboxes : inboxes_) inboxes.resize(engine_->tiling().tile_count());
   for (TileId id = 0; id < engine_->tiling().tile_count(); ++id) {
     tiles_.push_back(engine_->start(id));
+    start.merge(tiles_.back()->take_start());
     post(tiles_.back()->faces());
   }
+  decision_ = engine_->first_decision(start);
 }
 
 void SerialRun::advance() {

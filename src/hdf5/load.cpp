@@ -48,8 +48,6 @@ void select(const Handle& space, const Triple& first, const Triple& size, int ra
                               reversed(size, rank).data(), nullptr));
 }
 
-}  // namespace
-
 void check_dataset(const Hdf5Dataset& dataset, const std::vector<Index>& extent,
                    const std::string& type) {
   with_dataset(dataset, [&](hid_t data) {
@@ -65,6 +63,7 @@ void check_dataset(const Hdf5Dataset& dataset, const std::vector<Index>& extent,
   });
 }
 
+/// Reads the cells of `box`, and no others.
 void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& type,
               const grid::RawView& cells) {
   with_dataset(dataset, [&](hid_t data) {
@@ -78,6 +77,20 @@ void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& typ
     select(in_memory, {}, size, rank);
     checked(
         H5Dread(data, number_type(type).value(), *in_memory, *in_file, H5P_DEFAULT, cells.first));
+  });
+}
+
+}  // namespace
+
+void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset) {
+  const grid::FieldSpec& spec = definition.fields.at(field);
+  std::vector<Index> extent = definition.grid.extent;
+  for (std::size_t d = 0; d < extent.size() && d < 3; ++d) extent[d] += spec.staggered[d] ? 1 : 0;
+  definition.preflights.emplace_back(
+      [=, type = spec.type] { check_dataset(dataset, extent, type); });
+  definition.starts.emplace_back([=, type = spec.type](grid::KernelContext& tile) {
+    const grid::RawView cells = tile.write(field);
+    read_box(dataset, cells.box, type, cells);
   });
 }
 

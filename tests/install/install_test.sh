@@ -10,7 +10,7 @@ cd "$work"
 
 cmake --install "$build" --prefix "$work/first" >/dev/null
 mv first prefix
-if grep -rF --include='*.cmake' -e "$root/" -e "$build/" prefix; then
+if grep -rF --include='*.cmake' --include='*.pc' -e "$root/" -e "$build/" prefix; then
   echo "The installed package points back into the tree."
   exit 1
 fi
@@ -25,3 +25,20 @@ prefix/bin/bellows run outside --nodes 2 -- project/build/heat 128 20
 digest() { prefix/bin/bellows events "$1" | grep -o '"digest": *"[^"]*"'; }
 expected=$(digest inside)
 [[ $(digest outside) == "$expected" ]]
+
+# Whole programs in C and in Fortran, with pkg-config and with CMake, and no C++ compiler named.
+mkdir other
+cp "$root/tests/install/fortran/CMakeLists.txt" "$root"/examples/{heat.c,elastic/{kernels,main}.f90} other
+PKG_CONFIG_PATH=$(dirname "$(find "$work/prefix" -name bellows.pc)")
+export PKG_CONFIG_PATH
+read -ra c_flags <<<"$(pkg-config --cflags --libs bellows)"
+read -ra fortran_flags <<<"$(pkg-config --cflags --libs bellows-fortran)"
+cc -std=c99 -O0 other/heat.c "${c_flags[@]}" -o heat-c
+gfortran -O2 other/{kernels,main}.f90 "${fortran_flags[@]}" -o elastic
+cmake -S other -B other/build -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix" -DCMAKE_BUILD_TYPE=Debug
+cmake --build other/build
+
+prefix/bin/bellows run in-c --nodes 2 -- ./heat-c 128 20
+[[ $(digest in-c) == "$expected" ]]
+expected=$("$build/bin/elastic" 24 20 18 30 30)
+[[ $(./elastic 24 20 18 30 30) == "$expected" && $(other/build/elastic 24 20 18 30 30) == "$expected" ]]

@@ -198,9 +198,9 @@ Rehearsal::Outcome Rehearsal::run() {
   for (auto& [field, copy] : copies_) {
     outcome[fmt::format("'{}'", definition_.fields[field].name)] = take_result(field, copy);
   }
-  for (const std::uint32_t reduction : phase_.reductions) {
-    partial(reduction);
-    outcome["its reductions"] += as_text(partials_[reduction]);
+  Bytes& reductions = outcome["its reductions"];
+  for (const auto& [reduction, values] : partials_) {
+    if (values != identity_of(definition_.reductions[reduction])) reductions += as_text(values);
   }
   return outcome;
 }

@@ -86,7 +86,15 @@ std::vector<std::byte>& KernelRun::write_list(std::uint32_t field) {
 }
 
 std::byte* KernelRun::partial(std::uint32_t reduction) {
-  if (phase_ == nullptr) throw Error("only a phase can reduce, not a start kernel");
+  // Start kernels declare nothing, so once they make one reduction they make all.
+  const std::vector<ReductionSpec>& specs = blueprint_.definition->reductions;
+  if (phase_ == nullptr) {
+    if (reduction >= specs.size())
+      throw Error("it used a reduction that this program did not declare");
+    for (std::size_t id = partials_.size(); id < specs.size(); ++id)
+      partials_.push_back(identity_of(specs[id]));
+    return partials_[reduction].data();
+  }
   const auto found = std::ranges::find(phase_->reductions, reduction);
   if (found == phase_->reductions.end()) {
     throw Error("it used a reduction without declaring so: add reduces() to the phase");
@@ -95,7 +103,6 @@ std::byte* KernelRun::partial(std::uint32_t reduction) {
 }
 
 void KernelRun::emit(std::string_view line) {
-  if (phase_ == nullptr) throw Error("only a phase can emit output, not a start kernel");
   output_.emit(line);
 }
 
@@ -123,13 +130,15 @@ void KernelRun::settle(std::uint32_t field) {
 
 Partial KernelRun::finish() {
   for (const std::uint32_t field : plan_.changed) settle(field);
-  if (phase_ == nullptr) return {};
-  for (const auto& [first, second] : phase_->swaps) std::swap(fields_[first], fields_[second]);
+  if (phase_ != nullptr) {
+    for (const auto& [first, second] : phase_->swaps) std::swap(fields_[first], fields_[second]);
+  }
 
   std::vector<Column> columns;
   columns.reserve(partials_.size());
   for (std::size_t i = 0; i < partials_.size(); ++i) {
-    columns.emplace_back(blueprint_.definition->reductions[phase_->reductions[i]], partials_[i]);
+    const std::size_t id = phase_ != nullptr ? phase_->reductions[i] : i;
+    columns.emplace_back(blueprint_.definition->reductions[id], partials_[i]);
   }
   return {tile, std::move(columns), output_.take()};
 }

@@ -44,7 +44,7 @@ void LiveTile::start() {
   run.globals = blueprint_->definition->first_globals;
   run_user_code({.function = "the start kernel", .tile = id_}, [&] {
     for (const Kernel& kernel : blueprint_->definition->starts) kernel(run);
-    run.finish();
+    start_ = run.finish();
   });
   for (const std::uint32_t field : blueprint_->halo_fields) fill_outside(field);
 }

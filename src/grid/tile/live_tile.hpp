@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "grid/engine.hpp"
@@ -25,6 +26,7 @@ class LiveTile final : public Tile {
 
   Step step() const override { return step_; }
   Step version(std::uint32_t field) const override { return versions_.at(field).step; }
+  Partial take_start() override { return std::exchange(start_, {}); }
   void absorb(const Face& face) override;
   Partial compute(std::uint32_t phase, std::string_view globals) override;
   std::vector<Face> faces() const override;
@@ -72,6 +74,7 @@ class LiveTile final : public Tile {
   bool has_computed_ = false;
   SideSet neighbours_ = 0;
   SideSet absorbed_ = 0;
+  Partial start_;
   std::vector<FieldData> fields_;
   std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;

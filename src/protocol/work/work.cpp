@@ -141,8 +141,9 @@ void Work::restore() {
   // Saved copies make way first, or the tiles and they together might not fit.
   reserve_memory([this] {
     restore_tiles(context_, tasks_, copies_, owned_, [this](Restored restored) {
+      const grid::Partial start = restored.tile->take_start();
       const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
-      share_.add(replica.step, {}, 0);
+      share_.add(replica.step, start, 0);
       route(restored.faces, true);
     });
   });

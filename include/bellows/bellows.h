@@ -1,0 +1,219 @@
+/* The C interface. It is the C++ one with the types erased, so docs/api.md says what each call
+ * means, and docs/c-and-fortran.md how it is spelt here.
+ *
+ * No call returns an error. A mistake in the declarations is reported by bellows_run(). A mistake
+ * in a kernel or in the loop fails the job: the call does not return, and the stack is unwound. */
+#ifndef BELLOWS_BELLOWS_H
+#define BELLOWS_BELLOWS_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#include "bellows/detail/bounds.h"
+#include "bellows/vectorise.hpp"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+/* NOLINTBEGIN: this is C. */
+
+typedef struct bellows_program bellows_program;
+typedef struct bellows_loop bellows_loop;
+
+/* Handles. A list is named by a bellows_field too. */
+typedef struct {
+  uint32_t id;
+} bellows_field;
+typedef struct {
+  uint32_t id;
+} bellows_reduction;
+typedef struct {
+  uint32_t id;
+} bellows_phase;
+
+typedef enum {
+  BELLOWS_DOUBLE,
+  BELLOWS_FLOAT,
+  BELLOWS_INT64,
+  BELLOWS_INT32,
+  BELLOWS_BYTE
+} bellows_type;
+typedef enum { BELLOWS_SUM, BELLOWS_MIN, BELLOWS_MAX } bellows_combine;
+typedef enum {
+  BELLOWS_READS = 1,
+  BELLOWS_UPDATES,
+  BELLOWS_WRITES,
+  BELLOWS_OVERWRITES
+} bellows_access;
+enum {
+  BELLOWS_LOW_X = 1,
+  BELLOWS_HIGH_X = 2,
+  BELLOWS_LOW_Y = 4,
+  BELLOWS_HIGH_Y = 8,
+  BELLOWS_LOW_Z = 16,
+  BELLOWS_HIGH_Z = 32,
+  BELLOWS_ALL_EDGES = 63
+};
+
+/* From `lower` up to but not including `upper`, by global index from 0. */
+typedef struct {
+  int64_t lower[3];
+  int64_t upper[3];
+} bellows_box;
+
+/* Cells towards lower indices in each dimension, and towards higher. */
+typedef struct {
+  int below[3];
+  int above[3];
+  bool corners;
+} bellows_halo;
+
+static inline bellows_halo bellows_depth(int depth, bool corners) {
+  const bellows_halo halo = {{depth, depth, depth}, {depth, depth, depth}, corners};
+  return halo;
+}
+
+/* All zeros is the default. */
+typedef struct {
+  double outside; /* Converted to the field's type. */
+  bool staggered[3];
+  const bellows_halo* margin;
+  int64_t width;
+  bool width_last;
+} bellows_field_options;
+
+/* What a kernel is given. It is valid until the kernel returns. */
+typedef struct {
+  bellows_box box;
+  int64_t step;
+  const void* globals;
+  void* runtime;
+} bellows_tile;
+
+typedef struct {
+  void* data;         /* The tile's first own cell. */
+  void* array;        /* The first element of the whole array, which has no gaps. */
+  bellows_box box;    /* The tile's own cells of this field. */
+  bellows_box bounds; /* Of the whole array. */
+  int64_t stride[4];  /* In values: along x, y and z, and between the values of a cell. */
+  int64_t width;
+  int dimensions;
+  bool width_last;
+  bool is_for_writing;
+  bellows_field field;
+  const bellows_tile* tile;
+} bellows_view;
+
+/* `data` is whatever was given along with the function. It must stay as it is. */
+typedef void bellows_kernel(const bellows_tile* tile, void* data);
+typedef void bellows_edge_function(const bellows_tile* tile, const bellows_box* ghosts, int edge,
+                                   void* data);
+typedef bool bellows_body(bellows_loop* loop, void* data);
+
+/* ---- Declaring. Every pointer to something optional may be null. */
+
+bellows_program* bellows_create(int dimensions, const int64_t* extent, const bool* periodic);
+
+/* Gives the program globals of that size, and returns their first value to fill in. It is zeros. */
+void* bellows_add_globals(bellows_program* program, size_t bytes);
+
+bellows_field bellows_add_field(bellows_program* program, const char* name, bellows_type type,
+                                const bellows_field_options* options);
+
+/* Each item is `width` values of `type`. For a struct, give BELLOWS_BYTE and its size. */
+bellows_field bellows_add_list(bellows_program* program, const char* name, bellows_type type,
+                               int64_t width);
+
+/* `type` is BELLOWS_DOUBLE or BELLOWS_INT64. */
+bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combine combine,
+                                        bellows_type type, int64_t size);
+
+/* `signs` has one element, or one for each value of a cell. With none, the sign is 1. */
+void bellows_mirror(bellows_program* program, bellows_field field, int edges, int sign_count,
+                    const int* signs);
+void bellows_extend(bellows_program* program, bellows_field field, int edges);
+void bellows_edge(bellows_program* program, bellows_field field, int edges,
+                  bellows_edge_function* function, void* data);
+
+/* Each has three elements. */
+void bellows_limit_tiles(bellows_program* program, const int64_t* least, const int64_t* most,
+                         const int64_t* multiple_of);
+
+void bellows_add_start(bellows_program* program, bellows_kernel* kernel, void* data);
+void bellows_load(bellows_program* program, bellows_field field, const char* hdf5_file,
+                  const char* dataset);
+
+bellows_phase bellows_add_phase(bellows_program* program, const char* name, bellows_kernel* kernel,
+                                void* data);
+void bellows_uses(bellows_program* program, bellows_phase phase, bellows_access access,
+                  bellows_field field);
+void bellows_reads(bellows_program* program, bellows_phase phase, bellows_field field,
+                   bellows_halo halo);
+void bellows_swaps(bellows_program* program, bellows_phase phase, bellows_field first,
+                   bellows_field second);
+void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_reduction reduction);
+
+void bellows_expect_steps(bellows_program* program, int64_t steps);
+void bellows_stop_after(bellows_program* program, int64_t steps);
+
+/* Runs `body` for as long as it returns true. Frees the program, and gives the exit status. */
+int bellows_run(bellows_program* program, bellows_body* body, void* data);
+
+/* ---- In a kernel. `type` must be the field's. */
+
+bellows_view bellows_read(const bellows_tile* tile, bellows_field field, bellows_type type);
+bellows_view bellows_write(const bellows_tile* tile, bellows_field field, bellows_type type);
+
+void bellows_check_bounds(const bellows_view* view, int64_t i, int64_t j, int64_t k, int64_t m);
+
+/* From view->data to one value of a cell. A debug build checks that the kernel may use it. */
+static inline int64_t bellows_offset(const bellows_view* view, int64_t i, int64_t j, int64_t k,
+                                     int64_t m) {
+  if (BELLOWS_CHECK_BOUNDS) bellows_check_bounds(view, i, j, k, m);
+  return (i - view->box.lower[0]) * view->stride[0] + (j - view->box.lower[1]) * view->stride[1] +
+         (k - view->box.lower[2]) * view->stride[2] + m * view->stride[3];
+}
+
+#define BELLOWS_AT(type, view, i, j, k) (((type*)(view).data)[bellows_offset(&(view), i, j, k, 0)])
+
+const void* bellows_read_list(const bellows_tile* tile, bellows_field list, int64_t* count);
+
+/* Gives the list that many items, and returns the first. New ones are zeros. */
+void* bellows_write_list(const bellows_tile* tile, bellows_field list, int64_t count);
+
+/* `element` is 0, unless the reduction is an array. */
+void bellows_reduce(const bellows_tile* tile, bellows_reduction reduction, int64_t element,
+                    double value);
+void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reduction, int64_t element,
+                            int64_t value);
+
+void bellows_tile_emit(const bellows_tile* tile, const char* line);
+
+/* Fails the job with this message, from a kernel or the loop. It does not return. */
+void bellows_fail(const char* message);
+
+/* ---- In the loop. */
+
+void bellows_run_phase(bellows_loop* loop, bellows_phase phase);
+double bellows_result(bellows_loop* loop, bellows_reduction reduction, int64_t element);
+int64_t bellows_result_integer(bellows_loop* loop, bellows_reduction reduction, int64_t element);
+
+/* One value of one cell, as a double. Fetching it takes a superstep. */
+double bellows_cell(bellows_loop* loop, bellows_field field, int64_t i, int64_t j, int64_t k,
+                    int64_t m);
+
+/* To read and to change, until the iteration ends. */
+void* bellows_globals(bellows_loop* loop);
+
+int64_t bellows_step(const bellows_loop* loop);
+int64_t bellows_iteration(const bellows_loop* loop);
+void bellows_emit(bellows_loop* loop, const char* line);
+void bellows_allow_export(bellows_loop* loop);
+
+/* NOLINTEND */
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,336 @@
+! The Fortran interface, over the C one. See docs/c-and-fortran.md.
+module bellows
+  use bellows_c
+  use bellows_loops
+  use bellows_tiles
+  implicit none
+  private
+  public :: bellows_program, bellows_field, bellows_reduction, bellows_phase, bellows_halo
+  public :: bellows_tile, bellows_loop, bellows_fail, c_f_pointer
+
+  ! Add them to name several.
+  integer, parameter, public :: bellows_low_x = 1, bellows_high_x = 2, bellows_low_y = 4, &
+                                bellows_high_y = 8, bellows_low_z = 16, bellows_high_z = 32, &
+                                bellows_all_edges = 63
+
+  type :: bellows_halo
+    type(c_halo), private :: sides
+  end type
+  interface bellows_halo
+    module procedure new_halo
+  end interface
+
+  type :: bellows_program
+    type(c_ptr), private :: handle = c_null_ptr
+  contains
+    procedure :: globals, field, list, mirror, extend, edge, tiles, start, load
+    procedure :: sum => add_sum
+    procedure :: min => add_min
+    procedure :: max => add_max
+    procedure :: phase, reads, swaps, expect_steps, stop_after, run
+  end type
+  interface bellows_program
+    module procedure new_program
+  end interface
+
+  abstract interface
+    subroutine kernel_type(tile)
+      import
+      type(bellows_tile), intent(in) :: tile
+    end subroutine
+    ! It fills the ghost cells from lo to hi.
+    subroutine edge_type(tile, lo, hi)
+      import
+      type(bellows_tile), intent(in) :: tile
+      integer, intent(in) :: lo(3), hi(3)
+    end subroutine
+    logical function body_type(loop)
+      import
+      type(bellows_loop), intent(in) :: loop
+    end function
+  end interface
+
+  ! What C is given as a function's `data`, so that the program's procedures need not be bind(c).
+  type :: callback
+    procedure(kernel_type), pointer, nopass :: kernel => null()
+    procedure(edge_type), pointer, nopass :: fill => null()
+    procedure(body_type), pointer, nopass :: body => null()
+    type(callback), pointer :: earlier => null()
+  end type
+  type(callback), pointer :: latest => null()
+
+contains
+
+  type(bellows_program) function new_program(extent, periodic) result(program)
+    integer, intent(in) :: extent(:)
+    logical, intent(in), optional :: periodic(:)
+    program%handle = bellows_create(size(extent), int(extent, c_int64_t), three_flags(periodic))
+  end function
+
+  ! `depth` serves each side that `below` and `above` do not name. It is 1 if none is given.
+  type(bellows_halo) function new_halo(depth, corners, below, above) result(halo)
+    integer, intent(in), optional :: depth, below(:), above(:)
+    logical, intent(in), optional :: corners
+    halo%sides%below = int(three(below, or_else(depth, 1)))
+    halo%sides%above = int(three(above, or_else(depth, 1)))
+    halo%sides%corners = .false.
+    if (present(corners)) halo%sides%corners = corners
+  end function
+
+  subroutine bellows_fail(message)
+    character(*), intent(in) :: message
+    call c_fail(c_text(message))
+  end subroutine
+
+  ! The first value of the globals, for c_f_pointer. It is all zeros. `mold` is of their type.
+  type(c_ptr) function globals(program, mold)
+    class(bellows_program), intent(in) :: program
+    class(*), intent(in) :: mold
+    globals = bellows_add_globals(program%handle, storage_size(mold, c_size_t)/8)
+  end function
+
+  ! Gives -1, which the runtime refuses, for a type that it does not know.
+  subroutine classify(number, code, value)
+    class(*), intent(in) :: number
+    integer(c_int), intent(out) :: code
+    real(c_double), intent(out) :: value
+    select type (number)
+    type is (real(c_float)); code = type_float; value = number
+    type is (real(c_double)); code = type_double; value = number
+    type is (integer(c_int32_t)); code = type_int32; value = number
+    type is (integer(c_int64_t)); code = type_int64; value = real(number, c_double)
+    class default; code = -1; value = 0
+    end select
+  end subroutine
+
+  ! The field has the type and kind of `outside`.
+  type(bellows_field) function field(program, name, outside, margin, staggered, width, width_last)
+    class(bellows_program), intent(in) :: program
+    character(*), intent(in) :: name
+    class(*), intent(in) :: outside
+    type(bellows_halo), intent(in), optional :: margin
+    logical, intent(in), optional :: staggered(:), width_last
+    integer, intent(in), optional :: width
+    type(c_field_options) :: options
+    type(c_halo), target :: sides
+    integer(c_int) :: code
+    call classify(outside, code, options%outside)
+    ! Fortran counts on an array's bounds, so they never depend on what the phases read.
+    sides = c_halo(0, 0, .false.)
+    if (present(margin)) sides = margin%sides
+    options%margin = c_loc(sides)
+    options%staggered = three_flags(staggered)
+    options%width = or_else(width, 1)
+    if (options%width == 0) options%width = -1  ! C would take it for the default.
+    if (present(width_last)) options%width_last = width_last
+    field = bellows_add_field(program%handle, c_text(name), code, options)
+  end function
+
+  ! Its items have the type of `mold`, which may be a derived one.
+  type(bellows_field) function list(program, name, mold)
+    class(bellows_program), intent(in) :: program
+    character(*), intent(in) :: name
+    class(*), intent(in) :: mold
+    integer(c_int) :: code
+    real(c_double) :: unused
+    call classify(mold, code, unused)
+    list = bellows_add_list(program%handle, c_text(name), merge(type_byte, code, code < 0), &
+                            merge(storage_size(mold, c_int64_t)/8, 1_c_int64_t, code < 0))
+  end function
+
+  type(bellows_reduction) function reduction(program, combine, size, integers)
+    class(bellows_program), intent(in) :: program
+    integer(c_int), intent(in) :: combine
+    integer, intent(in), optional :: size
+    logical, intent(in), optional :: integers
+    integer(c_int) :: code
+    code = type_double
+    if (present(integers)) code = merge(type_int64, type_double, integers)
+    reduction = bellows_add_reduction(program%handle, combine, code, &
+                                      int(or_else(size, 1), c_int64_t))
+  end function
+
+  type(bellows_reduction) function add_sum(program, size, integers)
+    class(bellows_program), intent(in) :: program
+    integer, intent(in), optional :: size
+    logical, intent(in), optional :: integers
+    add_sum = reduction(program, combine_sum, size, integers)
+  end function
+
+  type(bellows_reduction) function add_min(program, size, integers)
+    class(bellows_program), intent(in) :: program
+    integer, intent(in), optional :: size
+    logical, intent(in), optional :: integers
+    add_min = reduction(program, combine_min, size, integers)
+  end function
+
+  type(bellows_reduction) function add_max(program, size, integers)
+    class(bellows_program), intent(in) :: program
+    integer, intent(in), optional :: size
+    logical, intent(in), optional :: integers
+    add_max = reduction(program, combine_max, size, integers)
+  end function
+
+  subroutine mirror(program, fields, edges, sign, signs)
+    class(bellows_program), intent(in) :: program
+    type(bellows_field), intent(in) :: fields(:)
+    integer, intent(in) :: edges
+    integer, intent(in), optional :: sign, signs(:)
+    integer :: n
+    do n = 1, size(fields)
+      if (present(signs)) then
+        call bellows_mirror(program%handle, fields(n), edges, size(signs), signs)
+      else
+        call bellows_mirror(program%handle, fields(n), edges, 1, [or_else(sign, 1)])
+      end if
+    end do
+  end subroutine
+
+  subroutine extend(program, fields, edges)
+    class(bellows_program), intent(in) :: program
+    type(bellows_field), intent(in) :: fields(:)
+    integer, intent(in) :: edges
+    integer :: n
+    do n = 1, size(fields)
+      call bellows_extend(program%handle, fields(n), edges)
+    end do
+  end subroutine
+
+  subroutine edge(program, field, edges, fill)
+    class(bellows_program), intent(in) :: program
+    type(bellows_field), intent(in) :: field
+    integer, intent(in) :: edges
+    procedure(edge_type) :: fill
+    call add_callback()
+    latest%fill => fill
+    call bellows_edge(program%handle, field, edges, c_funloc(call_edge), c_loc(latest))
+  end subroutine
+
+  subroutine tiles(program, least, most, multiple_of)
+    class(bellows_program), intent(in) :: program
+    integer, intent(in), optional :: least(:), most(:), multiple_of(:)
+    call bellows_limit_tiles(program%handle, three(least, 0), three(most, 0), three(multiple_of, 0))
+  end subroutine
+
+  subroutine start(program, kernel)
+    class(bellows_program), intent(in) :: program
+    procedure(kernel_type) :: kernel
+    call add_callback()
+    latest%kernel => kernel
+    call bellows_add_start(program%handle, c_funloc(call_kernel), c_loc(latest))
+  end subroutine
+
+  subroutine load(program, field, file, dataset)
+    class(bellows_program), intent(in) :: program
+    type(bellows_field), intent(in) :: field
+    character(*), intent(in) :: file, dataset
+    call bellows_load(program%handle, field, c_text(file), c_text(dataset))
+  end subroutine
+
+  ! `halo` is that of all the fields in `reads`. The method `reads` adds others.
+  type(bellows_phase) function phase(program, name, kernel, reads, halo, updates, writes, &
+                                     overwrites, reduces)
+    class(bellows_program), intent(in) :: program
+    character(*), intent(in) :: name
+    procedure(kernel_type) :: kernel
+    type(bellows_field), intent(in), optional :: reads(:), updates(:), writes(:), overwrites(:)
+    type(bellows_halo), intent(in), optional :: halo
+    type(bellows_reduction), intent(in), optional :: reduces(:)
+    integer :: n
+    call add_callback()
+    latest%kernel => kernel
+    phase = bellows_add_phase(program%handle, c_text(name), c_funloc(call_kernel), c_loc(latest))
+    if (present(reads)) call program%reads(phase, reads, halo)
+    if (present(updates)) call uses(program, phase, access_updates, updates)
+    if (present(writes)) call uses(program, phase, access_writes, writes)
+    if (present(overwrites)) call uses(program, phase, access_overwrites, overwrites)
+    if (.not. present(reduces)) return
+    do n = 1, size(reduces)
+      call bellows_reduces(program%handle, phase, reduces(n))
+    end do
+  end function
+
+  subroutine uses(program, phase, access, fields)
+    class(bellows_program), intent(in) :: program
+    type(bellows_phase), intent(in) :: phase
+    integer(c_int), intent(in) :: access
+    type(bellows_field), intent(in) :: fields(:)
+    integer :: n
+    do n = 1, size(fields)
+      call bellows_uses(program%handle, phase, access, fields(n))
+    end do
+  end subroutine
+
+  subroutine reads(program, phase, fields, halo)
+    class(bellows_program), intent(in) :: program
+    type(bellows_phase), intent(in) :: phase
+    type(bellows_field), intent(in) :: fields(:)
+    type(bellows_halo), intent(in), optional :: halo
+    integer :: n
+    call uses(program, phase, access_reads, fields)
+    if (.not. present(halo)) return
+    do n = 1, size(fields)
+      call bellows_reads(program%handle, phase, fields(n), halo%sides)
+    end do
+  end subroutine
+
+  subroutine swaps(program, phase, first, second)
+    class(bellows_program), intent(in) :: program
+    type(bellows_phase), intent(in) :: phase
+    type(bellows_field), intent(in) :: first, second
+    call bellows_swaps(program%handle, phase, first, second)
+  end subroutine
+
+  subroutine expect_steps(program, steps)
+    class(bellows_program), intent(in) :: program
+    integer, intent(in) :: steps
+    call bellows_expect_steps(program%handle, int(steps, c_int64_t))
+  end subroutine
+
+  subroutine stop_after(program, steps)
+    class(bellows_program), intent(in) :: program
+    integer, intent(in) :: steps
+    call bellows_stop_after(program%handle, int(steps, c_int64_t))
+  end subroutine
+
+  ! Runs `body` for as long as it gives .true., and then ends the process. It does not return,
+  ! because a node that is released comes here too, and the job goes on without it.
+  subroutine run(program, body)
+    class(bellows_program), intent(in) :: program
+    procedure(body_type) :: body
+    call add_callback()
+    latest%body => body
+    call c_exit(bellows_run(program%handle, c_funloc(call_body), c_loc(latest)))
+  end subroutine
+
+  subroutine add_callback()
+    type(callback), pointer :: next
+    allocate (next)
+    next%earlier => latest
+    latest => next
+  end subroutine
+
+  subroutine call_kernel(tile, data) bind(c, name='')
+    type(c_ptr), value :: tile, data
+    type(callback), pointer :: given
+    call c_f_pointer(data, given)
+    call given%kernel(tile_of(tile))
+  end subroutine
+
+  subroutine call_edge(tile, ghosts, edge, data) bind(c, name='')
+    type(c_ptr), value :: tile, data
+    type(c_box), intent(in) :: ghosts
+    integer(c_int), value :: edge
+    type(callback), pointer :: given
+    call c_f_pointer(data, given)
+    call given%fill(tile_of(tile), int(ghosts%lower) + 1, int(ghosts%upper))
+  end subroutine
+
+  logical(c_bool) function call_body(loop, data) bind(c, name='')
+    type(c_ptr), value :: loop, data
+    type(callback), pointer :: given
+    call c_f_pointer(data, given)
+    call_body = given%body(loop_of(loop))
+  end function
+
+end module

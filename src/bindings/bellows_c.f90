@@ -1,0 +1,293 @@
+! include/bellows/bellows.h, in Fortran's words. Programs use the module `bellows` instead.
+module bellows_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  integer(c_int), parameter :: type_double = 0, type_float = 1, type_int64 = 2, type_int32 = 3, &
+                               type_byte = 4
+  integer(c_int), parameter :: combine_sum = 0, combine_min = 1, combine_max = 2
+  integer(c_int), parameter :: access_reads = 1, access_updates = 2, access_writes = 3, &
+                               access_overwrites = 4
+
+  type, bind(c) :: bellows_field
+    integer(c_int32_t) :: id = -1
+  end type
+  type, bind(c) :: bellows_reduction
+    integer(c_int32_t) :: id = -1
+  end type
+  type, bind(c) :: bellows_phase
+    integer(c_int32_t) :: id = -1
+  end type
+
+  type, bind(c) :: c_box
+    integer(c_int64_t) :: lower(3), upper(3)
+  end type
+  type, bind(c) :: c_halo
+    integer(c_int) :: below(3), above(3)
+    logical(c_bool) :: corners
+  end type
+  type, bind(c) :: c_field_options
+    real(c_double) :: outside = 0
+    logical(c_bool) :: staggered(3) = .false.
+    type(c_ptr) :: margin = c_null_ptr
+    integer(c_int64_t) :: width = 1
+    logical(c_bool) :: width_last = .false.
+  end type
+  type, bind(c) :: c_tile
+    type(c_box) :: box
+    integer(c_int64_t) :: step
+    type(c_ptr) :: globals, runtime
+  end type
+  type, bind(c) :: c_view
+    type(c_ptr) :: data, array
+    type(c_box) :: box, bounds
+    integer(c_int64_t) :: stride(4), width
+    integer(c_int) :: dimensions
+    logical(c_bool) :: width_last, is_for_writing
+    type(bellows_field) :: field
+    type(c_ptr) :: tile
+  end type
+
+  interface
+    type(c_ptr) function bellows_create(dimensions, extent, periodic) bind(c)
+      import
+      integer(c_int), value :: dimensions
+      integer(c_int64_t), intent(in) :: extent(*)
+      logical(c_bool), intent(in) :: periodic(*)
+    end function
+    type(c_ptr) function bellows_add_globals(program, bytes) bind(c)
+      import
+      type(c_ptr), value :: program
+      integer(c_size_t), value :: bytes
+    end function
+    type(bellows_field) function bellows_add_field(program, name, type, options) bind(c)
+      import
+      type(c_ptr), value :: program
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: type
+      type(c_field_options), intent(in) :: options
+    end function
+    type(bellows_field) function bellows_add_list(program, name, type, width) bind(c)
+      import
+      type(c_ptr), value :: program
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: type
+      integer(c_int64_t), value :: width
+    end function
+    type(bellows_reduction) function bellows_add_reduction(program, combine, type, size) bind(c)
+      import
+      type(c_ptr), value :: program
+      integer(c_int), value :: combine, type
+      integer(c_int64_t), value :: size
+    end function
+    subroutine bellows_mirror(program, field, edges, count, signs) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_field), value :: field
+      integer(c_int), value :: edges, count
+      integer(c_int), intent(in) :: signs(*)
+    end subroutine
+    subroutine bellows_extend(program, field, edges) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_field), value :: field
+      integer(c_int), value :: edges
+    end subroutine
+    subroutine bellows_edge(program, field, edges, fill, data) bind(c)
+      import
+      type(c_ptr), value :: program, data
+      type(bellows_field), value :: field
+      integer(c_int), value :: edges
+      type(c_funptr), value :: fill
+    end subroutine
+    subroutine bellows_limit_tiles(program, least, most, multiple_of) bind(c)
+      import
+      type(c_ptr), value :: program
+      integer(c_int64_t), intent(in) :: least(*), most(*), multiple_of(*)
+    end subroutine
+    subroutine bellows_add_start(program, kernel, data) bind(c)
+      import
+      type(c_ptr), value :: program, data
+      type(c_funptr), value :: kernel
+    end subroutine
+    subroutine bellows_load(program, field, file, dataset) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_field), value :: field
+      character(kind=c_char), intent(in) :: file(*), dataset(*)
+    end subroutine
+    type(bellows_phase) function bellows_add_phase(program, name, kernel, data) bind(c)
+      import
+      type(c_ptr), value :: program, data
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_funptr), value :: kernel
+    end function
+    subroutine bellows_uses(program, phase, access, field) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      integer(c_int), value :: access
+      type(bellows_field), value :: field
+    end subroutine
+    subroutine bellows_reads(program, phase, field, halo) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      type(bellows_field), value :: field
+      type(c_halo), value :: halo
+    end subroutine
+    subroutine bellows_swaps(program, phase, first, second) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      type(bellows_field), value :: first, second
+    end subroutine
+    subroutine bellows_reduces(program, phase, reduction) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      type(bellows_reduction), value :: reduction
+    end subroutine
+    subroutine bellows_expect_steps(program, steps) bind(c)
+      import
+      type(c_ptr), value :: program
+      integer(c_int64_t), value :: steps
+    end subroutine
+    subroutine bellows_stop_after(program, steps) bind(c)
+      import
+      type(c_ptr), value :: program
+      integer(c_int64_t), value :: steps
+    end subroutine
+    integer(c_int) function bellows_run(program, body, data) bind(c)
+      import
+      type(c_ptr), value :: program, data
+      type(c_funptr), value :: body
+    end function
+    type(c_view) function bellows_read(tile, field, type) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_field), value :: field
+      integer(c_int), value :: type
+    end function
+    type(c_view) function bellows_write(tile, field, type) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_field), value :: field
+      integer(c_int), value :: type
+    end function
+    type(c_ptr) function bellows_read_list(tile, list, count) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_field), value :: list
+      integer(c_int64_t), intent(out) :: count
+    end function
+    type(c_ptr) function bellows_write_list(tile, list, count) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_field), value :: list
+      integer(c_int64_t), value :: count
+    end function
+    subroutine bellows_reduce(tile, reduction, element, number) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_reduction), value :: reduction
+      integer(c_int64_t), value :: element
+      real(c_double), value :: number
+    end subroutine
+    subroutine bellows_reduce_integer(tile, reduction, element, number) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_reduction), value :: reduction
+      integer(c_int64_t), value :: element, number
+    end subroutine
+    subroutine bellows_tile_emit(tile, line) bind(c)
+      import
+      type(c_ptr), value :: tile
+      character(kind=c_char), intent(in) :: line(*)
+    end subroutine
+    subroutine bellows_run_phase(loop, phase) bind(c)
+      import
+      type(c_ptr), value :: loop
+      type(bellows_phase), value :: phase
+    end subroutine
+    real(c_double) function bellows_result(loop, reduction, element) bind(c)
+      import
+      type(c_ptr), value :: loop
+      type(bellows_reduction), value :: reduction
+      integer(c_int64_t), value :: element
+    end function
+    integer(c_int64_t) function bellows_result_integer(loop, reduction, element) bind(c)
+      import
+      type(c_ptr), value :: loop
+      type(bellows_reduction), value :: reduction
+      integer(c_int64_t), value :: element
+    end function
+    real(c_double) function bellows_cell(loop, field, i, j, k, m) bind(c)
+      import
+      type(c_ptr), value :: loop
+      type(bellows_field), value :: field
+      integer(c_int64_t), value :: i, j, k, m
+    end function
+    type(c_ptr) function bellows_globals(loop) bind(c)
+      import
+      type(c_ptr), value :: loop
+    end function
+    integer(c_int64_t) function bellows_step(loop) bind(c)
+      import
+      type(c_ptr), value :: loop
+    end function
+    integer(c_int64_t) function bellows_iteration(loop) bind(c)
+      import
+      type(c_ptr), value :: loop
+    end function
+    subroutine bellows_emit(loop, line) bind(c)
+      import
+      type(c_ptr), value :: loop
+      character(kind=c_char), intent(in) :: line(*)
+    end subroutine
+    subroutine bellows_allow_export(loop) bind(c)
+      import
+      type(c_ptr), value :: loop
+    end subroutine
+    subroutine c_fail(message) bind(c, name='bellows_fail')
+      import
+      character(kind=c_char), intent(in) :: message(*)
+    end subroutine
+    subroutine c_exit(status) bind(c, name='exit')
+      import
+      integer(c_int), value :: status
+    end subroutine
+  end interface
+
+contains
+
+  function c_text(text)
+    character(*), intent(in) :: text
+    character(len_trim(text) + 1, kind=c_char) :: c_text
+    c_text = trim(text)//c_null_char
+  end function
+
+  ! One element for each of three dimensions, with `rest` for those that are not given.
+  function three(values, rest)
+    integer, intent(in), optional :: values(:)
+    integer, intent(in) :: rest
+    integer(c_int64_t) :: three(3)
+    three = rest
+    if (present(values)) three(:min(3, size(values))) = values(:min(3, size(values)))
+  end function
+
+  function three_flags(values)
+    logical, intent(in), optional :: values(:)
+    logical(c_bool) :: three_flags(3)
+    three_flags = .false.
+    if (present(values)) three_flags(:min(3, size(values))) = values(:min(3, size(values)))
+  end function
+
+  integer function or_else(value, default)
+    integer, intent(in), optional :: value
+    integer, intent(in) :: default
+    or_else = default
+    if (present(value)) or_else = value
+  end function
+
+end module

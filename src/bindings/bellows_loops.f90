@@ -1,0 +1,73 @@
+! What the body of a Fortran time loop is given. Programs get it through the module `bellows`.
+module bellows_loops
+  use bellows_c
+  implicit none
+  private
+  public :: bellows_loop, loop_of
+
+  type :: bellows_loop
+    integer :: iteration  ! How many were done before this one.
+    type(c_ptr) :: globals
+    type(c_ptr), private :: handle
+  contains
+    procedure :: run, step, cell, emit, allow_export
+    procedure :: result => real_result
+    procedure :: integer_result
+  end type
+
+contains
+
+  type(bellows_loop) function loop_of(handle) result(loop)
+    type(c_ptr), intent(in) :: handle
+    loop = bellows_loop(int(bellows_iteration(handle)), bellows_globals(handle), handle)
+  end function
+
+  subroutine run(loop, phase)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_phase), intent(in) :: phase
+    call bellows_run_phase(loop%handle, phase)
+  end subroutine
+
+  integer(c_int64_t) function step(loop)
+    class(bellows_loop), intent(in) :: loop
+    step = bellows_step(loop%handle)
+  end function
+
+  real(c_double) function real_result(loop, reduction, element)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_reduction), intent(in) :: reduction
+    integer, intent(in), optional :: element
+    real_result = bellows_result(loop%handle, reduction, or_else(element, 1) - 1_c_int64_t)
+  end function
+
+  integer(c_int64_t) function integer_result(loop, reduction, element)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_reduction), intent(in) :: reduction
+    integer, intent(in), optional :: element
+    integer_result = bellows_result_integer(loop%handle, reduction, &
+                                            or_else(element, 1) - 1_c_int64_t)
+  end function
+
+  real(c_double) function cell(loop, field, at, component)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_field), intent(in) :: field
+    integer, intent(in) :: at(:)
+    integer, intent(in), optional :: component
+    integer(c_int64_t) :: place(3)
+    place = three(at, 1) - 1
+    cell = bellows_cell(loop%handle, field, place(1), place(2), place(3), &
+                        or_else(component, 1) - 1_c_int64_t)
+  end function
+
+  subroutine emit(loop, line)
+    class(bellows_loop), intent(in) :: loop
+    character(*), intent(in) :: line
+    call bellows_emit(loop%handle, c_text(line))
+  end subroutine
+
+  subroutine allow_export(loop)
+    class(bellows_loop), intent(in) :: loop
+    call bellows_allow_export(loop%handle)
+  end subroutine
+
+end module

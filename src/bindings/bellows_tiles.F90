@@ -1,0 +1,154 @@
+! What a Fortran kernel is given. Programs get it through the module `bellows`.
+module bellows_tiles
+  use bellows_c
+  implicit none
+  private
+  public :: bellows_tile, tile_of
+
+  type :: bellows_tile
+    integer :: lo(3), hi(3)  ! The first cell and the last, by global index from 1.
+    integer(c_int64_t) :: step
+    type(c_ptr) :: globals
+    type(c_ptr), private :: handle
+  contains
+    ! Point an array at a field. Its bounds are global indices, and include the margin.
+    generic :: read => read_r4, read_r8, read_i4, read_i8
+    generic :: write => write_r4, write_r8, write_i4, write_i8
+    ! The same memory in one dimension, to pass to a routine that declares the bounds itself.
+    generic :: input => input_r4, input_r8, input_i4, input_i8
+    generic :: output => output_r4, output_r8, output_i4, output_i8
+    procedure :: list_size, read_list, write_list, reduce, emit
+    procedure, private :: read_r4, read_r8, read_i4, read_i8
+    procedure, private :: write_r4, write_r8, write_i4, write_i8
+    procedure, private :: input_r4, input_r8, input_i4, input_i8
+    procedure, private :: output_r4, output_r8, output_i4, output_i8
+  end type
+
+contains
+
+  type(bellows_tile) function tile_of(handle) result(tile)
+    type(c_ptr), intent(in) :: handle
+    type(c_tile), pointer :: lent
+    call c_f_pointer(handle, lent)
+    if (any(lent%box%upper > huge(0) - 2048)) then
+      call c_fail(c_text('the grid is too long for default integers'))
+    end if
+    tile%lo = int(lent%box%lower) + 1
+    tile%hi = int(lent%box%upper)
+    tile%step = lent%step
+    tile%globals = lent%globals
+    tile%handle = handle
+  end function
+
+  integer(c_int64_t) function value_count(view)
+    type(c_view), intent(in) :: view
+    value_count = product(view%bounds%upper - view%bounds%lower)*view%width
+  end function
+
+  ! An array has an index for each of the grid's dimensions, and one more for a cell's values. That
+  ! one may be left out if the cell has only one.
+  subroutine find_bounds(view, array_rank, lo, hi)
+    type(c_view), intent(in) :: view
+    integer, intent(in) :: array_rank
+    integer, intent(out) :: lo(4), hi(4)
+    integer :: n, shift
+    n = view%dimensions
+    if (array_rank /= n + 1 .and. (array_rank /= n .or. view%width > 1)) then
+      call c_fail(c_text('an array''s rank is not the grid''s, plus one if the field has a width'))
+    end if
+    shift = merge(1, 0, array_rank > n .and. .not. view%width_last)
+    lo = 1
+    hi = int(view%width)
+    lo(1 + shift:n + shift) = int(view%bounds%lower(:n)) + 1
+    hi(1 + shift:n + shift) = int(view%bounds%upper(:n))
+  end subroutine
+
+#define ELEMENT real(c_float)
+#define CODE type_float
+#define POINT point_r4
+#define READ_ARRAY read_r4
+#define WRITE_ARRAY write_r4
+#define INPUT_ARRAY input_r4
+#define OUTPUT_ARRAY output_r4
+#include "typed.inc"
+
+#define ELEMENT real(c_double)
+#define CODE type_double
+#define POINT point_r8
+#define READ_ARRAY read_r8
+#define WRITE_ARRAY write_r8
+#define INPUT_ARRAY input_r8
+#define OUTPUT_ARRAY output_r8
+#include "typed.inc"
+
+#define ELEMENT integer(c_int32_t)
+#define CODE type_int32
+#define POINT point_i4
+#define READ_ARRAY read_i4
+#define WRITE_ARRAY write_i4
+#define INPUT_ARRAY input_i4
+#define OUTPUT_ARRAY output_i4
+#include "typed.inc"
+
+#define ELEMENT integer(c_int64_t)
+#define CODE type_int64
+#define POINT point_i8
+#define READ_ARRAY read_i8
+#define WRITE_ARRAY write_i8
+#define INPUT_ARRAY input_i8
+#define OUTPUT_ARRAY output_i8
+#include "typed.inc"
+
+  integer function list_size(tile, list)
+    class(bellows_tile), intent(in) :: tile
+    type(bellows_field), intent(in) :: list
+    integer(c_int64_t) :: items
+    type(c_ptr) :: first
+    first = bellows_read_list(tile%handle, list, items)
+    list_size = int(items)
+  end function
+
+  ! The first item, for c_f_pointer.
+  type(c_ptr) function read_list(tile, list)
+    class(bellows_tile), intent(in) :: tile
+    type(bellows_field), intent(in) :: list
+    integer(c_int64_t) :: items
+    read_list = bellows_read_list(tile%handle, list, items)
+  end function
+
+  ! Gives the list that many items.
+  type(c_ptr) function write_list(tile, list, count)
+    class(bellows_tile), intent(in) :: tile
+    type(bellows_field), intent(in) :: list
+    integer, intent(in) :: count
+    write_list = bellows_write_list(tile%handle, list, int(count, c_int64_t))
+  end function
+
+  subroutine reduce(tile, reduction, number, element)
+    class(bellows_tile), intent(in) :: tile
+    type(bellows_reduction), intent(in) :: reduction
+    class(*), intent(in) :: number
+    integer, intent(in), optional :: element
+    integer(c_int64_t) :: at
+    at = or_else(element, 1) - 1
+    select type (number)
+    type is (real(c_float))
+      call bellows_reduce(tile%handle, reduction, at, real(number, c_double))
+    type is (real(c_double))
+      call bellows_reduce(tile%handle, reduction, at, number)
+    type is (integer(c_int32_t))
+      call bellows_reduce_integer(tile%handle, reduction, at, int(number, c_int64_t))
+    type is (integer(c_int64_t))
+      call bellows_reduce_integer(tile%handle, reduction, at, number)
+    class default
+      call c_fail(c_text('only reals and integers of 32 or 64 bits can be reduced'))
+    end select
+  end subroutine
+
+  subroutine emit(tile, line)
+    class(bellows_tile), intent(in) :: tile
+    character(*), intent(in) :: line
+    call bellows_tile_emit(tile%handle, c_text(line))
+  end subroutine
+
+end module

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bellows/bellows.h"
+#include "bellows/detail/definition.hpp"
+
+namespace bellows::bindings {
+
+/// A copy of the globals that is aligned for any struct.
+class Globals {
+ public:
+  explicit Globals(std::string_view bytes = {}) { assign(bytes); }
+
+  /// Keeps its address, if the size is the same.
+  void assign(std::string_view bytes) {
+    size_ = bytes.size();
+    words_.resize(size_ / sizeof(std::max_align_t) + 1);
+    bytes.copy(static_cast<char*>(data()), size_);
+  }
+
+  void* data() { return words_.data(); }
+  std::string bytes() const { return {reinterpret_cast<const char*>(words_.data()), size_}; }
+
+ private:
+  std::vector<std::max_align_t> words_;
+  std::size_t size_ = 0;
+};
+
+/// Calls `visit(T{})` with the C++ type of that name.
+template <class Visit>
+auto with_type(std::string_view name, Visit visit) {
+  if (name == "f64") return visit(double{});
+  if (name == "f32") return visit(float{});
+  if (name == "i64") return visit(std::int64_t{});
+  if (name == "i32") return visit(std::int32_t{});
+  return visit(std::uint8_t{});
+}
+
+/// As in FieldSpec::type. Empty if it is none of the enumeration's.
+std::string_view name_of(bellows_type type);
+
+/// What bellows_tile::runtime points to.
+struct KernelCall {
+  KernelCall(const grid::Definition& program, grid::KernelContext& lent);
+  KernelCall(const KernelCall&) = delete;
+  KernelCall& operator=(const KernelCall&) = delete;
+
+  const grid::Definition& definition;
+  grid::KernelContext& context;
+  Globals globals;
+  bellows_tile tile;
+};
+
+bellows_box to_c(const Box& box);
+
+/// Throws Error unless the program has that element, and of that type.
+void check_reduction(const grid::Definition& definition, bellows_reduction reduction,
+                     std::int64_t element, bool is_integer);
+
+}  // namespace bellows::bindings
+
+struct bellows_program {
+  bellows::grid::Definition definition;
+  bellows::bindings::Globals globals;
+  std::string mistake;  ///< The first that could not be put into the definition.
+};
+
+struct bellows_loop {
+  const bellows::grid::Definition& definition;
+  bellows::grid::LoopContext& context;
+  bellows::bindings::Globals globals;
+};

@@ -1,0 +1,227 @@
+// The C interface, up to bellows_run().
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <memory>
+
+#include "bellows/hdf5.hpp"
+#include "bindings/c_program.hpp"
+
+namespace bellows::bindings {
+
+std::string_view name_of(bellows_type type) {
+  constexpr std::array<std::string_view, 5> kNames{"f64", "f32", "i64", "i32", "u8"};
+  return static_cast<std::size_t>(type) < kNames.size() ? kNames[type] : "";
+}
+
+namespace {
+
+bool require(bellows_program* program, bool holds, const char* mistake) {
+  if (!holds && program->mistake.empty()) program->mistake = mistake;
+  return holds;
+}
+
+Halo from_c(const bellows_halo& halo) {
+  return {.corners = halo.corners,
+          .below = std::to_array(halo.below),
+          .above = std::to_array(halo.above)};
+}
+
+Triple triple(const std::int64_t* values) {
+  return values == nullptr ? Triple{} : Triple{values[0], values[1], values[2]};
+}
+
+template <class Spec>
+std::uint32_t append(std::vector<Spec>& specs, Spec spec) {
+  specs.push_back(std::move(spec));
+  return static_cast<std::uint32_t>(specs.size() - 1);
+}
+
+grid::FieldSpec field_of(bellows_program* program, const char* name, bellows_type type,
+                         std::int64_t width, double outside) {
+  require(program, !name_of(type).empty(), "a field's type is not a bellows_type");
+  return with_type(name_of(type), [&]<class T>(T) {
+    grid::FieldSpec spec = detail::field_spec<T>(name == nullptr ? "" : name);
+    spec.outside = detail::to_bytes(static_cast<T>(outside));
+    spec.width = static_cast<std::size_t>(width);
+    spec.element_bytes *= spec.width;
+    return spec;
+  });
+}
+
+grid::Kernel kernel_of(bellows_program* program, bellows_kernel* kernel, void* data) {
+  require(program, kernel != nullptr, "a kernel is null");
+  return [program, kernel, data](grid::KernelContext& context) {
+    const KernelCall call(program->definition, context);
+    kernel(&call.tile, data);
+  };
+}
+
+/// Null if there is no such phase.
+grid::PhaseSpec* find(bellows_program* program, bellows_phase phase) {
+  std::vector<grid::PhaseSpec>& phases = program->definition.phases;
+  return require(program, phase.id < phases.size(), "a phase is used before it is declared")
+             ? &phases[phase.id]
+             : nullptr;
+}
+
+void add_edge(bellows_program* program, bellows_field field, int edges, grid::EdgeSpec rule) {
+  rule.field = field.id;
+  rule.edges = static_cast<Edges>(edges);
+  program->definition.edges.push_back(std::move(rule));
+}
+
+}  // namespace
+}  // namespace bellows::bindings
+
+using namespace bellows;
+using namespace bellows::bindings;
+
+bellows_program* bellows_create(int dimensions, const int64_t* extent, const bool* periodic) {
+  auto* program = new bellows_program{.globals = Globals(detail::to_bytes(NoGlobals{}))};
+  Grid& grid = program->definition.grid;
+  if (extent != nullptr) grid.extent.assign(extent, extent + std::max(dimensions, 0));
+  if (periodic != nullptr)
+    std::copy_n(periodic, std::clamp(dimensions, 0, 3), grid.periodic.begin());
+  return program;
+}
+
+void* bellows_add_globals(bellows_program* program, size_t bytes) {
+  program->globals.assign(std::string(bytes, '\0'));
+  return program->globals.data();
+}
+
+bellows_field bellows_add_field(bellows_program* program, const char* name, bellows_type type,
+                                const bellows_field_options* options) {
+  const bellows_field_options chosen = options != nullptr ? *options : bellows_field_options{};
+  grid::FieldSpec spec =
+      field_of(program, name, type, chosen.width == 0 ? 1 : chosen.width, chosen.outside);
+  spec.staggered = std::to_array(chosen.staggered);
+  spec.width_last = chosen.width_last;
+  if (chosen.margin != nullptr) spec.margin = from_c(*chosen.margin);
+  spec.has_fixed_layout = spec.margin.has_value();
+  return {append(program->definition.fields, std::move(spec))};
+}
+
+bellows_field bellows_add_list(bellows_program* program, const char* name, bellows_type type,
+                               int64_t width) {
+  grid::FieldSpec spec = field_of(program, name, type, width, 0);
+  spec.per_tile = true;
+  return {append(program->definition.fields, std::move(spec))};
+}
+
+bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combine combine,
+                                        bellows_type type, int64_t size) {
+  static_assert(BELLOWS_MAX == static_cast<int>(Combine::kMax));
+  require(program,
+          (type == BELLOWS_DOUBLE || type == BELLOWS_INT64) && size >= 1 &&
+              static_cast<unsigned>(combine) <= BELLOWS_MAX,
+          "a reduction is a sum, minimum or maximum of at least one double or 64-bit integer");
+  return {append(program->definition.reductions,
+                 grid::ReductionSpec{static_cast<Combine>(combine), type == BELLOWS_INT64,
+                                     static_cast<std::size_t>(size)})};
+}
+
+void bellows_mirror(bellows_program* program, bellows_field field, int edges, int sign_count,
+                    const int* signs) {
+  grid::EdgeSpec rule{.kind = grid::EdgeSpec::Kind::kMirror};
+  if (signs != nullptr && sign_count > 0) rule.signs.assign(signs, signs + sign_count);
+  add_edge(program, field, edges, std::move(rule));
+}
+
+void bellows_extend(bellows_program* program, bellows_field field, int edges) {
+  add_edge(program, field, edges, {.kind = grid::EdgeSpec::Kind::kExtend});
+}
+
+void bellows_edge(bellows_program* program, bellows_field field, int edges,
+                  bellows_edge_function* function, void* data) {
+  require(program, function != nullptr, "an edge function is null");
+  const auto fill = [=](grid::KernelContext& context, const Box& ghosts, Edges edge) {
+    const KernelCall call(program->definition, context);
+    const bellows_box box = to_c(ghosts);
+    function(&call.tile, &box, static_cast<int>(edge), data);
+  };
+  add_edge(program, field, edges, {.kind = grid::EdgeSpec::Kind::kFunction, .function = fill});
+}
+
+void bellows_limit_tiles(bellows_program* program, const int64_t* least, const int64_t* most,
+                         const int64_t* multiple_of) {
+  program->definition.tile_limits = {triple(least), triple(most), triple(multiple_of)};
+}
+
+void bellows_add_start(bellows_program* program, bellows_kernel* kernel, void* data) {
+  program->definition.starts.push_back(kernel_of(program, kernel, data));
+}
+
+void bellows_load(bellows_program* program, bellows_field field, const char* hdf5_file,
+                  const char* dataset) {
+  const std::vector<grid::FieldSpec>& fields = program->definition.fields;
+  const bool is_plain =
+      field.id < fields.size() && !fields[field.id].per_tile && fields[field.id].width == 1;
+  if (!require(program, is_plain, "only a field with one number in each cell can be loaded"))
+    return;
+  hdf5::load(program->definition, field.id, {hdf5_file, dataset});
+}
+
+bellows_phase bellows_add_phase(bellows_program* program, const char* name, bellows_kernel* kernel,
+                                void* data) {
+  return {append(program->definition.phases,
+                 grid::PhaseSpec{.name = name == nullptr ? "" : name,
+                                 .kernel = kernel_of(program, kernel, data)})};
+}
+
+void bellows_uses(bellows_program* program, bellows_phase phase, bellows_access access,
+                  bellows_field field) {
+  static_assert(BELLOWS_READS == static_cast<int>(grid::Access::kRead) &&
+                BELLOWS_OVERWRITES == static_cast<int>(grid::Access::kOverwrite));
+  require(program, access >= BELLOWS_READS && access <= BELLOWS_OVERWRITES,
+          "a phase's use of a field is not a bellows_access");
+  if (auto* spec = find(program, phase))
+    spec->uses.push_back({field.id, static_cast<grid::Access>(access)});
+}
+
+void bellows_reads(bellows_program* program, bellows_phase phase, bellows_field field,
+                   bellows_halo halo) {
+  if (auto* spec = find(program, phase))
+    spec->uses.push_back({field.id, grid::Access::kRead, from_c(halo)});
+}
+
+void bellows_swaps(bellows_program* program, bellows_phase phase, bellows_field first,
+                   bellows_field second) {
+  for (const bellows_field field : {first, second})
+    bellows_uses(program, phase, BELLOWS_READS, field);
+  if (auto* spec = find(program, phase)) spec->swaps.emplace_back(first.id, second.id);
+}
+
+void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_reduction reduction) {
+  if (auto* spec = find(program, phase)) spec->reductions.push_back(reduction.id);
+}
+
+void bellows_expect_steps(bellows_program* program, int64_t steps) {
+  program->definition.expected_steps = static_cast<std::uint64_t>(steps);
+}
+
+void bellows_stop_after(bellows_program* program, int64_t steps) {
+  program->definition.most_steps = static_cast<std::uint64_t>(steps);
+  bellows_expect_steps(program, steps);
+}
+
+int bellows_run(bellows_program* program, bellows_body* body, void* data) {
+  const std::shared_ptr<bellows_program> owner(program);
+  require(program, body != nullptr, "the loop's body is null");
+  if (!program->mistake.empty()) {
+    fmt::print(stderr, "bellows: {}\n", program->mistake);
+    return EXIT_FAILURE;
+  }
+  program->definition.first_globals = program->globals.bytes();
+  program->definition.loop = [=](grid::LoopContext& context) {
+    bellows_loop loop{program->definition, context, Globals(context.globals)};
+    const bool goes_on = body(&loop, data);
+    context.globals = loop.globals.bytes();
+    return goes_on;
+  };
+  return node::run_program({owner, &program->definition});
+}

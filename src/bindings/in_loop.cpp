@@ -1,0 +1,74 @@
+// What the body of the time loop calls of the C interface.
+
+#include "bellows/detail/bytes.hpp"
+#include "bindings/c_program.hpp"
+
+namespace bellows::bindings {
+namespace {
+
+/// Kernels see the globals as the body has left them, and an amendment may change them.
+template <class Action>
+void in_superstep(bellows_loop* loop, const Action& action) {
+  loop->context.globals = loop->globals.bytes();
+  action();
+  loop->globals.assign(loop->context.globals);
+}
+
+template <class T>
+T element_of(const std::byte* values, Index element) {
+  return detail::from_bytes<T>(
+      {reinterpret_cast<const char*>(values) + element * sizeof(T), sizeof(T)});
+}
+
+template <class T>
+T result(bellows_loop* loop, bellows_reduction reduction, Index element) {
+  check_reduction(loop->definition, reduction, element, std::is_integral_v<T>);
+  return element_of<T>(loop->context.result(reduction.id), element);
+}
+
+}  // namespace
+}  // namespace bellows::bindings
+
+using namespace bellows;
+using namespace bellows::bindings;
+
+void bellows_run_phase(bellows_loop* loop, bellows_phase phase) {
+  in_superstep(loop, [&] { loop->context.run(Phase{phase.id}); });
+}
+
+double bellows_result(bellows_loop* loop, bellows_reduction reduction, int64_t element) {
+  return result<double>(loop, reduction, element);
+}
+
+int64_t bellows_result_integer(bellows_loop* loop, bellows_reduction reduction, int64_t element) {
+  return result<std::int64_t>(loop, reduction, element);
+}
+
+double bellows_cell(bellows_loop* loop, bellows_field field, int64_t i, int64_t j, int64_t k,
+                    int64_t m) {
+  const std::byte* cell = nullptr;
+  in_superstep(loop, [&] { cell = loop->context.cell(field.id, {i, j, k}, m); });
+  const grid::FieldSpec& spec = loop->definition.fields[field.id];
+  return with_type(spec.type,
+                   [&]<class T>(T) { return static_cast<double>(element_of<T>(cell, 0)); });
+}
+
+void* bellows_globals(bellows_loop* loop) {
+  return loop->globals.data();
+}
+
+int64_t bellows_step(const bellows_loop* loop) {
+  return static_cast<int64_t>(loop->context.step);
+}
+
+int64_t bellows_iteration(const bellows_loop* loop) {
+  return static_cast<int64_t>(loop->context.iteration);
+}
+
+void bellows_emit(bellows_loop* loop, const char* line) {
+  loop->context.emit(line);
+}
+
+void bellows_allow_export(bellows_loop* loop) {
+  loop->context.allow_export();
+}

@@ -1,0 +1,50 @@
+"""Whole programs in C and in Fortran."""
+
+import os
+import subprocess
+
+import h5py
+import numpy
+import pytest
+from harness import HEAT, program
+
+
+def alone(*command, **variables):
+    environment = {**os.environ, **variables}
+    return subprocess.run(program(*command), capture_output=True, text=True, env=environment)
+
+
+def test_heat_in_c_gives_the_digest_of_heat_in_cpp(job, reference):
+    job.run(2, program("heat-c", 250, 30))
+    assert job.digest() == reference(HEAT.command(30))
+
+
+@pytest.mark.sanitize
+def test_the_tour_checks_itself_on_several_nodes_and_in_check_mode(job, tmp_path):
+    with h5py.File(tmp_path / "input.h5", "w") as file:
+        file["data"] = numpy.add.outer(100 * numpy.arange(1, 11), numpy.arange(1, 25)) + 10000
+    arguments = ("tour", 20, tmp_path / "input.h5")
+    checked = alone(*arguments, BELLOWS_CHECK="1", OMP_NUM_THREADS="4")
+    assert checked.returncode == 0, checked.stderr
+    job.run(3, program(*arguments), threads=2)
+    lines = ["the first tile starts", "the tour is over"]
+    assert checked.stdout.splitlines() == [*lines, f"digest {job.digest()}"]
+    assert [event["text"] for event in job.events.all("output")] == lines
+
+
+@pytest.mark.parametrize(
+    "mistake, complaint",
+    [
+        ("type", "took 'first' for a field of f32"),
+        ("rank", "rank is not the grid's"),
+        ("write", "wrote 'face' without declaring so"),
+        ("reduction", "reduction of reals for one of integers"),
+        ("logical", "a field's type"),
+        ("margin", "margin of 'face' is too narrow"),
+        ("absent.h5", "cannot read 'data'"),
+    ],
+)
+def test_a_mistake_gets_one_clear_line(mistake, complaint):
+    result = alone("tour", 1, mistake)
+    assert result.returncode == 1 and len(result.stderr.splitlines()) == 1
+    assert complaint in result.stderr
