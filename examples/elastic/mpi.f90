@@ -136,11 +136,14 @@ program main
   implicit none
   integer :: step
   real(wp) :: peak
+  double precision :: began
 
   call MPI_Init()
   call set_up()
   call decompose()
   call initialise(lo, hi, mu%a, f(6)%a)
+  call MPI_Barrier(grid)
+  began = MPI_Wtime()
   do step = 1, steps
     call exchange(1, 3)
     call mirror(1, 1); call mirror(2, 1)
@@ -154,7 +157,7 @@ program main
     if (mod(step, output_every) /= 0) cycle
     call MPI_Allreduce(shaking(lo, hi, f(3)%a), peak, 1, MPI_REAL, MPI_MAX, grid)
     if (rank == 0) print '(a, i0, a, es16.9)', 'step ', step, ': shaking', peak
-    flush (6)
+    if (rank == 0) write (0, '(a, f0.3, a)') 'the loop took ', MPI_Wtime() - began, ' s so far'
     call write_vz(step)
   end do
   call MPI_Finalize()
