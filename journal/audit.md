@@ -109,3 +109,53 @@ A second reader then did, and found that each old check had been wrong, but that
 They now need most of the ledger to be down and a `status` to have been asked; cap the clocks' lag; go by an event's first sighting
 and by a leaver's exit; order a loss and a join as the history does; and let an unanswered `--any N` excuse only N nodes, for 120 s.
 The 366 records of the last check were judged again, with the same breaches and no others.
+
+## The fourth audit
+
+Someone who wrote none of the runtime, and did not read it, went through every change to `tests/` and `bench/scenarios/` since
+`9af6f78`, declared or not. The same person first made good what the third audit had found, and closed four gaps in the checker.
+
+### The five checks that had been weakened
+
+| Check | Now | What the system did under it |
+|---|---|---|
+| Nobody leaves unasked | A request covers only the process that runs on that machine when it is granted or first answered. The second of slack is gone | 12 seeds in 20,000 failed: a process that started up to 0.5 s after the answer was released as it joined |
+| A node of the tree has 8 children | The least width that three levels allow, at every size up to 2,400. Before, nothing bounded it above 700 | It passes |
+| Faults in a doubling, amid saves | `doubling_test.cpp` saves after every superstep or every second one, grants 2.4 s into a superstep again, and keeps the bound of 4.4 s | It passes, with the head start and without |
+| Leavers keep their copies while they can | Both exemptions are gone: for a late demand, and for a dead member | Seed 733453 failed: a leaver went on the strength of a verdict that then lapsed |
+| The history's fuzzer | It compares what readers showed, also when the last batch is a header, and bounds what they hold back | One input failed: readers ignored a header that sealed off lines they went on showing |
+
+**The tree's two old bounds cannot both hold.** Three levels of 8 children hold 1 + 8 + 64 + 512 = 585 members, and the test of depth asks
+for three levels at 586. The old pair passed only because the two tests built different records. So no tree of that depth can be narrower than the test now demands.
+
+### Four records that the checker passed
+
+| The record | Why it passed | The rule now |
+|---|---|---|
+| No save is ever made | Every check held the job only to the saves that it had reported | A save may be overdue by 30 s and 10 calm supersteps at most |
+| A spare dies, and the job rolls back | A node counted as working once any layout had been committed since it joined | It works only if such a layout gave it a tile or a copy, or no client saw that layout |
+| A 9 s stall beside a paused spare | The same | The same |
+| A leaver holds its machine for 260 s after a warning | A warning switched the check off | A warning excuses a short deadline, never the 120 s. A released node's process ends within 10 s |
+
+**The last commit before this round, `9af6f78`,** had been read only by its author. Two of its three changes are stricter. The third lifted the cap on the
+clocks' lag, so that with a slow follower a kill could excuse a loss from seconds before it. The lag now only makes a loss count, and no longer excuses one.
+None of the three had a test, and each now has.
+
+### Changes made in this round
+
+| Change | Outcome |
+|---|---|
+| The tests of `--move-by` went with it. Their five seeds are kept | as strict; the check of stalls loses an exemption |
+| `head_start_test.cpp` went with the head start | as strict, by `doubling_test.cpp`. Its bound of 3 s from commit to use was of that mechanism, and is gone |
+| A test that a job finishes though its disk stays away asserted a flaw. Its successor wants a suspension, and then the exact answer | stricter |
+| Under Slurm a killed core no longer ends the job, so that test was replaced by two | stricter |
+| Jobs are shortened by `amend`, and no longer by editing their settings | as strict |
+| Nodes of a simulated job may exit with an error after any full disk | sent back; now only for a halt that was decided during the fault, or six failure timeouts after |
+| A simulated job may fail if its only member is sick | sent back, as it covered a node that was only slow, and the rest of the run; now only that member's crash, once |
+| A new fault, the crawling link, changed what every seed draws | sent back; it is drawn only with `--sick-nodes`, and the old seeds keep their faults |
+| A simulated node whose slowness keeps one kernel running for over 65 s counts as sick | **wider,** to fit a new rule: that cannot be told from a hang. A long kernel on a healthy node is still never excused |
+| After one loss the save may come back from a checkpoint, if its holders have no room for it | **wider,** to fit a new rule, but never behind the save. In one case the check takes the job's own warning for the lack of room |
+| On a disk that has been full, the older of two checkpoints may go before the next is written | **wider,** to fit a new rule; it is a failure on any other disk |
+| A crawling coordinator need not be named `sick` if it is deposed first | a limit; the test is new, and its bound and seeds are unchanged |
+| A gate on how soon newcomers are in use was 14 s for one draw, which came to 14.1 s. It is 15 s for each of four, and 13.5 s for their mean | **looser by 1 s** for that draw. It holds no promise, and the old design misses 14 s on one of the four |
+| `step` and `saved` events may be missing from the history | **a new limit,** only after a fault of a disk, and only for the supersteps that a warning names |
