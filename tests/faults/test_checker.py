@@ -290,6 +290,7 @@ BREACHES = {
         lambda s: s.event(39.5, "rollback", step=31, source="memory", layout=4),
     ],
     "a_stop_keeps_the_save": [lambda s: poison(s).salvage.update(step=20)],
+    "a_late_save_is_warned_of": [lambda s: stop_saving(s, 200)],
     "checkpoints_go_on": [lambda s: checkpoint_every(s, 5, supersteps=40)],
     "a_finished_job_is_on_disk": [lambda s: s.last_checkpoint.update(step=39)],
     "only_the_sick_are_blamed": [

@@ -49,6 +49,16 @@ def test_a_newcomer_is_sick(new_job, ailment):
     assert not job.client.events("rollback")
 
 
+def test_a_newcomer_that_computed_wrongly_gets_no_tile_in_a_recovery(new_job):
+    job, dealt = start(new_job), []
+    job.grant(1, prepare=lambda name: dealt.append(job.faults.sicken(name, "odd_kernels")))
+    job.client.wait("resize_abort")
+    killed = job.faults.kill(*job.layout()["holders"][0])
+    job.client.wait("step", job.client.wait("rollback", killed - 1, source="checkpoint")["t"])
+    job.steps(5)
+    dealt[0].heal()
+
+
 @pytest.mark.parametrize("ailment", ["failing_reads", "flipped_reads"])
 def test_one_bad_reader_costs_no_checkpoint(new_job, ailment):
     job, dealt = start(new_job), []

@@ -30,6 +30,7 @@ PROMISES = (
     losses.rollback_has_a_cause,
     losses.a_stop_keeps_the_save,
     upkeep.saves_go_on,
+    upkeep.a_late_save_is_warned_of,
     upkeep.checkpoints_go_on,
     upkeep.a_finished_job_is_on_disk,
     sickness.only_the_sick_are_blamed,

@@ -37,7 +37,7 @@ def fallback_needs_two_faults(record):
             continue
         if any(saved["t"] <= demand.deadline <= t for demand in demands(record)):
             continue
-        lost = {event["node"] for event in record.events("lost", after=saved["t"], before=t)}
+        lost = {e["node"] for e in record.events("lost", "set_aside", after=saved["t"], before=t)}
         hit = _killed(record, saved["t"], t) | (lost & _silenced(record, saved["t"], t))
         hit |= {
             node for node in lost if record.was_sick(node, t) or record.poisons(after=t, before=t)

@@ -33,7 +33,7 @@ def _last_claim(record, t):
 
 def _gone(record, since, until):
     """The nodes whose copies may have been counted at `since`, and were no use at `until`."""
-    gone = {event["node"] for event in record.events("lost", after=since, before=until)}
+    gone = {e["node"] for e in record.events("lost", "set_aside", after=since, before=until)}
     for fault in record.faults(*FATAL, "corrupt_spill", before=until):
         gone.update(
             node

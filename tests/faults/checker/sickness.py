@@ -24,6 +24,13 @@ def _was_struck(record, node, after, before):
     return any(node in fault.nodes for fault in faults)
 
 
+def _when_due(record, met):
+    """The second opinion may need the job to compute its way back from a rollback."""
+    reached = record.last("step", before=met)
+    again = reached and record.first("step", step=reached["step"] + 2, after=met)
+    return max(met + NAMED_WITHIN_S, again["t"] + record.failure_timeout if again else 0)
+
+
 def only_the_sick_are_blamed(record):
     """A node is named only for a sickness that it has met, a spoilt copy or a poor link."""
     for naming in record.events(*_NAMINGS):
@@ -41,7 +48,7 @@ def the_sick_are_named(record):
     for sickness in record.landed("sickness"):
         (node,), met = sickness.nodes, sickness.landed
         ended = _exit_after(record, node, met - SLACK_S)
-        gone, due = ended["t"] if ended else math.inf, met + NAMED_WITHIN_S
+        gone, due = ended["t"] if ended else math.inf, _when_due(record, met)
         if record.events(*_NAMINGS, node=node, after=sickness.began - SLACK_S, before=due):
             continue
         if sickness.ended < min(gone, due):

@@ -7,6 +7,7 @@ from .timing import resizes
 SAVE_GRACE_S, SAVE_GRACE_STEPS = 30, 10
 # The longest that the default leaves between two saves.
 DEFAULT_SAVE_GAP_S = 60
+WARN_OF_A_SAVE_WITHIN_S = 150
 CHECKPOINT_GRACE_S, DEFAULT_CHECKPOINT_GAP_S = 60, 600
 
 
@@ -51,26 +52,44 @@ def saves_go_on(record):
                 return
 
 
+def _droughts(record, kind, hindrances):
+    """At the end of each superstep, how long the job has computed since the last such event."""
+    began, waited = None, 0
+    for event in record.history:
+        t = event["t"]
+        if event["event"] == "step" and began:
+            if not record.faults(*hindrances, after=began, before=t):
+                waited += t - began
+            yield event, waited
+        began = t if event["event"] in ("step", "rollback", "started") else began
+        waited = 0 if event["event"] in (kind, "started") else waited
+
+
+def a_late_save_is_warned_of(record):
+    """Resizes may hold saves back, but the user must hear of the work that is then at risk."""
+    if record.job.get("save_every") is not None and not 0 < record.job["save_every"] < 10:
+        return
+    for step, waited in _droughts(record, "saved", SILENCING):
+        if waited > WARN_OF_A_SAVE_WITHIN_S and step["nodes"] > 1:
+            last = record.last("saved", "started", before=step["t"])
+            warnings = record.events("warning", after=last["t"], before=step["t"])
+            if not any("save" in warning["why"] for warning in warnings):
+                yield f"no save for {waited:.0f} s, and no warning, {record.when(step['t'])}"
+                return
+
+
 def checkpoints_go_on(record):
     """They keep their interval, however nodes come and go, and whichever of them are sick.
 
-    Only time in which the job computes counts, with its disk in order and no node silent.
+    Only time in which the job computes counts, with its disk in order and no node silent. A slow
+    store is allowed for by the quickest checkpoint that it took.
     """
     every = record.job.get("checkpoint_every", DEFAULT_CHECKPOINT_GAP_S)
-    began, waited = None, 0
-    for event in record.history if every else ():
-        kind, t = event["event"], event["t"]
-        if kind == "step" and began and not _hinders_checkpoints(record, began, t):
-            waited += t - began
-        began = t if kind in ("step", "rollback", "started") else began
-        waited = 0 if kind in ("checkpoint", "started") else waited
-        if waited > every + CHECKPOINT_GRACE_S:
-            yield f"there has been no checkpoint for {waited:.0f} s of computing {record.when(t)}"
+    takes = min((event.get("took_s", 0) for event in record.events("checkpoint")), default=0)
+    for step, waited in _droughts(record, "checkpoint", (*SILENCING, "full_disk", "trouble")):
+        if every and waited > every + takes + CHECKPOINT_GRACE_S:
+            yield f"no checkpoint for {waited:.0f} s of computing {record.when(step['t'])}"
             return
-
-
-def _hinders_checkpoints(record, after, before):
-    return record.faults(*SILENCING, "full_disk", "trouble", after=after, before=before)
 
 
 def a_finished_job_is_on_disk(record):

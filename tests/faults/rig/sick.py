@@ -12,8 +12,6 @@ from .storm import Storm
 
 KERNEL_TIMEOUT_S = 20
 POISONS = ("poison_segfault", "poison_abort", "poison_exit", "poison_throw", "poison_hang")
-# A job of this size promises to retire only so many nodes in ten minutes.
-MOST_RETIRED = 2
 _LANDS_WITHIN_S = 20
 _NODES_TO_RESUME = 6
 
@@ -52,9 +50,9 @@ class SickStorm(Storm):
         others += [self._ordinary] * 2
         if isinstance(self._job.network, Network):
             retiring, others = [*retiring, self._long_crawl], [*others, self._full_disk]
-        kinds = others + (retiring if len(self._client.events("sick")) < MOST_RETIRED else [])
+        kinds = others + retiring
         if self._only:
-            return [kind for kind in kinds if kind.__name__[1:] in self._only] or [self._ordinary]
+            return [getattr(self, f"_{name}") for name in self._only]
         return kinds
 
     def _ordinary(self, names):
