@@ -212,6 +212,14 @@ def admit_a_gap(story, span):
     return story.fault(38, "full_disk")
 
 
+def amend(story):
+    """Returns a line that lay beyond the checkpoint, and so is said again."""
+    story.entries[-1]["output"].append("goodbye")
+    story.event(250, "amended", step=2)
+    story.event(260, "output", step=40, text="goodbye")
+    return story.event(45, "output", step=40, text="goodbye")
+
+
 def crawl(story):
     story.fault(40, "crawl", nodes=["e"], id=2)
     story.last_steps[5]["nodes"] = 3
@@ -235,6 +243,7 @@ BREACHES = {
     "output_appears_once": [
         lambda s: s.event(22.1, "output", step=1, text="hello"),
         lambda s: s.entries[-1]["output"].append("goodbye"),
+        lambda s: amend(s).update(text="a wrong line that was later said again"),
     ],
     "export_is_exact": [lambda s: s.note(3, "export", step=2, fields="bad")],
     "supersteps_run_in_order": [
@@ -470,8 +479,8 @@ def test_a_good_record_keeps_every_promise():
     assert judge(Story().record(), EVERY_PROMISE) == []
 
 
-@pytest.mark.parametrize("twist", [retire, poison, lambda s: admit_a_gap(s, "34 to 35")])
-def test_a_good_record_may_have_a_sick_node_a_poison_tile_or_a_full_disk(twist):
+@pytest.mark.parametrize("twist", [retire, poison, amend, lambda s: admit_a_gap(s, "34 to 35")])
+def test_a_good_record_may_have_other_twists(twist):
     story = Story()
     twist(story)
     assert judge(story.record(), EVERY_PROMISE) == []

@@ -26,10 +26,10 @@ def result_is_exact(record):
 def output_appears_once(record):
     """The output is that of an undisturbed run: no line twice, and none missing."""
     said, left_behind = [], []
-    for event in record.events("output", "amended"):
+    for event in record.history:
         if event["event"] == "output":
             said.append(event)
-        else:  # The new program says anew what follows its checkpoint.
+        elif event["event"] == "amended":  # The new program says anew what follows its checkpoint.
             left_behind.append(said)
             said = [line for line in said if line["step"] <= event["step"]]
     for reference in record.entries("reference"):
