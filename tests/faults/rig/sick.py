@@ -20,10 +20,10 @@ def see_the_job_stop(job, poison, began):
     """Returns when it did. A hang may be a long kernel, so the job warns, and its user stops it."""
 
     def is_warned():
-        return any("not at fault" in event["why"] for event in job.client.events("warning", began))
+        return any("job waits" in event["why"] for event in job.client.events("warning", began))
 
     if poison == "poison_hang":
-        job.client.wait_until(is_warned, "a warning that the kernel hangs on a second node")
+        job.client.wait_until(is_warned, "a warning that the kernel hangs elsewhere too")
         job.must("suspend")
     stopped = job.client.wait("suspended" if poison == "poison_hang" else "failed", began)
     job.wait_for_exits()
