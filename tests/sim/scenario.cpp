@@ -90,26 +90,30 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   const Weather weather = random.one_of(
       {kCalm, kCalm, kNewcomers, kRough, kRough, kRough, kRough, kStorm, kStorm, kStorm});
   const int machines = overrides.nodes.value_or(draw_machine_count(random));
-  Scenario scenario{overrides.weather.value_or(weather), Workload(random, machines)};
+  Scenario scenario{overrides.weather.value_or(weather),
+                    Workload(random, machines, overrides.short_steps)};
   scenario.machines = draw_machines(random, machines);
   scenario.settings = draw_settings(random, machines);
   *scenario.settings.mutable_schema() = scenario.workload.schema();
 
   const Seconds step_s = random.spread(0.5, 3) / std::max(1.0, std::min(machines, 25) / 6.0);
-  scenario.kernel_s = draw_kernel_times(random, scenario, step_s);
+  scenario.kernel_s =
+      draw_kernel_times(random, scenario, step_s / (overrides.short_steps ? 150 : 1));
   scenario.slowest_step_s =
       std::accumulate(scenario.kernel_s.begin(), scenario.kernel_s.end(), 0.0);
   scenario.fabric = draw_fabric(random, scenario);
   scenario.fabric.chunk_scale = overrides.chunk_scale.value_or(scenario.fabric.chunk_scale);
+  if (overrides.short_steps) scenario.fabric.latency = std::min(scenario.fabric.latency, 1e-3);
   scenario.fabric.late_faces = overrides.late_faces;
   scenario.followed = overrides.followed;
+  scenario.short_steps = overrides.short_steps;
   scenario.sick_nodes = overrides.sick_nodes;
   scenario.failing_disk = overrides.failing_disk;
   draw_memory(random, scenario);
   scenario.link_rate_known = random.chance(0.5);
   scenario.ledger_latency = random.spread(1e-3, 0.1);
   scenario.disk_latency = random.spread(1e-3, 0.1);
-  scenario.busy_s = step_s * random.uniform(15, 40) + 10;
+  scenario.busy_s = (step_s * random.uniform(15, 40) + 10) / (overrides.short_steps ? 4 : 1);
   scenario.request_gap_s = scenario.busy_s / random.between(2, 10);
   // Otherwise the job ends only once all is quiet, and no fault would ever meet its end.
   if (random.chance(0.1)) scenario.workload.end_at(random.between(1, 15));

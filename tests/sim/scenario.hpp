@@ -27,6 +27,7 @@ struct Overrides {
   bool followed = false;              ///< See Scenario.
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
+  bool short_steps = false;           ///< See Scenario.
   double late_faces = 0;              ///< See Fabric.
   std::optional<double> chunk_scale;  ///< See Fabric.
 };
@@ -58,6 +59,7 @@ struct Scenario {
   bool followed = false;
   bool failing_disk = false;  ///< While the shared disk is full, it refuses reads too.
   bool sick_nodes = false;    ///< One of the faults leaves a node alive, and misbehaving.
+  bool short_steps = false;   ///< Milliseconds, and few reductions, so that nodes run ahead.
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.

@@ -44,6 +44,7 @@ struct Shape {
   Grid grid;
   bool corners = false;
   bool phased = false;  ///< Whether a second phase sometimes changes what is otherwise static.
+  bool seldom_reduces = false;  ///< Its main phase reduces nothing, and sometimes emits a line.
   int dimensions() const { return static_cast<int>(grid.extent.size()); }
 };
 
@@ -73,12 +74,11 @@ struct State {
 
 Phase declare_flow(Program<Globals>& program, const Shape& shape, const State& state) {
   const Halo halo{1, shape.corners};
-  return program.phase("flow")
-      .reads(state.wave, halo)
-      .reads(state.rock, halo)
-      .overwrites(state.wave)
-      .reduces(state.total)
-      .kernel([=, dimensions = shape.dimensions()](Tile<Globals>& tile) {
+  auto phase = program.phase("flow");
+  phase.reads(state.wave, halo).reads(state.rock, halo).overwrites(state.wave);
+  if (!shape.seldom_reduces) phase.reduces(state.total);
+  return phase.kernel(
+      [=, dimensions = shape.dimensions(), reduces = !shape.seldom_reduces](Tile<Globals>& tile) {
         const auto wave = tile.read(state.wave);
         const auto rock = tile.read(state.rock);
         const auto next = tile.write(state.wave);
@@ -86,7 +86,9 @@ Phase declare_flow(Program<Globals>& program, const Shape& shape, const State& s
           const Cell around = mix(mix_around(wave, {i, j, k}, dimensions, halo.corners),
                                   mix_around(rock, {i, j, k}, dimensions, halo.corners));
           next(i, j, k) = mix(around, tile.globals().salt + tile.step());
-          tile.reduce(state.total, next(i, j, k));
+          if (reduces) tile.reduce(state.total, next(i, j, k));
+          if (!reduces && next(i, j, k) % 1024 == 0)
+            tile.emit(fmt::format("wave {}", next(i, j, k)));
         });
       });
 }
@@ -124,11 +126,14 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
   const Phase flow = declare_flow(program, shape, state);
   const Phase erode = shape.phased ? declare_erosion(program, state) : flow;
   program.between([=](Superstep<Globals>& superstep) {
-    const Cell salt = mix(superstep.globals().salt, superstep.result(state.total));
+    const bool has_total = !shape.seldom_reduces || superstep.phase() != flow;
+    const Cell rarity = shape.seldom_reduces ? 8 : 1;
+    const Cell salt = mix(superstep.globals().salt,
+                          has_total ? superstep.result(state.total) : superstep.number());
     superstep.globals().salt = salt;
-    if (salt % 2 == 0) superstep.emit(fmt::format("{} at {}", salt, superstep.number()));
+    if (salt % (2 * rarity) == 0) superstep.emit(fmt::format("{} at {}", salt, superstep.number()));
     if (plot->ends_with(superstep.number())) return stop;
-    return salt % 3 == 0 ? erode : flow;
+    return salt % (3 * rarity) == 0 ? erode : flow;
   });
   return program.definition();
 }
@@ -179,8 +184,9 @@ std::string digest_of(const grid::Engine& engine,
 
 }  // namespace
 
-Workload::Workload(Random& random, int nodes) {
-  const Shape shape = draw_shape(random, nodes);
+Workload::Workload(Random& random, int nodes, bool seldom_reduces) {
+  Shape shape = draw_shape(random, nodes);
+  shape.seldom_reduces = seldom_reduces;
   const auto definition = define(shape, plot_);
   schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
   engine_ = grid::make_engine(definition, schema_);

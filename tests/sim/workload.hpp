@@ -33,7 +33,7 @@ class Workload {
   };
 
   /// Draws one with about enough tiles for so many nodes.
-  Workload(Random& random, int nodes);
+  Workload(Random& random, int nodes, bool seldom_reduces = false);
   /// A periodic cube of about so many tiles, in which every byte changes in every superstep.
   explicit Workload(TileId tiles);
 

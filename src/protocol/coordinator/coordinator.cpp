@@ -215,7 +215,7 @@ void Coordinator::step() {
     const bool is_held = !is_restoring && !office_.next_cursor->finished() &&
                          (context_.record().suspending() || resizer_.pace().holds_the_job() ||
                           office_.chronicle.is_full());
-    if (!is_held) stepper_.start_step();
+    if (!is_held) stepper_.start_step(checkpointer_.is_wanted());
   }
   if (!office_.is_running()) return;
   const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());

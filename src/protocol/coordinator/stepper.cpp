@@ -6,6 +6,36 @@
 #include "base/check.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+int steps_in(const wire::Order& order) {
+  return 1 + order.ahead_size();
+}
+
+const wire::Cursor& last_cursor(const wire::Order& order) {
+  return order.ahead().empty() ? order.cursor() : *order.ahead().rbegin();
+}
+
+grid::Partial decode(const Bytes& encoded) {
+  auto partial = grid::Partial::decode(encoded);
+  BELLOWS_CHECK(partial.has_value());
+  return std::move(*partial);
+}
+
+/// What one of so many supersteps sent. The last has the remainder.
+wire::Traffic share_of(const wire::Traffic& all, int steps, bool is_last) {
+  const auto part = [=](std::uint64_t bytes) {
+    return bytes / steps + (is_last ? bytes % steps : 0);
+  };
+  wire::Traffic traffic;
+  traffic.set_halo_bytes(part(all.halo_bytes()));
+  traffic.set_follow_bytes(part(all.follow_bytes()));
+  traffic.set_seed_bytes(part(all.seed_bytes()));
+  traffic.set_save_bytes(part(all.save_bytes()));
+  return traffic;
+}
+
+}  // namespace
 
 bool Stepper::pass_barrier(Seconds not_before) {
   const auto* total = office_.total;
@@ -14,18 +44,33 @@ bool Stepper::pass_barrier(Seconds not_before) {
     return false;
   }
   const auto& order = office_.order();
-  const Step awaited =
-      order.has_cursor() ? order.cursor().step() + 1 : record.restore().cursor().step();
+  const Step awaited = order.has_cursor() ? order.cursor().step() + steps_in(order)
+                                          : record.restore().cursor().step();
   if (total->step().step() != awaited) return false;
   // Fewer means that an owner has been lost, and the recovery is on its way.
   BELLOWS_CHECK(total->step().tiles() <= office_.context.tile_count());
   if (total->step().tiles() < office_.context.tile_count()) return false;
   if (!order.has_cursor()) return true;
   const Seconds elapsed = office_.context.job_time() - order.cursor().issued_at();
-  if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at())
-    office_.tempo.barrier_reached(order.cursor().layout(), elapsed, total->step().busy_max_s());
+  if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at()) {
+    office_.tempo.barrier_reached(order.cursor().layout(), elapsed / steps_in(order),
+                                  total->step().busy_max_s());
+    time_phases(total->step());
+  }
   if (deciding_ == std::pair(order.era(), awaited)) return true;
   return office_.context.due(office_.context.now() + (not_before - office_.context.job_time()));
+}
+
+void Stepper::time_phases(const wire::StepTally& tally) {
+  const auto& order = office_.order();
+  BELLOWS_CHECK(tally.earlier_size() == order.ahead_size());
+  Seconds began_at = order.cursor().issued_at();
+  int nth = 0;
+  for_each_cursor(order, [&](const wire::Cursor& cursor) {
+    const Seconds ended_at =
+        nth < tally.earlier_size() ? tally.earlier(nth++).ended_at() : office_.context.job_time();
+    lookahead_.timed(cursor.phase(), std::max(0.0, ended_at - std::exchange(began_at, ended_at)));
+  });
 }
 
 /// The decision is the program's own code and may take any time, so it has a thread of its own. A
@@ -34,6 +79,7 @@ bool Stepper::has_decided() {
   const auto& tally = office_.total->step();
   const auto& restore = office_.context.record().restore();
   const bool is_restoring = !office_.order().has_cursor();
+  if (is_restoring) lookahead_.forget();
   const bool is_new = restore.source() == wire::Restore::START;
   const bool is_amended = restore.cursor().amendments() != office_.context.settings().amendments();
   if (is_restoring && (restore.packed() || !(is_new || is_amended))) {
@@ -43,21 +89,28 @@ bool Stepper::has_decided() {
   const std::pair superstep(office_.order().era(), tally.step());
   if (std::exchange(deciding_, superstep) == superstep) return decision_.has_value();
   decision_.reset();
-  const auto decide = [engine = office_.context.config().engine, encoded = tally.partial(),
-                       cursor = is_restoring ? restore.cursor() : office_.order().cursor(),
+  const auto decide = [engine = office_.context.config().engine, tally, lookahead = lookahead_,
+                       cursor = is_restoring ? restore.cursor() : last_cursor(office_.order()),
                        is_restoring, is_new] {
-    const auto total = grid::Partial::decode(encoded);
-    BELLOWS_CHECK(total.has_value());
-    if (!is_restoring) {
-      return engine->decide(cursor.step() + 1, cursor.phase(), cursor.globals(), cursor.trail(),
-                            *total);
-    }
-    if (is_new) return engine->first_decision(*total);
-    return engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
+    Decided decided{.lookahead = lookahead};
+    for (const auto& earlier : tally.earlier())
+      decided.earlier_output.push_back(decode(earlier.partial()).lines());
+    const grid::Partial total = decode(tally.partial());
+    const grid::Decision before{
+        .phase = cursor.phase(), .globals = cursor.globals(), .trail = cursor.trail()};
+    decided.decision =
+        !is_restoring ? decided.lookahead.decide(*engine, tally.step(), before, total)
+        : is_new      ? engine->first_decision(total)
+                      : engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
+    return decided;
   };
-  tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<grid::Decision> result) {
+  tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
     if (!result.value) return office_.context.report_fault(result.error, superstep.second);
-    if (superstep == deciding_) decision_ = std::move(result.value);
+    if (superstep != deciding_) return;
+    decision_ = std::move(result.value->decision);
+    earlier_output_ = std::move(result.value->earlier_output);
+    lookahead_ = std::move(result.value->lookahead);
+    lookahead_.timed_deciding(result.took);
   });
   return false;
 }
@@ -85,36 +138,57 @@ void Stepper::end_step() {
   const auto& tally = office_.total->step();
   const auto& cursor = office_.order().cursor();
   BELLOWS_CHECK(decision_.has_value() && deciding_.second == tally.step());
-  log_step(tally);
+  const int steps = steps_in(office_.order());
+  for (int nth = 0; nth < tally.earlier_size(); ++nth) {
+    const Step step = cursor.step() + 1 + nth;
+    log_step(step, share_of(tally.traffic(), steps, false), tally.earlier(nth).ended_at());
+    log_output(step, earlier_output_.at(nth));
+  }
+  log_step(tally.step(), share_of(tally.traffic(), steps, true), office_.context.job_time());
   log_output(tally.step(), decision_->output);
   office_.next_cursor = cursor_of(*std::exchange(decision_, std::nullopt), tally.step());
   office_.layout_handing_over = 0;
-  office_.edit_order().set_step_s(office_.context.job_time() - cursor.issued_at());
+  office_.edit_order().set_step_s((office_.context.job_time() - cursor.issued_at()) / steps);
 }
 
-void Stepper::log_step(const wire::StepTally& tally) {
+void Stepper::log_step(Step step, const wire::Traffic& traffic, Seconds ended_at) {
   const auto layout = office_.context.layout(office_.order().cursor().layout());
   auto event = office_.chronicle.event("step");
-  event.set_step(tally.step());
+  event.set_t(office_.chronicle.backdate(ended_at));
+  event.set_step(step);
   event.set_layout(layout->number());
   event.set_nodes(static_cast<std::uint32_t>(layout->nodes_size()));
-  event.set_halo_bytes(tally.traffic().halo_bytes());
-  event.set_follow_bytes(tally.traffic().follow_bytes());
-  event.set_seed_bytes(tally.traffic().seed_bytes());
-  event.set_save_bytes(tally.traffic().save_bytes());
+  event.set_halo_bytes(traffic.halo_bytes());
+  event.set_follow_bytes(traffic.follow_bytes());
+  event.set_seed_bytes(traffic.seed_bytes());
+  event.set_save_bytes(traffic.save_bytes());
   office_.chronicle.log(std::move(event));
 }
 
 void Stepper::log_output(Step step, const std::vector<std::string>& output) {
   for (const auto& text : output) {
     auto line = office_.chronicle.event("output");
+    line.set_t(office_.chronicle.backdate(0));
     line.set_step(step);
     line.set_text(text);
     office_.chronicle.log(std::move(line));
   }
 }
 
-void Stepper::start_step() {
+/// A resize is steered at every boundary, and a save can be made only at one.
+std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
+  const auto& order = office_.order();
+  const bool is_at_rest = office_.draft().resizes().empty() &&
+                          office_.context.record().resizes().empty() &&
+                          office_.draft().layout().number() == order.cursor().layout();
+  if (!is_at_rest || cursor.finished()) return 1;
+  const Step every = office_.context.settings().save_every();
+  if (every == 0) return Lookahead::kMostSteps;
+  const Step due = std::max(order.kept().step(), order.save().step()) + every;
+  return due > cursor.step() ? due - cursor.step() : every;
+}
+
+void Stepper::start_step(bool needs_every_boundary) {
   auto cursor = *std::exchange(office_.next_cursor, std::nullopt);
   const auto in_force = office_.order().cursor().layout();
   const auto committed = office_.context.record().layout().number();
@@ -128,7 +202,16 @@ void Stepper::start_step() {
     event.set_layout(committed);
     office_.chronicle.log(std::move(event));
   }
-  *office_.edit_order().mutable_cursor() = std::move(cursor);
+  const std::size_t steps =
+      lookahead_.stretch(cursor.phase(), needs_every_boundary ? 1 : most_steps(cursor));
+  auto& order = office_.edit_order();
+  order.clear_ahead();
+  for (Step ahead = 1; ahead < steps; ++ahead) {
+    auto& next = *order.add_ahead() = cursor_of(lookahead_.take(), cursor.step() + ahead);
+    next.set_layout(cursor.layout());
+    next.set_issued_at(cursor.issued_at());
+  }
+  *order.mutable_cursor() = std::move(cursor);
 }
 
 }  // namespace bellows::protocol

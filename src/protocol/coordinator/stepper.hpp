@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/lookahead.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -26,18 +27,29 @@ class Stepper {
   /// Logs the superstep, and leaves the decision in Office::next_cursor.
   void end_step();
 
-  /// Issues Office::next_cursor, under the committed layout if all have heard of it.
-  void start_step();
+  /// Issues Office::next_cursor, under the committed layout if all have heard of it. Short
+  /// supersteps go several at a time, unless something `needs_every_boundary`.
+  void start_step(bool needs_every_boundary);
 
  private:
+  using Lines = std::vector<std::string>;
+  struct Decided {
+    grid::Decision decision;
+    std::vector<Lines> earlier_output;
+    Lookahead lookahead;
+  };
   wire::Cursor cursor_of(grid::Decision decision, Step step) const;
-  void log_step(const wire::StepTally& tally);
+  void time_phases(const wire::StepTally& tally);
+  std::size_t most_steps(const wire::Cursor& cursor) const;
+  void log_step(Step step, const wire::Traffic& traffic, Seconds ended_at);
   void log_output(Step step, const std::vector<std::string>& output);
 
   Office& office_;
   Tasks tasks_{office_.context.world()};
   std::pair<std::uint64_t, Step> deciding_;  ///< The era and the superstep.
   std::optional<grid::Decision> decision_;
+  std::vector<Lines> earlier_output_;  ///< The tiles', in the stretch's other supersteps.
+  Lookahead lookahead_;
   Seconds timed_ = 0;  ///< When the last superstep that was timed began.
 };
 

@@ -18,27 +18,45 @@ void add(wire::Traffic& sum, const wire::Traffic& more) {
   sum.set_save_bytes(sum.save_bytes() + more.save_bytes());
 }
 
+template <class PartialOf>
+Bytes merged(const std::vector<const wire::Tally*>& parts, PartialOf partial_of) {
+  grid::Partial sum;
+  for (const auto* part : parts) {
+    const Bytes& encoded = partial_of(part->step());
+    if (encoded.empty()) continue;
+    const auto more = grid::Partial::decode(encoded);
+    BELLOWS_CHECK(more.has_value());
+    sum.merge(*more);
+  }
+  return sum.encode();
+}
+
 /// A superstep is passed up only when the whole subtree has done it.
 std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally*>& parts) {
   const auto& first = parts.front()->step();
-  const bool all_done = std::ranges::all_of(
-      parts, [&](auto* part) { return part->has_step() && part->step().step() == first.step(); });
+  const bool all_done = std::ranges::all_of(parts, [&](auto* part) {
+    return part->has_step() && part->step().step() == first.step() &&
+           part->step().earlier_size() == first.earlier_size();
+  });
   if (!all_done) return std::nullopt;
   if (parts.size() == 1) return first;
   wire::StepTally sum;
-  grid::Partial partial;
+  for (int nth = 0; nth < first.earlier_size(); ++nth) {
+    auto& earlier = *sum.add_earlier();
+    earlier.set_partial(merged(
+        parts, [=](const auto& step) -> const Bytes& { return step.earlier(nth).partial(); }));
+    for (const auto* part : parts)
+      earlier.set_ended_at(std::max(earlier.ended_at(), part->step().earlier(nth).ended_at()));
+  }
   for (const auto* part : parts) {
     const auto& step = part->step();
-    const auto more = grid::Partial::decode(step.partial());
-    BELLOWS_CHECK(more.has_value());
-    partial.merge(*more);
     sum.set_tiles(sum.tiles() + step.tiles());
     sum.set_busy_sum_s(sum.busy_sum_s() + step.busy_sum_s());
     sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
     add(*sum.mutable_traffic(), step.traffic());
   }
   sum.set_step(first.step());
-  sum.set_partial(partial.encode());
+  sum.set_partial(merged(parts, [](const auto& step) -> const Bytes& { return step.partial(); }));
   return sum;
 }
 

@@ -41,6 +41,7 @@ class StallCheck : public Watcher {
 
   void on_event(const wire::Event& event) override {
     if (excused_) return;
+    if (cluster_.scenario().short_steps) judge_by_history(event);
     if (event.event() == "suspended") resuming_ = true;
     if (event.event() == "rollback" && !resuming_) {
       cluster_.fail("stalls: a rollback to step {}, though no working node failed", event.step());
@@ -54,11 +55,23 @@ class StallCheck : public Watcher {
   }
 
   void on_superstep(Step ended) override {
-    const auto last_end = std::exchange(last_end_, cluster_.now());
+    if (!cluster_.scenario().short_steps) judge(ended, cluster_.now());
+  }
+
+  /// Where nodes run ahead, the program's decision says nothing of when a superstep ended.
+  void judge_by_history(const wire::Event& event) {
+    if (event.event() == "rollback" || event.event() == "started") last_end_.reset();
+    if (event.event() != "step") return;
+    if (!last_end_) clock_offset_ = cluster_.now() - event.t();
+    judge(event.step(), event.t() + clock_offset_);
+  }
+
+  void judge(Step ended, Seconds at) {
+    const auto last_end = std::exchange(last_end_, at);
     if (excused_ || !last_end) return;
     // The job learns that a crawl is over from the superstep after it.
     const Seconds since = std::exchange(last_began_, *last_end);
-    const Seconds stall = cluster_.now() - *last_end - baseline_.with_crawlers(since);
+    const Seconds stall = at - *last_end - baseline_.with_crawlers(since);
     if (stall <= longest_stall_) return;
     const bool is_announced = announced_after_ && ended == *announced_after_ + 1;
     if (!is_announced) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
@@ -106,6 +119,7 @@ class StallCheck : public Watcher {
   std::optional<Step> announced_after_;
   std::set<std::uint64_t> forced_in_;
   bool resuming_ = false;
+  Seconds clock_offset_ = 0;  ///< From job time to the cluster's.
   std::map<const Machine*, Span> struck_;
   std::uint64_t last_layout_ = 0;
   std::optional<Seconds> last_end_;

@@ -14,6 +14,9 @@ namespace {
 constexpr std::size_t kMaxPending = 100'000;
 constexpr std::size_t kSyncEvery = 1000;  // Events.
 
+/// Events that nobody waits for are gathered: a write costs as much as a short superstep's barrier.
+constexpr Seconds kWriteEvery = 0.05;
+
 /// With a superstep's more, this still fits in the message that hands the role over.
 constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
 
@@ -40,7 +43,13 @@ wire::Event Chronicle::event(const char* name) const {
   return event;
 }
 
+Seconds Chronicle::backdate(Seconds at) const {
+  constexpr Seconds kTick = 1e-6;
+  return std::min(context_.job_time(), std::max(at, latest_t_ + kTick));
+}
+
 void Chronicle::log(wire::Event event) {
+  latest_t_ = std::max(latest_t_, event.t());
   // Output is bounded by holding the job instead. It counts only after its `step` event.
   const bool is_output = event.event() == "output";
   if (!is_output && failing_ && pending_.size() >= kMaxPending) {
@@ -127,7 +136,9 @@ void Chronicle::advance() {
   if (!busy_ && !deposed_ && context_.due(next_try_)) {
     if (!writer_) {
       open();
-    } else if (!pending_.empty() || !extras_.empty() || wants_sync_) {
+    } else if (!extras_.empty() || wants_sync_ ||
+               (!pending_.empty() &&
+                (!waiters_.empty() || context_.due(written_at_ + kWriteEvery)))) {
       write();
     }
   }
@@ -212,6 +223,7 @@ void Chronicle::drop_repeated_output() {
 
 void Chronicle::write() {
   busy_ = true;
+  written_at_ = context_.now();
   ++batches_begun_;
   drop_repeated_output();
   const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));

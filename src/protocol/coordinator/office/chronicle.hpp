@@ -27,6 +27,8 @@ class Chronicle {
   Chronicle(Context& context, const wire::Record& record);
 
   wire::Event event(const char* name) const;
+  /// The time for an event that is heard of late. It is never before that of the last one logged.
+  Seconds backdate(Seconds at) const;
   void log(wire::Event event);
   void warn(std::string why);
 
@@ -111,6 +113,8 @@ class Chronicle {
   bool in_doubt_ = false;  ///< Something has gone wrong since the last sync.
   bool deposed_ = false;
   Seconds next_try_ = 0;
+  Seconds written_at_ = -kNever;
+  Seconds latest_t_ = 0;
 };
 
 }  // namespace bellows::protocol

@@ -248,8 +248,7 @@ bool Saver::is_due() const {
   if (flaw_.save() == kept.id()) return true;
   if (!is_on_two_nodes(kept.layout()) && is_on_two_nodes(order.cursor().layout())) return true;
   const auto& settings = office_.context.settings();
-  if (settings.has_save_every())
-    return order.cursor().step() + 1 - kept.step() >= settings.save_every();
+  if (settings.has_save_every()) return horizon_of(order) - kept.step() >= settings.save_every();
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
@@ -322,7 +321,7 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   wire::SaveOrder save;
   save.set_id(office_.next_id());
   // Some tiles are at this step already, and none can pass it before it hears of this.
-  save.set_step(cursor.step() + (cursor.finished() || is_packed() ? 0 : 1));
+  save.set_step(is_packed() ? cursor.step() : horizon_of(office_.order()));
   save.set_layout(layout);
   save.set_source_layout(cursor.layout());
   save.set_replicate(replicate);

@@ -1,0 +1,81 @@
+#include "protocol/coordinator/lookahead.hpp"
+
+#include <exception>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Every order and every heartbeat carries the stretch's cursors.
+constexpr std::size_t kMostBytes = 32 << 10;
+
+/// If not, the coordinator has to act on it, and so there is a barrier.
+bool is_routine(const grid::Decision& decision) {
+  return decision.phase && decision.output.empty();
+}
+
+}  // namespace
+
+Seconds Lookahead::time_of(std::uint32_t phase) const {
+  const auto found = phase_s_.find(phase);
+  return found == phase_s_.end() ? kLongest : found->second + deciding_s_;
+}
+
+grid::Decision Lookahead::decide(const grid::Engine& engine, Step step,
+                                 const grid::Decision& before, const grid::Partial& total) {
+  made_ = early_.empty() ? 1 : 0;
+  grid::Decision next;
+  if (early_.empty()) {
+    next = engine.decide(step, before.phase.value_or(0), before.globals, before.trail, total);
+  } else {
+    next = take();
+    const std::vector<std::string> lines = total.lines();
+    next.output.insert(next.output.begin(), lines.begin(), lines.end());
+  }
+  look_ahead(engine, step, next);
+  return next;
+}
+
+void Lookahead::look_ahead(const grid::Engine& engine, Step step, const grid::Decision& next) {
+  const grid::Decision* last = &next;
+  Seconds length = 0;
+  for (std::size_t ahead = 0; ahead < kMostSteps && last->phase; last = &early_[ahead++]) {
+    const std::uint32_t phase = *last->phase;
+    length += time_of(phase);
+    if (length >= kLongest || engine.has_reductions(phase)) return;
+    if (ahead > 0 && !is_routine(*last)) return;
+    if (ahead < early_.size()) continue;
+    try {
+      ++made_;
+      early_.push_back(engine.decide(step + ahead + 1, phase, last->globals, last->trail, {}));
+    } catch (const std::exception&) {
+      return;  // It will throw again in its turn, when the supersteps before it are done.
+    }
+  }
+}
+
+std::size_t Lookahead::stretch(std::uint32_t phase, std::size_t most) const {
+  std::size_t steps = 1;
+  std::size_t bytes = 0;
+  Seconds length = time_of(phase);
+  for (const grid::Decision& decision : early_) {
+    length += time_of(decision.phase.value_or(0));
+    bytes += decision.globals.size() + decision.trail.size();
+    if (!is_routine(decision) || steps >= std::min(most, kMostSteps) || length > kLongest ||
+        bytes > kMostBytes)
+      break;
+    ++steps;
+  }
+  return steps;
+}
+
+grid::Decision Lookahead::take() {
+  BELLOWS_CHECK(!early_.empty());
+  grid::Decision decision = std::move(early_.front());
+  early_.pop_front();
+  return decision;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <map>
+
+#include "grid/engine.hpp"
+
+namespace bellows::protocol {
+
+/// Lets nodes run several short supersteps with no barrier between them: a *stretch*.
+///
+/// After a phase that has no reductions, the program's decision follows from the one before. So it
+/// can be made early, and be given to the nodes with the order. Anything else, be it a save or a
+/// switch, waits for the end of the stretch, which is why that is short. This is a value, so that
+/// it can be lent to the thread that decides.
+class Lookahead {
+ public:
+  /// A barrier takes a few tenths of a millisecond, so more than these would gain little. And if
+  /// supersteps suddenly grow long, this many are run before the coordinator has a say.
+  static constexpr std::size_t kMostSteps = 16;
+  static constexpr Seconds kLongest = 0.05;
+
+  /// A superstep of that phase has just taken so long.
+  void timed(std::uint32_t phase, Seconds took) { phase_s_[phase] = took; }
+  void timed_deciding(Seconds took) {
+    deciding_s_ = took / static_cast<double>(std::max<std::size_t>(made_, 1));
+  }
+
+  /// The decision after superstep `step`, which ran as `before` says. It may have been made
+  /// already. Then makes those that a stretch from there could use. Throws what the first one
+  /// throws.
+  grid::Decision decide(const grid::Engine& engine, Step step, const grid::Decision& before,
+                        const grid::Partial& total);
+
+  /// How many supersteps, at most `most`, should run from the last decision on, which chose
+  /// `phase`.
+  std::size_t stretch(std::uint32_t phase, std::size_t most) const;
+
+  /// The decision after the next superstep of that stretch, if it is not the last.
+  grid::Decision take();
+
+  /// The job has gone back.
+  void forget() { early_.clear(); }
+
+ private:
+  Seconds time_of(std::uint32_t phase) const;
+  void look_ahead(const grid::Engine& engine, Step step, const grid::Decision& next);
+
+  std::deque<grid::Decision> early_;  ///< After the next superstep, the one after that, and so on.
+  std::map<std::uint32_t, Seconds> phase_s_;
+  Seconds deciding_s_ = 0;  ///< For each decision.
+  std::size_t made_ = 0;    ///< In the last call of decide().
+};
+
+}  // namespace bellows::protocol
