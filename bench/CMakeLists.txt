@@ -24,6 +24,7 @@ target_link_libraries(transport-cost PRIVATE bellows_net)
 add_executable(bulk-limit bulk/limit.cpp)
 target_link_libraries(bulk-limit PRIVATE bellows_net)
 add_subdirectory(planner)
+add_subdirectory(limits)
 
 add_test(NAME bench_harness
          COMMAND /usr/bin/python3 -m pytest -q ${CMAKE_CURRENT_SOURCE_DIR}/tests)

@@ -12,6 +12,7 @@ from pathlib import Path
 from harness import plots, results, rivals, scenario, tables
 from harness.runner import Run, Runner
 from harness.series import Series, worst_series
+from limits import compute
 
 ROOT = Path(__file__).resolve().parent.parent
 
@@ -131,6 +132,18 @@ def main():
     if arguments.list:
         for each in choose(arguments.names):
             print(f"{each.suite:7} {each.name:14} {each.about}")
+        for name, measure in compute.SCENARIOS.items():
+            print(f"{'limits':7} {name:14} {measure.__doc__}")
+        return 0
+    wants_all = not arguments.names and not (arguments.report or arguments.redraw)
+    limits = [
+        name
+        for name in compute.SCENARIOS
+        if wants_all or {name, "limits"}.intersection(arguments.names)
+    ]
+    compute.run(limits * arguments.repeats, arguments.bin)
+    arguments.names = [name for name in arguments.names if name not in (*limits, "limits")]
+    if limits and not wants_all and not arguments.names:
         return 0
     arguments.out.mkdir(parents=True, exist_ok=True)
     if arguments.redraw:

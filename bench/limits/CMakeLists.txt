@@ -1,0 +1,19 @@
+find_package(OpenMP QUIET COMPONENTS CXX)
+
+add_executable(plate plate.cpp)
+target_link_libraries(plate PRIVATE Bellows::bellows)
+
+if(MPI_C_FOUND)
+  add_executable(plate-mpi plate_mpi.cpp)
+  target_include_directories(plate-mpi PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  target_compile_definitions(plate-mpi PRIVATE OMPI_SKIP_MPICXX)
+  target_compile_options(plate-mpi PRIVATE -O3)
+  target_link_libraries(plate-mpi PRIVATE MPI::MPI_C)
+endif()
+
+if(OpenMP_CXX_FOUND)
+  add_executable(plain-forward plain_forward.cpp)
+  target_include_directories(plain-forward PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  target_compile_options(plain-forward PRIVATE -O3)
+  target_link_libraries(plain-forward PRIVATE OpenMP::OpenMP_CXX)
+endif()
