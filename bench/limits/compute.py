@@ -127,7 +127,8 @@ def light_stencil(bench):
             limit_s, checksum = plate_with_mpi(bench, side, steps, *kind)
             events = bench.job(4, 1, ["plate", side, steps, *kind])
             check("the plate", field_of(events, "output", "text"), [checksum])
-            yield f"plate {side}{' reducing' * len(kind)}: {against(limit_s, step_times(events, steps))}"
+            name = " ".join(["plate", str(side), *kind])
+            yield f"{name}: {against(limit_s, step_times(events, steps))}"
 
 
 def tile_cost(bench, side=512, steps=400):

@@ -14,7 +14,7 @@ namespace {
 constexpr Seconds kLinger = 300e-6;
 
 // The lock is held for a microsecond or so, which is far less than it takes to fall asleep.
-constexpr int kTriesToLock = 400;
+constexpr int kTriesToLock = 3000;
 
 void relax() {
 #ifdef __x86_64__
@@ -40,11 +40,15 @@ void KernelServer::with_lock(const std::function<void()>& change) {
 }
 
 KernelServer::Lock KernelServer::lock() {
+  Lock held(mutex_, std::defer_lock);
   for (int tries = 0; tries < kTriesToLock && threads_ > 1; ++tries) {
-    if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
-    for (int pauses = std::min(tries, 8); pauses >= 0; --pauses) relax();
+    // To try a lock takes its cache line from the holder, so that is done only when it seems free.
+    if (!is_locked_.load(std::memory_order_relaxed) && held.try_lock()) break;
+    relax();
   }
-  return Lock(mutex_);
+  if (!held) held.lock();
+  is_locked_.store(true, std::memory_order_relaxed);
+  return held;
 }
 
 /// Then does what `source`, and the tiles that are ready, call for.
@@ -56,6 +60,7 @@ void KernelServer::unlock(Lock& held, protocol::KernelSource* source) {
   serving_ += wanted;
   looking_ += wanted;
   const bool rings = source != nullptr && source->take_alarm();
+  is_locked_.store(false, std::memory_order_relaxed);
   held.unlock();
   if (rings) alarm_();
   for (; wanted > 0; --wanted) pool_.post([this](const std::string& name) { go_round(name); });

@@ -44,7 +44,9 @@ class KernelServer {
   std::shared_ptr<protocol::KernelSource> source_;
   std::uint32_t serving_ = 0;  ///< Threads that have been sent for, and have not gone back.
   std::uint32_t looking_ = 0;  ///< Those of them that have no tiles.
+  // Hints, for threads that are waiting.
   alignas(64) std::atomic<bool> has_ready_ = false;
+  alignas(64) std::atomic<bool> is_locked_ = false;
 };
 
 }  // namespace bellows::node

@@ -165,9 +165,7 @@ std::span<const TileId> Dataflow::take(std::uint32_t thread) {
     ReadyTiles::Queue& queue = *queues_.next_for(thread, horizon_);
     const ReadyTiles::Entry first = queue.top();
     turn.cursor = stage_at(first.step).cursor;
-    // Half of them are left for any thread that has run out.
-    std::size_t most = turns_.size() > 1 ? (queue.size() + 1) / 2 : queue.size();
-    for (Seconds length = 0; length < kTurn && most > 0; --most) {
+    for (Seconds length = 0; length < kTurn && !queue.empty();) {
       const ReadyTiles::Entry next = queue.top();
       if (next.step != first.step || next.rank != first.rank) break;
       queue.pop();
