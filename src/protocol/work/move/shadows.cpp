@@ -163,7 +163,8 @@ void Shadows::start_afresh_if_told() {
 void Shadows::pulled(wire::Pull& pull) {
   auto& shadow = shadows_.at(pull.tile());
   shadow.transfer = pull.transfer();
-  shadow.pulled_at = progress_.latest_step();
+  // The latest cursor may be the end of a stretch, which the owner has only just begun.
+  shadow.pulled_at = std::min(progress_.latest_step(), context_.order().cursor().step());
   subscriptions_.fill(pull);
   if (pulls_.has_asked_for_all()) expect_seeds();
 }
