@@ -286,7 +286,7 @@ BREACHES = {
     ],
     "saves_go_on": [
         forget_saves,
-        lambda s: stop_saving(s, 100),
+        lambda s: stop_saving(s, 330),
         lambda s: (s.entries[0].update(save_every=2), stop_saving(s, 20)),
     ],
     "rollback_has_a_cause": [
@@ -299,7 +299,10 @@ BREACHES = {
         lambda s: s.event(39.5, "rollback", step=31, source="memory", layout=4),
     ],
     "a_stop_keeps_the_save": [lambda s: poison(s).salvage.update(step=20)],
-    "a_late_save_is_warned_of": [lambda s: stop_saving(s, 200)],
+    "a_late_save_is_warned_of": [
+        lambda s: stop_saving(s, 330),
+        lambda s: (s.entries[0].update(save_every=2), stop_saving(s, 150)),
+    ],
     "checkpoints_go_on": [lambda s: checkpoint_every(s, 5, supersteps=40)],
     "a_finished_job_is_on_disk": [lambda s: s.last_checkpoint.update(step=39)],
     "only_the_sick_are_blamed": [

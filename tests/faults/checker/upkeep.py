@@ -6,7 +6,7 @@ from .timing import resizes
 # How far past its time a save may be, in seconds and in supersteps. It is late if beyond both.
 SAVE_GRACE_S, SAVE_GRACE_STEPS = 30, 10
 # The longest that the default leaves between two saves.
-DEFAULT_SAVE_GAP_S = 60
+DEFAULT_SAVE_GAP_S = 300
 WARN_OF_A_SAVE_WITHIN_S = 150
 CHECKPOINT_GRACE_S, DEFAULT_CHECKPOINT_GAP_S = 60, 600
 
@@ -67,10 +67,12 @@ def _droughts(record, kind, hindrances):
 
 def a_late_save_is_warned_of(record):
     """Resizes may hold saves back, but the user must hear of the work that is then at risk."""
-    if record.job.get("save_every") is not None and not 0 < record.job["save_every"] < 10:
+    every = record.job.get("save_every")
+    if every is not None and not 0 < every < 10:
         return
+    limit = WARN_OF_A_SAVE_WITHIN_S if every else DEFAULT_SAVE_GAP_S + SAVE_GRACE_S
     for step, waited in _droughts(record, "saved", SILENCING):
-        if waited > WARN_OF_A_SAVE_WITHIN_S and step["nodes"] > 1:
+        if waited > limit and step["nodes"] > 1:
             last = record.last("saved", "started", before=step["t"])
             warnings = record.events("warning", after=last["t"], before=step["t"])
             if not any("save" in warning["why"] for warning in warnings):
