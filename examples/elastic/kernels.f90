@@ -49,8 +49,9 @@ contains
     integer :: i, j, k
     real(wp) :: at(3)
     do concurrent(k=lo(3) - 1:hi(3) + 1, j=lo(2) - 1:hi(2) + 1, i=lo(1) - 1:hi(1) + 1)
-      at = real(max(1, min(n, [i, j, k])), wp)/n
+      at = real([i, j, k], wp)/n
       mu(i, j, k) = merge(0.4_wp, 1 + at(3)/2, sum((at - [0.65_wp, 0.5_wp, 0._wp])**2) < 0.04_wp)
+      if (any([i, j, k] < 1 .or. [i, j, k] > n)) mu(i, j, k) = 1
     end do
     do concurrent(k=lo(3):hi(3), j=lo(2):hi(2), i=lo(1):hi(1))
       szz(i, j, k) = 1e-9_wp*(mod(i*37 + j*101 + k*53 + mod(i*j + k, 89)**2, 199) - 99)

@@ -77,13 +77,12 @@ program main
   call set_up()
   p = bellows_program(n)
   call c_f_pointer(p%globals(zero), source)
-  mu = p%field('mu', zero, margin=bellows_halo(2))
+  mu = p%field('mu', 1._wp, margin=bellows_halo(2))
   do a = 1, 9
     f(a) = p%field(names(a), zero, margin=bellows_halo(2), staggered=shift(:, a) == 1)
   end do
   v = f(1:3); s = f(4:9)
 
-  call p%extend([mu], bellows_all_edges)
   call p%mirror(v(1:2), bellows_low_z)
   call p%edge(v(3), bellows_low_z, surface_tile)
   call p%mirror([s(3), s(5), s(6)], bellows_low_z, -1)

@@ -27,6 +27,14 @@ void with_length(std::size_t bytes, Copy copy) {
   }
 }
 
+/// Across the first dimension each row is a cache miss of its own, which the processor does not
+/// foresee. So we ask for a row that is to be written soon. It may lie beyond the array.
+void prefetch(const std::byte* row, Index pitch) {
+  constexpr Index kRowsAhead = 16;
+  const std::uintptr_t later = reinterpret_cast<std::uintptr_t>(row) + kRowsAhead * pitch;
+  __builtin_prefetch(reinterpret_cast<const void*>(later), 1);  // NOLINT(performance-no-int-to-ptr)
+}
+
 }  // namespace
 
 Box points_of(const FieldSpec& field, Box tile) {
@@ -142,12 +150,15 @@ void ArrayShape::copy(const std::byte* array, const Box& box, const ArrayShape& 
 }
 
 void ArrayShape::fill(std::byte* array, const Box& box, std::string_view value) const {
+  const Index pitch = view_.stride_j * static_cast<Index>(element_bytes_);
   Bytes values;
   values.reserve(row_bytes(box));
   while (values.size() < row_bytes(box)) values.append(value);
   with_length(values.size(), [&](auto length) {
-    for_each_row(box,
-                 [=, from = values.data()](Index row) { std::memcpy(array + row, from, length); });
+    for_each_row(box, [=, from = values.data()](Index row) {
+      prefetch(array + row, pitch);
+      std::memcpy(array + row, from, length);
+    });
   });
 }
 

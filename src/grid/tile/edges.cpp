@@ -1,5 +1,6 @@
 #include "grid/tile/edges.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <vector>
 
@@ -89,13 +90,23 @@ void for_each_source(const FieldSpec& spec, const Ghosts& ghosts, Copy copy) {
   const Index twice_the_edge = 2 * nearest + (spec.staggered[d] ? 0 : ghosts.direction);
   const bool mirrors = ghosts.rule->kind == EdgeSpec::Kind::kMirror;
   const auto bytes = static_cast<Index>(spec.value_bytes());
-  for (Index m = 0; m < view.width; ++m) {
-    ghosts.box.for_each([&](Index i, Index j, Index k) {
-      Triple from{i, j, k};
-      from[d] = mirrors ? twice_the_edge - from[d] : nearest;
-      copy(view.first + view.offset({i, j, k}, m) * bytes,
-           view.first + view.offset(from, m) * bytes, static_cast<std::size_t>(m));
-    });
+  const auto pitch = [&](const Triple& step) {
+    return (view.offset(step) - view.offset({})) * bytes;
+  };
+  const Triple pitches{pitch({1, 0, 0}), pitch({0, 1, 0}), pitch({0, 0, 1})};
+  for (Index at = ghosts.box.lower[d]; at < ghosts.box.upper[d]; ++at) {
+    Box layer = ghosts.box;
+    layer.lower[d] = at;
+    layer.upper[d] = at + 1;
+    const Index to_source = ((mirrors ? twice_the_edge - at : nearest) - at) * pitches[d];
+    for (Index m = 0; m < view.width; ++m) {
+      std::byte* const first = view.first + view.offset(layer.lower, m) * bytes;
+      Box{.upper = {layer.size(0), layer.size(1), layer.size(2)}}.for_each(
+          [=](Index i, Index j, Index k) {
+            std::byte* const to = first + i * pitches[0] + j * pitches[1] + k * pitches[2];
+            copy(to, to + to_source, static_cast<std::size_t>(m));
+          });
+    }
   }
 }
 
@@ -104,7 +115,7 @@ void copy_with_signs(const FieldSpec& spec, const Ghosts& ghosts) {
   const std::vector<int>& signs = ghosts.rule->signs;
   for_each_source(spec, ghosts, [&](std::byte* to, const std::byte* from, std::size_t m) {
     const T value = *reinterpret_cast<const T*>(from);
-    *reinterpret_cast<T*>(to) = signs[m % signs.size()] < 0 ? -value : value;
+    *reinterpret_cast<T*>(to) = signs[signs.size() > 1 ? m : 0] < 0 ? -value : value;
   });
 }
 
@@ -133,9 +144,14 @@ bool touches(const Grid& grid, const Box& box, int dimension, int direction) {
 void fill_edges(const Definition& definition, std::span<const Halo> halos, KernelContext& tile) {
   if (definition.edges.empty()) return;
   const std::vector<Ghosts> all = find_ghosts(definition, halos, tile);
-  for (const Ghosts& ghosts : all) reset(definition.fields[ghosts.rule->field], ghosts);
+  const auto is_own = [](const Ghosts& ghosts) {
+    return ghosts.rule->kind == EdgeSpec::Kind::kFunction;
+  };
+  if (std::ranges::any_of(all, is_own)) {
+    for (const Ghosts& ghosts : all) reset(definition.fields[ghosts.rule->field], ghosts);
+  }
   for (const Ghosts& ghosts : all) {
-    if (ghosts.rule->kind == EdgeSpec::Kind::kFunction) {
+    if (is_own(ghosts)) {
       EdgeContext context(tile, ghosts);
       const auto edge =
           static_cast<Edges>(kLowX << (2 * ghosts.dimension + (ghosts.direction > 0)));
