@@ -14,6 +14,8 @@ set(BELLOWS_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitiz
 if(BELLOWS_SANITIZE)
   add_compile_options(-O1 -fsanitize=${BELLOWS_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+  # gfortran passes an absent optional array on in a way that this check objects to.
+  add_compile_options($<$<COMPILE_LANGUAGE:Fortran>:-fno-sanitize=null>)
   add_link_options(-fsanitize=${BELLOWS_SANITIZE})
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
     # As a shared library beside ASan, UBSan ignores log_path, and its reports would be missed.

@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "grid/check/rehearsal.hpp"
 #include "grid/tile/blueprint.hpp"
+#include "grid/tile/edges.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -46,6 +47,7 @@ void check_kernel(const Definition& definition, const PhaseSpec& phase, KernelCo
 Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec phase) {
   return [definition = std::move(definition), phase = std::move(phase)](KernelContext& real) {
     check_kernel(*definition, phase, real);
+    fill_edges(*definition, halos_of(*definition, {&phase, 1}), real);
     phase.kernel(real);
   };
 }
@@ -54,6 +56,7 @@ Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec ph
 
 std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> definition) {
   auto checked = std::make_shared<Definition>(*definition);
+  checked->edges.clear();  // They too must be rehearsed before they touch the real tile.
   for (Kernel& start : checked->starts) {
     start = checked_kernel(definition, as_phase(*definition, start));
   }
