@@ -43,8 +43,8 @@ may wait for a file.
 
 ## How long to wait
 
-The default is 90 s, or four times the most work that a node has had in a superstep if that is longer. (Ten times left a job with
-55 s supersteps hanging for nine minutes.) A warning comes after one failure timeout.
+The default is 90 s, or ten times a node's usual work in a superstep if that is longer. (Going by the last superstep alone left a job
+hanging for nine minutes, after one that had happened to take 55 s. Four times the work blamed nodes that were only slow.) A warning comes after one failure timeout.
 While a leaver waits it is 67 s, which leaves it 53 of its 120 s for the recovery and its drain. Shorter would serve leavers better,
 but then a kernel that is slow once, for a minute, would cost a rollback.
 

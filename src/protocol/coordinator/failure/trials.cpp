@@ -18,9 +18,10 @@ constexpr Seconds kDefaultKernelTimeout = 90;
 /// half of its two minutes for the recovery and its drain.
 constexpr double kShareWhileLeaversWait = 0.75;
 
-/// A call is not overdue until it has taken this many times the most work that a node has had in a
-/// superstep.
-constexpr double kTimesUsualWork = 4;
+/// A call is not overdue until it has taken this many times a node's usual work in a superstep. A
+/// node that is merely slow is for the planner to deal with. Nothing waits for a newcomer, and its
+/// machine may be a slower one, so it is given twice as long.
+constexpr double kTimesUsualWork = 10;
 
 /// A second node that needs this share of what the first had used shows the call to be long.
 constexpr double kShareThatAcquits = 0.25;
@@ -40,7 +41,9 @@ const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, S
 }  // namespace
 
 void Trials::review() {
-  longest_busy_s_ = std::max(longest_busy_s_, office_.tempo.busiest_s());
+  if (const Seconds busy = office_.tempo.busiest_s(); busy != busy_s_)
+    busy_before_s_ = std::exchange(busy_s_, busy);
+  longest_busy_s_ = std::max(longest_busy_s_, busy_s_);
   furthest_ = std::max(furthest_, office_.chronicle.inherited().last_step);
   if (office_.is_running())
     furthest_ = std::max(furthest_, std::optional(office_.order().cursor().step()));
@@ -131,12 +134,12 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
     const auto* known = retirement_of(record, suspect.node.id());
     if (known != nullptr && known->has_on_trial()) continue;
     const int earlier = hear_second_opinion(suspect);
-    if (suspect.fault.running_s() <= timeout()) continue;
+    if (suspect.fault.running_s() <= timeout(suspect)) continue;
     // A suspension cannot wait for that boundary, and has no use for a second opinion.
     if (record.suspending() && suspect.is_working)
       return recovery_.stop(wire::SUSPENDED, record.outcome());
     // Two nodes may both be sick, so a third is asked too, but each is given twice as long.
-    const bool is_overdue = suspect.fault.running_s() > std::ldexp(timeout(), earlier);
+    const bool is_overdue = suspect.fault.running_s() > std::ldexp(timeout(suspect), earlier);
     if (!is_overdue || known_long_ == suspect.fault.step()) continue;
     if (put_on_trial(office_, suspect.node, suspect.fault)) {
       seconded_.reset();
@@ -168,12 +171,15 @@ int Trials::hear_second_opinion(const Suspect& suspect) {
   return earlier;
 }
 
-Seconds Trials::timeout() const {
+Seconds Trials::timeout(const Suspect& suspect) const {
   const Seconds chosen = office_.context.settings().kernel_timeout_s();
   Seconds timeout = chosen > 0 ? chosen : kDefaultKernelTimeout;
   if (std::ranges::any_of(office_.draft().members(), &wire::Member::has_deadline))
     timeout *= kShareWhileLeaversWait;
-  return std::max(timeout, kTimesUsualWork * longest_busy_s_);
+  // One long superstep says little about the next.
+  const Seconds usual = busy_before_s_ > 0 ? std::min(busy_s_, busy_before_s_) : busy_s_;
+  return std::max(
+      {timeout, (suspect.is_working ? 1 : 2) * kTimesUsualWork * usual, 2 * longest_busy_s_});
 }
 
 void Trials::give_verdicts() {

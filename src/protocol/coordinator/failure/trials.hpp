@@ -36,7 +36,7 @@ class Trials {
   void hear_failure(const Suspect& suspect);
   void hear_long_calls(const std::vector<Suspect>& suspects);
   int hear_second_opinion(const Suspect& suspect);
-  Seconds timeout() const;
+  Seconds timeout(const Suspect& suspect) const;
   void give_verdicts();
 
   Office& office_;
@@ -49,6 +49,8 @@ class Trials {
   std::optional<Step> left_waiting_;  ///< Warned of again, since nobody could be set aside.
   std::optional<Step> known_long_;    ///< A superstep for which no more nodes are set aside.
   std::optional<Step> seconded_;      ///< One that the node now trying it has found long too.
+  Seconds busy_s_ = 0;                ///< The most work that a node had in the last superstep.
+  Seconds busy_before_s_ = 0;
   Seconds longest_busy_s_ = 0;
 };
 
