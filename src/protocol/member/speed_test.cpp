@@ -195,7 +195,11 @@ void SpeedTest::judge(Seconds reference_s) {
   const bool crawls = std::ranges::all_of(test_->witnesses, [&](const Witness& witness) {
     return is_slow(witness.last) || is_slow(lap_so_far(witness));
   });
-  test_->slow_since = crawls ? std::min(test_->slow_since, context_.now()) : kNever;
+  // The timing may itself have crawled here. The crawl is older by that much, but is still left
+  // half its time to show that it has passed.
+  const Seconds age = context_.now() - test_->began_at - kProbePatience;
+  const Seconds since = context_.now() - std::clamp(age / 2, 0.0, context_.failure_timeout() / 2);
+  test_->slow_since = crawls ? std::min(test_->slow_since, since) : kNever;
 }
 
 /// Again with each heartbeat, as the coordinator may not be able to act at once.
