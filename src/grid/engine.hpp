@@ -102,6 +102,9 @@ class Tile {
   /// bring them again, so a seed must.
   virtual Bytes pack_rim() const = 0;
 
+  /// Where its fields lie, until the next compute().
+  virtual std::vector<std::span<const std::byte>> memory() const = 0;
+
   /// Of every field's own cells. Halos do not count.
   virtual std::uint64_t hash() const = 0;
 };

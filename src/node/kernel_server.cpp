@@ -89,6 +89,7 @@ void KernelServer::go_round(const std::string& name) {
     unlock(held, source.get());
     compute(*source, tiles, name, took);
     const Seconds now = steady_seconds();
+    if (keeps_to_sockets_) bring_near(*source, tiles.size());
     held = lock();
     source->computed(thread, took, now);
     unlock(held, source.get());
@@ -109,6 +110,16 @@ void KernelServer::compute(protocol::KernelSource& source, std::span<const TileI
     const Seconds end = steady_seconds();
     if (trace_ != nullptr) trace_->task(name, "compute", tile, start, end);
     took.push_back(end - std::exchange(start, end));
+  }
+}
+
+void KernelServer::bring_near(protocol::KernelSource& source, std::size_t count) const {
+  const std::uint32_t thread = ThreadPool::own_number();
+  const Sockets::Socket& socket = sockets_.of_thread(thread, threads_);
+  thread_local bool is_bound = false;
+  if (!std::exchange(is_bound, true)) Sockets::bind_this_thread(socket);
+  for (std::size_t nth = 0; nth < count; ++nth) {
+    for (const auto bytes : source.memory_to_move(thread, nth)) Sockets::move_memory(bytes, socket);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "node/sockets.hpp"
 #include "node/thread_pool.hpp"
 #include "node/trace.hpp"
 #include "protocol/world.hpp"
@@ -33,12 +34,15 @@ class KernelServer {
   void go_round(const std::string& name);
   void compute(protocol::KernelSource& source, std::span<const TileId> tiles,
                const std::string& name, std::vector<Seconds>& took) const;
+  void bring_near(protocol::KernelSource& source, std::size_t count) const;
   void linger() const;
 
   ThreadPool& pool_;
   const std::uint32_t threads_;
   Trace* const trace_;
   const std::function<void()> alarm_;
+  const Sockets sockets_ = Sockets::of_this_process();
+  const bool keeps_to_sockets_ = sockets_.matter_to(threads_);
 
   std::mutex mutex_;
   std::shared_ptr<protocol::KernelSource> source_;

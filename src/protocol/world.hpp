@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/types.hpp"
 #include "wire/message.pb.h"
@@ -50,6 +51,11 @@ class KernelSource {
   virtual std::span<const TileId> take(std::uint32_t thread) = 0;
   virtual void compute(std::uint32_t thread, std::size_t nth) = 0;
   virtual void computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) = 0;
+
+  /// After compute(), without the lock: the tile's memory, if it is time to move that close to the
+  /// thread, which is the one that usually computes it. Otherwise nothing.
+  virtual std::vector<std::span<const std::byte>> memory_to_move(std::uint32_t thread,
+                                                                 std::size_t nth) = 0;
 
   /// Copies halos between those tiles and their neighbours.
   virtual void exchange(std::uint32_t thread) = 0;

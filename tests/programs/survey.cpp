@@ -15,6 +15,8 @@ int main(int argc, char** argv) {
   std::uint64_t steps = 10;
   std::uint64_t corners_from = 0;
   int nap_us = 0;
+  int corner_us = 0;
+  bool is_quiet = false;
   bool has_receivers = false;
   std::string odd;
   CLI::App app("A blur with receivers and mistakes");
@@ -22,6 +24,8 @@ int main(int argc, char** argv) {
   app.add_option("--steps", steps, "Supersteps to run");
   app.add_option("--corners-from", corners_from, "Read undeclared corners from this superstep on");
   app.add_option("--nap", nap_us, "Microseconds of sleep in each kernel");
+  app.add_option("--slow-corner", corner_us, "Microseconds more in the first tile");
+  app.add_flag("--quiet", is_quiet, "Reduce and emit nothing, so that nodes can run ahead");
   app.add_flag("--receivers", has_receivers, "Emit a line for each cell");
   app.add_option("--odd", odd, "reduction, list or output")->envname("SURVEY_ODD");
   CLI11_PARSE(app, argc, argv);
@@ -36,7 +40,8 @@ int main(int argc, char** argv) {
 
   const auto declare = [&](const char* name, Index diagonal) {
     const auto kernel = [=](bellows::Tile<bellows::NoGlobals>& tile) {
-      std::this_thread::sleep_for(std::chrono::microseconds(nap_us));
+      std::this_thread::sleep_for(
+          std::chrono::microseconds(nap_us + (tile.box().contains(0, 0) ? corner_us : 0)));
       const auto in = tile.read(u);
       const auto out = tile.write(u);
       double total = 0;
@@ -46,6 +51,7 @@ int main(int argc, char** argv) {
         tile.emit("the receiver at " + std::to_string(i) + ", " + std::to_string(j) + " reads " +
                   std::to_string(out(i, j)));
       });
+      if (is_quiet) return;
       const auto as = [&](const char* kind) {
         return odd == kind ? std::nextafter(total, 0) : total;
       };
@@ -53,11 +59,9 @@ int main(int argc, char** argv) {
       tile.write(peaks).push_back(as("list"));
       if (tile.box().contains(0, 0) || odd == "output") tile.emit(odd == "output" ? "odd" : "even");
     };
-    return program.phase(name)
-        .reads(u, {.depth = 1})
-        .writes(u, peaks)
-        .reduces(misfit)
-        .kernel(kernel);
+    auto phase = program.phase(name);
+    if (!is_quiet) phase.reduces(misfit);
+    return phase.reads(u, {.depth = 1}).writes(u, peaks).kernel(kernel);
   };
   const auto blur = declare("blur", 0);
   const auto skew = declare("skew", 1);

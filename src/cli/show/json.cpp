@@ -58,6 +58,11 @@ Json status_json(const wire::JobStatus& status) {
           {"checkpoint_step", status.checkpoint_step()},
           {"checkpoint_s", status.checkpoint_s()},
           {"late", std::vector<std::string>(status.late().begin(), status.late().end())},
+          {"bottleneck", status.has_bottleneck()
+                             ? Json{{"tile", status.bottleneck().tile()},
+                                    {"seconds", status.bottleneck().seconds()},
+                                    {"useful_threads", status.bottleneck().useful_threads()}}
+                             : Json()},
           {"layout", status.layout()},
           {"coordinator", text_or_null(status.coordinator())},
           {"resize", resizes.empty() ? Json() : resizes.front()},

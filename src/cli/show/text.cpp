@@ -47,6 +47,7 @@ std::string summary_lines(const wire::JobStatus& status) {
   row("checkpoint", fmt::format("step {}{}", status.checkpoint_step(),
                                 took > 0 ? ", which took " + duration_text(took) : ""));
   for (const std::string& sentence : status.late()) row("LATE", sentence);
+  if (status.has_bottleneck()) row("BOUND", status.bottleneck().why());
   row("layout", std::to_string(status.layout()));
   if (!status.coordinator().empty()) row("coordinator", status.coordinator());
   if (status.ledger_away() && status.state() != wire::STARTING) {

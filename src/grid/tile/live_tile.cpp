@@ -329,6 +329,13 @@ std::uint64_t LiveTile::hash_field(std::uint32_t field) const {
   return hash;
 }
 
+std::vector<std::span<const std::byte>> LiveTile::memory() const {
+  std::vector<std::span<const std::byte>> parts;
+  parts.reserve(fields_.size());
+  for (const FieldData& field : fields_) parts.emplace_back(field.cells.data(), field.cells.size());
+  return parts;
+}
+
 std::uint64_t LiveTile::hash() const {
   std::uint64_t sum = 0;
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {

@@ -36,6 +36,7 @@ class LiveTile final : public Tile {
   Face halo(Side side) const override;
   PinnedField pin(std::uint32_t field) const override;
   Bytes pack_rim() const override;
+  std::vector<std::span<const std::byte>> memory() const override;
   std::uint64_t hash() const override;
 
  private:

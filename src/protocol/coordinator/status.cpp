@@ -112,6 +112,8 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_ledger_away(office.scribe.is_ledger_away());
   status.set_suspending(record.suspending());
   status.set_checkpoint_s(order.checkpoint_s());
+  if (const auto& found = survey.bottleneck().found(); found && !has_ended(record))
+    *status.mutable_bottleneck() = *found;
   if (!has_ended(record)) status.mutable_late()->Assign(office.late.begin(), office.late.end());
   status.set_needs_mending(record.needs_mending());
   status.set_outcome(record.outcome());

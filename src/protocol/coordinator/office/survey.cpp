@@ -106,6 +106,7 @@ void Survey::take_census() {
   const auto& cursor = office_.order().cursor();
   census_layout_ = cursor.layout();
   census_step_ = cursor.step();
+  bottleneck_.census_begun();
   census_at_ = office_.context.now();
   awaited_ = office_.context.layout(census_layout_)->nodes().size();
   office_.edit_order().set_census(office_.next_id());
@@ -131,7 +132,9 @@ void Survey::observe(NodeId node, const wire::Costs& costs) {
   prices_.observe(node, costs);
   busy_[node] = std::accumulate(costs.seconds().begin(), costs.seconds().end(), 0.0);
   handicaps_.erase(node);
+  bottleneck_.observe(node, costs);
   if (--awaited_ > 0) return;
+  bottleneck_.census_ended();
   prices_.learn([this] {
     ++censuses_;
     office_.needs_review = true;

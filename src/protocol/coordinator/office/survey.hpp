@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "plan/planner.hpp"
+#include "protocol/coordinator/office/bottleneck.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/prices.hpp"
 
@@ -43,6 +44,7 @@ class Survey {
   bool is_informed() const;
   bool is_current() const;
   Seconds busy_s(NodeId node) const;
+  const Bottleneck& bottleneck() const { return bottleneck_; }
 
   /// A newcomer's shadows took `factor` times longer than it can afford. Returns its speed now.
   double handicap(NodeId node, double factor);
@@ -63,6 +65,7 @@ class Survey {
 
   Office& office_;
   Prices prices_;
+  Bottleneck bottleneck_{office_};
   std::vector<std::uint64_t> bytes_;
   std::vector<std::uint64_t> live_bytes_;
   std::map<NodeId, double> handicaps_;

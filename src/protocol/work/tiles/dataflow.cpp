@@ -22,6 +22,12 @@ constexpr Seconds kGathering = 0.002;
 /// one thread busy while the others had nothing to do.
 constexpr double kCostly = 3;
 
+/// On a machine with several sockets, tiles' memory is moved a few at a time, so that no superstep
+/// is held up. It is looked at again now and then, since saves and other threads give it new
+/// buffers.
+constexpr Step kStepsToPlaceAll = 32;
+constexpr Step kStepsBetweenPlacings = 512;
+
 constexpr grid::SideSet bit(grid::Side side) {
   return grid::SideSet{1} << side;
 }
@@ -42,6 +48,7 @@ Dataflow::Dataflow(const grid::Engine& engine, std::vector<Member> members, std:
     BELLOWS_CHECK(replica.step == first_step_ && (ids_.empty() || ids_.back() < replica.id));
     tiles_[index].home =
         static_cast<std::uint32_t>(std::uint64_t{index} * threads / members.size());
+    tiles_[index].place_at = first_step_ + index % kStepsToPlaceAll;
     mean_cost_ += replica.cost / static_cast<double>(members.size());
     ids_.push_back(replica.id);
     cells_.push_back(std::move(members[index].tile));
@@ -195,6 +202,9 @@ void Dataflow::begin(Index index, Turn& turn) {
   turn.ids.push_back(ids_[index]);
   turn.items.push_back({index, std::exchange(tile.filled, 0), tile.sides & ~tile.local,
                         std::exchange(tile.faces[step % 2], {})});
+  if (step < tile.place_at || &turn != &turns_[tile.home]) return;
+  turn.items.back().is_to_be_placed = true;
+  tile.place_at = step + kStepsBetweenPlacings;
 }
 
 void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
@@ -212,6 +222,13 @@ void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
   } catch (const std::exception& error) {
     item.error = error.what();
   }
+}
+
+std::vector<std::span<const std::byte>> Dataflow::memory_to_move(std::uint32_t thread,
+                                                                 std::size_t nth) {
+  const Turn::Item& item = turns_[thread].items[nth];
+  if (!item.is_to_be_placed || item.error) return {};
+  return cells_[item.index]->memory();
 }
 
 void Dataflow::computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) {

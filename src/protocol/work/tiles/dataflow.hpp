@@ -84,6 +84,8 @@ class Dataflow final : public KernelSource {
   std::span<const TileId> take(std::uint32_t thread) override;
   void compute(std::uint32_t thread, std::size_t nth) override;
   void computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) override;
+  std::vector<std::span<const std::byte>> memory_to_move(std::uint32_t thread,
+                                                         std::size_t nth) override;
   void exchange(std::uint32_t thread) override;
   void exchanged(std::uint32_t thread) override;
   bool take_alarm() override { return std::exchange(alarm_, false); }
@@ -105,6 +107,7 @@ class Dataflow final : public KernelSource {
     bool is_running = false;
     bool is_queued = false;
     bool is_held = false;
+    Step place_at = 0;  ///< When to see next that its memory is near its thread.
 
     bool is_border() const { return sides != local; }
   };
@@ -116,6 +119,7 @@ class Dataflow final : public KernelSource {
       grid::SideSet filled = 0;
       grid::SideSet remote = 0;
       std::vector<grid::Face> faces;  ///< Its inputs, and then its outputs.
+      bool is_to_be_placed = false;
       std::optional<std::string> error;
     };
     struct Pair {
