@@ -55,6 +55,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 - [When a save fails](failing-saves.md): flipped bits, full and hung scratch disks, and a save that does not fit.
 - [Checkpoints](checkpoints.md): which two are the newest, spilling and scrubbing copies, pacing, and export.
 - [Checkpoints under faults](checkpoint-faults.md): deputies for sick writers and leavers, who is to blame, and room for two.
+- [Snapshots](snapshots.md): three ways to make one file from many nodes, and the one rule that makes it exact.
 
 ## Processes and the network
 

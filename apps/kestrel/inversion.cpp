@@ -30,6 +30,7 @@ Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey&
       misfit_(program_, scheme, fields_, survey),
       slope_(program_.sum<double>()),
       steepest_(program_.max<double>()) {
+  if (options.traces) geophones_.emplace(program_, scheme, fields_);
   declare_passes();
   declare_pass_ends();
   declare_updates();
@@ -41,13 +42,16 @@ Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey&
 
 void Inversion::declare_passes() {
   const std::vector<Field> spectrum(fields_.spectrum.begin(), fields_.spectrum.end());
-  observe_ = declare_pass("observe", spectrum, [this](Tile& tile) {
+  observe_ = declare_pass(program_.phase("observe"), spectrum, [this](Tile& tile) {
     wave_.observe(tile, survey_.sources()[tile.globals().shot], earth_);
   });
-  forward_ = declare_pass("forward", spectrum, [this](Tile& tile) {
+  auto forward = program_.phase("forward");
+  if (geophones_) forward.updates(geophones_->samples());
+  forward_ = declare_pass(std::move(forward), spectrum, [this](Tile& tile) {
+    if (geophones_) geophones_->listen(tile);
     wave_.forward(tile, survey_.sources()[tile.globals().shot]);
   });
-  adjoint_ = declare_pass("adjoint", {fields_.gradient}, [this](Tile& tile) {
+  adjoint_ = declare_pass(program_.phase("adjoint"), {fields_.gradient}, [this](Tile& tile) {
     wave_.adjoint(tile);
     misfit_.inject_residuals(tile, wave_);
   });
@@ -60,8 +64,12 @@ void Inversion::declare_pass_ends() {
 
   record_ = declare(program_.phase("record").updates(fields_.traces), {}, waves_and_spectrum,
                     [this](Tile& tile) { misfit_.record(tile); });
-  compare_ = declare(program_.phase("compare").reduces(misfit_.reduction()), {}, waves,
-                     [this](Tile& tile) { misfit_.compare(tile); });
+  auto compare = program_.phase("compare");
+  if (geophones_) compare.updates(geophones_->samples());
+  compare_ = declare(compare.reduces(misfit_.reduction()), {}, waves, [this](Tile& tile) {
+    misfit_.compare(tile);
+    if (geophones_) geophones_->forget(tile);
+  });
   auto clear = program_.phase("clear");
   clear_ = declare(clear, {}, waves_and_spectrum, [](Tile&) {});
 }
@@ -77,9 +85,8 @@ void Inversion::declare_updates() {
 }
 
 /// A time step, which also adds to the fields in `summed`.
-Inversion::Phase Inversion::declare_pass(std::string name, const std::vector<Field>& summed,
+Inversion::Phase Inversion::declare_pass(Builder builder, const std::vector<Field>& summed,
                                          Kernel step) {
-  auto builder = program_.phase(std::move(name));
   builder.reads(fields_.pressure, bellows::Halo{.depth = Wave::kHaloDepth})
       .updates(fields_.previous)
       .swaps(fields_.pressure, fields_.previous);
@@ -180,23 +187,32 @@ bool Inversion::work_on_shot(Loop& loop) const {
   const bool is_observing = survey_.is_synthetic() && loop.iteration() < survey_.sources().size();
   if (is_observing) {
     run_pass(loop, observe_);
-    loop.run(record_);
+    run(loop, record_);
   } else {
     run_pass(loop, forward_);
-    loop.run(compare_);
+    if (geophones_) loop.snapshot({.series = "traces"}, geophones_->samples());
+    run(loop, compare_);
     misfit_.total(loop);
     run_pass(loop, adjoint_);
-    loop.run(clear_);
+    run(loop, clear_);
   }
   std::int64_t& shot = loop.globals().shot;
   shot = (shot + 1) % std::ssize(survey_.sources());
   return is_observing || shot > 0 || update_model(loop);
 }
 
+/// One superstep, and its snapshot if one is due.
+Loop& Inversion::run(Loop& loop, Phase phase) const {
+  loop.run(phase);
+  const std::uint64_t every = options_.snapshot_every;
+  if (every > 0 && loop.step() % every == 0) loop.snapshot(fields_.pressure);
+  return loop;
+}
+
 void Inversion::run_pass(Loop& loop, Phase time_step) const {
   Index& time = loop.globals().time;
   for (time = 0; time < scheme_.steps_per_pass(); ++time) {
-    loop.run(time_step);
+    run(loop, time_step);
     loop.allow_export();
   }
   time = 0;
@@ -205,7 +221,7 @@ void Inversion::run_pass(Loop& loop, Phase time_step) const {
 /// Returns whether the inversion is to go on.
 bool Inversion::update_model(Loop& loop) const {
   Globals& globals = loop.globals();
-  loop.run(measure_);
+  run(loop, measure_);
   const std::int64_t iteration = globals.descent.models_kept();
   const Descent::Evaluation evaluation{.misfit = std::exchange(globals.misfit, 0),
                                        .slope = loop.result(slope_),
@@ -214,11 +230,11 @@ bool Inversion::update_model(Loop& loop) const {
   loop.emit(fmt::format("iteration {} misfit {:.9g}{}", iteration, evaluation.misfit,
                         keep ? "" : " (rejected)"));
   if (!keep) {
-    loop.run(retreat_);
+    run(loop, retreat_);
   } else if (options_.iterations && iteration >= *options_.iterations) {
     return false;
   } else {
-    globals.descent.stepped(loop.run(descend_).result(slope_));
+    globals.descent.stepped(run(loop, descend_).result(slope_));
   }
   return true;
 }

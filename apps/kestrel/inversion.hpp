@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "geophones.hpp"
 #include "input/model_file.hpp"
 #include "misfit.hpp"
 #include "testing/load.hpp"
@@ -36,7 +37,7 @@ class Inversion {
   void declare_passes();
   void declare_pass_ends();
   void declare_updates();
-  Phase declare_pass(std::string name, const std::vector<Field>& summed, Kernel step);
+  Phase declare_pass(Builder builder, const std::vector<Field>& summed, Kernel step);
   Phase declare(Builder& builder, const std::vector<Field>& updated,
                 const std::vector<Field>& cleared, Kernel kernel);
 
@@ -47,6 +48,7 @@ class Inversion {
   void retreat(Tile& tile) const;
 
   bool work_on_shot(Loop& loop) const;
+  Loop& run(Loop& loop, Phase phase) const;
   void run_pass(Loop& loop, Phase time_step) const;
   bool update_model(Loop& loop) const;
   void introduce(Loop& loop) const;
@@ -64,6 +66,7 @@ class Inversion {
   Fields fields_;
   Wave wave_;
   Misfit misfit_;
+  std::optional<Geophones> geophones_;
   bellows::Reduction<double> slope_;
   bellows::Reduction<double> steepest_;
 

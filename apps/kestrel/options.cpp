@@ -51,6 +51,14 @@ void add_survey_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(0, 1'000'000).description(""));
 }
 
+void add_output_options(CLI::App& app, Options& options) {
+  app.option_defaults()->group("Output, in JOB/snapshots");
+  app.add_option("--snapshot-every", options.snapshot_every, "Write `pressure` every N supersteps")
+      ->type_name("N")
+      ->check(CLI::Range(1.0, 1e18).description(""));
+  app.add_flag("--traces", options.traces, "Write what the receivers hear of each modelled shot");
+}
+
 void add_testing_options(CLI::App& app, Options& options) {
   app.option_defaults()->group("Testing the runtime");
   app.add_option("--pace", options.pace_s, "Sleep so that a superstep costs these node-seconds")
@@ -70,6 +78,7 @@ std::optional<Options> parse_options(int argc, char** argv) {
   CLI::App app("Kestrel: 3-D acoustic full-waveform inversion on Bellows.", "kestrel");
   add_job_options(app, options);
   add_survey_options(app, options);
+  add_output_options(app, options);
   add_testing_options(app, options);
   try {
     app.parse(argc, argv);

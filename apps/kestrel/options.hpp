@@ -31,6 +31,9 @@ struct Options {
   std::optional<double> duration_s;
   std::optional<Index> sponge_cells;
 
+  std::uint64_t snapshot_every = 0;
+  bool traces = false;
+
   double pace_s = 0;
   bool skew = false;
   double slowdown = 1;

@@ -63,6 +63,7 @@ int main(int argc, char** argv) {
     const std::uint64_t done = loop.iteration() + 1;
     if (done % snapshot_every == 0) {
       loop.emit("step " + std::to_string(done) + ": t = " + std::to_string(now.time));
+      loop.snapshot({.time = now.time}, state);
     }
     return done < steps;
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -61,6 +62,19 @@ class Loop {
 
   /// Adds a line to the job's output, once however often the iteration is run.
   void emit(std::string_view line) { context_.emit(line); }
+
+  /// Has these fields and lists written as they are now, in the background, as an HDF5 file in
+  /// JOB/snapshots that is named after step(). It is written once however often this is run.
+  template <class... Handles>
+  void snapshot(const Snapshot& options, Handles... fields) {
+    static_assert(sizeof...(fields) > 0, "name the fields that the snapshot is to have");
+    context_.snapshot(options, std::array<std::uint32_t, sizeof...(fields)>{fields.id...});
+  }
+  template <class First, class... Handles>
+    requires requires(First first) { first.id; }
+  void snapshot(First first, Handles... more) {
+    snapshot(Snapshot{}, first, more...);
+  }
 
   /// `bellows export` waits for the end of an iteration, since the fields may mean little before.
   /// In a long iteration, call this wherever they do mean something.

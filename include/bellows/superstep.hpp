@@ -23,6 +23,7 @@ class Superstep : private Loop<Globals> {
   using Loop<Globals>::emit;
   using Loop<Globals>::globals;
   using Loop<Globals>::result;
+  using Loop<Globals>::snapshot;
 
  private:
   Phase phase_;

@@ -13,6 +13,7 @@
 #include "base/types.hpp"
 #include "grid/reduce/partial.hpp"
 #include "grid/tiling.hpp"
+#include "wire/job.pb.h"
 
 namespace bellows::grid {
 
@@ -55,9 +56,10 @@ struct PinnedField {
 struct Decision {
   std::optional<std::uint32_t> phase;  ///< None ends the job.
   Bytes globals;
-  std::vector<std::string> output;   ///< The tiles' lines in tile order, then the decision's own.
-  Bytes trail;                       ///< Where the program's loop stands: a wire::Trail.
-  bool is_inside_iteration = false;  ///< So the fields may be no state that a user would know.
+  std::vector<std::string> output;  ///< The tiles' lines in tile order, then the decision's own.
+  Bytes trail;                      ///< Where the program's loop stands: a wire::Trail.
+  std::vector<wire::Snapshot> snapshots;  ///< Of the tiles as they are before `phase`.
+  bool is_inside_iteration = false;       ///< So the fields may be no state that a user would know.
 };
 
 /// A tile's cells in memory, with room for halos. One thread at a time may use it.

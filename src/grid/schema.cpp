@@ -111,6 +111,15 @@ Triple counts_for(const Definition& definition, const Triple& tile_shape) {
   return counts;
 }
 
+void copy_type(const CellType& from, wire::CellType& to) {
+  to.set_name(from.name);
+  to.set_offset(static_cast<std::uint32_t>(from.offset));
+  for (const std::size_t size : from.dims) to.add_dims(static_cast<std::uint32_t>(size));
+  to.set_number(from.number);
+  to.set_bytes(static_cast<std::uint32_t>(from.bytes));
+  for (const CellType& member : from.members) copy_type(member, *to.add_members());
+}
+
 }  // namespace
 
 wire::Schema schema_of(const Definition& definition, const Triple& counts) {
@@ -129,6 +138,7 @@ wire::Schema schema_of(const Definition& definition, const Triple& counts) {
     field.set_name(spec.name);
     field.set_type(spec.type);
     field.set_element_bytes(static_cast<std::uint32_t>(spec.element_bytes));
+    if (spec.type == "opaque" && spec.cell.bytes > 0) copy_type(spec.cell, *field.mutable_cell());
     field.set_per_tile(spec.per_tile);
     if (spec.staggered != std::array<bool, 3>{}) {
       field.mutable_staggered()->Add(spec.staggered.begin(), spec.staggered.begin() + dimensions);

@@ -1,4 +1,4 @@
-# Apart from the store, so that a node does not load HDF5 unless its program reads such files.
+# Apart from the store, which the simulator runs.
 find_package(HDF5 REQUIRED COMPONENTS C)
 bellows_layer(hdf5 bellows_store HDF5::HDF5)
 

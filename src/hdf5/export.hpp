@@ -1,20 +1,17 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <vector>
 
-#include "store/checkpoint/checkpoints.hpp"
+#include "store/checkpoint/part_set.hpp"
 
 namespace bellows::hdf5 {
 
-/// Writes a checkpoint to `path`, holding one tile in memory at a time:
-///
-///     /FIELD                     indexed [z][y][x]; an opaque type adds a last index for its bytes
-///     /per_tile/LIST/values      all tiles' lists, end to end
-///     /per_tile/LIST/offsets     tile i has values[offsets[i]] up to values[offsets[i + 1]]
-///     attributes of /            step, globals (bytes), and tiles (counts, as [z, y, x])
-///
-/// An index for ParaView goes beside it, with the extension .xdmf. Each file is replaced
+/// Writes those fields of a checkpoint to `path`, or all of them if none is given, as skeleton.hpp
+/// describes. An index for ParaView goes beside it, with the extension .xdmf. Each file is replaced
 /// atomically. Throws Error if the checkpoint is damaged or the disk fails.
-void export_checkpoint(store::CheckpointReader& checkpoint, const std::filesystem::path& path);
+void export_checkpoint(store::CheckpointReader& checkpoint, const std::filesystem::path& path,
+                       const std::vector<std::uint32_t>& fields = {}, unsigned threads = 1);
 
 }  // namespace bellows::hdf5

@@ -6,6 +6,15 @@
 
 namespace bellows::hdf5 {
 
+std::unique_lock<std::mutex> lock_library() {
+  static std::mutex mutex;
+  std::unique_lock lock(mutex);
+  // HDF5 1.10 crashes in its exit handler after a file has failed to close, as on a full disk.
+  H5dont_atexit();
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  return lock;
+}
+
 void throw_last_error() {
   std::string why = "HDF5 gave no reason";
   const auto keep_innermost = [](unsigned depth, const H5E_error2_t* error, void* result) {

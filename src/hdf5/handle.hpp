@@ -2,9 +2,13 @@
 
 #include <hdf5.h>
 
+#include <mutex>
 #include <utility>
 
 namespace bellows::hdf5 {
+
+/// To be held while HDF5 is used: not every site's is built thread-safe.
+std::unique_lock<std::mutex> lock_library();
 
 /// Throws Error with the innermost reason on HDF5's error stack.
 [[noreturn]] void throw_last_error();

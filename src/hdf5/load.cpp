@@ -1,7 +1,5 @@
 #include <fmt/ranges.h>
 
-#include <mutex>
-
 #include "base/check.hpp"
 #include "bellows/hdf5.hpp"
 #include "hdf5/handle.hpp"
@@ -11,14 +9,10 @@ namespace bellows {
 namespace hdf5 {
 namespace {
 
-// Start kernels run on many threads, and not every site's HDF5 is built thread-safe.
-std::mutex library_mutex;
-
 /// Calls `use` with the open dataset, and says in any error which that was.
 template <class Use>
 auto with_dataset(const Hdf5Dataset& dataset, Use use) {
-  const std::lock_guard lock(library_mutex);
-  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  const auto lock = lock_library();
   try {
     const Handle access(H5Pcreate(H5P_FILE_ACCESS));
     // Parallel file systems often refuse locks, and readers need none.

@@ -1,6 +1,6 @@
 find_package(prometheus-cpp REQUIRED)
 find_package(spdlog REQUIRED)
-bellows_layer(node bellows_grid bellows_store bellows_protocol bellows_ledger
+bellows_layer(node bellows_grid bellows_store bellows_hdf5 bellows_protocol bellows_ledger
               prometheus-cpp::pull spdlog::spdlog backtrace ${CMAKE_DL_LIBS})
 
 # libbacktrace comes with GCC, whose own folder of headers other compilers and linters do not search.

@@ -15,6 +15,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "grid/program.hpp"
+#include "hdf5/skeleton.hpp"
 #include "net/tcp.hpp"
 #include "node/crash.hpp"
 #include "node/door.hpp"
@@ -91,6 +92,7 @@ class Process {
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
                                 engine_,   job_disk_,
                                 shelf,     transport->carrier()};
+    config.snapshot_format = hdf5::lay_out;
     config.may_resume = options_.may_resume;
     config.age_s = process_age();
     ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads},

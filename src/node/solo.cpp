@@ -1,6 +1,7 @@
 #include "node/solo.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <cstdio>
@@ -12,10 +13,35 @@
 #include "grid/check/check_mode.hpp"
 #include "grid/program.hpp"
 #include "grid/serial_run.hpp"
+#include "hdf5/skeleton.hpp"
 #include "node/entry.hpp"
 #include "node/spot_checks.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "store/disk/posix_disk.hpp"
+#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::node {
+namespace {
+
+void write_snapshots(const grid::SerialRun& run, const wire::Schema& schema) {
+  for (const wire::Snapshot& snapshot : run.decision().snapshots) {
+    const std::string chosen = variable("BELLOWS_SNAPSHOTS");
+    const auto folder = std::filesystem::absolute(chosen.empty() ? "snapshots" : chosen);
+    wire::Manifest manifest;
+    manifest.set_name(store::checkpoint_name(run.step(), 0, ::getpid()));
+    *manifest.mutable_schema() = schema;
+    manifest.mutable_cursor()->set_step(run.step());
+    manifest.mutable_cursor()->set_globals(run.decision().globals);
+    *manifest.mutable_snapshot() = snapshot;
+    const grid::Selection selection(schema, snapshot);
+    const store::Cells cells = [&](int nth, TileId tile) {
+      return selection.cut(nth, tile, share(run.tile(tile).pack(snapshot.fields(nth))));
+    };
+    store::Snapshots(store::posix_disk(folder), ".").write(manifest, hdf5::lay_out, cells);
+  }
+}
+
+}  // namespace
 
 wire::Schema cut_into_tiles(const grid::Definition& definition, const std::string& tile) {
   const std::string most = variable(kMaxNodesVariable);
@@ -39,6 +65,7 @@ void run_solo(std::shared_ptr<const grid::Definition> definition) {
   for (;; run.advance()) {
     for (const std::string& line : run.decision().output) fmt::print("{}\n", line);
     std::fflush(stdout);
+    write_snapshots(run, schema);
     if (run.finished()) break;
   }
   fmt::print("digest {}\n", run.digest());

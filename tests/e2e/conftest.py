@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import shutil
+import subprocess
 
 import pytest
 from harness import GAUNTLET, Job, bring_to_an_end
@@ -74,3 +75,16 @@ def running(job):
         return job
 
     return start
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    """Gives a folder, and a function that sets how much it holds."""
+    folder = tmp_path / "disk"
+    folder.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "small", folder], capture_output=True).returncode:
+        pytest.skip("needs root, to mount a small disk")
+    yield folder, lambda size: subprocess.check_call(
+        ["mount", "-o", f"remount,size={size}", folder]
+    )
+    subprocess.run(["umount", "--lazy", folder], check=True)

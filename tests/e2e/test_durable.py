@@ -1,7 +1,6 @@
 """Work is never thrown away: not by a failure, a sick node, a small disk or an export."""
 
 import signal
-import subprocess
 import time
 
 import pytest
@@ -74,19 +73,6 @@ def test_another_node_writes_the_part_of_one_that_cannot(job, assert_exact, how)
     assert not job.events.all("rollback")
     job.command("export", job.folder / "out.h5")
     assert_exact(job)
-
-
-@pytest.fixture
-def small_disk(tmp_path):
-    """Gives a folder, and a function that sets how much it holds."""
-    folder = tmp_path / "disk"
-    folder.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "small", folder], capture_output=True).returncode:
-        pytest.skip("needs root, to mount a small disk")
-    yield folder, lambda size: subprocess.check_call(
-        ["mount", "-o", f"remount,size={size}", folder]
-    )
-    subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def test_checkpoints_go_on_with_room_for_little_more_than_two(small_disk, job):

@@ -56,6 +56,9 @@ def test_it_equals_its_twin_through_a_grow_a_shrink_and_a_kill(job, tmp_path):
     with h5py.File(tmp_path / "last.h5") as file:
         last = file["state"][...]
     assert last.tobytes() == snapshots[steps]
+    for step, expected in snapshots.items():
+        with h5py.File(job.path / "snapshots" / f"{step * SUPERSTEPS_A_STEP:012}.h5") as file:
+            assert file["state"][...].tobytes() == expected
 
     # The box is closed.
     first = np.frombuffer(snapshots[SNAPSHOT_EVERY]).reshape(last.shape)

@@ -14,7 +14,7 @@ const std::string kPath = "checkpoints/" + kName + "/manifest";
 
 std::shared_ptr<testing::FakeDisk> disk_with_part() {
   auto disk = std::make_shared<testing::FakeDisk>();
-  store::Checkpoints(disk).part_writer(kName, 1, 1, {store::Copy{0}, store::Copy{1}}).write();
+  store::Checkpoints(disk).parts(kName).part_writer(1, 1, {store::Copy{0}, store::Copy{1}}).write();
   disk->create(kPath);
   return disk;
 }

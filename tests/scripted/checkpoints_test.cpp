@@ -97,6 +97,31 @@ TEST_P(Checkpoints, ABadReaderIsRetiredAndCostsNoCheckpoint) {
   EXPECT_EQ(on_disk(), written);
 }
 
+TEST_P(Checkpoints, ACoordinatorWhoseWholeMountHangsIsReplaced) {
+  begin(4);
+  sicken(0, MountHealth::kHangs);
+  machine(0).mount.hangs_history = true;
+  // In a recovery that needs the disk, whether or not there is a checkpoint on it.
+  if (GetParam() >= 3) {
+    for (const int number : {1, 2}) node(number).crash();
+    start(1);
+  }
+  const Seconds began = cluster().now();
+  run_until([&] { return machine(0).process == nullptr; });
+  EXPECT_LT(cluster().now() - began, 8 * kTimeout);
+  run_until_event("saved");
+}
+
+TEST_P(Checkpoints, ASuccessorWhoseWholeMountHangsIsReplaced) {
+  begin(4);
+  sicken(1, MountHealth::kHangs);
+  machine(1).mount.hangs_history = true;
+  node(0).demand_release(120);
+  run_until([&] { return machine(0).process == nullptr && machine(1).process == nullptr; });
+  run_until_event("saved");
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
 TEST_P(Checkpoints, ALoneBadReaderNeverStartsTheJobAgain) {
   begin(2);
   checkpoint();

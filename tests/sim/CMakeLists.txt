@@ -33,6 +33,7 @@ add_test(NAME sim_short_steps COMMAND bellows-sim --seeds 1..300 --short-steps)
 add_test(NAME sim_regressions_short_steps
          COMMAND bellows-sim --short-steps
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-short-steps.txt)
+add_test(NAME sim_snapshots COMMAND bellows-sim --seeds 1..1000 --snapshots)
 add_test(NAME sim_followed COMMAND bellows-sim --seeds 1..500 --weather storm --followed)
 # Each of these hangs if a leaver goes before its last faces have arrived.
 foreach(seed 254 404 441)

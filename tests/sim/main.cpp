@@ -59,6 +59,7 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_flag("--followed", overrides.followed, "A client follows the events");
   app.add_flag("--failing-disk", overrides.failing_disk, "A full disk refuses reads too");
   app.add_flag("--short-steps", overrides.short_steps, "Supersteps so short that nodes run ahead");
+  app.add_flag("--snapshots", overrides.snapshots, "The program asks for snapshots");
   app.add_flag("--sick-nodes", overrides.sick_nodes, "A node lives on, and misbehaves");
   app.add_option("--late-faces", overrides.late_faces, "The chance that faces are held up");
   app.add_option_function<std::string>(

@@ -20,7 +20,7 @@ Verdict run_seed(std::uint64_t seed, const Overrides& overrides, Verbosity verbo
                           check_checkpoints(cluster),      check_layouts(cluster),
                           check_releases(cluster, drains), check_stalls(cluster, drains),
                           check_evictions(cluster),        check_progress(cluster, quiet),
-                          check_history(cluster)};
+                          check_history(cluster),          check_snapshots(cluster)};
   for (const auto& check : checks) cluster.add(*check);
 
   Timeline& timeline = cluster.timeline();

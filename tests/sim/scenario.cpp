@@ -108,6 +108,7 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   scenario.followed = overrides.followed;
   scenario.short_steps = overrides.short_steps;
   scenario.sick_nodes = overrides.sick_nodes;
+  if (overrides.snapshots) scenario.workload.snapshot_every(random.between(1, 5));
   scenario.failing_disk = overrides.failing_disk;
   draw_memory(random, scenario);
   scenario.link_rate_known = random.chance(0.5);

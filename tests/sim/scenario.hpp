@@ -28,6 +28,7 @@ struct Overrides {
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
   bool short_steps = false;           ///< See Scenario.
+  bool snapshots = false;             ///< The program asks for some.
   double late_faces = 0;              ///< See Fabric.
   std::optional<double> chunk_scale;  ///< See Fabric.
 };

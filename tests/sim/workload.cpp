@@ -10,6 +10,9 @@
 #include "base/hash.hpp"
 #include "bellows/bellows.hpp"
 #include "grid/program.hpp"
+#include "sim/world/volume.hpp"
+#include "store/disk/files.hpp"
+#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -131,6 +134,10 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
     const Cell salt = mix(superstep.globals().salt,
                           has_total ? superstep.result(state.total) : superstep.number());
     superstep.globals().salt = salt;
+    if (plot->wants_snapshot(superstep.number())) {
+      superstep.snapshot(state.wave, state.notes);
+      if (salt % 4 == 0) superstep.snapshot({.series = "coarse", .every = {3, 2, 3}}, state.rock);
+    }
     if (salt % (2 * rarity) == 0) superstep.emit(fmt::format("{} at {}", salt, superstep.number()));
     if (plot->ends_with(superstep.number())) return stop;
     return salt % (3 * rarity) == 0 ? erode : flow;
@@ -162,6 +169,7 @@ std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
                          });
   program.between([=](Superstep<Globals>& superstep) {
     superstep.globals().salt = mix(superstep.globals().salt, superstep.result(total));
+    if (plot->wants_snapshot(superstep.number())) superstep.snapshot(wave);
     if (plot->line_bytes > 0) {
       superstep.emit(fmt::format("{:<{}}", superstep.globals().salt, plot->line_bytes));
     }
@@ -182,7 +190,41 @@ std::string digest_of(const grid::Engine& engine,
   return grid::digest_text(sum, globals);
 }
 
+void add_snapshot(const wire::Schema& schema, const wire::Snapshot& snapshot,
+                  const std::vector<std::unique_ptr<grid::Tile>>& tiles, Answer& answer) {
+  wire::Manifest manifest;
+  manifest.set_name("serial");
+  *manifest.mutable_schema() = schema;
+  manifest.mutable_cursor()->set_step(answer.steps);
+  *manifest.mutable_snapshot() = snapshot;
+  const grid::Selection selection(schema, snapshot);
+  const auto disk = std::make_shared<Volume::Mount>(std::make_shared<Volume>(), 0);
+  const store::Snapshots folder(disk);
+  folder.write(manifest, raw_format, [&](int nth, TileId tile) {
+    return selection.cut(nth, tile, share(tiles[tile]->pack(snapshot.fields(nth))));
+  });
+  const std::string path = folder.path(snapshot, answer.steps);
+  answer.snapshots[path] = store::read_file(*disk, path).value();
+}
+
 }  // namespace
+
+store::Skeleton raw_format(const wire::Manifest& manifest, const store::Cells& cells) {
+  const grid::Selection selection(manifest.schema(), manifest.snapshot());
+  Bytes head = std::to_string(manifest.cursor().step());
+  for (int nth = 0; nth < selection.field_count(); ++nth) {
+    if (!selection.field(nth).per_tile()) continue;
+    for (TileId tile = 0; tile < selection.tiling().tile_count(); ++tile) head += *cells(nth, tile);
+  }
+  store::Skeleton skeleton{.pieces = {{0, head}}};
+  std::uint64_t end = head.size();
+  for (int nth = 0; nth < selection.field_count(); ++nth) {
+    skeleton.offsets.push_back(end);
+    if (!selection.field(nth).per_tile())
+      end += Box{.upper = selection.extent(nth)}.cells() * sizeof(Cell);
+  }
+  return skeleton;
+}
 
 Workload::Workload(Random& random, int nodes, bool seldom_reduces) {
   Shape shape = draw_shape(random, nodes);
@@ -222,6 +264,7 @@ Answer Workload::run_serially() const {
     for (const auto& tile : tiles) total.merge(tile->compute(*decision.phase, decision.globals));
     decision =
         engine_->decide(++answer.steps, *decision.phase, decision.globals, decision.trail, total);
+    for (const auto& snapshot : decision.snapshots) add_snapshot(schema_, snapshot, tiles, answer);
     answer.output.insert(answer.output.end(), decision.output.begin(), decision.output.end());
   }
   answer.digest = digest_of(*engine_, tiles, decision.globals);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "grid/engine.hpp"
 #include "sim/world/random.hpp"
+#include "store/snapshot/assembler.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::sim {
@@ -16,7 +18,11 @@ struct Answer {
   Step steps = 0;
   std::string digest;
   std::vector<std::string> output;
+  std::map<std::string, Bytes> snapshots;  ///< By path, as raw_format() lays them out.
 };
+
+/// In place of HDF5: the step, the lists, and then the fields' cells.
+store::Skeleton raw_format(const wire::Manifest& manifest, const store::Cells& cells);
 
 /// A tiny program in which any wrong, stale or missing cell changes everything after it.
 class Workload {
@@ -27,9 +33,13 @@ class Workload {
     std::optional<Step> end;
     Step furthest = 0;
     std::size_t line_bytes = 0;  ///< What the dense program emits in each superstep.
+    Step snapshot_every = 0;
     std::function<void(Step)> on_superstep;
 
     bool ends_with(Step decided);
+    bool wants_snapshot(Step step) const {
+      return snapshot_every > 0 && step % snapshot_every == 0;
+    }
   };
 
   /// Draws one with about enough tiles for so many nodes.
@@ -44,6 +54,8 @@ class Workload {
 
   /// Only before the job begins.
   void emit_in_each_superstep(std::size_t bytes) { plot_->line_bytes = bytes; }
+  void snapshot_every(Step steps) { plot_->snapshot_every = steps; }
+  bool takes_snapshots() const { return plot_->snapshot_every > 0; }
   void end_at(Step step) { plot_->end = step; }
   bool has_end() const { return plot_->end.has_value(); }
   void end_soon() { plot_->end = plot_->end.value_or(plot_->furthest + 1); }

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "bellows/detail/cell_type.hpp"
 #include "bellows/detail/definition.hpp"
 
 namespace bellows::detail {
@@ -35,20 +36,13 @@ T from_bytes(std::string_view bytes) {
 }
 
 template <class T>
-std::string type_name() {
-  const std::string bits = std::to_string(8 * sizeof(T));
-  if (std::is_floating_point_v<T> && sizeof(T) <= 8) return "f" + bits;
-  if (std::is_integral_v<T> && sizeof(T) <= 8) return (std::is_signed_v<T> ? "i" : "u") + bits;
-  return "opaque";
-}
-
-template <class T>
 grid::FieldSpec field_spec(std::string name) {
   static_assert(std::is_trivially_copyable_v<T>, "the runtime moves a field by copying its bytes");
   static_assert(alignof(T) <= alignof(std::max_align_t), "over-aligned types are not supported");
   constexpr bool kMayHavePadding = !std::is_arithmetic_v<T> || sizeof(T) > 8;
   return {.name = std::move(name),
           .type = type_name<T>(),
+          .cell = cell_type<T>(),
           .element_bytes = sizeof(T),
           .per_tile = false,
           .outside = {},

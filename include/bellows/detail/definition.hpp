@@ -6,6 +6,7 @@
 #include <functional>
 #include <limits>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -13,6 +14,7 @@
 
 #include "bellows/geometry.hpp"
 #include "bellows/handles.hpp"
+#include "bellows/snapshot.hpp"
 
 // A program with its types erased: what Program builds and the runtime runs. Programs need not
 // name anything in this file.
@@ -68,6 +70,7 @@ class LoopContext {
   virtual const std::byte* result(std::uint32_t reduction) = 0;
   virtual const std::byte* cell(std::uint32_t field, const Triple& index, Index component) = 0;
   virtual void emit(std::string_view line) = 0;
+  virtual void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) = 0;
   virtual void allow_export() = 0;
 
   std::uint64_t step = 0;
@@ -81,9 +84,20 @@ class LoopContext {
 
 using Kernel = std::function<void(KernelContext&)>;
 
+/// What an element is made of. It need not be filled in for a number.
+struct CellType {
+  std::string name;               ///< Of a struct's member.
+  std::size_t offset = 0;         ///< Within that struct.
+  std::vector<std::size_t> dims;  ///< Of an array, the slowest first. The rest is of its items.
+  std::string number;             ///< As FieldSpec::type.
+  std::size_t bytes = 0;
+  std::vector<CellType> members;
+};
+
 struct FieldSpec {
   std::string name;
   std::string type;               ///< "f32", "f64", "i8" to "u64", or "opaque".
+  CellType cell;                  ///< Of one value.
   std::size_t element_bytes = 0;  ///< Of a whole cell.
   bool per_tile = false;
   std::string outside;  ///< One value: what lies beyond a fixed edge.

@@ -66,7 +66,8 @@ void cancel_job(const Job& job);
 void show_status(const Job& job, bool json, bool watch);
 void show_layout(const Job& job, bool json);
 void show_events(const Job& job, bool follow);
-void export_job(const Job& job, const std::string& out);
+void export_job(const Job& job, const std::string& out, const std::vector<std::string>& names,
+                bool anywhere);
 void write_report(const Job& job, const std::string& out);
 void print_estimate(const EstimateOptions& options);
 

@@ -1,5 +1,8 @@
 #include "hdf5/export.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <atomic>
 
 #include "base/check.hpp"
@@ -7,6 +10,7 @@
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/show/text.hpp"
+#include "node/machine.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history.hpp"
 
@@ -25,9 +29,11 @@ class WatchedReader : public store::CheckpointReader {
 
   const wire::Manifest& manifest() const override { return reader_->manifest(); }
 
-  std::vector<grid::PackedField> read(TileId tile) override {
+  std::vector<grid::PackedField> read(TileId tile) override { return reader_->read(tile); }
+
+  SharedBytes read_field(TileId tile, int field) override {
     try {
-      return reader_->read(tile);
+      return reader_->read_field(tile, field);
     } catch (const Error&) {
       failed_ = true;
       throw;
@@ -42,11 +48,14 @@ class WatchedReader : public store::CheckpointReader {
 };
 
 std::optional<Damage> try_export(const store::Checkpoints& checkpoints, const std::string& name,
-                                 const std::string& out) {
+                                 const std::string& out, const std::vector<std::uint32_t>& fields) {
+  // More would only queue at the disk, and each holds a row of tiles.
+  constexpr unsigned kMostThreads = 16;
   std::optional<WatchedReader> reader;
   try {
     const auto held = checkpoints.hold(name);
-    hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out);
+    hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out, fields,
+                            std::min(node::usable_cores(), kMostThreads));
     return std::nullopt;
   } catch (const Error& error) {
     if (reader && !reader->failed()) throw;
@@ -54,23 +63,62 @@ std::optional<Damage> try_export(const store::Checkpoints& checkpoints, const st
   }
 }
 
-void checkpoint_if_running(const Job& job) {
+std::vector<std::uint32_t> fields_named(const Job& job, const std::vector<std::string>& wanted) {
+  std::vector<std::string> names;
+  for (const wire::FieldSchema& field : job.settings.schema().fields())
+    names.push_back(field.name());
+  std::vector<std::uint32_t> fields;
+  for (const std::string& name : wanted) {
+    const auto field = static_cast<std::uint32_t>(std::ranges::find(names, name) - names.begin());
+    if (field == names.size())
+      throw Error("{} has no field '{}'; choose among {}", job.name, name, fmt::join(names, ","));
+    if (std::ranges::count(fields, field) == 0) fields.push_back(field);
+  }
+  return fields;
+}
+
+bool is_inside_iteration(const wire::Manifest& manifest) {
+  return manifest.cursor().inside_iteration();
+}
+
+/// The job aims for the end of an iteration, but can miss it if it has to begin a checkpoint anew.
+void checkpoint_if_running(const Job& job, bool anywhere) {
   CoordinatorClient coordinator(job);
-  if (!look_at(job, coordinator).nodes_answer) return;
   wire::Request request;
-  request.mutable_checkpoint();
-  coordinator.request(request);
+  request.mutable_checkpoint()->set_between_iterations(!anywhere);
+  while (look_at(job, coordinator).nodes_answer) {
+    const auto reply = coordinator.request(request);
+    if (!reply || anywhere) return;
+    const auto has_missed = [&](const wire::Manifest& manifest) {
+      return manifest.cursor().step() == reply->step() && is_inside_iteration(manifest);
+    };
+    if (std::ranges::none_of(store::Checkpoints(job.disk).list().manifests, has_missed)) return;
+  }
 }
 
 }  // namespace
 
-void export_job(const Job& job, const std::string& out) {
-  checkpoint_if_running(job);
+void export_job(const Job& job, const std::string& out, const std::vector<std::string>& names,
+                bool anywhere) {
+  const auto fields = fields_named(job, names);
+  checkpoint_if_running(job, anywhere);
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();
   for (const auto& [name, why] : failures) damage.push_back(why);
+  const Step newest = manifests.empty() ? 0 : manifests.front().cursor().step();
+  if (!anywhere && std::erase_if(manifests, is_inside_iteration) > 0) {
+    if (manifests.empty()) {
+      throw Error(
+          "{} has no checkpoint between two iterations; resume it and export it as it runs, "
+          "or take step {} as it is with --anywhere",
+          job.name, newest);
+    }
+    if (manifests.front().cursor().step() < newest)
+      fmt::print(stderr, "bellows: warning: passed over step {}, which is inside an iteration\n",
+                 newest);
+  }
   for (const wire::Manifest& manifest : manifests) {
-    if (const auto found = try_export(checkpoints, manifest.name(), out)) {
+    if (const auto found = try_export(checkpoints, manifest.name(), out, fields)) {
       damage.push_back(found->what);
       continue;
     }

@@ -16,6 +16,8 @@ struct Arguments {
   ledger::MemberOptions member;
   ReleaseOptions release;
   std::string out;
+  std::vector<std::string> fields;
+  bool anywhere = false;
   bool json = false;
   bool keep_watching = false;
 };

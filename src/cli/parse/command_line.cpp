@@ -177,7 +177,13 @@ void add_looking_commands(CLI::App& app, Arguments& args) {
 Example:
   bellows export quake fields.h5 && paraview fields.xdmf)");
   out.add_option("OUT.h5", args.out, "The file to write")->required()->option_text(" ");
-  out.callback([&args] { export_job(Job::open(args.folder), args.out); });
+  out.add_option("--fields", args.fields, "Only these fields and lists [all]")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("A,B");
+  out.add_flag("--anywhere", args.anywhere, "Even from inside one of the program's iterations");
+  out.callback(
+      [&args] { export_job(Job::open(args.folder), args.out, args.fields, args.anywhere); });
 
   CLI::App& report = add_command(app, args, "report", "Draw the job's story as one HTML page",
                                  "The job may be running or over. The page needs no other file.");

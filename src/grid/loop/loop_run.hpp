@@ -6,6 +6,7 @@
 
 #include "base/fiber.hpp"
 #include "grid/engine.hpp"
+#include "grid/loop/snapshot_request.hpp"
 #include "grid/user_code.hpp"
 #include "wire/trail.pb.h"
 
@@ -42,6 +43,9 @@ class LoopRun final : private LoopContext {
   const std::byte* result(std::uint32_t reduction) override;
   const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
   void emit(std::string_view line) override { output_.emit(line); }
+  void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override {
+    add_snapshot(definition_, options, fields, decision_.snapshots);
+  }
   void allow_export() override { may_export_ = true; }
 
   void iterate();

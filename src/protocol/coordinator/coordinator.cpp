@@ -20,6 +20,7 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_checkpoint_due(order.checkpoint_due());
   next.set_checkpointed_at(order.checkpointed_at());
   next.set_checkpoint_s(order.checkpoint_s());
+  if (order.has_snapshot_step()) next.set_snapshot_step(order.snapshot_step());
   next.set_saved_step(order.saved_step());
   next.set_checkpoint_step(order.checkpoint_step());
   return next;
@@ -52,6 +53,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
   office_.saved_step = office_.order().saved_step();
   if (succession != nullptr) inherit(office_, *succession);
   checkpointer_.inherit();
+  snapshotter_.inherit();
   auto event = office_.chronicle.event("coordinator");
   event.set_node(context.config().info.name());
   office_.chronicle.log(std::move(event));
@@ -117,6 +119,7 @@ void Coordinator::publish(wire::Record record) {
   if (record.coordinator() != context_.self()) return hand_over(std::move(record));
   if (record.era() != office_.order().era()) {
     checkpointer_.abandon();
+    snapshotter_.new_era();
     saver_.reset();
     office_.next_cursor.reset();
     office_.layout_handing_over = 0;
@@ -212,10 +215,17 @@ void Coordinator::step() {
     office_.needs_review = true;
   }
   if (office_.next_cursor) {
+    if (!is_restoring && may_change_record() && checkpointer_.is_wanted_at_boundary())
+      saver_.review_at_boundary();
+    const bool suspends =
+        context_.record().suspending() && !checkpointer_.awaits_end_of_iteration();
     const bool is_held = !is_restoring && !office_.next_cursor->finished() &&
-                         (context_.record().suspending() || resizer_.pace().holds_the_job() ||
-                          office_.chronicle.is_full());
-    if (!is_held) stepper_.start_step(checkpointer_.is_wanted());
+                         (suspends || resizer_.pace().holds_the_job() ||
+                          office_.chronicle.is_full() || snapshotter_.holds_the_job());
+    if (!is_held) {
+      stepper_.start_step(checkpointer_.needs_every_boundary());
+      snapshotter_.begin();
+    }
   }
   if (!office_.is_running()) return;
   const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());
@@ -234,10 +244,8 @@ void Coordinator::review() {
   trials_.review();
   detector_.review();
   recovery_.review();
-  if (may_change_record() && office_.is_running()) {
-    checkpointer_.review();
-    lateness_.review();
-  }
+  if (may_change_record()) checkpointer_.triage().review();
+  if (may_change_record() && office_.is_running()) review_disk_work();
   if (may_change_record()) {
     triage_.review();
     demands_.review();
@@ -254,6 +262,17 @@ void Coordinator::review() {
   }
   constexpr Seconds kBusyInterval = 0.05;
   next_review_ = context_.after(has_business() ? kBusyInterval : context_.heartbeat_interval());
+}
+
+void Coordinator::review_disk_work() {
+  const auto [replay, suspension] = snapshotter_.review();
+  checkpointer_.review();
+  lateness_.review();
+  if (office_.draft().restore().packed()) return;
+  if (!suspension.empty()) return recovery_.stop(wire::SUSPENDED, suspension);
+  if (replay.empty()) return;
+  office_.chronicle.warn(replay);
+  recovery_.begin(replay);
 }
 
 bool Coordinator::has_business() const {

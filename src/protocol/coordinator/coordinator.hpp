@@ -60,6 +60,7 @@ class Coordinator {
   void read_reports();
   void step();
   void review();
+  void review_disk_work();
   bool has_business() const;
   bool is_good_time_to_hand_over() const;
   void hand_over_if_leaving();
@@ -71,7 +72,8 @@ class Coordinator {
   Survey survey_;
   Stepper stepper_;
   Checkpointer checkpointer_;
-  Lateness lateness_{office_, checkpointer_};
+  Snapshotter snapshotter_{office_, checkpointer_.triage()};
+  Lateness lateness_{office_, checkpointer_, snapshotter_};
   Saver saver_;
   Ending ending_;
   Resizer resizer_;

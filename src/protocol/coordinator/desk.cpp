@@ -90,22 +90,23 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
     note_unfit(request.unfit());
     reply_when_published(from, id, {});
   } else if (request.has_checkpoint()) {
-    ask_for_checkpoint(from, id);
+    ask_for_checkpoint(from, id, request.checkpoint().between_iterations());
   }
 }
 
 /// A client asks again while it waits, and that must not cost a second checkpoint.
-void Desk::ask_for_checkpoint(const wire::Peer& from, std::uint64_t id) {
+void Desk::ask_for_checkpoint(const wire::Peer& from, std::uint64_t id, bool between_iterations) {
   if (id == last_checkpoint_answer_.id()) return reply(from, id, last_checkpoint_answer_);
   if (!awaits_checkpoint_.insert_or_assign(id, from).second) return;
   ++waiting_replies_;
-  parts_.checkpointer.request([this, id](Step step, const std::string& error) {
+  const auto answer = [this, id](Step step, const std::string& error) {
     --waiting_replies_;
     last_checkpoint_answer_.set_id(id);
     last_checkpoint_answer_.set_step(step);
     last_checkpoint_answer_.set_error(error);
     reply(awaits_checkpoint_.extract(id).mapped(), id, last_checkpoint_answer_);
-  });
+  };
+  parts_.checkpointer.request(answer, between_iterations);
 }
 
 /// A node that a scheduler starts over and over is named once in a term.

@@ -41,7 +41,7 @@ class Desk {
   void refuse(const wire::Peer& from, std::string why);
   bool is_name_free(const wire::Peer& from, const std::string& name);
   void note_unfit(const wire::Request::Unfit& unfit);
-  void ask_for_checkpoint(const wire::Peer& from, std::uint64_t id);
+  void ask_for_checkpoint(const wire::Peer& from, std::uint64_t id, bool between_iterations);
   void answer_status(const wire::Peer& from, const wire::Request& request);
   void reply(const wire::Peer& to, std::uint64_t id, wire::Reply reply);
   void reply_when_published(const wire::Peer& to, std::uint64_t id, wire::Reply reply);

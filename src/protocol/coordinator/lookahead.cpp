@@ -13,7 +13,7 @@ constexpr std::size_t kMostBytes = 32 << 10;
 
 /// If not, the coordinator has to act on it, and so there is a barrier.
 bool is_routine(const grid::Decision& decision) {
-  return decision.phase && decision.output.empty();
+  return decision.phase && decision.output.empty() && decision.snapshots.empty();
 }
 
 }  // namespace

@@ -115,7 +115,8 @@ bool Stepper::has_decided() {
   return false;
 }
 
-wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step) const {
+wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
+                                const wire::Cursor& before) const {
   wire::Cursor cursor;
   cursor.set_step(step);
   cursor.set_phase(decision.phase.value_or(0));
@@ -123,6 +124,8 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step) const {
   cursor.set_globals(std::move(decision.globals));
   cursor.set_trail(std::move(decision.trail));
   cursor.set_inside_iteration(decision.is_inside_iteration);
+  cursor.mutable_snapshots()->Assign(decision.snapshots.begin(), decision.snapshots.end());
+  cursor.set_follows_snapshot(before.follows_snapshot() || !before.snapshots().empty());
   cursor.set_amendments(office_.context.settings().amendments());
   return cursor;
 }
@@ -131,7 +134,13 @@ void Stepper::end_restoring() {
   if (!decision_) return;
   const Step step = office_.next_cursor->step();
   log_output(step, decision_->output);
-  office_.next_cursor = cursor_of(*std::exchange(decision_, std::nullopt), step);
+  // What the last program asked for at this very step is still owed.
+  for (const auto& snapshot : office_.next_cursor->snapshots()) {
+    if (std::ranges::count(decision_->snapshots, snapshot.series(), &wire::Snapshot::series) == 0)
+      decision_->snapshots.push_back(snapshot);
+  }
+  office_.next_cursor =
+      cursor_of(*std::exchange(decision_, std::nullopt), step, *office_.next_cursor);
 }
 
 void Stepper::end_step() {
@@ -146,7 +155,8 @@ void Stepper::end_step() {
   }
   log_step(tally.step(), share_of(tally.traffic(), steps, true), office_.context.job_time());
   log_output(tally.step(), decision_->output);
-  office_.next_cursor = cursor_of(*std::exchange(decision_, std::nullopt), tally.step());
+  office_.next_cursor =
+      cursor_of(*std::exchange(decision_, std::nullopt), tally.step(), office_.order().cursor());
   office_.layout_handing_over = 0;
   office_.edit_order().set_step_s((office_.context.job_time() - cursor.issued_at()) / steps);
 }
@@ -207,7 +217,7 @@ void Stepper::start_step(bool needs_every_boundary) {
   auto& order = office_.edit_order();
   order.clear_ahead();
   for (Step ahead = 1; ahead < steps; ++ahead) {
-    auto& next = *order.add_ahead() = cursor_of(lookahead_.take(), cursor.step() + ahead);
+    auto& next = *order.add_ahead() = cursor_of(lookahead_.take(), cursor.step() + ahead, cursor);
     next.set_layout(cursor.layout());
     next.set_issued_at(cursor.issued_at());
   }

@@ -38,7 +38,7 @@ class Stepper {
     std::vector<Lines> earlier_output;
     Lookahead lookahead;
   };
-  wire::Cursor cursor_of(grid::Decision decision, Step step) const;
+  wire::Cursor cursor_of(grid::Decision decision, Step step, const wire::Cursor& before) const;
   void time_phases(const wire::StepTally& tally);
   std::size_t most_steps(const wire::Cursor& cursor) const;
   void log_step(Step step, const wire::Traffic& traffic, Seconds ended_at);

@@ -7,6 +7,7 @@
 #include "protocol/core/news_reader.hpp"
 #include "store/disk/disk.hpp"
 #include "store/shelf/shelf.hpp"
+#include "store/snapshot/assembler.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::protocol {
@@ -19,6 +20,7 @@ struct NodeConfig {
   std::shared_ptr<store::Shelf> shelf;
   std::shared_ptr<Carrier> carrier;
   std::shared_ptr<NewsReader> news_reader = std::make_shared<NewsReader>();
+  store::Format snapshot_format;
   /// False for a node that was started before a user or a fault stopped the job, and so must not
   /// undo that.
   bool may_resume = true;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/core/writings.hpp"
 
 namespace bellows::protocol {
 
@@ -88,7 +89,7 @@ void Context::forget_old_layouts() {
       return save.layout() == entry.first || save.source_layout() == entry.first;
     };
     return entry.first < order_.cursor().layout() && !names_it(order_.save()) &&
-           !names_it(order_.kept()) && entry.first != order_.checkpoint().layout();
+           !names_it(order_.kept()) && !is_written_under(order_, entry.first);
   });
 }
 

@@ -98,6 +98,9 @@ class Context {
   /// How a chore went: `error` is empty if it went well. One that keeps failing is reported.
   void tried_to(Chore chore, const std::string& error);
 
+  /// When a task of Pool::kCheckpoint last ended. One that waits behind others does not hang.
+  Seconds& disk_answered_at() { return disk_answered_at_; }
+
   wire::Traffic& sent() { return sent_; }
   std::uint64_t unique_number() { return ++last_number_; }
 
@@ -121,6 +124,7 @@ class Context {
   wire::Report report_;
   Streaks streaks_;
   wire::Traffic sent_;
+  Seconds disk_answered_at_ = -kNever;
   std::uint64_t last_number_ = 0;
   bool stopped_ = false;
 };

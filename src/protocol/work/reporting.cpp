@@ -35,7 +35,7 @@ void Work::report_costs() {
 void Work::report_idleness() {
   const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
                        context_.is_stepping() && owned_.empty() && replicas_.size() == 0 &&
-                       shadows_.size() == 0 && !saves_.is_writing_checkpoint() &&
+                       shadows_.size() == 0 && !saves_.is_writing_a_part() &&
                        outbox_.confirm_halos();
   const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
   const auto& report = context_.report();

@@ -1,8 +1,6 @@
 #include "store/checkpoint/checkpoints.hpp"
 
 #include <algorithm>
-#include <map>
-#include <mutex>
 #include <set>
 #include <utility>
 
@@ -29,12 +27,8 @@ std::string file_of(const std::string& name, std::string_view file) {
   return fmt::format("{}/{}/{}", kFolder, name, file);
 }
 
-std::string part_name(NodeId writer) {
-  return fmt::format("part-{:016x}", writer);
-}
-
 std::string trial_path(NodeId node) {
-  return fmt::format("{}/{}.trial", kFolder, part_name(node));
+  return fmt::format("{}/{}.trial", kFolder, PartSet::part_name(node));
 }
 
 struct Attempt {
@@ -61,41 +55,17 @@ bool is_published(Disk& job, const std::string& name) {
   return job.size(file_of(name, kManifest)).has_value();
 }
 
-wire::Manifest decode_manifest(const std::string& name, Bytes bytes) {
-  const std::string path = file_of(name, kManifest);
-  wire::Manifest manifest;
-  const auto is_writer = [&](std::uint32_t index) {
-    return index < static_cast<std::uint32_t>(manifest.writers_size());
-  };
-  if (!manifest.ParseFromString(without_checksum(std::move(bytes), path)) ||
-      manifest.name() != name || !std::ranges::all_of(manifest.writer_of_tile(), is_writer)) {
-    throw Damage("{} is damaged", path);
-  }
-  return manifest;
-}
-
 /// Says why a checkpoint is not whole, going by the names of its files.
 std::optional<std::string> find_gap(Disk& job, const wire::Manifest& manifest) {
   const auto files = job.list(folder_of(manifest.name()));
   const auto& indices = manifest.writer_of_tile();
   for (const std::uint32_t index : std::set(indices.begin(), indices.end())) {
-    const std::string part = part_name(manifest.writers(static_cast<int>(index)));
+    const std::string part = PartSet::part_name(manifest.writers(static_cast<int>(index)));
     if (!std::ranges::binary_search(files, part)) {
       return file_of(manifest.name(), part) + " is missing";
     }
   }
   return std::nullopt;
-}
-
-/// Throws Error only if the disk fails, which says nothing about the checkpoint.
-bool is_whole(Disk& job, const std::string& name) {
-  if (job.size(file_of(name, kDoubted))) return false;
-  try {
-    auto bytes = read_file(job, file_of(name, kManifest));
-    return bytes && !find_gap(job, decode_manifest(name, std::move(*bytes)));
-  } catch (const Damage&) {
-    return false;
-  }
 }
 
 /// One that is held stays, until a later checkpoint finds it free. The manifest goes first, so that
@@ -116,55 +86,25 @@ void remove_drafts(Disk& job, const std::string& name) {
   }
 }
 
-void write_verified(Disk& job, const std::string& path, NodeId writer, const Bytes& bytes) {
-  Draft draft(job, path, fmt::format("{:x}", writer));
-  try {
-    draft.file().append(bytes);
-    draft.read_back(0, bytes);
-    draft.commit();
-  } catch (const Error&) {
-    draft.discard();
-    throw;
-  }
-}
-
-class Reader final : public CheckpointReader {
- public:
-  Reader(std::shared_ptr<Disk> job, wire::Manifest manifest)
-      : job_(std::move(job)), manifest_(std::move(manifest)) {}
-
-  const wire::Manifest& manifest() const override { return manifest_; }
-
-  std::vector<grid::PackedField> read(TileId tile) override {
-    if (tile >= static_cast<TileId>(manifest_.writer_of_tile_size())) {
-      throw Damage("{} has no tile {}", file_of(manifest_.name(), kManifest), tile);
-    }
-    const auto index = static_cast<int>(manifest_.writer_of_tile(static_cast<int>(tile)));
-    return part(manifest_.writers(index)).read(tile, manifest_.cursor().step());
-  }
-
- private:
-  const PartFile& part(NodeId writer) {
-    const std::lock_guard lock(mutex_);
-    const std::string path = file_of(manifest_.name(), part_name(writer));
-    return parts_.try_emplace(writer, *job_, path).first->second;
-  }
-
-  std::shared_ptr<Disk> job_;
-  wire::Manifest manifest_;
-  std::mutex mutex_;
-  std::map<NodeId, PartFile> parts_;
-};
-
 }  // namespace
 
 std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial) {
   return fmt::format("{:012}-{:06}-{:06}", step, term, serial);
 }
 
-PartWriter Checkpoints::part_writer(const std::string& name, NodeId owner, NodeId writer,
-                                    const std::vector<Copy>& copies) const {
-  return {job_, file_of(name, part_name(owner)), fmt::format("{:x}", writer), copies};
+PartSet Checkpoints::parts(const std::string& name) const {
+  return {job_, folder_of(name), name};
+}
+
+/// Throws Error only if the disk fails, which says nothing about the checkpoint.
+bool Checkpoints::is_whole(const std::string& name) const {
+  if (job_->size(file_of(name, kDoubted))) return false;
+  try {
+    const auto manifest = parts(name).read_manifest();
+    return manifest && !find_gap(*job_, *manifest);
+  } catch (const Damage&) {
+    return false;
+  }
 }
 
 std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest, NodeId publisher) const {
@@ -174,7 +114,7 @@ std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest, NodeId pu
     sync_path(*job_, path);
   } else {
     if (const auto gap = find_gap(*job_, manifest)) throw Error("{}", *gap);
-    write_verified(*job_, path, publisher, with_checksum(manifest.SerializeAsString(), path));
+    parts(name).write_manifest(manifest, publisher);
   }
   // abandon() leaves its mark and then looks for a manifest; we do the reverse. So either it spares
   // the checkpoint, or we learn that it may not.
@@ -211,11 +151,11 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
     } else if (!is_published(*job_, name)) {
       abandon(name);
     } else if (kept < kKept && step != own->step && std::ranges::count(others, step) == 0 &&
-               is_whole(*job_, name)) {
+               is_whole(name)) {
       sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before it could.
       ++kept;
       others.push_back(step);
-    } else if (step <= own->step || is_whole(*job_, name)) {
+    } else if (step <= own->step || is_whole(name)) {
       // One that has come further and looks damaged may look so only from this node.
       erase(*job_, name);
     }
@@ -233,7 +173,7 @@ void Checkpoints::make_room(const std::string& next) const {
       abandon(name);
     } else if (has_whole) {
       erase(*job_, name);
-    } else if (is_whole(*job_, name)) {
+    } else if (is_whole(name)) {
       sync_path(*job_, file_of(name, kManifest));
       has_whole = true;
     }
@@ -272,7 +212,7 @@ void Checkpoints::doubt(const std::string& name) const {
 }
 
 void Checkpoints::try_writing(NodeId writer) const {
-  write_verified(*job_, trial_path(writer), writer, Bytes(kTrialBytes, 't'));
+  write_verified(*job_, trial_path(writer), "new", Bytes(kTrialBytes, 't'));
   job_->remove(trial_path(writer));
 }
 
@@ -297,8 +237,8 @@ Checkpoints::Listing Checkpoints::list() const {
   Listing listing;
   for (const auto& [step, begun, name] : list_attempts(*job_)) {
     try {
-      auto bytes = read_file(*job_, file_of(name, kManifest));
-      if (bytes) listing.manifests.push_back(decode_manifest(name, std::move(*bytes)));
+      if (auto manifest = parts(name).read_manifest())
+        listing.manifests.push_back(std::move(*manifest));
     } catch (const Damage& damage) {
       listing.damage.emplace_back(damage.what());
     } catch (const Error& error) {
@@ -308,10 +248,14 @@ Checkpoints::Listing Checkpoints::list() const {
   return listing;
 }
 
+Checkpoints::Listing Checkpoints::list_warily(NodeId reader) const {
+  Listing listing = list();
+  if (!listing.damage.empty()) check_own_reading(reader);
+  return listing;
+}
+
 std::unique_ptr<CheckpointReader> Checkpoints::open(const std::string& name) const {
-  auto bytes = read_file(*job_, file_of(name, kManifest));
-  if (!bytes) throw Error("{} is missing", file_of(name, kManifest));
-  return std::make_unique<Reader>(job_, decode_manifest(name, std::move(*bytes)));
+  return parts(name).open();
 }
 
 }  // namespace bellows::store

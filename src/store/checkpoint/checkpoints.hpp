@@ -7,7 +7,7 @@
 
 #include "base/types.hpp"
 #include "grid/engine.hpp"
-#include "store/checkpoint/part.hpp"
+#include "store/checkpoint/part_set.hpp"
 #include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
@@ -15,16 +15,6 @@ namespace bellows::store {
 
 /// A folder name that no other attempt shares. Serials must rise within a term.
 std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial);
-
-/// Reads single tiles out of a checkpoint. Thread-safe.
-class CheckpointReader {
- public:
-  virtual ~CheckpointReader() = default;
-  virtual const wire::Manifest& manifest() const = 0;
-
-  /// Throws Damage, naming the file, unless every byte is as it was written.
-  virtual std::vector<grid::PackedField> read(TileId tile) = 0;
-};
 
 /// The checkpoints in a job's folder. The newest is the one that has come furthest, whenever it was
 /// written. Every call may block, and throws Error when the disk fails.
@@ -38,9 +28,8 @@ class Checkpoints {
 
   explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
 
-  /// For the tiles of `owner`, to be written by `writer`. This call alone does not block.
-  PartWriter part_writer(const std::string& name, NodeId owner, NodeId writer,
-                         const std::vector<Copy>& copies) const;
+  /// This call alone does not block.
+  PartSet parts(const std::string& name) const;
 
   /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
   /// deletes all but it and the two newest, and what abandoned attempts before it left behind.
@@ -70,12 +59,15 @@ class Checkpoints {
   void check_own_reading(NodeId reader) const;
 
   Listing list() const;
+  /// The same, but checks its own reading before it calls any manifest damaged.
+  Listing list_warily(NodeId reader) const;
   std::unique_ptr<CheckpointReader> open(const std::string& name) const;
 
   /// A checkpoint is not deleted for as long as the result is kept.
   std::shared_ptr<void> hold(const std::string& name) const;
 
  private:
+  bool is_whole(const std::string& name) const;
   std::vector<Step> prune(const std::string& published) const;
 
   std::shared_ptr<Disk> job_;

@@ -104,21 +104,34 @@ PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(pa
   for (auto& tile : *index.mutable_tiles()) tiles_[tile.tile()].Swap(&tile);
 }
 
-std::vector<grid::PackedField> PartFile::read(TileId tile, Step step) const {
+const wire::PartIndex::Tile& PartFile::entry(TileId tile, Step step) const {
   const auto found = tiles_.find(tile);
   if (found == tiles_.end() || found->second.step() != step) {
     throw Damage("{} does not hold tile {} at superstep {}", path_, tile, step);
   }
+  return found->second;
+}
+
+std::vector<grid::PackedField> PartFile::read(TileId tile, Step step) const {
+  const auto& listed = entry(tile, step).fields();
   std::vector<grid::PackedField> fields;
-  for (const auto& field : found->second.fields()) {
-    const bool fits = field.offset() <= data_bytes_ && field.size() <= data_bytes_ - field.offset();
-    Bytes bytes = fits ? job_->read(path_, field.offset(), field.size()) : Bytes();
-    if (bytes.size() != field.size() || hash_bytes(bytes) != field.hash()) {
-      throw Damage("{} is damaged: tile {} does not match its checksum", path_, tile);
-    }
-    fields.push_back({field.version(), share(std::move(bytes))});
-  }
+  fields.reserve(listed.size());
+  for (int field = 0; field < listed.size(); ++field)
+    fields.push_back({listed[field].version(), read(tile, step, field)});
   return fields;
+}
+
+SharedBytes PartFile::read(TileId tile, Step step, int field) const {
+  const auto& listed = entry(tile, step).fields();
+  if (field >= listed.size()) throw Damage("{} lacks field {} of tile {}", path_, field, tile);
+  const std::uint64_t offset = listed[field].offset();
+  const std::uint64_t size = listed[field].size();
+  const bool fits = offset <= data_bytes_ && size <= data_bytes_ - offset;
+  Bytes bytes = fits ? job_->read(path_, offset, size) : Bytes();
+  if (bytes.size() != size || hash_bytes(bytes) != listed[field].hash()) {
+    throw Damage("{} is damaged: tile {} does not match its checksum", path_, tile);
+  }
+  return share(std::move(bytes));
 }
 
 }  // namespace bellows::store

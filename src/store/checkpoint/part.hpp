@@ -61,8 +61,10 @@ class PartFile {
   PartFile(Disk& job, std::string path);
 
   std::vector<grid::PackedField> read(TileId tile, Step step) const;
+  SharedBytes read(TileId tile, Step step, int field) const;
 
  private:
+  const wire::PartIndex::Tile& entry(TileId tile, Step step) const;
   Disk* job_;
   std::string path_;
   std::uint64_t data_bytes_ = 0;

@@ -32,10 +32,23 @@ class Disk {
     virtual bool is_remote() const { return false; }
   };
 
+  /// Writes into a file that other nodes are writing other bytes of.
+  class Patcher {
+   public:
+    virtual ~Patcher() = default;
+    virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
+    virtual void sync() = 0;
+  };
+
   virtual ~Disk() = default;
 
   /// Makes a new file, and the folders above it. Gives null if the file exists already.
   virtual std::unique_ptr<Writer> create(const std::string& path) = 0;
+
+  /// For a file that exists.
+  virtual std::unique_ptr<Patcher> patch(const std::string& path) {
+    throw Error("cannot write into the middle of {}", path);
+  }
 
   /// Gives fewer bytes only at the end of the file.
   virtual Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) = 0;

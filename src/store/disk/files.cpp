@@ -84,6 +84,19 @@ void replace_file(Disk& disk, const std::string& path, std::string_view tag,
   replace_file(disk, path, tag, [&](Disk::Writer& file) { file.append(bytes); });
 }
 
+void write_verified(Disk& disk, const std::string& path, std::string_view tag,
+                    std::string_view bytes) {
+  Draft draft(disk, path, tag);
+  try {
+    draft.file().append(bytes);
+    draft.read_back(0, bytes);
+    draft.commit();
+  } catch (const Error&) {
+    draft.discard();
+    throw;
+  }
+}
+
 std::string draft_path(std::string_view path, std::string_view tag) {
   return fmt::format("{}.{}.tmp", path, tag);
 }

@@ -50,6 +50,10 @@ void replace_file(Disk& disk, const std::string& path, std::string_view tag,
 void replace_file(Disk& disk, const std::string& path, std::string_view tag,
                   std::string_view bytes);
 
+/// The same for a small file, which is read back before it takes that place.
+void write_verified(Disk& disk, const std::string& path, std::string_view tag,
+                    std::string_view bytes);
+
 /// Where a draft is kept until it is whole.
 std::string draft_path(std::string_view path, std::string_view tag);
 

@@ -28,7 +28,7 @@ std::error_code last_error() {
   throw Error("{}", what);
 }
 
-class File final : public Disk::Writer {
+class File final : public Disk::Writer, public Disk::Patcher {
  public:
   File(int descriptor, const fs::path& path) : descriptor_(descriptor), path_(path) {}
   File(const File&) = delete;
@@ -46,6 +46,17 @@ class File final : public Disk::Writer {
       const ssize_t written = ::write(descriptor_, bytes.data(), bytes.size());
       if (written < 0 && errno != EINTR) fail("write", path_);
       if (written > 0) bytes.remove_prefix(written);
+    }
+  }
+
+  void write_at(std::uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t written =
+          ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      if (written < 0 && errno != EINTR) fail("write", path_);
+      if (written <= 0) continue;
+      bytes.remove_prefix(written);
+      offset += written;
     }
   }
 
@@ -109,6 +120,13 @@ class PosixDisk final : public Disk {
     if (descriptor >= 0) return std::make_unique<File>(descriptor, file);
     if (errno != EEXIST) fail("create", file);
     return nullptr;
+  }
+
+  // Never for reading too: an NFS client writes back the whole of a page that it has read.
+  std::unique_ptr<Patcher> patch(const std::string& path) override {
+    const int descriptor = ::open((root_ / path).c_str(), O_WRONLY | O_CLOEXEC);
+    if (descriptor < 0) fail("open", root_ / path);
+    return std::make_unique<File>(descriptor, root_ / path);
   }
 
   Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override {

@@ -26,6 +26,9 @@ void include(Summary& summary, const wire::Event& event) {
   if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
   if (kind == "saved") summary.saved = event.step();
   if (kind == "rollback" && summary.saved > event.step()) summary.saved.reset();
+  if (kind == "snapshot") summary.snapshot = event.step();
+  // Those beyond its checkpoint are the old program's, and the new one writes them again.
+  if (kind == "amended" && summary.snapshot > event.step()) summary.snapshot = event.step();
   if (kind == "checkpoint") summary.checkpoint = event.step();
 }
 

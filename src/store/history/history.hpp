@@ -24,6 +24,8 @@ struct Summary {
   std::optional<Step> saved;      ///< Of the last `saved` event, unless a `rollback` went below it.
   Step checkpoint = 0;            ///< Of the last `checkpoint` event.
 
+  std::optional<Step> snapshot;  ///< Of the last `snapshot` event.
+
   bool operator==(const Summary&) const = default;
 };
 

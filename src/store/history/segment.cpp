@@ -54,7 +54,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .resize = number_at(closing, "resize").value_or(0),
                            .last_step = number_at(closing, "last_step"),
                            .saved = number_at(closing, "saved"),
-                           .checkpoint = number_at(closing, "checkpoint").value_or(0)}};
+                           .checkpoint = number_at(closing, "checkpoint").value_or(0),
+                           .snapshot = number_at(closing, "snapshot")}};
 }
 
 }  // namespace
@@ -85,6 +86,7 @@ std::string close_batch(std::string lines, const Summary& summary) {
                  lines.size(), summary.version, summary.layout, summary.resize, summary.checkpoint);
   if (summary.last_step) fmt::format_to(out, R"(,"last_step":{})", *summary.last_step);
   if (summary.saved) fmt::format_to(out, R"(,"saved":{})", *summary.saved);
+  if (summary.snapshot) fmt::format_to(out, R"(,"snapshot":{})", *summary.snapshot);
   lines += closing_end(lines);
   return lines;
 }

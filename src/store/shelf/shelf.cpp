@@ -261,6 +261,16 @@ std::shared_ptr<const Blob> Shelf::put(Buffer bytes, std::uint64_t hash, Origin 
   return blob;
 }
 
+std::shared_ptr<const Blob> Shelf::put_anyway(Buffer bytes, std::uint64_t hash) {
+  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash, Origin::kCopy);
+  try {
+    store_->make_room();
+  } catch (const Error&) {
+    return blob;  // The next save meets the same failure, and reports it.
+  }
+  return blob;
+}
+
 void Shelf::expect(std::uint64_t pinned_bytes) {
   store_->expect(pinned_bytes);
 }

@@ -55,6 +55,9 @@ class Shelf {
   /// nor on the disk.
   std::shared_ptr<const Blob> put(Buffer bytes, std::uint64_t hash, Origin origin = Origin::kCopy);
 
+  /// The same, but if the disk will not have them they stay in memory, beyond the budget.
+  std::shared_ptr<const Blob> put_anyway(Buffer bytes, std::uint64_t hash);
+
   /// Sets aside this much of the budget for live tiles, spilling to make room. May block. Throws
   /// Error if the disk will not take what has to go.
   void reserve(std::uint64_t live_bytes);

@@ -18,6 +18,9 @@ std::unique_ptr<Watcher> check_saves(Cluster& cluster);
 /// Whatever is lost, the job never goes back beyond a reported checkpoint that is undamaged.
 std::unique_ptr<Watcher> check_checkpoints(Cluster& cluster);
 
+/// Each snapshot is a serial run's whenever it can be seen, and is written once or said to be lost.
+std::unique_ptr<Watcher> check_snapshots(Cluster& cluster);
+
 /// What a follower of the events was told stays in the history, through any power cut.
 std::unique_ptr<Watcher> check_history(Cluster& cluster);
 

@@ -17,6 +17,8 @@ class EvictionCheck : public Watcher {
     if (static_cast<std::size_t>(fault.kind) >= kFirstSickness)
       sickened_.insert(fault.machines[0]->name);
     if (fault.kind == kFullScratch) out_of_scratch_.insert(fault.machines[0]->process);
+    if (fault.kind == kSpillDamage && cluster_.scenario().workload.takes_snapshots())
+      ++spoilt_copies_;
     // It takes a node this long to find that a call hangs, and the coordinator to hold a trial.
     const Seconds to_decide = 6 * cluster_.scenario().settings.failure_timeout_s();
     if (fault.kind == kDiskFull || fault.kind == kSickMount)
@@ -107,6 +109,8 @@ class EvictionCheck : public Watcher {
       return member.working() && (!process.alive() || suspect_until_.contains(&process.machine()));
     };
     if (verdicts_may_lapse_ && std::ranges::any_of(before.members(), was_silent)) return;
+    // The only copy of a tile for a snapshot was spoilt, so its superstep has to be run again.
+    if (spoilt_copies_ > 0) return void(--spoilt_copies_);
     cluster_.fail("evictions: the job rolled back, and nobody was lost");
   }
 
@@ -123,6 +127,7 @@ class EvictionCheck : public Watcher {
   std::set<NodeId> evicted_;
   std::set<const Process*> out_of_scratch_;
   std::set<std::string> sickened_;
+  int spoilt_copies_ = 0;
   bool verdicts_may_lapse_ = false;
   Seconds may_halt_until_ = 0;
   bool has_halted_ = false;

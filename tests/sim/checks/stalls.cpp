@@ -42,6 +42,8 @@ class StallCheck : public Watcher {
   void on_event(const wire::Event& event) override {
     if (excused_) return;
     if (cluster_.scenario().short_steps) judge_by_history(event);
+    // A program that asks for more than the disk can take is meant to be held up.
+    if (event.why().starts_with("snapshots are late")) excused_ = true;
     if (event.event() == "suspended") resuming_ = true;
     if (event.event() == "rollback" && !resuming_) {
       cluster_.fail("stalls: a rollback to step {}, though no working node failed", event.step());

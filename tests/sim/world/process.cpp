@@ -85,7 +85,8 @@ protocol::NodeConfig Process::make_config() {
                                                   scenario.shelf_bytes),
           .carrier = carrier_,
           .news_reader = machine_.spec.news_reader ? machine_.spec.news_reader
-                                                   : std::make_shared<protocol::NewsReader>()};
+                                                   : std::make_shared<protocol::NewsReader>(),
+          .snapshot_format = raw_format};
 }
 
 template <class Call>
@@ -331,7 +332,10 @@ Seconds Process::price(const protocol::Task& task) {
       return scenario.disk_latency * random.uniform(2, 20) * machine_.mount.slowdown +
              std::max(0.0, machine_.mount.hangs_until - cluster_.now());
     case protocol::Pool::kHistory:
-      return scenario.disk_latency * random.uniform(0.2, 2);
+      return scenario.disk_latency * random.uniform(0.2, 2) +
+             (machine_.mount.hangs_history
+                  ? std::max(0.0, machine_.mount.hangs_until - cluster_.now())
+                  : 0);
     default:
       return (scenario.copy_s ? *scenario.copy_s : random.uniform(1e-4, 3e-3)) * machine_.slowdown;
   }

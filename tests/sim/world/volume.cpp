@@ -87,7 +87,7 @@ void Volume::move(const std::string& from, const std::string& to) {
   for (auto& [path, file] : extract(from)) entries_[to + path.substr(from.size())] = file;
 }
 
-class Volume::Mount::FileWriter : public Writer {
+class Volume::Mount::FileWriter : public Writer, public Patcher {
  public:
   FileWriter(Mount& mount, std::string path, std::shared_ptr<File> file)
       : mount_(mount), path_(std::move(path)), file_(std::move(file)) {}
@@ -108,6 +108,17 @@ class Volume::Mount::FileWriter : public Writer {
       file_->bytes.back() ^= 1;
   }
 
+  void write_at(std::uint64_t offset, std::string_view bytes) override {
+    mount_.spend_call();
+    if (mount_.suffers(MountHealth::kFailsWrites, path_))
+      throw Error("cannot write {}: stale file handle", path_);
+    if (mount_.volume_->full_)
+      throw store::NoRoom("cannot write {}: no space left on device", path_);
+    file_->bytes.resize(std::max<std::size_t>(file_->bytes.size(), offset + bytes.size()));
+    file_->bytes.replace(offset, bytes.size(), bytes);
+    file_->synced = std::min<std::size_t>(file_->synced, offset);
+  }
+
   void sync() override {
     mount_.spend_call();
     file_->synced = file_->on_server = file_->bytes.size();
@@ -125,7 +136,8 @@ void Volume::Mount::spend_call() {
 }
 
 bool Volume::Mount::suffers(MountHealth::Kind kind, const std::string& path) const {
-  return health_ != nullptr && health_->kind == kind &&
+  const bool is_spared = !path.starts_with("checkpoints") && !path.starts_with("snapshots");
+  return health_ != nullptr && !is_spared && health_->kind == kind &&
          path.find(health_->paths) != std::string::npos;
 }
 
@@ -157,6 +169,11 @@ std::unique_ptr<store::Disk::Writer> Volume::Mount::create(const std::string& pa
   volume_->entries_[path] = file;
   volume_->fresh_names_.push_back({path});
   return std::make_unique<FileWriter>(*this, path, std::move(file));
+}
+
+std::unique_ptr<store::Disk::Patcher> Volume::Mount::patch(const std::string& path) {
+  if (find(path) == nullptr) throw Error("cannot open {}: no such file", path);
+  return std::make_unique<FileWriter>(*this, path, volume_->entries_.at(path));
 }
 
 Bytes Volume::Mount::read(const std::string& path, std::uint64_t offset, std::uint64_t size) {

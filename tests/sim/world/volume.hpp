@@ -13,12 +13,13 @@
 
 namespace bellows::sim {
 
-/// What is wrong with one machine's way to the checkpoints.
+/// What is wrong with one machine's way to the shared disk.
 struct MountHealth {
   enum Kind : std::uint8_t { kWell, kFailsReads, kFlipsReads, kFailsWrites, kFlipsWrites, kHangs };
   Kind kind = kWell;
-  std::string paths = "checkpoints";  ///< Only those that have this in them.
-  double hangs_until = 0;             ///< In the cluster's time.
+  std::string paths;  ///< Only those that have this in them. The history is spared, but for hangs.
+  double hangs_until = 0;  ///< In the cluster's time.
+  bool hangs_history = false;
   double slowdown = 1;
 };
 
@@ -82,6 +83,7 @@ class Volume::Mount : public store::Disk {
   void die_after(std::uint64_t calls) { calls_left_ = calls; }
 
   std::unique_ptr<Writer> create(const std::string& path) override;
+  std::unique_ptr<Patcher> patch(const std::string& path) override;
   Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override;
   std::optional<std::uint64_t> size(const std::string& path) override;
   std::vector<std::string> list(const std::string& folder) override;

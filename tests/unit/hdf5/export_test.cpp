@@ -64,6 +64,8 @@ class Numbered final : public store::CheckpointReader {
     return {pack(indices), pack(bytes), pack(std::vector<TileId>(tile % 3, tile))};
   }
 
+  SharedBytes read_field(TileId tile, int field) override { return read(tile).at(field).bytes; }
+
  private:
   void add_field(const char* name, const char* type, int bytes, bool per_tile) {
     auto& field = *manifest_.mutable_schema()->add_fields();

@@ -39,8 +39,9 @@ wire::Manifest write_parts(const DiskPtr& disk, Step step, int term = 1, int ser
   }
   for (int writer = 0; writer < 2; ++writer) {
     manifest.add_writers(100 + writer);
-    auto part =
-        Checkpoints(disk).part_writer(manifest.name(), 100 + writer, 100 + writer, copies[writer]);
+    auto part = Checkpoints(disk)
+                    .parts(manifest.name())
+                    .part_writer(100 + writer, 100 + writer, copies[writer]);
     while (!part.is_done()) part.write(7);
   }
   return manifest;
@@ -89,7 +90,7 @@ TEST(Checkpoints, APartThatIsAbandonedHalfWayLeavesNothing) {
   Shelf shelf(disk, 1 << 20);
   const Copy copy{0, 3, {{3, shelf.put(Buffer::copy_of("cells"), hash_bytes("cells"))}}};
   const std::string name = checkpoint_name(3, 1, 1);
-  auto part = Checkpoints(disk).part_writer(name, 1, 1, std::vector(5, copy));
+  auto part = Checkpoints(disk).parts(name).part_writer(1, 1, std::vector(5, copy));
   part.write(7);
   const std::string folder = "checkpoints/" + name;
   EXPECT_EQ(disk->contents(folder + '/' + disk->list(folder).at(0)), "cellsce");

@@ -46,9 +46,7 @@ void Fallback::look() {
   auto& look = look_.emplace(office_.context.world(), office_.draft().era());
   look.hangs_at = office_.context.after(hang_time(office_.context));
   const auto work = [disk = office_.context.config().job_disk, self = office_.context.self()] {
-    auto listing = store::Checkpoints(disk).list();
-    if (!listing.damage.empty()) store::Checkpoints(disk).check_own_reading(self);
-    return listing;
+    return store::Checkpoints(disk).list_warily(self);
   };
   look.tasks.run(Pool::kCheckpoint, "list checkpoints", {}, work, [this](auto listing) {
     look_->listing = std::move(listing);
@@ -76,12 +74,14 @@ void Fallback::confirm_look() {
       retire_reader(verdict->accused, verdict->evidence);
     return look_.reset();
   }
-  if (trial_.is_open() || (!look_->listing && !office_.context.due(look_->hangs_at))) return;
+  if (office_.order().has_trial() || (!look_->listing && !office_.context.due(look_->hangs_at)))
+    return;
   const std::string doubt = doubt_about_look();
   if (doubt.empty() || office_.draft().members_size() == 1) return void(look_->is_confirmed = true);
   wire::DiskTrial task;
-  task.set_task(wire::DiskTrial::FIND);
+  task.set_task(wire::DiskTrial::LIST);
   if (look_->listing && look_->listing->value) {
+    task.set_task(wire::DiskTrial::FIND);
     for (const auto& manifest : look_->listing->value->manifests) task.add_known(manifest.name());
   }
   trial_.open(std::move(task), office_.context.self(), doubt);
@@ -119,7 +119,8 @@ bool Fallback::is_passed_over(const std::string& name) const {
 std::optional<std::string> Fallback::review_reading() {
   if (const auto verdict = trial_.review()) return judge_reading(*verdict);
   const auto& record = office_.draft();
-  if (trial_.is_open() || is_retiring_anyone(record) || !office_.context.due(next_try_)) return {};
+  if (office_.order().has_trial() || is_retiring_anyone(record) || !office_.context.due(next_try_))
+    return {};
   NodeId accused = 0;
   for (const NodeId node : record.layout().nodes()) {
     const auto& report = office_.report_of(node);

@@ -63,6 +63,12 @@ bool Recovery::can_do_without(const wire::Member& member) const {
   const auto& [save, kept] = std::tie(order.save(), order.kept());
   const bool is_whole = !order.has_kept() || kept.level() == wire::SAVE_WHOLE;
   if (!is_whole && kept.repair()) return false;
+  const auto may_have_a_part = [&](const wire::CheckpointOrder& snapshot) {
+    return !snapshot.has_manifest() &&
+           (office_.may_be_in(snapshot.layout(), node) ||
+            std::ranges::count(snapshot.deputies(), node, &wire::CheckpointOrder::Deputy::to) > 0);
+  };
+  if (std::ranges::any_of(order.snapshots(), may_have_a_part)) return false;
   const std::uint64_t layouts[] = {office_.context.record().layout().number(),
                                    in_force,
                                    office_.layout_handing_over,

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/core/disk_patience.hpp"
 #include "store/history/history_reader.hpp"
 
 namespace bellows::protocol {
@@ -132,7 +133,14 @@ void Chronicle::after_writing(bool durably, std::function<void()> callback) {
   context_.again();
 }
 
+bool Chronicle::is_in_trouble() const {
+  return in_doubt_ || (busy_ && context_.now() > busy_since_ + context_.failure_timeout() / 2);
+}
+
 void Chronicle::advance() {
+  // A disk that hangs is waited for no more than one that fails.
+  const bool hangs = busy_ && context_.due(busy_since_ + hang_time(context_));
+  if (hangs && !std::exchange(tried_, true)) context_.again();
   if (!busy_ && !deposed_ && context_.due(next_try_)) {
     if (!writer_) {
       open();
@@ -145,7 +153,7 @@ void Chronicle::advance() {
   while (!waiters_.empty() && !deposed_) {
     const auto& first = waiters_.front();
     if (first.batch > batches_ended_) {
-      const bool has_failed = failing_ && failures_ >= first.failures;
+      const bool has_failed = hangs || (failing_ && failures_ >= first.failures);
       if (!has_failed && !context_.due(first.deadline)) break;
       in_doubt_ = wants_sync_ = true;
     }
@@ -158,6 +166,7 @@ void Chronicle::advance() {
 
 void Chronicle::open() {
   busy_ = true;
+  busy_since_ = context_.now();
   const store::Head head{term_, {context_.self(), context_.config().info.address()}};
   // A full disk can still be read.
   const auto past = std::make_shared<std::optional<std::pair<store::Summary, store::LooseEnds>>>();
@@ -224,6 +233,7 @@ void Chronicle::drop_repeated_output() {
 void Chronicle::write() {
   busy_ = true;
   written_at_ = context_.now();
+  busy_since_ = context_.now();
   ++batches_begun_;
   drop_repeated_output();
   const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));

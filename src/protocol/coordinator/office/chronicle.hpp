@@ -56,7 +56,7 @@ class Chronicle {
   bool is_output_at_risk() const;
 
   /// The disk has failed, or kept us waiting too long, since the last sync.
-  bool is_in_trouble() const { return in_doubt_; }
+  bool is_in_trouble() const;
 
   bool has_tried_to_open() const { return tried_; }
   /// Until then, `inherited` is empty for want of knowing.
@@ -115,6 +115,7 @@ class Chronicle {
   Seconds next_try_ = 0;
   Seconds written_at_ = -kNever;
   Seconds latest_t_ = 0;
+  Seconds busy_since_ = 0;
 };
 
 }  // namespace bellows::protocol

@@ -10,9 +10,13 @@ namespace bellows::protocol {
 
 const wire::Member* choose_successor(const Office& office) {
   // The oldest is the most likely to know every layout that a save still rests on.
-  const auto merit = [](const wire::Member& member) {
-    return std::tuple(member.has_deadline() ? member.deadline() : kNever, member.working(),
-                      !member.info().preemptible(), -member.joined_at());
+  const auto merit = [&](const wire::Member& member) {
+    const auto& parts = office.report_of(member.info().id()).parts();
+    const bool disk_works =
+        !office.failed_at_disk.contains(member.info().id()) &&
+        std::ranges::all_of(parts, [](const auto& part) { return part.trouble().empty(); });
+    return std::tuple(member.has_deadline() ? member.deadline() : kNever, disk_works,
+                      member.working(), !member.info().preemptible(), -member.joined_at());
   };
   // A coordinator that has been drained must not wait for the drain of those who took its tiles.
   const auto& layout = office.draft().layout();
@@ -38,8 +42,9 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
     succession.mutable_order()->clear_exposed_after();
   const auto& kept = office.order().kept();
-  for (const auto number :
-       std::set{kept.layout(), kept.source_layout(), office.order().checkpoint().layout()}) {
+  std::set needed{kept.layout(), kept.source_layout(), office.order().checkpoint().layout()};
+  for (const auto& snapshot : office.order().snapshots()) needed.insert(snapshot.layout());
+  for (const auto number : needed) {
     if (const auto layout = office.context.layout(number)) *succession.add_layouts() = *layout;
   }
   for (const auto& nodes : office.recovered_copies) {

@@ -9,20 +9,14 @@
 namespace bellows::protocol {
 
 Checkpointer::Attempt::Attempt(Office& office, const wire::CheckpointOrder& order)
-    : parts(office, office.context.layout(order.layout())), began_at(order.began_at()) {
-  const auto layout = office.context.layout(order.layout());
-  manifest.set_job_id(office.context.settings().job_id());
-  manifest.set_name(order.name());
-  *manifest.mutable_schema() = office.context.settings().schema();
-  *manifest.mutable_writers() = layout->nodes();
-  *manifest.mutable_writer_of_tile() = layout->owners();
-  if (order.has_cursor()) *manifest.mutable_cursor() = order.cursor();
-}
+    : manifest(manifest_of(office.context, order)),
+      parts(office, order.name()),
+      began_at(order.began_at()) {}
 
 // ---- Beginning one.
 
-void Checkpointer::request(Done done) {
-  waiting_.push_back(std::move(done));
+void Checkpointer::request(Done done, bool between_iterations) {
+  (between_iterations ? exports_ : waiting_).push_back(std::move(done));
   office_.needs_review = true;
   office_.context.again();
 }
@@ -33,8 +27,30 @@ bool Checkpointer::is_due() const {
   return !waiting_.empty() || (due > 0 && office_.context.job_time() >= due);
 }
 
+bool Checkpointer::is_between_iterations() const {
+  if (office_.next_cursor) return !office_.next_cursor->inside_iteration();
+  const auto& cursor = office_.order().cursor();
+  return cursor.finished() || !(has_iterations_ || cursor.inside_iteration());
+}
+
+bool Checkpointer::awaits_end_of_iteration() const {
+  const Seconds patience = std::clamp(10 * office_.order().step_s(), 10.0, 30.0);
+  return is_due() && !is_between_iterations() && !office_.draft().restore().packed() &&
+         office_.context.now() < due_since_ + patience;
+}
+
 bool Checkpointer::is_wanted() const {
-  return is_due() && (room_ == Room::kForThree || room_ == Room::kMade);
+  if (attempt_ || (room_ != Room::kForThree && room_ != Room::kMade)) return false;
+  return is_due() ? !awaits_end_of_iteration() : !exports_.empty() && is_between_iterations();
+}
+
+bool Checkpointer::needs_every_boundary() const {
+  return is_wanted() || awaits_end_of_iteration() || (!attempt_ && !exports_.empty());
+}
+
+bool Checkpointer::is_wanted_at_boundary() {
+  has_iterations_ = has_iterations_ || office_.next_cursor->inside_iteration();
+  return has_iterations_ && is_between_iterations() && is_wanted();
 }
 
 /// How long its parts may give way to other traffic: half the interval, and five minutes at most.
@@ -60,7 +76,10 @@ void Checkpointer::ride_on(wire::SaveOrder& save) {
   order.set_began_at(context.job_time());
   order.set_within_s(time_allowed());
   *office_.edit_order().mutable_checkpoint() = order;
-  attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
+  auto& waiting = attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
+  if (is_between_iterations()) {
+    for (auto& done : std::exchange(exports_, {})) waiting.push_back(std::move(done));
+  }
   save.set_checkpoint(order.name());
 }
 
@@ -89,7 +108,9 @@ void Checkpointer::inherit() {
 // ---- Giving one up.
 
 bool Checkpointer::is_written_by(NodeId node) const {
-  return attempt_ && !is_publishing() && attempt_->parts.depend_on(node);
+  const bool is_in_order =
+      attempt_ && office_.order().checkpoint().name() == attempt_->manifest.name();
+  return is_in_order && !is_publishing() && attempt_->parts.depend_on(node);
 }
 
 void Checkpointer::clear_attempt() {
@@ -154,9 +175,9 @@ void Checkpointer::review() {
     office_.edit_order().set_checkpointed_at(office_.context.job_time());
     if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every);
   }
-  triage_.review();
+  due_since_ = is_due() ? std::min(due_since_, office_.context.now()) : kNever;
   if (is_publishing()) {
-    const bool hangs = office_.context.due(attempt_->publishing_since + hang_time(office_.context));
+    const bool hangs = disk_hangs(office_.context, attempt_->publishing_since);
     if (hangs && attempt_->trouble.empty()) {
       attempt_->trouble = "the write of its manifest has not returned";
       triage_.suspect(office_.context.self(), attempt_->trouble);
@@ -168,18 +189,22 @@ void Checkpointer::review() {
   } else if (attempt_ && attempt_->manifest.has_cursor()) {
     follow_parts();
   }
-  if (room_ == Room::kToBeMade && is_due()) make_room();
+  if (room_ == Room::kToBeMade && !attempt_ && (is_due() || !exports_.empty())) make_room();
 }
 
 void Checkpointer::follow_parts() {
   const auto [kind, trouble] = attempt_->parts.review();
   attempt_->trouble = trouble;
   if (kind == Parts::Progress::kLost) return abandon();
-  if (kind == Parts::Progress::kFailed) return fail(trouble);
+  if (kind == Parts::Progress::kFailed || kind == Parts::Progress::kSpoilt) return fail(trouble);
   if (kind == Parts::Progress::kOutOfRoom) return run_out_of_room(trouble);
   if (kind == Parts::Progress::kUnderWay) return;
-  if (attempt_->parts.outdone().empty()) triage_.all_is_well();
-  for (const auto& [node, why] : attempt_->parts.outdone()) triage_.outdone(node, why);
+  // A job that goes on from here will not come by the earlier snapshots again.
+  if (attempt_->manifest.cursor().step() > office_.first_unsafe_snapshot) return;
+  const bool is_last = office_.order().cursor().finished() || office_.draft().suspending() ||
+                       office_.draft().restore().packed();
+  if (is_last && office_.has_snapshots_to_finish) return;
+  triage_.written(attempt_->parts.outdone(), attempt_->began_at);
   attempt_->publishing_since = office_.context.now();
   // A job that resumes from it will not emit the output up to its step again. The ledger will not
   // do for that, as a checkpoint is to outlast it.
@@ -194,7 +219,7 @@ void Checkpointer::name_damage() {
   const auto work = [disk = office_.context.config().job_disk] {
     return store::Checkpoints(disk).list().damage;
   };
-  tasks_.run(Pool::kCheckpoint, "list checkpoints", {}, work, [this](auto damage) {
+  use_disk(office_.context, tasks_, "list checkpoints", work, [this](auto damage) {
     for (const auto& what : damage.value.value_or(std::vector<std::string>{}))
       office_.chronicle.warn(what);
   });
@@ -206,7 +231,7 @@ void Checkpointer::publish() {
                      self = office_.context.self()] {
     return store::Checkpoints(disk).publish(manifest, self);
   };
-  tasks_.run(Pool::kCheckpoint, "publish checkpoint", {}, work, [this](auto published) {
+  use_disk(office_.context, tasks_, "publish checkpoint", work, [this](auto published) {
     published.value ? finish(*published.value) : could_not_publish(published.error);
   });
 }

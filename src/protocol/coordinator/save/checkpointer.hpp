@@ -22,8 +22,16 @@ class Checkpointer {
   explicit Checkpointer(Office& office) : office_(office), tasks_(office.context.world()) {}
 
   /// `done` hears of a checkpoint that begins after this call.
-  void request(Done done);
+  void request(Done done, bool between_iterations = false);
   bool is_wanted() const;
+
+  /// Only a checkpoint between two of the program's iterations can be exported. So one that is due
+  /// waits a little for such a boundary, and has to be ordered while the job stands at it.
+  bool awaits_end_of_iteration() const;
+  /// To be called at each boundary, before the next cursor is issued. Says whether now is the time.
+  bool is_wanted_at_boundary();
+  /// A stretch of supersteps could pass the one that it is waiting for.
+  bool needs_every_boundary() const;
 
   void ride_on(wire::SaveOrder& save);
   void save_pinned(const wire::SaveOrder& save);
@@ -38,6 +46,8 @@ class Checkpointer {
   bool is_written_by(NodeId node) const;
 
   void review();
+
+  WriterTriage& triage() { return triage_; }
 
   /// What the checkpoint under way is held up by, if it is.
   std::string trouble() const { return attempt_ ? attempt_->trouble : ""; }
@@ -55,6 +65,7 @@ class Checkpointer {
   };
 
   bool is_due() const;
+  bool is_between_iterations() const;
   bool is_publishing() const { return attempt_ && attempt_->publishing_since != kNever; }
   Seconds time_allowed() const;
   void follow_parts();
@@ -71,6 +82,9 @@ class Checkpointer {
   Tasks tasks_;
   WriterTriage triage_{office_};
   std::vector<Done> waiting_;
+  std::vector<Done> exports_;    ///< Wait for one between iterations.
+  bool has_iterations_ = false;  ///< Of more than one superstep.
+  Seconds due_since_ = kNever;
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
   std::string publishing_error_;  ///< Until it is known whose fault that was.

@@ -13,6 +13,7 @@ void Lateness::review() {
   office_.late.clear();
   note(late_save(), save_warned_at_);
   note(late_checkpoint(), checkpoint_warned_at_);
+  note(late_snapshot(), snapshot_warned_at_);
 }
 
 void Lateness::note(const std::string& sentence, Seconds& warned_at) {
@@ -44,6 +45,14 @@ std::string Lateness::late_save() {
   if (waited < allowed) return "";
   return fmt::format("a save is late: it was ordered {:.0f} s ago, and the last is of step {}",
                      waited, order.saved_step());
+}
+
+std::string Lateness::late_snapshot() const {
+  if (!snapshotter_.trouble().empty()) return "a snapshot is late: " + snapshotter_.trouble();
+  const auto& order = office_.order();
+  const Seconds waited = office_.context.job_time() - order.cursor().issued_at() - order.step_s();
+  if (!office_.next_cursor || waited < 1 || !snapshotter_.holds_the_job()) return "";
+  return "snapshots are late: the disk is slower than the program, and the job waits for it";
 }
 
 std::string Lateness::late_checkpoint() const {

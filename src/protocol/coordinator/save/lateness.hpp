@@ -4,31 +4,35 @@
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/save/snapshotter.hpp"
 
 namespace bellows::protocol {
 
-/// Gives a voice to a save or a checkpoint that does not come, whatever the reason: a warning, and
-/// a line in the status for as long as it lasts.
+/// Gives a voice to a save, a checkpoint or a snapshot that does not come, whatever the reason: a
+/// warning, and a line in the status for as long as it lasts.
 class Lateness {
  public:
-  Lateness(Office& office, const Checkpointer& checkpointer)
-      : office_(office), checkpointer_(checkpointer) {}
+  Lateness(Office& office, const Checkpointer& checkpointer, const Snapshotter& snapshotter)
+      : office_(office), checkpointer_(checkpointer), snapshotter_(snapshotter) {}
 
   void review();
 
  private:
   std::string late_save();
   std::string late_checkpoint() const;
+  std::string late_snapshot() const;
   void note(const std::string& sentence, Seconds& warned_at);
 
   Office& office_;
   const Checkpointer& checkpointer_;
+  const Snapshotter& snapshotter_;
   Step kept_step_ = kNoStep;
   Seconds save_awaited_since_ = kNever;
   Seconds usual_save_s_ = 0;
   bool has_met_resize_ = false;
   Seconds save_warned_at_ = -kNever;
   Seconds checkpoint_warned_at_ = -kNever;
+  Seconds snapshot_warned_at_ = -kNever;
 };
 
 }  // namespace bellows::protocol

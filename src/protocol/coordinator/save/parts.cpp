@@ -16,12 +16,12 @@ constexpr Seconds kLongestFetch = 300;
 }  // namespace
 
 /// For a successor, a part is written if its node has been released without a deputy.
-Parts::Parts(Office& office, std::shared_ptr<const wire::Layout> layout)
-    : office_(office), layout_(std::move(layout)) {
-  for (const NodeId owner : layout_->nodes()) {
+Parts::Parts(Office& office, std::string name) : office_(office), name_(std::move(name)) {
+  for (const NodeId owner : owners_of_parts(office.context, order())) {
+    ++count_;
     if (find_member(office.draft(), owner) != nullptr) unwritten_.insert(owner);
   }
-  for (const auto& deputy : office.order().checkpoint().deputies()) {
+  for (const auto& deputy : order().deputies()) {
     if (deputy.stage() == Deputy::HOLDS) unwritten_.insert(deputy.part());
     if (deputy.stage() == Deputy::DONE) unwritten_.erase(deputy.part());
   }
@@ -29,8 +29,7 @@ Parts::Parts(Office& office, std::shared_ptr<const wire::Layout> layout)
 
 const Report& Parts::report_of(NodeId node, NodeId part) const {
   for (const auto& report : office_.report_of(node).parts()) {
-    if (report.part() == part && report.checkpoint() == office_.order().checkpoint().name())
-      return report;
+    if (report.part() == part && report.checkpoint() == name_) return report;
   }
   return Report::default_instance();
 }
@@ -38,7 +37,7 @@ const Report& Parts::report_of(NodeId node, NodeId part) const {
 /// Those who have had all its tiles, in turn. It is the last one's to write.
 std::vector<NodeId> Parts::carriers(NodeId part) const {
   std::vector<NodeId> nodes{part};
-  for (const auto& deputy : office_.order().checkpoint().deputies()) {
+  for (const auto& deputy : order().deputies()) {
     if (deputy.part() == part && deputy.stage() != Deputy::FETCHES) nodes.push_back(deputy.to());
   }
   return nodes;
@@ -46,7 +45,7 @@ std::vector<NodeId> Parts::carriers(NodeId part) const {
 
 /// The index of the deputy that is fetching it, or -1.
 int Parts::fetching(NodeId part) const {
-  const auto& deputies = office_.order().checkpoint().deputies();
+  const auto& deputies = order().deputies();
   for (int i = 0; i < deputies.size(); ++i) {
     if (deputies[i].part() == part && deputies[i].stage() == Deputy::FETCHES) return i;
   }
@@ -64,7 +63,7 @@ Parts::Progress Parts::review() {
     note_if_written(part);
   }
   if (unwritten_.empty()) return {Progress::kWritten};
-  if (2 * std::ssize(unwritten_) <= layout_->nodes_size())
+  if (2 * unwritten_.size() <= count_)
     half_written_at_ = std::min(half_written_at_, office_.context.job_time());
   // Two nodes that find no room are opinions enough, and no tiles need be fetched for a third.
   const auto is_out_of_room = [&](NodeId part) { return report_of(part, part).is_out_of_room(); };
@@ -83,13 +82,13 @@ Parts::Progress Parts::review() {
 void Parts::follow_fetch(NodeId part) {
   const int index = fetching(part);
   if (index < 0) return;
-  const NodeId node = office_.order().checkpoint().deputies(index).to();
+  const NodeId node = order().deputies(index).to();
   const auto& report = report_of(node, part);
   if (report.holds()) {
-    office_.edit_order().mutable_checkpoint()->mutable_deputies(index)->set_stage(Deputy::HOLDS);
+    edit_order().mutable_deputies(index)->set_stage(Deputy::HOLDS);
   } else if (report.state() != Report::BUSY || find_member(office_.draft(), node) == nullptr) {
     unfit_.insert(node);
-    office_.edit_order().mutable_checkpoint()->mutable_deputies()->DeleteSubrange(index, 1);
+    edit_order().mutable_deputies()->DeleteSubrange(index, 1);
   }
 }
 
@@ -105,7 +104,7 @@ void Parts::note_if_written(NodeId part) {
     if (!trouble.empty()) outdone_.emplace(node, trouble);
   }
   if (nodes.size() == 1 && fetching(part) < 0) return;
-  for (auto& deputy : *office_.edit_order().mutable_checkpoint()->mutable_deputies()) {
+  for (auto& deputy : *edit_order().mutable_deputies()) {
     if (deputy.part() != part) continue;
     deputy.set_stage(Deputy::DONE);
     deputy.clear_tiles();
@@ -123,9 +122,9 @@ Parts::Progress Parts::review(NodeId part) {
                            : fmt::format("node {}: {}", carrier->info().name(), report.trouble());
   const Progress failure{report.is_out_of_room() ? Progress::kOutOfRoom : Progress::kFailed,
                          trouble};
-  if (report.state() == Report::SPOILT) return failure;
+  if (report.state() == Report::SPOILT) return {Progress::kSpoilt, trouble};
   if (const int index = fetching(part); index >= 0) {
-    const Seconds since = office_.order().checkpoint().deputies(index).since();
+    const Seconds since = order().deputies(index).since();
     const bool is_stuck = office_.context.job_time() > since + kLongestFetch;
     if (is_stuck && report.state() == Report::FAILED) return failure;
   } else if (report.state() == Report::FAILED) {
@@ -142,14 +141,14 @@ Parts::Progress Parts::review(NodeId part) {
 
 /// On a disk that is slow for all, a deputy would be no quicker.
 bool Parts::is_far_behind() const {
-  const Seconds began = office_.order().checkpoint().began_at();
+  const Seconds began = order().began_at();
   return office_.context.job_time() - began > 2 * (half_written_at_ - began);
 }
 
 /// A deputy holds one part besides its own. Returns false if there is nobody to wait for.
 bool Parts::appoint_deputy(NodeId part, NodeId from) {
   std::set<NodeId> engaged;
-  for (const auto& deputy : office_.order().checkpoint().deputies()) {
+  for (const auto& deputy : order().deputies()) {
     if (deputy.stage() != Deputy::DONE) engaged.insert(deputy.to());
   }
   // One that has written its own part has shown that it can. But a leaver cannot wait for that.
@@ -167,21 +166,19 @@ bool Parts::appoint_deputy(NodeId part, NodeId from) {
     if (best == 0 || rank(node) < rank(best)) best = node;
   }
   if (best == 0) return may_come;
-  auto& deputy = *office_.edit_order().mutable_checkpoint()->add_deputies();
+  auto& deputy = *edit_order().add_deputies();
   deputy.set_part(part);
   deputy.set_from(from);
   deputy.set_to(best);
   deputy.set_since(office_.context.job_time());
-  for (TileId tile = 0; tile < office_.context.tile_count(); ++tile) {
-    if (owner_of(*layout_, tile) == part) deputy.add_tiles(tile);
-  }
+  for (const TileId tile : tiles_of_part(office_.context, order(), part)) deputy.add_tiles(tile);
   return true;
 }
 
 bool Parts::is_fit(const wire::Member& member) const {
   const NodeId node = member.info().id();
   const auto has_failed = [&](const Report& report) {
-    return report.checkpoint() == office_.order().checkpoint().name() &&
+    return report.checkpoint() == name_ &&
            (report.state() == Report::FAILED || report.state() == Report::SPOILT);
   };
   return member.working() && !is_draining(member) && !unfit_.contains(node) &&

@@ -6,21 +6,22 @@
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
+#include "protocol/core/writings.hpp"
 
 namespace bellows::protocol {
 
-/// Follows the parts of the order's checkpoint to the disk. A part that its node cannot write, or
-/// has no time left for, goes to a *deputy*, which fetches the tiles and writes the same file.
+/// Follows the parts of a checkpoint or a snapshot to the disk. A part that its node cannot write,
+/// or has no time left for, goes to a *deputy*, which fetches the tiles and writes the same file.
 class Parts {
  public:
   struct Progress {
-    enum Kind : std::uint8_t { kUnderWay, kWritten, kLost, kFailed, kOutOfRoom };
+    enum Kind : std::uint8_t { kUnderWay, kWritten, kLost, kSpoilt, kFailed, kOutOfRoom };
     Kind kind = kUnderWay;
     std::string trouble;  ///< Also while under way, if a write hangs.
   };
 
-  /// `layout` is the checkpoint's.
-  Parts(Office& office, std::shared_ptr<const wire::Layout> layout);
+  /// The order must have one of that name.
+  Parts(Office& office, std::string name);
 
   Progress review();
 
@@ -33,6 +34,8 @@ class Parts {
  private:
   using Deputy = wire::CheckpointOrder::Deputy;
 
+  const wire::CheckpointOrder& order() const { return writing_named(office_.order(), name_); }
+  wire::CheckpointOrder& edit_order() { return writing_named(&office_.edit_order(), name_); }
   const wire::PartReport& report_of(NodeId node, NodeId part) const;
   std::vector<NodeId> carriers(NodeId part) const;
   int fetching(NodeId part) const;
@@ -44,7 +47,8 @@ class Parts {
   bool is_fit(const wire::Member& member) const;
 
   Office& office_;
-  std::shared_ptr<const wire::Layout> layout_;
+  std::string name_;
+  std::size_t count_ = 0;
   std::set<NodeId> unwritten_;
   std::set<NodeId> unfit_;  ///< To be deputies.
   std::map<NodeId, std::string> outdone_;

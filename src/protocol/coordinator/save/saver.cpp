@@ -97,6 +97,7 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
     if (!office_.chronicle.can_secure_output(save.step())) return;
+    if (save.step() > office_.first_unsafe_snapshot) return;
     if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) keep(tally.level());
   } else if (tally.level() == wire::SAVE_WHOLE) {
     if (office_.order().kept().level() < wire::SAVE_SAFE) report_saved(save);
@@ -275,6 +276,18 @@ void Saver::review() {
   const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due()) &&
                          !would_expose_needlessly(in_force);
   if (replicate || checkpointer_.is_wanted()) order(in_force, replicate);
+}
+
+/// It displaces an ordinary save, but not twice in a row, or frequent checkpoints would stop saves.
+void Saver::review_at_boundary() {
+  const auto& order = office_.order();
+  const auto& save = order.save();
+  const bool can_wait = order.has_save() && !keeping_ && !is_kept(save) &&
+                        save.checkpoint().empty() && order.has_kept() &&
+                        !has_leavers(order.kept().layout()) &&
+                        !has_leavers(order.cursor().layout());
+  if (can_wait) drop();
+  review();
 }
 
 void Saver::review_in_drain() {

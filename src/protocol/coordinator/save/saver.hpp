@@ -22,6 +22,8 @@ class Saver {
 
   /// Orders a save if one is called for.
   void review();
+  /// For a checkpoint that must be of the boundary where the job now stands.
+  void review_at_boundary();
 
   /// A deadline has come: the save under way will do with one copy, and the job is exposed.
   void accept_one_copy();

@@ -20,6 +20,7 @@ void read(const wire::DiskTrial& trial, const store::Checkpoints& checkpoints, N
 void attempt(const wire::DiskTrial& trial, const store::Checkpoints& checkpoints, NodeId self) {
   if (trial.task() == wire::DiskTrial::WRITE) return checkpoints.try_writing(self);
   if (trial.task() == wire::DiskTrial::READ) return read(trial, checkpoints, self);
+  if (trial.task() == wire::DiskTrial::LIST) return void(checkpoints.list_warily(self));
   const auto is_known = [&](const wire::Manifest& manifest) {
     return std::ranges::count(trial.known(), manifest.name()) > 0;
   };
@@ -34,14 +35,16 @@ void DiskWitness::advance() {
   const auto& trial = context_.order().trial();
   if (std::exchange(id_, trial.id()) != trial.id()) {
     if (context_.report().has_trial()) context_.edit_report().clear_trial();
-    hangs_at_ = id_ == 0 ? kNever : context_.after(hang_time(context_));
+    // If the last round's try has still not returned, there is no need to wait as long again.
+    const Seconds patience = hang_time(context_) / (is_busy_ && has_hung_ ? 8 : 1);
+    hangs_at_ = id_ == 0 ? kNever : context_.after(patience);
     has_begun_ = id_ == 0;
   }
   if (!has_begun_ && !is_busy_) begin(trial);
-  if (!context_.due(hangs_at_)) return;
+  if (!context_.due(hangs_at_) || !disk_hangs(context_, -kNever)) return;
   wire::TrialReport report;
   report.set_error(fmt::format("the disk has not answered for {:.0f} s", hang_time(context_)));
-  report.set_hangs(true);
+  report.set_hangs(has_hung_ = true);
   answer(std::move(report));
 }
 
@@ -51,7 +54,7 @@ void DiskWitness::begin(const wire::DiskTrial& trial) {
     attempt(trial, store::Checkpoints(disk), self);
   };
   tasks_.run(Pool::kCheckpoint, "try the disk", {}, work, [this, id = id_](auto result) {
-    is_busy_ = false;
+    is_busy_ = has_hung_ = false;
     if (id != id_) return;
     wire::TrialReport report;
     report.set_error(result.error);

@@ -20,8 +20,9 @@ class DiskWitness {
   Tasks tasks_;
   std::uint64_t id_ = 0;
   Seconds hangs_at_ = kNever;
-  bool is_busy_ = false;  ///< Perhaps with an earlier trial. The next then waits here.
-  bool has_begun_ = false;
+  bool is_busy_ = false;   ///< Perhaps with an earlier trial. The next then waits here.
+  bool has_begun_ = true;  ///< There is none to begin with.
+  bool has_hung_ = false;
 };
 
 }  // namespace bellows::protocol

@@ -5,7 +5,6 @@
 
 #include "protocol/core/disk_patience.hpp"
 #include "protocol/work/save/shelving.hpp"
-#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -16,28 +15,32 @@ using Report = wire::PartReport;
 /// A drained leaver writes for this long before it asks for a deputy. If it is nearly done, that is
 /// the cheaper way.
 constexpr Seconds kLeaversTry = 5;
-
-bool is_open(const Report& report) {
-  return report.state() == Report::BUSY || report.state() == Report::SLOW;
-}
+constexpr Seconds kBetweenTries = 2;
 
 }  // namespace
 
+void report_parts(Context& context, const std::string& name, std::vector<Report> parts) {
+  for (auto& part : parts) part.set_checkpoint(name);
+  for (const auto& other : context.report().parts()) {
+    if (other.checkpoint() != name) parts.push_back(other);
+  }
+  context.edit_report().mutable_parts()->Assign(parts.begin(), parts.end());
+}
+
 // ---- Which parts are in hand.
 
-void PartWriting::begin(const std::vector<TileId>& tiles) {
+void PartWriting::begin(Result<std::vector<store::Copy>> copies) {
   has_begun_ = true;
-  if (tiles.empty()) return;
+  if (copies.value && copies.value->empty()) return;
   auto& part = parts_.try_emplace(context_.self(), context_.world(), context_.self()).first->second;
-  const Step step = context_.order().checkpoint().step();
-  for (const TileId tile : tiles) part.copies.push_back(*copies_.find(step, tile));
+  if (!copies.value) return set_state(part, Report::SPOILT, copies.error);
+  part.copies = std::move(*copies.value);
   start_writing(part);
 }
 
 void PartWriting::order_changed() {
-  const auto& order = context_.order().checkpoint();
-  const bool is_another = std::exchange(name_, order.name()) != order.name();
-  if (is_another) has_begun_ = false;
+  const auto& order = this->order();
+  const bool is_over = order.name().empty() || order.has_manifest();
   const auto is_wanted = [&](NodeId owner) {
     bool is_mine = owner == context_.self();
     for (const auto& deputy : order.deputies()) {
@@ -45,21 +48,23 @@ void PartWriting::order_changed() {
       if (deputy.stage() == Deputy::DONE) return false;
       is_mine = is_mine || deputy.to() == context_.self();
     }
-    return is_mine && !is_another;
+    return is_mine && !is_over;
   };
   for (auto part = parts_.begin(); part != parts_.end();)
     part = is_wanted(part->first) ? std::next(part) : drop(part);
   for (const auto& deputy : order.deputies()) {
     const bool is_mine = deputy.to() == context_.self() && deputy.stage() != Deputy::DONE;
-    if (is_mine && !parts_.contains(deputy.part())) fetch(deputy);
+    if (is_mine && !is_over && !parts_.contains(deputy.part())) fetch(deputy);
   }
 }
 
 PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
   if (part->second.awaited > 0)
-    receiver_.cancel_if([](const wire::Pull& pull) { return pull.for_checkpoint(); });
-  if (const auto writer = part->second.writer) {
-    tasks_.run(Pool::kCheckpoint, "discard part", {}, [writer] { writer->discard(); }, [](auto) {});
+    receiver_.cancel_if([&](const wire::Pull& pull) { return pull.part_of() == name_; });
+  const auto writer = part->second.writer;
+  if (writer && part->second.report.state() != Report::WRITTEN) {
+    clearing_up_.run(
+        Pool::kCheckpoint, "discard part", {}, [writer] { writer->discard(); }, [](auto) {});
   }
   const auto next = parts_.erase(part);
   report();
@@ -67,7 +72,7 @@ PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
 }
 
 bool PartWriting::is_needed() const {
-  const auto& deputies = context_.order().checkpoint().deputies();
+  const auto& deputies = order().deputies();
   return std::ranges::any_of(parts_, [&](const auto& entry) {
     const auto has_it = [&](const Deputy& deputy) {
       return deputy.part() == entry.first && deputy.from() == context_.self() &&
@@ -86,20 +91,22 @@ void PartWriting::fetch(const Deputy& deputy) {
   for (const TileId tile : deputy.tiles()) {
     Errand errand;
     errand.pull.set_tile(tile);
-    errand.pull.set_step(context_.order().checkpoint().step());
+    errand.pull.set_step(order().step());
     errand.pull.set_purpose(wire::SAVE);
-    errand.pull.set_for_checkpoint(true);
+    errand.pull.set_part_of(name_);
     errand.sources = {deputy.from()};
     errand.prepare = [](wire::Pull&) {};
-    errand.deliver = [this, tile, owner, name = name_](Cargo cargo, auto done) {
+    errand.deliver = [this, tile, owner](Cargo cargo, auto done) {
       auto work = [tile, cargo = std::move(cargo), shelf = context_.config().shelf] {
         return shelve(tile, cargo, {}, *shelf);
       };
-      tasks_.run(Pool::kCopy, "shelve", tile, std::move(work),
-                 [this, owner, name, done](auto copy) {
-                   done();
-                   if (name == name_) fetched(owner, std::move(copy));
-                 });
+      // The receiver must hear that the cargo has been let go of, even if this part is gone.
+      auto shelved = tasks_.guard([this, owner](auto copy) { fetched(owner, std::move(copy)); });
+      clearing_up_.run(Pool::kCopy, "shelve", tile, std::move(work),
+                       [shelved, done](auto copy) mutable {
+                         done();
+                         shelved(std::move(copy));
+                       });
     };
     receiver_.add(std::move(errand));
   }
@@ -129,22 +136,23 @@ Supply::Stock PartWriting::stock(NodeId /*receiver*/, const wire::Pull& pull) co
 
 void PartWriting::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
   const auto work = [pull, copy = *find(pull.tile())] { return protocol::fetch(copy, pull); };
-  const auto done = [this, loaded, name = name_](Result<Cargo> cargo) {
-    for (auto& [owner, part] : parts_) {
-      if (!cargo.value && name == name_) set_state(part, Report::SPOILT, cargo.error);
-    }
-    loaded(std::move(cargo.value));
-  };
-  tasks_.run(Pool::kCopy, "fetch", pull.tile(), work, done);
+  auto spoil = tasks_.guard([this](const std::string& error) {
+    for (auto& [owner, part] : parts_) set_state(part, Report::SPOILT, error);
+  });
+  clearing_up_.run(Pool::kCopy, "fetch", pull.tile(), work,
+                   [spoil, loaded](Result<Cargo> cargo) mutable {
+                     if (!cargo.value) spoil(cargo.error);
+                     loaded(std::move(cargo.value));
+                   });
 }
 
 // ---- To the disk.
 
 void PartWriting::start_writing(Part& part) {
-  const store::Checkpoints checkpoints(context_.config().job_disk);
+  part.retry_at = kNever;
   part.writer = std::make_shared<store::PartWriter>(
-      checkpoints.part_writer(name_, part.report.part(), context_.self(), part.copies));
-  part.piece_size.emplace(part.writer->size(), context_.order().checkpoint().within_s());
+      parts_of(context_, order()).part_writer(part.report.part(), context_.self(), part.copies));
+  part.piece_size.emplace(part.writer->size(), order().within_s());
   part.report.set_holds(true);
   // Until an owner has something to say, the coordinator takes it to be busy.
   if (part.report.part() != context_.self()) report();
@@ -152,7 +160,8 @@ void PartWriting::start_writing(Part& part) {
 
 void PartWriting::advance(const LinkUse& link) {
   for (auto& [owner, part] : parts_) {
-    if (part.writer && is_open(part.report)) advance(part, link);
+    if (context_.due(part.retry_at)) start_writing(part);
+    if (part.writer && part.retry_at == kNever && !part.has_ended) advance(part, link);
   }
 }
 
@@ -161,7 +170,9 @@ void PartWriting::advance(Part& part, const LinkUse& link) {
   const bool is_drained = context_.view().member(context_.self())->has_deadline() && layout &&
                           !takes_part(*layout, context_.self());
   if (is_drained) part.hurried_since = std::min(part.hurried_since, context_.now());
-  if (context_.due(part.busy_since + hang_time(context_))) {
+  if (part.report.state() == Report::FAILED) {
+    // It stays so until another try has succeeded.
+  } else if (disk_hangs(context_, part.busy_since)) {
     set_state(part, Report::SLOW,
               fmt::format("a write has not returned for {:.0f} s", hang_time(context_)));
   } else {
@@ -171,7 +182,9 @@ void PartWriting::advance(Part& part, const LinkUse& link) {
   // A job that has stopped for this has no halos to protect, and nor has a leaver.
   const bool has_stopped = context_.order().cursor().finished() || context_.record().suspending() ||
                            context_.record().state() != wire::RUNNING;
-  const bool is_paced = !has_stopped && (!is_drained || link.is_sending_tiles);
+  // The job may soon be waiting for a snapshot, so that gives way only to a resize.
+  const bool is_urgent = order().has_snapshot() && context_.record().resizes().empty();
+  const bool is_paced = !has_stopped && !is_urgent && (!is_drained || link.is_sending_tiles);
   if (is_paced && link.is_sending_tiles && !context_.due(part.yields_until)) return;
   const double hint = context_.config().info.link_bytes_per_s();
   write_piece(part, part.piece_size->next(link.bytes_per_s > 0 ? link.bytes_per_s : hint),
@@ -191,6 +204,9 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
     part.busy_since = kNever;
     if (!out_of_room.value || !out_of_room.value->empty()) {
       if (out_of_room.is_damage) copies_.distrust();
+      // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
+      if (order().has_snapshot() && !out_of_room.is_damage)
+        part.retry_at = context_.after(kBetweenTries);
       part.report.set_is_out_of_room(out_of_room.value.has_value());
       return set_state(part, out_of_room.is_damage ? Report::SPOILT : Report::FAILED,
                        out_of_room.value.value_or(out_of_room.error));
@@ -205,10 +221,11 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
   };
   part.busy_since = context_.now();
   context_.due(part.busy_since + hang_time(context_));
-  part.tasks.run(Pool::kCheckpoint, "checkpoint", {}, work, done);
+  use_disk(context_, part.tasks, "checkpoint", work, done);
 }
 
 void PartWriting::set_state(Part& part, Report::State state, const std::string& trouble) {
+  part.has_ended = state != Report::BUSY && state != Report::SLOW && part.retry_at == kNever;
   if (part.report.state() == state && part.report.trouble() == trouble) return;
   part.report.set_state(state);
   part.report.set_trouble(trouble);
@@ -216,12 +233,10 @@ void PartWriting::set_state(Part& part, Report::State state, const std::string& 
 }
 
 void PartWriting::report() {
-  auto& parts = *context_.edit_report().mutable_parts();
-  parts.Clear();
-  for (const auto& [owner, part] : parts_) {
-    auto& added = *parts.Add() = part.report;
-    added.set_checkpoint(name_);
-  }
+  std::vector<Report> reports;
+  reports.reserve(parts_.size());
+  for (const auto& [owner, part] : parts_) reports.push_back(part.report);
+  report_parts(context_, name_, std::move(reports));
 }
 
 }  // namespace bellows::protocol

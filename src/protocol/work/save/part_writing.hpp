@@ -10,6 +10,7 @@
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
+#include "protocol/core/writings.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/piece_size.hpp"
 #include "store/checkpoint/part.hpp"
@@ -22,18 +23,28 @@ struct LinkUse {
   double bytes_per_s = 0;  ///< Zero if it has not been measured.
 };
 
-/// The parts of the checkpoint under way that this node has in hand: its own, and any that it is
+/// Puts these in place of what the node's report said of that name.
+void report_parts(Context& context, const std::string& name, std::vector<wire::PartReport> parts);
+
+/// The parts of one checkpoint or snapshot that this node has in hand: its own, and any that it is
 /// the deputy for. If the shared disk is across the network they go in small pieces, after all else
 /// that the node has to send. A part's tiles are kept until it is written, for a deputy to fetch.
 class PartWriting : public Supply {
  public:
-  PartWriting(Context& context, Copies& copies, Receiver& receiver)
-      : context_(context), copies_(copies), receiver_(receiver), tasks_(context.world()) {}
+  /// `tasks` outlives this, and clears up after it.
+  PartWriting(Context& context, Copies& copies, Receiver& receiver, Tasks& tasks, std::string name)
+      : context_(context),
+        copies_(copies),
+        receiver_(receiver),
+        clearing_up_(tasks),
+        tasks_(context.world()),
+        name_(std::move(name)) {}
 
-  /// Begins this node's own part. The tiles must be held as of the checkpoint's step.
-  void begin(const std::vector<TileId>& tiles);
+  /// Begins this node's own part.
+  void begin(Result<std::vector<store::Copy>> copies);
   bool has_begun() const { return has_begun_; }
 
+  /// Lets go of the parts that the order no longer has for this node, and fetches any new one.
   void order_changed();
   void advance(const LinkUse& link);
 
@@ -56,9 +67,12 @@ class PartWriting : public Supply {
     Seconds busy_since = kNever;
     Seconds hurried_since = kNever;
     Seconds yields_until = 0;
+    Seconds retry_at = kNever;
+    bool has_ended = false;
   };
   using Parts = std::map<NodeId, Part>;
 
+  const wire::CheckpointOrder& order() const { return writing_named(context_.order(), name_); }
   void fetch(const wire::CheckpointOrder::Deputy& deputy);
   void fetched(NodeId owner, Result<store::Copy> copy);
   void start_writing(Part& part);
@@ -72,8 +86,9 @@ class PartWriting : public Supply {
   Context& context_;
   Copies& copies_;
   Receiver& receiver_;
+  Tasks& clearing_up_;
   Tasks tasks_;
-  std::string name_;
+  const std::string name_;
   bool has_begun_ = false;
   Parts parts_;  ///< By owner.
 };

@@ -23,7 +23,7 @@ Saves::Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& rec
       replicas_(replicas),
       receiver_(receiver),
       tasks_(context.world()),
-      part_(context, copies, receiver) {}
+      disk_work_(context, copies, replicas, receiver) {}
 
 void Saves::order_changed() {
   const auto& order = context_.order();
@@ -35,13 +35,13 @@ void Saves::order_changed() {
     duty_.reset();
     if (order.has_kept()) context_.config().shelf->expect(pinned_bytes_);
     receiver_.cancel_if(
-        [](const wire::Pull& pull) { return pull.has_step() && !pull.for_checkpoint(); });
+        [](const wire::Pull& pull) { return pull.has_step() && pull.part_of().empty(); });
     // What an abandoned attempt pinned may have come from a shadow that was never checked.
     copies_.keep_only(kept, std::nullopt);
     if (order.has_save()) begin(order.save());
   }
   copies_.keep_only(kept, step_of(order.has_save(), order.save()));
-  part_.order_changed();
+  disk_work_.order_changed();
   if (order.save().has_cursor()) copies_.set_cursor(order.save().cursor());
   if (order.kept().has_cursor()) copies_.set_cursor(order.kept().cursor());
 }
@@ -95,7 +95,7 @@ std::optional<wire::SaveLevel> Saves::level_needing(TileId tile) const {
 
 void Saves::advance(const LinkUse& link) {
   begin_part_if_pinned();
-  part_.advance(link);
+  disk_work_.advance(link);
   for (auto& [node, message] : std::exchange(kept_notices_, {})) {
     context_.send(node, wire::Lane::kBulk, std::move(message));
   }
@@ -136,8 +136,10 @@ void Saves::limit_waiting() {
 void Saves::begin_part_if_pinned() {
   if (!duty_ || !duty_->error.empty()) return;
   const auto& name = duty_->order.checkpoint();
-  if (name.empty() || name != context_.order().checkpoint().name() || part_.has_begun()) return;
-  if (level() >= wire::SAVE_PINNED) part_.begin(duty_->owned);
+  if (name.empty() || name != context_.order().checkpoint().name() ||
+      disk_work_.has_begun_checkpoint())
+    return;
+  if (level() >= wire::SAVE_PINNED) disk_work_.begin_checkpoint(duty_->owned);
 }
 
 // ---- Getting the copies.
@@ -198,6 +200,7 @@ void Saves::pull(TileId tile) {
 }
 
 void Saves::pin_if_wanted(const Replica& replica) {
+  disk_work_.take_if_wanted(replica);
   if (!duty_ || replica.step != duty_->order.step() || !duty_->to_pin.contains(replica.id)) return;
   const auto pin =
       [this, save = duty_->order.id()](const Replica* at_rest) -> std::optional<Replicas::Visit> {
@@ -302,7 +305,7 @@ void Saves::receive(const wire::Kept& kept) {
 // ---- Serving other keepers.
 
 Supply::Stock Saves::stock(NodeId receiver, const wire::Pull& pull) const {
-  if (pull.for_checkpoint()) return part_.stock(receiver, pull);
+  if (!pull.part_of().empty()) return disk_work_.stock(receiver, pull);
   if (copies_.find(pull.step(), pull.tile()) != nullptr) return Stock::kHere;
   const bool is_coming = duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
                          duty_->missing.contains(pull.tile()) &&
@@ -311,7 +314,7 @@ Supply::Stock Saves::stock(NodeId receiver, const wire::Pull& pull) const {
 }
 
 void Saves::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
-  if (pull.for_checkpoint()) return part_.load(receiver, pull, std::move(loaded));
+  if (!pull.part_of().empty()) return disk_work_.load(receiver, pull, std::move(loaded));
   const auto work = [pull, copy = *copies_.find(pull.step(), pull.tile())] {
     return fetch(copy, pull);
   };
@@ -335,10 +338,11 @@ wire::SaveLevel Saves::level() const {
   return wire::SAVE_WHOLE;
 }
 
-bool Saves::is_writing_checkpoint() const {
+bool Saves::is_writing_a_part() const {
   const auto& name = context_.order().checkpoint().name();
-  const bool is_to_begin = !part_.has_begun() && duty_ && duty_->order.checkpoint() == name;
-  return !name.empty() && (is_to_begin || part_.is_needed());
+  const bool is_to_begin =
+      !disk_work_.has_begun_checkpoint() && duty_ && duty_->order.checkpoint() == name;
+  return (!name.empty() && is_to_begin) || disk_work_.is_needed();
 }
 
 void Saves::fill(wire::Tally& tally) const {

@@ -10,7 +10,7 @@
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/tasks.hpp"
 #include "protocol/work/save/copies.hpp"
-#include "protocol/work/save/part_writing.hpp"
+#include "protocol/work/save/disk_work.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 
 namespace bellows::protocol {
@@ -34,7 +34,7 @@ class Saves : public Supply {
   void advance(const LinkUse& link);
 
   void fill(wire::Tally& tally) const;
-  bool is_writing_checkpoint() const;
+  bool is_writing_a_part() const;
   /// The save that this node is known not to be needed for, if any.
   std::optional<std::uint64_t> drained_of() const;
 
@@ -85,7 +85,7 @@ class Saves : public Supply {
   std::uint64_t bytes_received_ = 0;
   int waits_in_vain_ = 0;
   std::uint64_t pinned_bytes_ = 0;  ///< In the last save, and so most likely in the next.
-  PartWriting part_;
+  DiskWork disk_work_;
 };
 
 }  // namespace bellows::protocol

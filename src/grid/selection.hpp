@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "grid/tiling.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::grid {
+
+/// The cells that a snapshot takes, and where each lies in the smaller grid that they form. Fields
+/// are given by their place in the snapshot's list. A list is always taken whole.
+class Selection {
+ public:
+  /// Throws Error if the snapshot does not fit the schema.
+  Selection(const wire::Schema& schema, const wire::Snapshot& snapshot);
+
+  const Tiling& tiling() const { return tiling_; }
+  int field_count() const { return static_cast<int>(fields_.size()); }
+  const wire::FieldSchema& field(int nth) const { return fields_.at(nth); }
+
+  /// The first cell that is taken, and the distance to the next.
+  const Triple& origin() const { return box_.lower; }
+  const Triple& every() const { return every_; }
+
+  Triple extent(int nth) const;
+  /// A field that keeps each of a cell's values in an array of its own has several, end to end.
+  std::size_t arrays(int nth) const { return field(nth).width_last() ? field(nth).width() : 1; }
+  std::size_t element_bytes(int nth) const { return field(nth).element_bytes() / arrays(nth); }
+  /// Where the tile's share goes, which may be nowhere.
+  Box place(int nth, TileId tile) const;
+  bool takes_from(TileId tile) const;
+  std::uint64_t bytes() const;  ///< Without the lists.
+
+  /// The tile's share of a packed field.
+  SharedBytes cut(int nth, TileId tile, SharedBytes packed) const;
+
+ private:
+  Box held_by(int nth, TileId tile) const;
+  Box taken_of(const Box& cells) const;
+
+  Tiling tiling_;
+  std::vector<wire::FieldSchema> fields_;
+  Box box_;
+  Triple every_{1, 1, 1};
+};
+
+}  // namespace bellows::grid

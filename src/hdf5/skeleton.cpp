@@ -1,0 +1,220 @@
+#include "hdf5/skeleton.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+
+#include "base/check.hpp"
+#include "hdf5/handle.hpp"
+#include "hdf5/number_type.hpp"
+#include "store/disk/posix_disk.hpp"
+
+namespace bellows::hdf5 {
+namespace {
+
+using Shape = std::vector<hsize_t>;
+
+/// Large arrays begin on a page.
+constexpr hsize_t kPage = 4096;
+constexpr hsize_t kLarge = 16 * kPage;
+
+/// The slowest dimension first, as HDF5 has it.
+Shape reversed(const Triple& triple, int dimensions) {
+  return {triple.rend() - dimensions, triple.rend()};
+}
+
+Handle space_of(const Shape& shape) {
+  return Handle(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
+}
+
+/// The type of a cell's items. Its dimensions are added to `shape`.
+Handle type_of(const wire::CellType& cell, Shape& shape) {
+  shape.insert(shape.end(), cell.dims().begin(), cell.dims().end());
+  if (cell.members().empty()) {
+    if (cell.number() == "opaque") shape.push_back(cell.bytes());
+    const auto number = cell.number() == "opaque" ? H5T_NATIVE_UINT8 : number_type(cell.number());
+    if (!number) throw Error("a field has the unknown type '{}'", cell.number());
+    return Handle(H5Tcopy(*number));
+  }
+  Handle compound(H5Tcreate(H5T_COMPOUND, cell.bytes()));
+  for (const wire::CellType& member : cell.members()) {
+    Shape dims;
+    const Handle item = type_of(member, dims);
+    const Handle type(dims.empty() ? H5Tcopy(*item)
+                                   : H5Tarray_create2(*item, dims.size(), dims.data()));
+    checked(H5Tinsert(*compound, member.name().c_str(), member.offset(), *type));
+  }
+  return compound;
+}
+
+Handle type_of(const wire::FieldSchema& field, Shape& shape) {
+  const hsize_t width = std::max(1U, field.width());
+  if (width > 1) shape.insert(field.width_last() ? shape.begin() : shape.end(), width);
+  wire::CellType cell = field.cell();
+  if (!field.has_cell()) {
+    cell.set_number(field.type());
+    cell.set_bytes(field.element_bytes() / width);
+  }
+  return type_of(cell, shape);
+}
+
+Handle create_dataset(hid_t file, const std::string& name, hid_t type, const Shape& shape) {
+  const Handle link(H5Pcreate(H5P_LINK_CREATE));
+  checked(H5Pset_create_intermediate_group(*link, 1));
+  const Handle storage(H5Pcreate(H5P_DATASET_CREATE));
+  checked(H5Pset_alloc_time(*storage, H5D_ALLOC_TIME_EARLY));
+  checked(H5Pset_fill_time(*storage, H5D_FILL_TIME_NEVER));
+  checked(H5Pset_obj_track_times(*storage, false));
+  return Handle(
+      H5Dcreate2(file, name.c_str(), type, *space_of(shape), *link, *storage, H5P_DEFAULT));
+}
+
+void create_group(hid_t file, const std::string& name) {
+  if (checked(H5Lexists(file, name.c_str(), H5P_DEFAULT)) > 0) return;
+  const Handle options(H5Pcreate(H5P_GROUP_CREATE));
+  checked(H5Pset_obj_track_times(*options, false));
+  Handle(H5Gcreate2(file, name.c_str(), H5P_DEFAULT, *options, H5P_DEFAULT)).close();
+}
+
+void write_attribute(hid_t file, const char* name, hid_t type, const Shape& shape,
+                     const void* values) {
+  const Handle attribute(H5Acreate2(file, name, type, *space_of(shape), H5P_DEFAULT, H5P_DEFAULT));
+  checked(H5Awrite(*attribute, type, values));
+}
+
+void write_attributes(hid_t file, const wire::Manifest& manifest,
+                      const grid::Selection& selection) {
+  const Step step = manifest.cursor().step();
+  const Bytes& globals = manifest.cursor().globals();
+  const double time = manifest.snapshot().time();
+  write_attribute(file, "step", H5T_NATIVE_UINT64, {}, &step);
+  write_attribute(file, "globals", H5T_NATIVE_UINT8, {globals.size()}, globals.data());
+  if (manifest.snapshot().has_time()) write_attribute(file, "time", H5T_NATIVE_DOUBLE, {}, &time);
+  const auto write_triple = [&](const char* name, const Triple& triple) {
+    const Shape values = reversed(triple, manifest.schema().extent_size());
+    write_attribute(file, name, H5T_NATIVE_HSIZE, {values.size()}, values.data());
+  };
+  write_triple("tiles", selection.tiling().counts());
+  write_triple("origin", selection.origin());
+  write_triple("every", selection.every());
+}
+
+struct List {
+  Bytes values;
+  std::vector<std::uint64_t> offsets{0};
+};
+
+List gather_list(const grid::Selection& selection, int nth, const store::Cells& cells) {
+  const wire::FieldSchema& field = selection.field(nth);
+  List list;
+  for (TileId tile = 0; tile < selection.tiling().tile_count(); ++tile) {
+    const SharedBytes bytes = cells(nth, tile);
+    if (field.element_bytes() == 0 || bytes->size() % field.element_bytes() != 0)
+      throw Damage("field {} of tile {} has the wrong size", field.name(), tile);
+    list.values.append(bytes->data(), bytes->size());
+    list.offsets.push_back(list.values.size() / field.element_bytes());
+  }
+  return list;
+}
+
+void write_list(hid_t file, const wire::FieldSchema& field, const List& list) {
+  const std::string group = "per_tile/" + field.name();
+  create_group(file, "per_tile");
+  if (field.name().find('/') == std::string::npos) create_group(file, group);
+  Shape shape{list.offsets.back()};
+  const Handle type = type_of(field, shape);
+  const auto write = [&](const char* name, hid_t of, const Shape& size, const void* values) {
+    const Handle dataset = create_dataset(file, group + name, of, size);
+    if (size[0] > 0) checked(H5Dwrite(*dataset, of, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
+  };
+  write("/values", *type, shape, list.values.data());
+  write("/offsets", H5T_NATIVE_UINT64, {list.offsets.size()}, list.offsets.data());
+}
+
+/// A local file for HDF5 to write in. It takes no room where the cells would be. So the library
+/// never meets a shared disk that is full or hangs, from which it would not recover.
+class SparseFile {
+ public:
+  SparseFile() {
+    for (const auto& folder : {std::filesystem::path("/dev/shm"), std::filesystem::path("/tmp")}) {
+      std::string name = folder / "bellows-skeleton-XXXXXX";
+      const int descriptor = ::mkstemp(name.data());
+      if (descriptor < 0) continue;
+      ::close(descriptor);
+      path_ = name;
+      return;
+    }
+    throw Error("cannot make a temporary file in /dev/shm or /tmp");
+  }
+  SparseFile(const SparseFile&) = delete;
+  SparseFile& operator=(const SparseFile&) = delete;
+  ~SparseFile() { ::unlink(path_.c_str()); }
+
+  const std::string& path() const { return path_; }
+
+  /// `holes` has the end of each by its beginning.
+  std::vector<std::pair<std::uint64_t, Bytes>> read_around(std::map<haddr_t, haddr_t> holes) const {
+    const auto disk = store::posix_disk("/");
+    const std::uint64_t size = disk->size(path_).value_or(0);
+    holes[size] = size;
+    std::vector<std::pair<std::uint64_t, Bytes>> pieces;
+    std::uint64_t from = 0;
+    for (const auto& [begin, end] : holes) {
+      if (begin > from) pieces.emplace_back(from, disk->read(path_, from, begin - from));
+      from = end;
+    }
+    return pieces;
+  }
+
+ private:
+  std::string path_;
+};
+
+Handle create_file(const std::string& path) {
+  const Handle creation(H5Pcreate(H5P_FILE_CREATE));
+  checked(H5Pset_obj_track_times(*creation, false));
+  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  // The oldest format allows no attribute over 64 KiB, and globals can be larger.
+  checked(H5Pset_libver_bounds(*access, H5F_LIBVER_V18, H5F_LIBVER_V18));
+  checked(H5Pset_alignment(*access, kLarge, kPage));
+  return Handle(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, *creation, *access));
+}
+
+}  // namespace
+
+store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cells) {
+  const grid::Selection selection(manifest.schema(), manifest.snapshot());
+  std::map<int, List> lists;
+  for (int nth = 0; nth < selection.field_count(); ++nth) {
+    if (selection.field(nth).per_tile()) lists[nth] = gather_list(selection, nth, cells);
+  }
+  const SparseFile sparse;
+  const auto lock = lock_library();
+  Handle file = create_file(sparse.path());
+  write_attributes(*file, manifest, selection);
+  store::Skeleton skeleton{.offsets = std::vector<std::uint64_t>(selection.field_count())};
+  std::map<haddr_t, haddr_t> holes;
+  for (int nth = 0; nth < selection.field_count(); ++nth) {
+    const wire::FieldSchema& field = selection.field(nth);
+    if (field.per_tile()) {
+      write_list(*file, field, lists[nth]);
+      continue;
+    }
+    Shape shape = reversed(selection.extent(nth), manifest.schema().extent_size());
+    const Handle type = type_of(field, shape);
+    const Handle dataset = create_dataset(*file, field.name(), *type, shape);
+    const hsize_t bytes = Box{.upper = selection.extent(nth)}.cells() * field.element_bytes();
+    if (H5Dget_storage_size(*dataset) != bytes)
+      throw Error("field {} has an unknown type", field.name());
+    if (bytes == 0) continue;
+    skeleton.offsets[nth] = H5Dget_offset(*dataset);
+    holes[skeleton.offsets[nth]] = skeleton.offsets[nth] + bytes;
+  }
+  file.close();
+  skeleton.pieces = sparse.read_around(std::move(holes));
+  return skeleton;
+}
+
+}  // namespace bellows::hdf5

@@ -1,0 +1,171 @@
+#include "protocol/coordinator/save/snapshot_making.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "protocol/core/disk_patience.hpp"
+#include "store/snapshot/snapshots.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+using Report = wire::PartReport;
+
+constexpr Seconds kBetweenTries = 2;
+/// Less is not worth another node's opening the files for.
+constexpr std::uint64_t kLeastShareBytes = 1 << 20;
+/// Each try is on another node, if there is one.
+constexpr int kTriesAtDamage = 3;
+
+}  // namespace
+
+SnapshotMaking::SnapshotMaking(Office& office, WriterTriage& triage, std::string name)
+    : office_(office), triage_(triage), name_(std::move(name)), tasks_(office.context.world()) {
+  if (!order().has_manifest()) parts_.emplace(office, name_);
+}
+
+SnapshotMaking::Progress SnapshotMaking::review() {
+  if (found_damaged_ >= kTriesAtDamage) return {Progress::kDamaged, error_};
+  if (!order().has_manifest()) return follow_parts();
+  if (order().has_assembly()) return follow_shares();
+  const auto& context = office_.context;
+  const auto lay_out = [disk = context.config().job_disk, parts = parts_of(context, order()),
+                        format = context.config().snapshot_format, name = name_,
+                        self = context.self()] {
+    const std::shared_ptr reader = parts.open();
+    const auto skeleton = format(reader->manifest(), store::cells_in(reader));
+    store::write_skeleton(*disk, store::Snapshots(disk).draft(name, self), skeleton);
+    return skeleton.offsets;
+  };
+  return do_here("lay out snapshot", lay_out,
+                 [this](auto offsets) { share_out(std::move(offsets)); });
+}
+
+SnapshotMaking::Progress SnapshotMaking::follow_parts() {
+  if (parts_) {
+    const auto [kind, trouble] = parts_->review();
+    if (kind == Parts::Progress::kLost) return {Progress::kUntaken, "a node was lost"};
+    if (kind == Parts::Progress::kSpoilt) return {Progress::kUntaken, trouble};
+    if (kind == Parts::Progress::kUnderWay) return {Progress::kUnderWay, trouble};
+    if (kind != Parts::Progress::kWritten) return {Progress::kFailing, trouble};
+    triage_.written(parts_->outdone(), order().began_at());
+    parts_.reset();
+  }
+  const auto& context = office_.context;
+  const auto write = [&] {
+    return [parts = parts_of(context, order()), manifest = manifest_of(context, order()),
+            self = context.self()] { parts.write_manifest(manifest, self); };
+  };
+  return do_here("snapshot's manifest", write(), [this](auto) {
+    edit_order().set_has_manifest(true);
+    edit_order().clear_deputies();
+    edit_order().clear_layout();
+    edit_order().mutable_cursor()->clear_globals();
+  });
+}
+
+/// Runs the task until it succeeds.
+template <class Work, class Done>
+SnapshotMaking::Progress SnapshotMaking::do_here(const char* name, Work work, Done done) {
+  auto& context = office_.context;
+  if (context.due(hangs_at_) && disk_hangs(context, -kNever)) {
+    hangs_at_ = context.after(3 * hang_time(context));
+    triage_.suspect(context.self(), "its write of a snapshot has not returned");
+  }
+  if (hangs_at_ == kNever && context.due(next_try_)) {
+    hangs_at_ = context.after(hang_time(context));
+    use_disk(context, tasks_, name, std::move(work), [this, done](auto result) {
+      hangs_at_ = kNever;
+      office_.needs_review = true;
+      if (result.error != error_ && !result.value)
+        triage_.suspect(office_.context.self(), result.error);
+      error_ = result.error;
+      if (result.is_damage) ++found_damaged_;
+      if (!result.value) next_try_ = office_.context.after(kBetweenTries);
+      if (result.value && !order().name().empty()) done(std::move(*result.value));
+    });
+  }
+  return {error_.empty() ? Progress::kUnderWay : Progress::kFailing, error_};
+}
+
+// ---- Shares.
+
+std::vector<NodeId> SnapshotMaking::assemblers() const {
+  std::vector<NodeId> nodes;
+  for (const auto& member : office_.draft().members()) {
+    if (member.working() && !member.has_deadline()) nodes.push_back(member.info().id());
+  }
+  if (nodes.empty()) nodes.push_back(office_.context.self());
+  return nodes;
+}
+
+void SnapshotMaking::share_out(std::vector<std::uint64_t> offsets) {
+  auto& context = office_.context;
+  const auto nodes = assemblers();
+  const auto bytes = grid::Selection(context.settings().schema(), order().snapshot()).bytes();
+  const auto count = std::min<std::uint64_t>(
+      {(bytes + kLeastShareBytes - 1) / kLeastShareBytes, nodes.size(), context.tile_count()});
+  auto& assembly = *edit_order().mutable_assembly();
+  assembly.set_file(store::Snapshots(context.config().job_disk).draft(name_, context.self()));
+  assembly.mutable_offsets()->Assign(offsets.begin(), offsets.end());
+  const auto first = context.unique_number();
+  for (std::uint64_t share = 0; share < count; ++share)
+    assembly.add_shares()->set_node(nodes[(first + share) % nodes.size()]);
+}
+
+SnapshotMaking::Progress SnapshotMaking::follow_shares() {
+  const int count = order().assembly().shares_size();
+  shared_at_.resize(count, office_.context.now());
+  Progress all{Progress::kAssembled};
+  for (int index = 0; index < count; ++index) {
+    auto one = follow_share(index);
+    if (one.kind != Progress::kAssembled && all.trouble.empty()) all = std::move(one);
+  }
+  return all;
+}
+
+SnapshotMaking::Progress SnapshotMaking::follow_share(int index) {
+  const auto& assembly = order().assembly();
+  const NodeId node = assembly.shares(index).node();
+  if (node == 0) return {Progress::kAssembled};
+  const auto* member = find_member(office_.draft(), node);
+  if (member == nullptr) {
+    pass_on(index);
+    return {};
+  }
+  const auto& reports = office_.report_of(node).parts();
+  const auto report = std::ranges::find_if(reports, [&](const Report& one) {
+    return one.checkpoint() == assembly.file() && one.part() == share_id(assembly, index);
+  });
+  if (report == reports.end() || report->state() == Report::BUSY)
+    return {error_.empty() ? Progress::kUnderWay : Progress::kFailing, error_};
+  if (report->state() == Report::WRITTEN) {
+    edit_order().mutable_assembly()->mutable_shares(index)->clear_node();
+    error_.clear();
+    return {Progress::kAssembled};
+  }
+  const auto trouble = fmt::format("node {}: {}", member->info().name(), report->trouble());
+  const bool hangs = report->state() == Report::SLOW;
+  // On a disk that is slow for all, some try must be given long enough.
+  const int tries = static_cast<int>(assembly.shares(index).tries());
+  const Seconds patience = hangs ? std::ldexp(hang_time(office_.context), tries) : kBetweenTries;
+  if (!hangs) error_ = trouble;
+  if (office_.context.due(shared_at_[index] + patience)) {
+    if (report->state() == Report::SPOILT) ++found_damaged_;
+    if (tries == 0) triage_.suspect(node, report->trouble());
+    pass_on(index);
+  }
+  return {hangs ? Progress::kUnderWay : Progress::kFailing, trouble};
+}
+
+void SnapshotMaking::pass_on(int index) {
+  const auto nodes = assemblers();
+  auto& share = *edit_order().mutable_assembly()->mutable_shares(index);
+  const auto at = static_cast<std::size_t>(std::ranges::find(nodes, share.node()) - nodes.begin());
+  share.set_node(nodes[(at == nodes.size() ? index : at + 1) % nodes.size()]);
+  share.set_tries(share.tries() + 1);
+  shared_at_[index] = office_.context.now();
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,338 @@
+#include "protocol/coordinator/save/snapshotter.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/core/disk_patience.hpp"
+#include "protocol/core/tuning.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "store/snapshot/snapshots.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+using Progress = SnapshotMaking::Progress;
+
+constexpr int kMostUnderWay = 8;
+/// Of the state: what nodes may hold in copies that are not on disk yet, if that is several.
+constexpr double kShareOfState = 0.25;
+/// How long a part may give way to a resize.
+constexpr Seconds kGivesWay = 30;
+constexpr Seconds kBetweenTries = 2;
+
+}  // namespace
+
+void Snapshotter::inherit() {
+  for (const auto& snapshot : office_.order().snapshots())
+    makings_.emplace_back(office_, triage_, snapshot.name());
+  tell_office();
+}
+
+void Snapshotter::new_era() {
+  makings_.clear();
+  spares_.clear();
+  tasks_.emplace(office_.context.world());
+  has_looked_ = false;
+  hangs_at_ = kNever;
+  error_.clear();
+  trouble_.clear();
+  office_.first_unsafe_snapshot = kNoStep;
+  office_.has_snapshots_to_finish = false;
+}
+
+// ---- Beginning.
+
+bool Snapshotter::is_done_already(Step step) const {
+  const auto& order = office_.order();
+  return (order.has_snapshot_step() && step <= order.snapshot_step()) ||
+         step <= office_.chronicle.inherited().snapshot;
+}
+
+bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
+  const auto& context = office_.context;
+  const auto bytes_of = [&](const wire::Snapshot& snapshot) {
+    return static_cast<double>(grid::Selection(context.settings().schema(), snapshot).bytes());
+  };
+  double held = 0;
+  for (const auto& making : makings_) {
+    if (!making.order().has_manifest()) held += bytes_of(making.order().snapshot());
+  }
+  if (std::ssize(makings_) >= kMostUnderWay) return false;
+  if (held == 0) return true;
+  for (const auto& snapshot : cursor.snapshots()) held += bytes_of(snapshot);
+  const auto state = static_cast<double>(context.engine().packed_bytes(0) * context.tile_count());
+  constexpr double kTrifle = 64 << 20;
+  return held <= std::max(kTrifle, kShareOfState * state);
+}
+
+/// A leaver needs supersteps and a save. Once half its time has gone, nothing may hold those up.
+bool Snapshotter::is_pressed() const {
+  const Seconds soon = office_.context.job_time() + release_within(office_.context.settings()) / 2 +
+                       3 * office_.order().step_s();
+  return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() && member.deadline() < soon;
+  });
+}
+
+bool Snapshotter::holds_the_job() const {
+  const auto& cursor = *office_.next_cursor;
+  if (cursor.snapshots().empty() || is_done_already(cursor.step()) || has_room_for(cursor))
+    return false;
+  // With a disk that works, room comes soon enough.
+  const Seconds waited = office_.context.job_time() - office_.order().cursor().issued_at();
+  return (waited < office_.order().step_s() + kBetweenTries && trouble_.empty()) || !is_pressed();
+}
+
+void Snapshotter::begin() {
+  auto& context = office_.context;
+  if (office_.order().cursor().snapshots().empty() || context.record().restore().packed()) return;
+  const wire::Cursor cursor = office_.order().cursor();
+  if (is_done_already(cursor.step())) return;
+  const bool is_taken = cursor.finished() || has_room_for(cursor);
+  for (const auto& snapshot : cursor.snapshots()) {
+    if (!is_taken) {
+      give_up(snapshot, cursor.step(), "the disk is behind, and a node is due back");
+      continue;
+    }
+    auto& order = *office_.edit_order().add_snapshots();
+    order.set_name(
+        store::checkpoint_name(cursor.step(), office_.order().term(), context.unique_number()));
+    order.set_step(cursor.step());
+    order.set_layout(cursor.layout());
+    order.mutable_cursor()->set_step(cursor.step());
+    order.mutable_cursor()->set_globals(cursor.globals());
+    order.set_began_at(context.job_time());
+    order.set_within_s(kGivesWay);
+    *order.mutable_snapshot() = snapshot;
+    makings_.emplace_back(office_, triage_, order.name());
+  }
+  tell_office();
+}
+
+// ---- Following.
+
+Snapshotter::Needs Snapshotter::review() {
+  const auto& cursor = office_.order().cursor();
+  if (!cursor.follows_snapshot() && cursor.snapshots().empty()) return {};
+  if (!has_looked_) look_for_unfinished();
+  Needs needs;
+  std::string failure = error_;
+  trouble_ = error_;
+  Step first_unassembled = kNoStep;
+  for (auto next = makings_.begin(); next != makings_.end();) {
+    auto& making = *next++;
+    auto [kind, trouble] = making.review();
+    const auto& order = making.order();
+    const bool cannot_be_replayed =
+        kind == Progress::kUntaken && order.step() < office_.order().kept().step();
+    if (kind == Progress::kDamaged || cannot_be_replayed || keeps_leaver_too_long(making)) {
+      give_up(order.snapshot(), order.step(), trouble.empty() ? "a node is due back" : trouble);
+      remove(std::string(order.name()));
+      continue;
+    }
+    if (kind != Progress::kAssembled) first_unassembled = std::min(first_unassembled, order.step());
+    if (kind == Progress::kUntaken) needs.replay = "a snapshot must be taken again: " + trouble;
+    if (kind == Progress::kUntaken || kind == Progress::kFailing) failure = trouble;
+    if (trouble_.empty()) trouble_ = trouble;
+  }
+  if (has_looked_ && !makings_.empty() && makings_.front().order().step() < first_unassembled)
+    publish(makings_.front().order().step());
+  needs.suspension = judge_failure(failure);
+  tell_office();
+  return needs;
+}
+
+bool Snapshotter::keeps_leaver_too_long(const SnapshotMaking& making) const {
+  constexpr Seconds kToLeave = 3;
+  return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
+    const NodeId node = member.info().id();
+    return member.has_deadline() && office_.context.job_time() > member.deadline() - kToLeave &&
+           !office_.may_be_in(office_.order().cursor().layout(), node) && making.depends_on(node) &&
+           office_.context.job_time() > making.order().began_at() + kToLeave;
+  });
+}
+
+/// The work since the last save is at stake too, so a long job waits longer.
+std::string Snapshotter::judge_failure(const std::string& failure) {
+  if (failure.empty()) return "";
+  const Seconds now = office_.context.now();
+  if (failing_since_ == kNever) office_.chronicle.warn("a snapshot cannot be written: " + failure);
+  failing_since_ = std::min(failing_since_, now);
+  const auto& order = office_.order();
+  const Seconds ran = static_cast<double>(order.cursor().step()) * order.step_s();
+  if (now < failing_since_ + std::clamp(ran / 10, 120.0, 3600.0)) return "";
+  return "its snapshots cannot be written, so make room in its folder or mend the disk: " + failure;
+}
+
+void Snapshotter::tell_office() {
+  const auto unsafe = std::ranges::find_if(
+      makings_, [](const auto& making) { return !making.order().has_manifest(); });
+  const Step step = unsafe == makings_.end() ? kNoStep : unsafe->order().step();
+  const bool is_in_the_way =
+      office_.order().save().step() > step && is_pressed() &&
+      office_.context.job_time() > unsafe->order().began_at() + kBetweenTries;
+  if (is_in_the_way && std::exchange(warned_of_, step) != step) {
+    office_.chronicle.warn(fmt::format(
+        "a node is due back, so saves go ahead of the snapshots from step {} on; if a node is lost "
+        "before they are written, they will be missing",
+        step));
+  }
+  office_.first_unsafe_snapshot = is_in_the_way ? kNoStep : step;
+  const bool may_have_some = !makings_.empty() || clearing_up_ > 0 ||
+                             (!has_looked_ && office_.order().cursor().follows_snapshot());
+  // A job that is only stopping for now can leave them to its resumption.
+  const bool can_wait = office_.order().cursor().finished() || (trouble_.empty() && !is_pressed());
+  office_.has_snapshots_to_finish = may_have_some && can_wait;
+}
+
+template <class Work, class Done>
+void Snapshotter::run(const char* name, Work work, Done done) {
+  auto& context = office_.context;
+  if (context.due(hangs_at_) && disk_hangs(context, -kNever)) {
+    hangs_at_ = context.after(3 * hang_time(context));
+    triage_.suspect(context.self(), "its use of the snapshots' folder has not returned");
+  }
+  if (hangs_at_ != kNever || !context.due(next_try_)) return;
+  hangs_at_ = context.after(hang_time(context));
+  use_disk(context, *tasks_, name, std::move(work), [this, done](auto result) {
+    hangs_at_ = kNever;
+    office_.needs_review = true;
+    if (!result.value && result.error != error_)
+      triage_.suspect(office_.context.self(), result.error);
+    error_ = result.error;
+    result.value ? done(*result.value) : void(next_try_ = office_.context.after(kBetweenTries));
+  });
+}
+
+// ---- Those of an earlier era.
+
+/// One with a manifest that this era will not come by is finished from its parts. One that it
+/// will come by is made afresh, but its parts stay meanwhile if the job could fall back to a
+/// checkpoint beyond it.
+void Snapshotter::look_for_unfinished() {
+  std::set<std::string> own;
+  for (const auto& making : makings_) own.insert(making.order().name());
+  const Step until = office_.order().cursor().step();
+  const auto next =
+      store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
+  const auto work = [disk = office_.context.config().job_disk, own, until, next] {
+    const store::Snapshots snapshots(disk);
+    const auto checkpoints = store::Checkpoints(disk).list();
+    Step furthest = checkpoints.failures.empty() ? until : kNoStep;
+    for (const auto& manifest : checkpoints.manifests)
+      furthest = std::max(furthest, manifest.cursor().step());
+    std::vector<wire::Manifest> found;
+    for (const std::string& name : snapshots.begun_before(next)) {
+      if (own.contains(name)) continue;
+      try {
+        auto manifest =
+            std::stoull(name) > furthest ? std::nullopt : snapshots.parts(name).read_manifest();
+        manifest ? found.push_back(std::move(*manifest)) : snapshots.clean_up(name);
+      } catch (const Damage&) {
+        // Whoever lays it out will find the same, and say that it is lost.
+        found.emplace_back().set_name(name);
+        found.back().mutable_cursor()->set_step(std::stoull(name));
+      }
+    }
+    return found;
+  };
+  run("find snapshots", work, [this, until](const auto& manifests) { take_up(manifests, until); });
+}
+
+void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step until) {
+  has_looked_ = true;
+  auto& orders = *office_.edit_order().mutable_snapshots();
+  for (const auto& manifest : manifests) {
+    const Step step = manifest.cursor().step();
+    const auto is_the_same = [&](const wire::CheckpointOrder& other) {
+      return other.step() == step && other.snapshot().series() == manifest.snapshot().series();
+    };
+    if (is_done_already(step)) {
+      remove(manifest.name());
+      continue;
+    }
+    if (step > until || std::ranges::any_of(std::as_const(orders), is_the_same)) {
+      spares_.emplace(step, manifest.name());
+      continue;
+    }
+    auto& order = *orders.Add();
+    order.set_name(manifest.name());
+    order.set_step(step);
+    order.mutable_cursor()->set_step(step);
+    order.set_began_at(office_.context.job_time());
+    *order.mutable_snapshot() = manifest.snapshot();
+    order.set_has_manifest(true);
+    makings_.emplace_back(office_, triage_, order.name());
+  }
+  std::stable_sort(orders.pointer_begin(), orders.pointer_end(),
+                   [](auto* a, auto* b) { return a->step() < b->step(); });
+  makings_.sort([](const auto& a, const auto& b) { return a.order().step() < b.order().step(); });
+}
+
+// ---- Ending.
+
+/// All those of one superstep go together, so that one number says how far the job has come.
+void Snapshotter::publish(Step step) {
+  if (hangs_at_ != kNever && !office_.context.due(hangs_at_)) return;
+  std::vector<std::pair<wire::Manifest, std::string>> files;
+  for (const auto& making : makings_) {
+    const auto& order = making.order();
+    if (order.step() == step)
+      files.emplace_back(manifest_of(office_.context, order), order.assembly().file());
+  }
+  const auto work = [snapshots = store::Snapshots(office_.context.config().job_disk), files,
+                     self = office_.context.self()] {
+    for (const auto& [manifest, draft] : files) snapshots.publish(manifest, draft, self);
+  };
+  run("publish snapshot", work, [this, step](auto) { published(step); });
+}
+
+void Snapshotter::published(Step step) {
+  const store::Snapshots snapshots(office_.context.config().job_disk);
+  while (!makings_.empty() && makings_.front().order().step() == step) {
+    const auto& order = makings_.front().order();
+    auto event = office_.chronicle.event("snapshot");
+    event.set_step(step);
+    event.set_file(snapshots.path(order.snapshot(), step));
+    event.set_took_s(event.t() - order.began_at());
+    office_.chronicle.log(std::move(event));
+    remove(std::string(order.name()));
+  }
+  while (!spares_.empty() && spares_.begin()->first <= step)
+    remove(spares_.extract(spares_.begin()).mapped());
+  office_.edit_order().set_snapshot_step(step);
+  lost_in_a_row_ = 0;
+  failing_since_ = kNever;
+}
+
+void Snapshotter::give_up(const wire::Snapshot& snapshot, Step step, const std::string& why) {
+  auto event = office_.chronicle.event("snapshot_lost");
+  event.set_step(step);
+  event.set_file(store::Snapshots(office_.context.config().job_disk).path(snapshot, step));
+  event.set_why(why);
+  office_.chronicle.warn(fmt::format("{} will be missing: {}", event.file(), why));
+  // The history is on the disk that is failing, and the ledger has room for only so many.
+  constexpr int kMostInLedger = 200;
+  if (lost_in_a_row_++ < kMostInLedger) return office_.scribe.announce(std::move(event));
+  office_.chronicle.log(std::move(event));
+}
+
+/// Its folder stays until the history has the event, as a successor would take it up from there.
+void Snapshotter::remove(const std::string& name) {
+  makings_.remove_if([&](const auto& making) { return making.order().name() == name; });
+  auto& orders = *office_.edit_order().mutable_snapshots();
+  const auto found = std::ranges::find(std::as_const(orders), name, &wire::CheckpointOrder::name);
+  if (found != orders.cend()) orders.erase(found);
+  ++clearing_up_;
+  office_.chronicle.after_writing(false, [this, name] {
+    const auto work = [snapshots = store::Snapshots(office_.context.config().job_disk), name] {
+      snapshots.clean_up(name);
+    };
+    clean_ups_.run(Pool::kCleanUp, "clean up snapshot", {}, work, [this](auto) {
+      --clearing_up_;
+      office_.needs_review = true;
+    });
+  });
+}
+
+}  // namespace bellows::protocol

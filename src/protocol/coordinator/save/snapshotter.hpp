@@ -1,0 +1,78 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/snapshot_making.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// Has each snapshot that the program asks for written once, in the order of their supersteps.
+///
+/// None is lost in a crash: until its parts are on disk, no later save or checkpoint counts, so a
+/// rollback comes by its superstep again. If the disk is slow the job waits, once a few are under
+/// way. If it keeps failing the job is suspended. Only a leaver's deadline comes before a snapshot,
+/// and a `snapshot_lost` event then names the file.
+class Snapshotter {
+ public:
+  /// What only a recovery can do. Each has a reason, if it is called for.
+  struct Needs {
+    std::string replay;
+    std::string suspension;
+  };
+
+  Snapshotter(Office& office, WriterTriage& triage) : office_(office), triage_(triage) {}
+
+  /// Takes up those that a predecessor left in the order.
+  void inherit();
+  void new_era();
+
+  /// Whether Office::next_cursor must wait, for want of room for its snapshots.
+  bool holds_the_job() const;
+  /// To be called when a cursor has been put in the order, before that goes out.
+  void begin();
+
+  Needs review();
+
+  /// What they are held up by, if they are.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  bool is_done_already(Step step) const;
+  bool has_room_for(const wire::Cursor& cursor) const;
+  bool is_pressed() const;
+  bool keeps_leaver_too_long(const SnapshotMaking& making) const;
+  template <class Work, class Done>
+  void run(const char* name, Work work, Done done);
+  void look_for_unfinished();
+  void take_up(const std::vector<wire::Manifest>& manifests, Step until);
+  void publish(Step step);
+  void published(Step step);
+  void give_up(const wire::Snapshot& snapshot, Step step, const std::string& why);
+  void remove(const std::string& name);
+  void tell_office();
+  std::string judge_failure(const std::string& failure);
+
+  Office& office_;
+  WriterTriage& triage_;
+  std::optional<Tasks> tasks_{std::in_place, office_.context.world()};  ///< Of this era.
+  std::list<SnapshotMaking> makings_;                                   ///< As in the order.
+  bool has_looked_ = false;                  ///< For those that an earlier era left on the disk.
+  std::multimap<Step, std::string> spares_;  ///< Of those, the ones being made afresh.
+  Tasks clean_ups_{office_.context.world()};
+  int lost_in_a_row_ = 0;
+  int clearing_up_ = 0;
+  Seconds hangs_at_ = kNever;  ///< For the one task that runs at a time.
+  Seconds next_try_ = 0;
+  std::string error_;  ///< Of that.
+  std::string trouble_;
+  Seconds failing_since_ = kNever;
+  Step warned_of_ = kNoStep;
+};
+
+}  // namespace bellows::protocol

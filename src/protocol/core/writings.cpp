@@ -1,0 +1,86 @@
+#include "protocol/core/writings.hpp"
+
+#include <algorithm>
+#include <optional>
+
+#include "base/check.hpp"
+#include "grid/selection.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "store/snapshot/snapshots.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// Calls `visit(tile, owner)` for the tiles that are `wanted(owner)`. A slice leaves most out.
+template <class Wanted, class Visit>
+void for_each_tile(const Context& context, const wire::CheckpointOrder& writing, Wanted wanted,
+                   Visit visit) {
+  const auto layout = context.layout(writing.layout());
+  if (!layout) return;
+  std::optional<grid::Selection> selection;
+  if (writing.has_snapshot()) selection.emplace(context.settings().schema(), writing.snapshot());
+  for (TileId tile = 0; tile < context.tile_count(); ++tile) {
+    const NodeId owner = owner_of(*layout, tile);
+    if (wanted(owner) && (!selection || selection->takes_from(tile))) visit(tile, owner);
+  }
+}
+
+}  // namespace
+
+const wire::CheckpointOrder& writing_named(const wire::Order& order, const std::string& name) {
+  if (order.checkpoint().name() == name) return order.checkpoint();
+  const auto found = std::ranges::find(order.snapshots(), name, &wire::CheckpointOrder::name);
+  return found == order.snapshots().end() ? wire::CheckpointOrder::default_instance() : *found;
+}
+
+wire::CheckpointOrder& writing_named(wire::Order* order, const std::string& name) {
+  for (auto& snapshot : *order->mutable_snapshots()) {
+    if (snapshot.name() == name) return snapshot;
+  }
+  BELLOWS_CHECK(order->checkpoint().name() == name);
+  return *order->mutable_checkpoint();
+}
+
+bool is_written_under(const wire::Order& order, std::uint64_t layout) {
+  return order.checkpoint().layout() == layout ||
+         std::ranges::count(order.snapshots(), layout, &wire::CheckpointOrder::layout) > 0;
+}
+
+store::PartSet parts_of(const Context& context, const wire::CheckpointOrder& writing) {
+  const auto& disk = context.config().job_disk;
+  return writing.has_snapshot() ? store::Snapshots(disk).parts(writing.name())
+                                : store::Checkpoints(disk).parts(writing.name());
+}
+
+std::vector<TileId> tiles_of_part(const Context& context, const wire::CheckpointOrder& writing,
+                                  NodeId owner) {
+  std::vector<TileId> tiles;
+  for_each_tile(
+      context, writing, [&](NodeId node) { return node == owner; },
+      [&](TileId tile, NodeId) { tiles.push_back(tile); });
+  return tiles;
+}
+
+std::set<NodeId> owners_of_parts(const Context& context, const wire::CheckpointOrder& writing) {
+  std::set<NodeId> owners;
+  for_each_tile(
+      context, writing, [&](NodeId node) { return !owners.contains(node); },
+      [&](TileId, NodeId owner) { owners.insert(owner); });
+  return owners;
+}
+
+wire::Manifest manifest_of(const Context& context, const wire::CheckpointOrder& writing) {
+  wire::Manifest manifest;
+  manifest.set_job_id(context.settings().job_id());
+  manifest.set_name(writing.name());
+  *manifest.mutable_schema() = context.settings().schema();
+  if (const auto layout = context.layout(writing.layout())) {
+    *manifest.mutable_writers() = layout->nodes();
+    *manifest.mutable_writer_of_tile() = layout->owners();
+  }
+  if (writing.has_cursor()) *manifest.mutable_cursor() = writing.cursor();
+  if (writing.has_snapshot()) *manifest.mutable_snapshot() = writing.snapshot();
+  return manifest;
+}
+
+}  // namespace bellows::protocol

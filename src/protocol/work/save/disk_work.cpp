@@ -1,0 +1,73 @@
+#include "protocol/work/save/disk_work.hpp"
+
+#include <algorithm>
+
+namespace bellows::protocol {
+
+void DiskWork::order_changed() {
+  const auto& order = context_.order();
+  if (order.has_checkpoint()) add(order.checkpoint());
+  for (const auto& snapshot : order.snapshots()) add(snapshot);
+  for (auto next = writings_.begin(); next != writings_.end();) {
+    const auto& wanted = writing_named(order, next->first);
+    next->second.parts.order_changed();
+    next->second.shares.follow(wanted);
+    next = wanted.name().empty() ? writings_.erase(next) : std::next(next);
+  }
+}
+
+void DiskWork::add(const wire::CheckpointOrder& order) {
+  const auto [entry, is_new] = writings_.try_emplace(order.name(), *this, order.name());
+  if (is_new && order.has_snapshot() && !order.has_manifest())
+    entry->second.taking.emplace(context_, replicas_, order);
+}
+
+void DiskWork::take_if_wanted(const Replica& replica) {
+  for (auto& [name, writing] : writings_) {
+    if (writing.taking) writing.taking->take_if_wanted(replica);
+  }
+}
+
+void DiskWork::advance(const LinkUse& link) {
+  for (auto& [name, writing] : writings_) {
+    // The order of a new era can come before its record does.
+    if (writing_named(context_.order(), name).name().empty()) continue;
+    if (writing.taking && writing.taking->is_done()) {
+      writing.parts.begin(writing.taking->hand_over());
+      writing.taking.reset();
+    }
+    writing.parts.advance(link);
+    writing.shares.advance();
+  }
+}
+
+void DiskWork::begin_checkpoint(const std::vector<TileId>& tiles) {
+  const auto& order = context_.order().checkpoint();
+  std::vector<store::Copy> copies;
+  copies.reserve(tiles.size());
+  for (const TileId tile : tiles) copies.push_back(*copies_.find(order.step(), tile));
+  writings_.at(order.name()).parts.begin({std::move(copies)});
+}
+
+bool DiskWork::has_begun_checkpoint() const {
+  const auto found = writings_.find(context_.order().checkpoint().name());
+  return found != writings_.end() && found->second.parts.has_begun();
+}
+
+bool DiskWork::is_needed() const {
+  return std::ranges::any_of(writings_, [](const auto& entry) {
+    return entry.second.taking || entry.second.parts.is_needed();
+  });
+}
+
+void DiskWork::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
+  writings_.at(pull.part_of()).parts.load(receiver, pull, std::move(loaded));
+}
+
+Supply::Stock DiskWork::stock(NodeId receiver, const wire::Pull& pull) const {
+  const auto found = writings_.find(pull.part_of());
+  return found == writings_.end() ? Supply::Stock::kMissing
+                                  : found->second.parts.stock(receiver, pull);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/work/save/part_writing.hpp"
+#include "protocol/work/save/share_writing.hpp"
+#include "protocol/work/save/snapshot_taking.hpp"
+
+namespace bellows::protocol {
+
+/// What this node does for the checkpoint and the snapshots that are in the order.
+class DiskWork : public Supply {
+ public:
+  DiskWork(Context& context, Copies& copies, Replicas& replicas, Receiver& receiver)
+      : context_(context),
+        copies_(copies),
+        replicas_(replicas),
+        receiver_(receiver),
+        tasks_(context.world()) {}
+
+  /// To be called before any tile can pass the order's step.
+  void order_changed();
+  void take_if_wanted(const Replica& replica);
+  void advance(const LinkUse& link);
+
+  /// A checkpoint's tiles come from a save, and must be held as of its step.
+  void begin_checkpoint(const std::vector<TileId>& tiles);
+  bool has_begun_checkpoint() const;
+
+  /// Whether some part would be lost if this node left.
+  bool is_needed() const;
+
+  // For a deputy's pull.
+  Stock stock(NodeId receiver, const wire::Pull& pull) const override;
+  void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
+
+ private:
+  struct Writing {
+    Writing(DiskWork& work, const std::string& name)
+        : parts(work.context_, work.copies_, work.receiver_, work.tasks_, name),
+          shares(work.context_) {}
+    std::optional<SnapshotTaking> taking;
+    PartWriting parts;
+    ShareWriting shares;
+  };
+
+  void add(const wire::CheckpointOrder& order);
+
+  Context& context_;
+  Copies& copies_;
+  Replicas& replicas_;
+  Receiver& receiver_;
+  Tasks tasks_;
+  std::map<std::string, Writing> writings_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,104 @@
+#include "store/snapshot/assembler.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.hpp"
+
+namespace bellows::store {
+namespace {
+
+constexpr std::uint64_t kPieceBytes = 32 << 20;
+
+/// Shares are whole rows of tiles, if there are enough of those.
+TileId first_tile(const grid::Tiling& tiling, std::uint64_t share, std::uint64_t shares) {
+  const auto row = static_cast<std::uint64_t>(tiling.counts()[0]);
+  const std::uint64_t unit = tiling.tile_count() / row >= shares ? row : 1;
+  return static_cast<TileId>(tiling.tile_count() / unit * share / shares * unit);
+}
+
+}  // namespace
+
+void write_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleton) {
+  disk.remove(path);
+  disk.create(path);
+  const auto file = disk.patch(path);
+  for (const auto& [offset, bytes] : skeleton.pieces) file->write_at(offset, bytes);
+  file->sync();
+}
+
+Assembler::Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selection selection,
+                     std::vector<std::uint64_t> offsets, Share share)
+    : disk_(std::move(disk)),
+      path_(std::move(path)),
+      selection_(std::move(selection)),
+      offsets_(std::move(offsets)),
+      next_(first_tile(selection_.tiling(), share.index, share.count)),
+      end_(first_tile(selection_.tiling(), share.index + 1, share.count)) {
+  BELLOWS_CHECK(std::ssize(offsets_) == selection_.field_count());
+}
+
+void Assembler::write(const Cells& cells) {
+  if (!file_) file_ = disk_->patch(path_);
+  for (std::uint64_t written = 0; next_ < end_ && written < kPieceBytes;) {
+    const TileId end = end_of_run();
+    for (int nth = 0; nth < selection_.field_count(); ++nth) {
+      const Box run{selection_.place(nth, next_).lower, selection_.place(nth, end - 1).upper};
+      if (selection_.field(nth).per_tile() || run.cells() == 0) continue;
+      gather(nth, run, end, cells);
+      write_run(nth, run);
+      written += run_.size();
+    }
+    next_ = end;
+  }
+  if (next_ < end_) return;
+  file_->sync();
+  file_.reset();
+  done_ = true;
+}
+
+/// The rest of the row of tiles, or as much of it as can be held in memory.
+TileId Assembler::end_of_run() const {
+  const auto row = static_cast<TileId>(selection_.tiling().counts()[0]);
+  std::uint64_t widest = 1;
+  for (int nth = 0; nth < selection_.field_count(); ++nth)
+    widest = std::max<std::uint64_t>(widest, selection_.field(nth).element_bytes());
+  const std::uint64_t tile_bytes = widest * selection_.tiling().cells(next_);
+  const auto most = std::clamp<std::uint64_t>(8 * kPieceBytes / tile_bytes, 1, row - next_ % row);
+  return std::min(end_, next_ + static_cast<TileId>(most));
+}
+
+void Assembler::gather(int nth, const Box& run, TileId end, const Cells& cells) {
+  const std::size_t element = selection_.element_bytes(nth);
+  const std::size_t rows = selection_.arrays(nth) * run.size(1) * run.size(2);
+  const std::size_t row_bytes = run.size(0) * element;
+  run_.resize(rows * row_bytes);
+  for (TileId tile = next_; tile < end; ++tile) {
+    const Box place = selection_.place(nth, tile);
+    if (place.cells() == 0) continue;
+    const SharedBytes bytes = cells(nth, tile);
+    const std::size_t width = place.size(0) * element;
+    if (bytes->size() != rows * width)
+      throw Damage("field {} of tile {} has the wrong size", selection_.field(nth).name(), tile);
+    char* const first = run_.data() + (place.lower[0] - run.lower[0]) * element;
+    for (std::size_t row = 0; row < rows; ++row)
+      std::memcpy(first + row * row_bytes, bytes->data() + row * width, width);
+  }
+}
+
+void Assembler::write_run(int nth, const Box& run) {
+  const Triple extent = selection_.extent(nth);
+  const std::size_t element = selection_.element_bytes(nth);
+  Index rows_at_once = run.size(0) == extent[0] ? run.size(1) : 1;
+  if (rows_at_once == extent[1] && run.size(0) == extent[0]) rows_at_once *= run.size(2);
+  const std::size_t row_bytes = run.size(0) * element;
+  for (Index row = 0; row * row_bytes < run_.size(); row += rows_at_once) {
+    const Index plane = row / run.size(1);
+    const Index j = run.lower[1] + row % run.size(1);
+    const Index k = run.lower[2] + plane % run.size(2) + plane / run.size(2) * extent[2];
+    file_->write_at(offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
+                    std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));
+  }
+}
+
+}  // namespace bellows::store

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "grid/selection.hpp"
+#include "store/disk/disk.hpp"
+
+// A snapshot or an export is a file in which each field is one plain array. So once a skeleton says
+// where the arrays lie, any number of writers can fill them in, with no library and no lock.
+namespace bellows::store {
+
+/// Gives what a snapshot takes of its nth field from a tile.
+using Cells = std::function<SharedBytes(int nth, TileId tile)>;
+
+/// All of the file but the fields' cells.
+struct Skeleton {
+  std::vector<std::pair<std::uint64_t, Bytes>> pieces;  ///< Each with its offset.
+  std::vector<std::uint64_t> offsets;                   ///< Of each field. Unused for a list.
+};
+
+/// The file format. It writes lists itself, since they are short.
+using Format = std::function<Skeleton(const wire::Manifest&, const Cells&)>;
+
+/// Begins the file afresh.
+void write_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleton);
+
+/// Copies one share of the tiles into the file. Tiles that lie side by side go together, so that a
+/// write is whole rows of the grid and not a tile's short one. For one thread at a time.
+class Assembler {
+ public:
+  struct Share {
+    std::uint64_t index = 0;
+    std::uint64_t count = 1;
+  };
+
+  /// Touches no disk.
+  Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selection selection,
+            std::vector<std::uint64_t> offsets, Share share);
+
+  /// Writes some more, and with the last piece makes the share durable. Throws Error.
+  void write(const Cells& cells);
+  bool is_done() const { return done_; }
+
+ private:
+  TileId end_of_run() const;
+  void gather(int nth, const Box& run, TileId end, const Cells& cells);
+  void write_run(int nth, const Box& run);
+
+  std::shared_ptr<Disk> disk_;
+  std::string path_;
+  grid::Selection selection_;
+  std::vector<std::uint64_t> offsets_;
+  std::unique_ptr<Disk::Patcher> file_;
+  TileId next_;
+  TileId end_;
+  Bytes run_;
+  bool done_ = false;
+};
+
+}  // namespace bellows::store

@@ -1,0 +1,149 @@
+#include "store/snapshot/xdmf.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "grid/selection.hpp"
+
+namespace bellows::store {
+namespace {
+
+constexpr std::string_view kHead = R"(<?xml version="1.0" encoding="UTF-8"?>
+<Xdmf Version="2.0">
+<Domain>
+)";
+constexpr std::string_view kTail = "</Domain>\n</Xdmf>\n";
+constexpr std::string_view kMovie =
+    R"(<Grid Name="movie" GridType="Collection" CollectionType="Temporal">
+)";
+constexpr std::string_view kFrame = "<Grid Name=\"step ";
+constexpr std::string_view kEndOfGrid = "</Grid>\n";
+
+constexpr std::string_view kMesh = R"(  <Topology TopologyType="3DCoRectMesh" Dimensions="{}"/>
+  <Geometry GeometryType="ORIGIN_DXDYDZ">
+    <DataItem Format="XML" Dimensions="3">{}</DataItem>
+    <DataItem Format="XML" Dimensions="3">{}</DataItem>
+  </Geometry>
+)";
+
+constexpr std::string_view kAttribute = R"(  <Attribute Name="{}" Center="Node" AttributeType="{}">
+    {}
+  </Attribute>
+)";
+constexpr std::string_view kDataset =
+    R"(<DataItem Format="HDF" NumberType="{}" Precision="{}" Dimensions="{}">{}:/{}</DataItem>)";
+constexpr std::string_view kPlane =
+    R"(<DataItem ItemType="HyperSlab" Dimensions="{0}"><DataItem Format="XML" Dimensions="3 4">{1} 0 0 0 1 1 1 1 1 {0}</DataItem>{2}</DataItem>)";
+
+std::string escape(std::string_view text) {
+  std::string escaped;
+  for (const char c : text) {
+    const bool special = c == '&' || c == '<' || c == '>' || c == '"';
+    escaped += special ? fmt::format("&#{};", static_cast<int>(c)) : std::string(1, c);
+  }
+  return escaped;
+}
+
+std::string slowest_first(const Triple& triple) {
+  return fmt::format("{} {} {}", triple[2], triple[1], triple[0]);
+}
+
+/// Empty unless each cell is a number, or an array of numbers.
+std::string attribute(const wire::FieldSchema& field, const Triple& extent,
+                      const std::string& file) {
+  const std::string& number = field.has_cell() ? field.cell().number() : field.type();
+  if (field.per_tile() || number == "opaque") return "";
+  const std::uint32_t bytes =
+      field.has_cell() ? field.cell().bytes() : field.element_bytes() / std::max(1U, field.width());
+  const std::uint32_t width = field.element_bytes() / bytes;
+  const std::string whole = bytes == 1 ? "Char" : "Int";
+  const std::string type = number[0] == 'f' ? "Float" : number[0] == 'i' ? whole : "U" + whole;
+  const std::string name = escape(field.name());
+  const std::string cells = slowest_first(extent);
+  const auto dataset = [&](const std::string& shape) {
+    return fmt::format(kDataset, type, bytes, shape, escape(file), name);
+  };
+  if (!field.width_last()) {
+    if (width == 1) return fmt::format(kAttribute, name, "Scalar", dataset(cells));
+    return fmt::format(kAttribute, name, width == 3 ? "Vector" : "Matrix",
+                       dataset(fmt::format("{} {}", cells, width)));
+  }
+  if (width != field.width()) return "";
+  std::string planes;
+  for (std::uint32_t m = 0; m < width; ++m) {
+    planes +=
+        fmt::format(kAttribute, fmt::format("{}_{}", name, m), "Scalar",
+                    fmt::format(kPlane, cells, m, dataset(fmt::format("{} {}", width, cells))));
+  }
+  return planes;
+}
+
+/// A staggered point lies half a cell before the cell of the same index.
+std::string origin_of(const grid::Selection& selection, int nth) {
+  const auto& staggered = selection.field(nth).staggered();
+  const auto along = [&](int d) {
+    return static_cast<double>(selection.origin()[d]) -
+           (d < staggered.size() && staggered[d] ? 0.5 : 0);
+  };
+  return fmt::format("{} {} {}", along(2), along(1), along(0));
+}
+
+std::string frame_start(Step step) {
+  return fmt::format("{}{:012}\"", kFrame, step);
+}
+
+/// Fields that are staggered differently are on meshes of their own.
+std::string frame(const wire::Manifest& manifest, const std::string& file) {
+  const grid::Selection selection(manifest.schema(), manifest.snapshot());
+  std::map<std::string, std::string> meshes;  // Each with its attributes.
+  for (int nth = 0; nth < selection.field_count(); ++nth) {
+    const Triple extent = selection.extent(nth);
+    const std::string text = attribute(selection.field(nth), extent, file);
+    if (text.empty()) continue;
+    const auto mesh = fmt::format(kMesh, slowest_first(extent), origin_of(selection, nth),
+                                  slowest_first(selection.every()));
+    meshes[mesh] += text;
+  }
+  if (meshes.empty()) return "";
+  const Step step = manifest.cursor().step();
+  const auto& snapshot = manifest.snapshot();
+  std::string text =
+      fmt::format("{} GridType={}>\n  <Time Value=\"{}\"/>\n", frame_start(step),
+                  meshes.size() == 1 ? R"("Uniform")" : R"("Collection" CollectionType="Spatial")",
+                  snapshot.has_time() ? fmt::to_string(snapshot.time()) : fmt::to_string(step));
+  int nth = 0;
+  for (const auto& [mesh, attributes] : meshes) {
+    text += meshes.size() == 1 ? mesh + attributes
+                               : fmt::format("<Grid GridType=\"Uniform\" Name=\"mesh {}\">\n{}{}{}",
+                                             nth++, mesh, attributes, kEndOfGrid);
+  }
+  return text.append(kEndOfGrid);
+}
+
+}  // namespace
+
+std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_name) {
+  return fmt::format("{}{}{}", kHead, frame(manifest, file_name), kTail);
+}
+
+std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manifest,
+                            const std::string& file_name) {
+  const std::string head = fmt::format("{}{}", kHead, kMovie);
+  const std::string tail = fmt::format("{}{}", kEndOfGrid, kTail);
+  const bool is_ours =
+      movie.size() >= head.size() + tail.size() && movie.starts_with(head) && movie.ends_with(tail);
+  std::string_view frames =
+      is_ours ? movie.substr(head.size(), movie.size() - head.size() - tail.size()) : "";
+  const std::string own = frame_start(manifest.cursor().step());
+  while (!frames.empty()) {
+    const std::size_t last = frames.rfind(kFrame);
+    if (last == frames.npos || frames.substr(last, own.size()) < own) break;
+    frames = frames.substr(0, last);
+  }
+  const std::string added = frame(manifest, file_name);
+  return frames.empty() && added.empty() ? "" : fmt::format("{}{}{}{}", head, frames, added, tail);
+}
+
+}  // namespace bellows::store

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "wire/job.pb.h"
+
+// Indexes that tell ParaView what is in the HDF5 files beside them. Cells are points, one unit
+// apart in the whole grid. Structs and lists are left out, since XDMF has no word for them.
+namespace bellows::store {
+
+std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_name);
+
+/// `movie` is what this gave before, or empty. Frames that are not of earlier supersteps go.
+std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manifest,
+                            const std::string& file_name);
+
+}  // namespace bellows::store

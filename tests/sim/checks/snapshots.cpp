@@ -1,0 +1,75 @@
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+
+#include "sim/checks/checks.hpp"
+#include "store/disk/files.hpp"
+
+namespace bellows::sim {
+namespace {
+
+class SnapshotCheck : public Watcher {
+ public:
+  explicit SnapshotCheck(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_record(const wire::Record& /*before*/, const wire::Record& written) override {
+    had_leavers_ =
+        had_leavers_ || std::ranges::any_of(written.members(), &wire::Member::has_deadline);
+  }
+
+  void on_task_done(const protocol::Task& task) override {
+    if (std::string_view(task.name) == "publish snapshot") look();
+  }
+
+  void on_fault(const Fault& /*fault*/) override { look(); }
+
+  void on_end(const std::vector<wire::Event>& history) override {
+    look();
+    std::set<std::string> reported;
+    std::set<std::string> given_up;
+    bool is_any_at_risk = false;
+    for (const wire::Event& event : history) {
+      if (event.event() == "snapshot" && !reported.insert(event.file()).second)
+        cluster_.fail("snapshots: {} was reported twice", event.file());
+      if (event.event() == "snapshot_lost" && had_leavers_) given_up.insert(event.file());
+      is_any_at_risk = is_any_at_risk || event.why().find("saves go ahead") != std::string::npos;
+    }
+    if (seen_.empty() && !cluster_.scenario().workload.takes_snapshots()) return;
+    const auto expected = cluster_.scenario().workload.run_serially().snapshots;
+    for (const auto& [path, bytes] : seen_) {
+      if (!expected.contains(path) || expected.at(path) != bytes)
+        cluster_.fail("snapshots: {} is not a serial run's", path);
+    }
+    for (const auto& [path, bytes] : expected) {
+      if (cluster_.job_disk().size(path) || given_up.contains(path)) continue;
+      if (!is_any_at_risk || reported.contains(path))
+        cluster_.fail("snapshots: {} is missing", path);
+    }
+  }
+
+ private:
+  void look() {
+    for (const std::string folder : {"snapshots", "snapshots/coarse"}) {
+      for (const std::string& name : cluster_.job_disk().list(folder)) {
+        if (!name.ends_with(".h5")) continue;
+        const std::string path = folder + '/' + name;
+        const Bytes bytes = store::read_file(cluster_.job_disk(), path).value();
+        if (seen_.try_emplace(path, bytes).first->second != bytes)
+          cluster_.fail("snapshots: {} has changed", path);
+      }
+    }
+  }
+
+  Cluster& cluster_;
+  std::map<std::string, Bytes> seen_;
+  bool had_leavers_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_snapshots(Cluster& cluster) {
+  return std::make_unique<SnapshotCheck>(cluster);
+}
+
+}  // namespace bellows::sim
