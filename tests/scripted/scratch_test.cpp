@@ -42,7 +42,10 @@ TEST_P(FullScratch, ADiskThatFailsOnlyEveryOtherSaveIsFoundToo) {
   begin_spilling(4);
   for (int round = 0; round < 10 && events("sick").empty(); ++round) {
     node(2).scratch().set_full(true);
-    run_until_event("warning");
+    // The verdict can reach the history just after the last round's save.
+    const auto warnings = events("warning").size();
+    run_until([&] { return events("warning").size() > warnings || !events("sick").empty(); });
+    if (!events("sick").empty()) break;
     run_for(0.6);
     if (machine(2).process != nullptr) node(2).scratch().set_full(false);
     run_until_event("saved");

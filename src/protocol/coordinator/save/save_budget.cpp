@@ -71,8 +71,9 @@ Seconds SaveBudget::interval() const {
       settings.save_budget_percent() > 0 ? settings.save_budget_percent() : kDefaultPercent;
   const Seconds wanted = std::max(
       {cost() * 100 / percent, 2 * took_, kLeastSupersteps * office_.order().step_s(), kLeast});
-  // The last save counts until the next is whole.
-  return std::min(wanted, kMostAtRisk - took_);
+  // The last save counts until the next is whole. What it cost is not known until the superstep
+  // that it ended in is over.
+  return std::min(is_saving_ ? kNever : wanted, kMostAtRisk - took_);
 }
 
 }  // namespace bellows::protocol
