@@ -37,6 +37,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 
 - [Tiles](tiles.md): what they cost against one block a core, and their shape.
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
+- [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.

@@ -1,0 +1,46 @@
+# Grids as real codes have them
+
+A ported code needs walls, staggered fields, and arrays whose strides are the ones that its Fortran routines declare. We chose
+to give every tile what an MPI rank has: a dense array with its own ghost cells, and both ends of a staggered dimension. Rules for
+the edges run as part of each kernel and keep no state. What decided it: a real kernel on the old padded arrays gave wrong numbers,
+and took 2.4 times as long when copied in and out. Now nothing is copied, and the protocol did not change at all. This stands.
+
+## Who owns a staggered point
+
+- *One owner.* Each tile has its lower faces, and the last tile one more. Nothing is stored twice. But an MPI kernel loops to
+  `x_max + 1`, so it would write into its halo, and would need a halo just to read its own upper face.
+- *Both neighbours*, as in AMReX and in most MPI codes. Chosen. Every tile has the same shape, and kernels run unchanged. The
+  price is one more layer in each staggered dimension, and a sum has to leave that layer out. Files take the upper tile's copy.
+
+Only the second was built. Nothing checks that two copies agree: a job is deterministic either way, but then depends on its tiling.
+
+## When the edges are filled
+
+We first meant to fill them where halos are filled, after a field changes. Then a rule could not depend on the step or on another
+field, as an inflow or a free surface does, and the ghost cells would be state that a moving tile must carry. So they are filled
+just before each kernel that reads them. That also puts them inside the spot checks, for nothing.
+
+A function that leaves a ghost cell alone, or reads one that is filled later, would see what an earlier phase left there, but not
+after a restore. So the cells are first reset to the `outside` value. A property test draws layouts, halos, rules and tilings at
+random, and compares them with a plain loop; it passed 2,000 cases on its first run.
+
+## Margins as scratch
+
+Hydrocodes compute into their ghost cells and read them back in the same kernel. That is harmless for a field that the phase changes,
+because its halo is filled afresh, so it is allowed. It is also why the `outside` value is written again after every change.
+Across x that is one cache miss for each row, and took 8% of the time of the elastic example. Prefetching made it 3%.
+
+## Fortran
+
+The module is written over the C interface, in standard Fortran 2018, with no compiler's descriptors on the C side. Kernels are
+ordinary procedures. A Fortran field always has the margin that it asks for and no other, since a routine that declares its own
+bounds cannot be told of a wider one.
+
+OpenMP could have been warned of, or switched off by `OMP_NUM_THREADS`. The variable would also slow the program's set-up, and does
+not stop a `num_threads` clause. So each thread that calls the program sets its own limit of active levels to zero.
+
+## Wrong guesses
+
+- That check mode covered edge functions because it rehearsed them. It ran them on the real tile first, and AddressSanitizer caught
+  the very read that the test had planted for check mode to find.
+- That a built-in rule needs no care. Working out two addresses for each cell made one extended field cost 4% of the example's time.
