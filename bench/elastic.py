@@ -26,8 +26,7 @@ def compare(programs, nodes, threads, options, arguments, folder):
     run(bellows, "run", job, *size, *options, "--", programs / "elastic", *arguments)
     events = [json.loads(line) for line in run(bellows, "events", job).stdout.splitlines()]
     times = [event["t"] for event in events if event["event"] in ("started", "step")]
-    run(bellows, "export", job, folder / "last.h5")
-    with h5py.File(folder / "last.h5") as file:
+    with h5py.File(next(job.glob("snapshots/*.h5"))) as file:
         if file["vz"][...].tobytes() != next(folder.glob("vz-*.raw")).read_bytes():
             raise SystemExit("the answers differ")
     return float(re.search(r"the loop took (\S+) s", twin.stderr)[1]), times[-1] - times[0]

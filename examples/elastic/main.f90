@@ -60,6 +60,7 @@ contains
     call loop%run(measure)
     write (line, '(a, i0, a, es16.9)') 'step ', step, ': shaking', real(loop%result(peak), wp)
     call loop%emit(line)
+    call loop%snapshot([v(3)], time=dble(step*dt))
   end function
 
 end module

@@ -203,6 +203,17 @@ int64_t bellows_result_integer(bellows_loop* loop, bellows_reduction reduction, 
 double bellows_cell(bellows_loop* loop, bellows_field field, int64_t i, int64_t j, int64_t k,
                     int64_t m);
 
+/* All zeros takes every cell, into JOB/snapshots. */
+typedef struct {
+  const char* series;     /* A folder within that one. */
+  const bellows_box* box; /* Only these cells. */
+  int64_t every[3];       /* Only every so many. */
+  const double* time;     /* What the movie shows it at, if not the superstep's number. */
+} bellows_snapshot_options;
+
+void bellows_snapshot(bellows_loop* loop, int count, const bellows_field* fields,
+                      const bellows_snapshot_options* options);
+
 /* To read and to change, until the iteration ends. */
 void* bellows_globals(bellows_loop* loop);
 

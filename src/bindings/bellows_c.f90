@@ -47,6 +47,11 @@ module bellows_c
     type(bellows_field) :: field
     type(c_ptr) :: tile
   end type
+  type, bind(c) :: c_snapshot_options
+    type(c_ptr) :: series = c_null_ptr, box = c_null_ptr
+    integer(c_int64_t) :: every(3) = 1
+    type(c_ptr) :: time = c_null_ptr
+  end type
 
   interface
     type(c_ptr) function bellows_create(dimensions, extent, periodic) bind(c)
@@ -244,6 +249,13 @@ module bellows_c
       import
       type(c_ptr), value :: loop
       character(kind=c_char), intent(in) :: line(*)
+    end subroutine
+    subroutine bellows_snapshot(loop, count, fields, options) bind(c)
+      import
+      type(c_ptr), value :: loop
+      integer(c_int), value :: count
+      type(bellows_field), intent(in) :: fields(*)
+      type(c_snapshot_options), intent(in) :: options
     end subroutine
     subroutine bellows_allow_export(loop) bind(c)
       import

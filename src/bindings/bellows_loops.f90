@@ -10,7 +10,7 @@ module bellows_loops
     type(c_ptr) :: globals
     type(c_ptr), private :: handle
   contains
-    procedure :: run, step, cell, emit, allow_export
+    procedure :: run, step, cell, snapshot, emit, allow_export
     procedure :: result => real_result
     procedure :: integer_result
   end type
@@ -58,6 +58,28 @@ contains
     cell = bellows_cell(loop%handle, field, place(1), place(2), place(3), &
                         or_else(component, 1) - 1_c_int64_t)
   end function
+
+  ! `lo` and `hi` are the first cell and the last.
+  subroutine snapshot(loop, fields, series, lo, hi, every, time)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_field), intent(in) :: fields(:)
+    character(*), intent(in), optional :: series
+    integer, intent(in), optional :: lo(:), hi(:), every(:)
+    real(c_double), intent(in), optional, target :: time
+    type(c_snapshot_options) :: options
+    type(c_box), target :: box
+    character(256, kind=c_char), target :: folder
+    if (present(lo) .neqv. present(hi)) call c_fail(c_text('a snapshot needs both lo and hi'))
+    box = c_box(three(lo, 1) - 1, three(hi, 1))
+    if (present(lo)) options%box = c_loc(box)
+    if (present(series)) then
+      folder = c_text(series(:min(255, len(series))))
+      options%series = c_loc(folder)
+    end if
+    if (present(time)) options%time = c_loc(time)
+    options%every = three(every, 1)
+    call bellows_snapshot(loop%handle, size(fields), fields, options)
+  end subroutine
 
   subroutine emit(loop, line)
     class(bellows_loop), intent(in) :: loop

@@ -1,5 +1,9 @@
 // What the body of the time loop calls of the C interface.
 
+#include <algorithm>
+#include <array>
+#include <vector>
+
 #include "bellows/detail/bytes.hpp"
 #include "bindings/c_program.hpp"
 
@@ -51,6 +55,22 @@ double bellows_cell(bellows_loop* loop, bellows_field field, int64_t i, int64_t 
   const grid::FieldSpec& spec = loop->definition.fields[field.id];
   return with_type(spec.type,
                    [&]<class T>(T) { return static_cast<double>(element_of<T>(cell, 0)); });
+}
+
+void bellows_snapshot(bellows_loop* loop, int count, const bellows_field* fields,
+                      const bellows_snapshot_options* options) {
+  const bellows_snapshot_options chosen =
+      options != nullptr ? *options : bellows_snapshot_options{};
+  Snapshot snapshot;
+  if (chosen.series != nullptr) snapshot.series = chosen.series;
+  if (chosen.box != nullptr)
+    snapshot.box = {std::to_array(chosen.box->lower), std::to_array(chosen.box->upper)};
+  if (chosen.time != nullptr) snapshot.time = *chosen.time;
+  for (int d = 0; d < 3; ++d) snapshot.every[d] = chosen.every[d] == 0 ? 1 : chosen.every[d];
+  std::vector<std::uint32_t> ids(std::max(count, 0));
+  std::transform(fields, fields + ids.size(), ids.begin(),
+                 [](bellows_field field) { return field.id; });
+  loop->context.snapshot(snapshot, ids);
 }
 
 void* bellows_globals(bellows_loop* loop) {

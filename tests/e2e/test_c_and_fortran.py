@@ -24,12 +24,21 @@ def test_the_tour_checks_itself_on_several_nodes_and_in_check_mode(job, tmp_path
     with h5py.File(tmp_path / "input.h5", "w") as file:
         file["data"] = numpy.add.outer(100 * numpy.arange(1, 11), numpy.arange(1, 25)) + 10000
     arguments = ("tour", 20, tmp_path / "input.h5")
-    checked = alone(*arguments, BELLOWS_CHECK="1", OMP_NUM_THREADS="4")
+    checked = alone(*arguments, BELLOWS_CHECK="1", OMP_NUM_THREADS="4", BELLOWS_SNAPSHOTS=tmp_path)
     assert checked.returncode == 0, checked.stderr
     job.run(3, program(*arguments), threads=2)
     lines = ["the first tile starts", "the tour is over"]
     assert checked.stdout.splitlines() == [*lines, f"digest {job.digest()}"]
     assert [event["text"] for event in job.events.all("output")] == lines
+
+    y, x, m = numpy.ogrid[1:11, 1:25, 1:4]
+    cells = x + 100 * y + 10000 * m
+    for series, expected in [("", cells), ("part", cells[1:9, 2:20:4])]:
+        (path,) = (job.path / "snapshots" / series).glob("*.h5")
+        with h5py.File(path) as file:
+            assert numpy.array_equal(file["first"], expected)
+            assert numpy.array_equal(file["last"], numpy.moveaxis(expected, 2, 0))
+            assert series or numpy.array_equal(file["face"], [numpy.arange(1, 26)] * 10)
 
 
 @pytest.mark.parametrize(

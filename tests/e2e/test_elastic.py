@@ -42,9 +42,11 @@ def test_it_equals_its_twin_through_a_grow_a_shrink_and_a_kill(job, tmp_path):
     job.run(2)
     job.digest()
     assert [line["text"] for line in job.events.all("output")] == twin(tmp_path, steps).splitlines()
-    job.command("export", tmp_path / "last.h5")
-    with h5py.File(tmp_path / "last.h5") as file:
-        ours = file["vz"][...]
-    assert ours.shape == (SHAPE[2] + 1, SHAPE[1], SHAPE[0]) and numpy.isfinite(ours).all()
-    assert abs(ours).max() > 1e-7, "the explosion is louder than the hum"
-    assert ours.tobytes() == (tmp_path / f"vz-{steps}.raw").read_bytes()
+    snapshots = sorted(job.path.glob("snapshots/*.h5"))
+    assert len(snapshots) == steps // EVERY
+    for number, path in enumerate(snapshots, 1):
+        with h5py.File(path) as file:
+            ours = file["vz"][...]
+        assert ours.shape == (SHAPE[2] + 1, SHAPE[1], SHAPE[0]) and numpy.isfinite(ours).all()
+        assert abs(ours).max() > 1e-6, "the explosion is louder than the hum"
+        assert ours.tobytes() == (tmp_path / f"vz-{number * EVERY}.raw").read_bytes()

@@ -127,7 +127,10 @@ contains
     call expect(nint(loop%cell(last, [5, 7], 2)) == 20705, 'a cell')
     call loop%allow_export()
     body = done < steps
-    if (.not. body) call loop%emit('the tour is over')
+    if (body) return
+    call loop%emit('the tour is over')
+    call loop%snapshot([first, last, face, visits])
+    call loop%snapshot([first, last], 'part', lo=[3, 2], hi=[20, 9], every=[4, 1], time=0.5d0)
   end function
 
 end module
