@@ -17,6 +17,7 @@ import numpy as np
 
 ROOT = Path(__file__).resolve().parent.parent
 STAGES = 3
+SNAPSHOTS = 3  # The last comes after the timed part.
 
 
 def run(*command, **more):
@@ -28,7 +29,7 @@ def run(*command, **more):
 def time_twin(programs, ranks, arguments, folder):
     mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", ranks]
     said = run(*mpirun, programs / "flow-mpi", *arguments, cwd=folder).stderr
-    (last,) = folder.glob("flow-*.raw")
+    last = folder / f"flow-{arguments[1]}.raw"
     return float(re.search(r"the loop took (\S+) s", said)[1]), np.fromfile(last)
 
 
@@ -47,8 +48,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("shapes", nargs="*", default=["1x8", "2x4", "8x1"], metavar="NODESxTHREADS")
-    add("--cells", type=int, default=250_000, help="for each core; this gives about 10 ms a stage")
-    add("--steps", type=int, default=300)
+    add("--cells", type=int, default=200_000, help="for each core; this gives about 10 ms a stage")
+    add("--steps", type=int, default=300, help=f"a multiple of {SNAPSHOTS}")
     add("--repeats", type=int, default=1)
     add("--tile", help="in place of the default")
     add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
@@ -57,7 +58,7 @@ def main():
     for shape in asked.shapes * asked.repeats:
         nodes, threads = map(int, shape.split("x"))
         size = round((asked.cells * nodes * threads) ** 0.5)
-        arguments = [size, asked.steps, asked.steps]
+        arguments = [size, asked.steps, asked.steps // SNAPSHOTS]
         with tempfile.TemporaryDirectory() as name:
             twin_s, expected = time_twin(programs, nodes * threads, arguments, Path(name))
             own_s, found = time_bellows(programs, nodes, threads, options, arguments, Path(name))

@@ -115,7 +115,7 @@ int main(int argc, char** argv) {
   euler::set_up(block.out(state), block.first[0], block.first[1], size);
 
   const double began = MPI_Wtime();
-  double time = 0;
+  double time = 0, ended = began;
   for (long done = 1; done <= steps; ++done) {
     double fastest = euler::begin_step(block.in(state), block.out(base));
     MPI_Allreduce(MPI_IN_PLACE, &fastest, 1, MPI_DOUBLE, MPI_MAX, block.grid);
@@ -126,11 +126,12 @@ int main(int argc, char** argv) {
       std::swap(state, next);
     }
     time += dt;
+    ended = MPI_Wtime();
     if (done % snapshot_every == 0) {
       if (block.rank == 0) std::printf("step %ld: t = %f\n", done, time);
       write_snapshot(block, block.in(state), done);
     }
   }
-  if (block.rank == 0) std::fprintf(stderr, "the loop took %f s\n", MPI_Wtime() - began);
+  if (block.rank == 0) std::fprintf(stderr, "the loop took %f s\n", ended - began);
   MPI_Finalize();
 }
