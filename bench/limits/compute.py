@@ -82,21 +82,22 @@ def against(limit_s, times):
     )
 
 
-def write_one_shot(path):
-    """Observed data, so that Kestrel begins with its forward pass."""
+def kestrel_command(folder, steps):
+    """With observed data, so that Kestrel begins with its forward pass."""
     import h5py
 
     middle = [10.0 * side / 2 for side in KESTREL_GRID]
     receiver = [middle[0] + 200, *middle[1:]]
+    path = folder / "survey.h5"
     with h5py.File(path, "w") as file:
         file.update(source=[middle], receiver=[receiver], traces=[[0.0] * 2000], interval=0.002)
-    return path
+        file.create_dataset("velocity", KESTREL_GRID[::-1], "f4", fillvalue=2000)
+    return ["kestrel", "--model", path, "--observed", path, "--steps", steps]
 
 
 def kestrel_forward(bench, steps=60):
     """Kestrel's forward pass, 4 GiB on 8 cores as 1 node and as 4, against a plain blocked loop"""
-    command = ["kestrel", "--grid", ",".join(map(str, KESTREL_GRID)), "--steps", steps]
-    command += ["--observed", write_one_shot(bench.folder / "shot.h5")]
+    command = kestrel_command(bench.folder, steps)
     plain = ["taskset", "-c", bench.cores(0, 8), bench.bin / "plain-forward", *KESTREL_GRID, 7]
     limit_s = float(output_of(plain, OMP_NUM_THREADS="8").split()[0])
     digests = []
@@ -146,8 +147,7 @@ def tile_cost(bench, side=512, steps=400):
 
 def many_threads(bench, steps=40):
     """Kestrel on one node of 16 and 32 threads, against a plain blocked loop on as many"""
-    command = ["kestrel", "--grid", ",".join(map(str, KESTREL_GRID)), "--steps", steps]
-    command += ["--observed", write_one_shot(bench.folder / "shot.h5")]
+    command = kestrel_command(bench.folder, steps)
     digests = set()
     for threads in (n for n in (16, 32) if n <= len(os.sched_getaffinity(0))):
         plain = [
