@@ -95,7 +95,7 @@ def kestrel_command(folder, steps):
     return ["kestrel", "--model", path, "--observed", path, "--steps", steps]
 
 
-def kestrel_forward(bench, steps=60):
+def kestrel_forward(bench, steps=50):
     """Kestrel's forward pass, 4 GiB on 8 cores as 1 node and as 4, against a plain blocked loop"""
     command = kestrel_command(bench.folder, steps)
     plain = ["taskset", "-c", bench.cores(0, 8), bench.bin / "plain-forward", *KESTREL_GRID, 7]
@@ -120,7 +120,7 @@ def plate_with_mpi(bench, *arguments):
 
 def light_stencil(bench):
     """A five-point stencil on 4 nodes against MPI over shared memory, at 100, 10 and 1 ms a step"""
-    for step_s, steps in ((0.1, 60), (0.01, 500), (0.001, 4000)):
+    for step_s, steps in ((0.1, 30), (0.01, 300), (0.001, 2000)):
         side = round(70_000 * step_s**0.5)
         for _ in range(2):
             side = round(side * (step_s / plate_with_mpi(bench, side, steps // 6)[0]) ** 0.5)
