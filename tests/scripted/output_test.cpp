@@ -51,5 +51,18 @@ TEST_P(MuchOutput, SuperstepsThatTheHistoryLacksAreNamed) {
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `step` events from")));
 }
 
+TEST_P(MuchOutput, ARollbackThatTheDiskRefusedIsLoggedOnceByTheSuccessor) {
+  begin(4);
+  cluster().job_volume()->set_full(true);
+  run_for(2);
+  node(3).crash();
+  run_for(15);
+  node(0).demand_release(120);
+  run_until([&] { return machine(0).process == nullptr; });
+  cluster().job_volume()->set_full(false);
+  run_for(5);
+  EXPECT_EQ(events("rollback").size(), 1);
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -20,6 +20,7 @@ void include(Summary& summary, const wire::Event& event) {
   summary.version = std::max(summary.version, event.version());
   summary.layout = std::max(summary.layout, event.layout());
   summary.resize = std::max(summary.resize, event.resize());
+  summary.microseconds = std::max(summary.microseconds, microseconds_of(event));
   const std::string& kind = event.event();
   if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
   // What lies beyond the checkpoint will be computed by another program, which has its own output.
@@ -160,6 +161,10 @@ std::pair<Span, Summary> seal_predecessor(Disk& job, const std::vector<Segment>&
 }
 
 }  // namespace
+
+std::uint64_t microseconds_of(const wire::Event& event) {
+  return event.t() > 0 ? static_cast<std::uint64_t>(std::min(1e6 * event.t(), 1e18)) : 0;
+}
 
 std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Head& head) {
   auto segments = list_segments(*job);

@@ -23,11 +23,14 @@ struct Summary {
   std::optional<Step> last_step;  ///< The highest of any `step` event; output up to it is logged.
   std::optional<Step> saved;      ///< Of the last `saved` event, unless a `rollback` went below it.
   Step checkpoint = 0;            ///< Of the last `checkpoint` event.
-
-  std::optional<Step> snapshot;  ///< Of the last `snapshot` event.
+  std::optional<Step> snapshot;   ///< Of the last `snapshot` event.
+  std::uint64_t microseconds = 0;  ///< The highest `t`.
 
   bool operator==(const Summary&) const = default;
 };
+
+/// An event's `t`, as a summary holds it.
+std::uint64_t microseconds_of(const wire::Event& event);
 
 /// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.
 struct Head {

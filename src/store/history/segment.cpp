@@ -55,7 +55,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .last_step = number_at(closing, "last_step"),
                            .saved = number_at(closing, "saved"),
                            .checkpoint = number_at(closing, "checkpoint").value_or(0),
-                           .snapshot = number_at(closing, "snapshot")}};
+                           .snapshot = number_at(closing, "snapshot"),
+                           .microseconds = number_at(closing, "us").value_or(0)}};
 }
 
 }  // namespace
@@ -87,6 +88,7 @@ std::string close_batch(std::string lines, const Summary& summary) {
   if (summary.last_step) fmt::format_to(out, R"(,"last_step":{})", *summary.last_step);
   if (summary.saved) fmt::format_to(out, R"(,"saved":{})", *summary.saved);
   if (summary.snapshot) fmt::format_to(out, R"(,"snapshot":{})", *summary.snapshot);
+  if (summary.microseconds > 0) fmt::format_to(out, R"(,"us":{})", summary.microseconds);
   lines += closing_end(lines);
   return lines;
 }

@@ -21,6 +21,17 @@ constexpr Seconds kWriteEvery = 0.05;
 /// With a superstep's more, this still fits in the message that hands the role over.
 constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
 
+constexpr std::ptrdiff_t kMaxEntrustedNotes = 100;
+
+bool is_for_output(const wire::Event& event) {
+  return event.event() == "output" || event.event() == "step";
+}
+
+/// Such as `rollback` or `warning`. It is no decision, but no later event makes up for it.
+bool is_note(const wire::Event& event) {
+  return !event.has_version() && !is_for_output(event) && event.event() != "saved";
+}
+
 }  // namespace
 
 Chronicle::Chronicle(Context& context, const wire::Record& record)
@@ -53,7 +64,7 @@ void Chronicle::log(wire::Event event) {
   latest_t_ = std::max(latest_t_, event.t());
   // Output is bounded by holding the job instead. It counts only after its `step` event.
   const bool is_output = event.event() == "output";
-  if (!is_output && failing_ && pending_.size() >= kMaxPending) {
+  if (!is_output && failing_ && pending_.size() >= (is_note(event) ? 2 : 1) * kMaxPending) {
     if (event.event() == "step") skipped_step_ = std::move(event);
     return;
   }
@@ -71,7 +82,7 @@ void Chronicle::remember(const wire::Event& event) {
   if (event.event() == "step") silent_step_ = event;
   const bool is_output = event.event() == "output";
   if (is_output && silent_step_) unsynced_.push_back(*std::exchange(silent_step_, std::nullopt));
-  if (is_output || event.has_version()) unsynced_.push_back(event);
+  if (is_output || event.has_version() || is_note(event)) unsynced_.push_back(event);
   if (is_output) unsynced_output_bytes_ += event.ByteSizeLong();
   // A successor must not go back behind a save that a client has heard of.
   const bool is_promise = event.has_version() || event.event() == "saved";
@@ -85,13 +96,16 @@ void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const
   for (auto event = unsynced_.begin(); event != unsynced_.end() && bytes <= room_for_output;
        ++event) {
     if (event->event() == "step") end_of_output = event;
-    if (!event->has_version()) bytes += event->ByteSizeLong();
+    if (is_for_output(*event)) bytes += event->ByteSizeLong();
   }
   if (bytes <= room_for_output) end_of_output = unsynced_.end();
 
   const auto newest = std::exchange(*record.mutable_events(), {});
+  auto notes_left = std::ranges::count_if(unsynced_, is_note);
   for (auto event = unsynced_.begin(); event != unsynced_.end(); ++event) {
-    if (event->has_version() || event < end_of_output) *record.add_events() = *event;
+    const bool goes = is_note(*event) ? notes_left-- <= kMaxEntrustedNotes && in_doubt_
+                                      : event->has_version() || event < end_of_output;
+    if (goes) *record.add_events() = *event;
   }
   record.mutable_events()->MergeFrom(newest);
 }
@@ -99,7 +113,7 @@ void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const
 bool Chronicle::can_secure_output(Step step) {
   std::size_t bytes = 0;
   for (const auto& event : unsynced_) {
-    if (event.has_version()) continue;
+    if (!is_for_output(event)) continue;
     if (event.step() > step) break;
     bytes += event.ByteSizeLong();
     if (bytes > kRoomInLedger) break;
@@ -113,7 +127,7 @@ bool Chronicle::is_full() const {
 }
 
 bool Chronicle::is_output_at_risk() const {
-  return in_doubt_ && !std::ranges::all_of(unsynced_, &wire::Event::has_version);
+  return in_doubt_ && std::ranges::any_of(unsynced_, is_for_output);
 }
 
 void Chronicle::warn(std::string why) {
@@ -198,8 +212,12 @@ void Chronicle::opened() {
   inherited_ = writer_->inherited();
   last_step_ = inherited_.last_step;
   std::erase_if(bequeathed_, [&](const wire::Event& event) {
+    if (is_note(event)) return store::microseconds_of(event) <= inherited_.microseconds;
     return event.has_version() ? event.version() <= inherited_.version : event.step() <= last_step_;
   });
+  for (const auto& event : bequeathed_) {
+    if (event.event() == "snapshot") inherited_.snapshot = event.step();
+  }
   pending_.insert(pending_.begin(), bequeathed_.begin(), bequeathed_.end());
   bequeathed_.clear();
 }

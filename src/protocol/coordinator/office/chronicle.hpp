@@ -45,7 +45,8 @@ class Chronicle {
   void advance();
 
   /// Puts into the record what must never be lost and may not be on disk: the decisions, and as
-  /// many supersteps' output as fit in `room_for_output` bytes.
+  /// many supersteps' output as fit in `room_for_output` bytes. While the disk is in trouble, the
+  /// latest events of other kinds go too, except for `step` and `saved`.
   void entrust(wire::Record& record, std::size_t room_for_output) const;
   /// Whether the output up to this step is on disk, or would fit in the ledger if the disk refused
   /// it. If not, a sync is begun. Until then only a replay could bring it back after a crash.
@@ -94,7 +95,7 @@ class Chronicle {
   std::optional<Step> last_step_;
   std::vector<wire::Event> bequeathed_;
   std::vector<wire::Event> pending_;
-  std::vector<wire::Event> unsynced_;       ///< Decisions, and output after its `step` event.
+  std::vector<wire::Event> unsynced_;       ///< All but `saved` and silent `step` events.
   std::optional<wire::Event> silent_step_;  ///< The last `step` event, until output follows it.
   std::size_t vetted_ = 0;                  ///< This many of them have been tried before.
   std::optional<wire::Event>
