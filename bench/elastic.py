@@ -36,7 +36,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("shapes", nargs="*", default=["1x8", "2x4", "8x1"], metavar="NODESxTHREADS")
-    add("--cells", type=int, default=1_500_000, help="for each core; about 10 ms an exchange")
+    add("--cells", type=int, default=2_500_000, help="for each core; about 10 ms an exchange")
     add("--steps", type=int, default=300)
     add("--repeats", type=int, default=1)
     add("--tile", help="in place of the default")

@@ -116,7 +116,7 @@ bool add_member(grid::CellType& type) {
     auto& member = type.members.emplace_back(
         cell_type<std::remove_cv_t<std::remove_pointer_t<decltype(kMember)>>>());
     member.name = name_of_member<kMember>();
-    if (member.name.empty()) member.name = "f" + std::to_string(kIndex);
+    if (member.name.empty()) member.name.append("f").append(std::to_string(kIndex));
     member.offset = static_cast<std::size_t>(reinterpret_cast<const char*>(kMember) -
                                              reinterpret_cast<const char*>(&Specimen<T>::kValue));
     return true;
