@@ -220,6 +220,13 @@ def amend(story):
     return story.event(45, "output", step=40, text="goodbye")
 
 
+def overflow(story, step=16, options=("--memory", "1M")):
+    story.note(0, "node_start", node="g", host="g", options=options)
+    story.event(20.7, "warning", why="the save does not fit, so it goes by way of a checkpoint")
+    story.event(20.8, "checkpoint", step=step)
+    story.rollback.update(source="checkpoint", step=step)
+
+
 def crawl(story):
     story.fault(40, "crawl", nodes=["e"], id=2)
     story.last_steps[5]["nodes"] = 3
@@ -270,6 +277,8 @@ BREACHES = {
     ],
     "rollback_keeps_the_save": [
         lambda s: s.rollback.update(step=12),
+        lambda s: overflow(s, step=15),
+        lambda s: overflow(s, options=()),
         lambda s: s.rollback.update(source="checkpoint", step=18),
         lambda s: (s.kill.update(nodes=["b", "e"]), s.rollback.update(source="checkpoint")),
     ],
@@ -482,7 +491,9 @@ def test_a_good_record_keeps_every_promise():
     assert judge(Story().record(), EVERY_PROMISE) == []
 
 
-@pytest.mark.parametrize("twist", [retire, poison, amend, lambda s: admit_a_gap(s, "34 to 35")])
+@pytest.mark.parametrize(
+    "twist", [retire, poison, amend, overflow, lambda s: admit_a_gap(s, "34 to 35")]
+)
 def test_a_good_record_may_have_other_twists(twist):
     story = Story()
     twist(story)

@@ -35,6 +35,8 @@ def fallback_needs_two_faults(record):
         saved = record.last("saved", "started", before=t)
         if rollback["source"] == "memory" or not saved or saved["event"] != "saved":
             continue
+        if record.went_by_way_of_the_disk(rollback, saved["step"]):
+            continue
         if any(saved["t"] <= demand.deadline <= t for demand in demands(record)):
             continue
         lost = {e["node"] for e in record.events("lost", "set_aside", after=saved["t"], before=t)}

@@ -93,6 +93,7 @@ def rollback_keeps_the_save(record):
             continue
         gone, owed = _gone(record, claim.t, rollback["t"]), _is_owed(record, claim, rollback["t"])
         in_memory = rollback["source"] == "memory"
+        owed = owed and not record.went_by_way_of_the_disk(rollback, claim.step)
         if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):
             yield (
                 f"superstep {claim.step} was saved and {sorted(gone)} went, but the job went back "

@@ -93,6 +93,17 @@ class Record:
         """Whether it had met a sickness of its own by then."""
         return any(node in f.nodes and f.landed <= t + SLACK_S for f in self.landed("sickness"))
 
+    def went_by_way_of_the_disk(self, rollback, saved_step):
+        """A save that its holders have no room to bring to life comes back from a checkpoint.
+
+        The job must say so, a node must have been given little memory, and no work may be lost.
+        """
+        step = self.last("step", before=rollback["t"])
+        warnings = self.events("warning", after=step["t"] if step else 0, before=rollback["t"])
+        is_said = any("by way of a checkpoint" in warning["why"] for warning in warnings)
+        is_tight = any("--memory" in e.get("options", ()) for e in self.entries("node_start"))
+        return is_said and is_tight and rollback["step"] >= saved_step
+
     def admitted_gaps(self):
         """The spans of supersteps whose events a failing disk kept out of the history."""
         gaps = []

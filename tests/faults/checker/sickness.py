@@ -2,7 +2,7 @@
 
 import math
 
-from .record import FATAL, SILENCING, SLACK_S
+from .record import ENDINGS, FATAL, SILENCING, SLACK_S
 from .releases import demands
 
 # From when a node first meets its sickness until it is named, and from then until it has gone.
@@ -44,14 +44,16 @@ def only_the_sick_are_blamed(record):
 
 
 def the_sick_are_named(record):
-    """Unless the sickness soon passed, or the node was reclaimed or struck before it was found."""
+    """Unless the sickness soon passed, the job stopped, or the node was reclaimed or struck."""
     for sickness in record.landed("sickness"):
         (node,), met = sickness.nodes, sickness.landed
         ended = _exit_after(record, node, met - SLACK_S)
         gone, due = ended["t"] if ended else math.inf, _when_due(record, met)
         if record.events(*_NAMINGS, node=node, after=sickness.began - SLACK_S, before=due):
             continue
-        if sickness.ended < min(gone, due):
+        if sickness.ended < min(gone, due) or record.events(
+            *ENDINGS, after=met, before=min(gone, due)
+        ):
             continue
         if gone < due and (
             _was_asked_for(record, node, gone) or _was_struck(record, node, 0, gone)

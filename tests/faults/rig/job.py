@@ -136,7 +136,8 @@ class Job:
         line += ["--listen", node.place.address, "--host-id", node.host]
         line += ["--threads", self._threads, "--scratch", node.scratch, *node.options]
         line += ["--rack", node.rack] if node.rack else []
-        self.notes.add("node_start", node=node.name, host=node.host, skew_s=node.skew_s)
+        facts = {"host": node.host, "skew_s": node.skew_s, "options": node.options}
+        self.notes.add("node_start", node=node.name, **facts)
         node.process = Process(line, self.folder / f"{node.name}.log", note_exit)
 
     def run(self, nodes):
@@ -200,10 +201,15 @@ class Job:
         self.client.wait("step", rollback["t"])
         return rollback["source"], rollback["step"]
 
-    def settle(self):
-        """Waits until every live node works, every leaver has gone and every tile is safe."""
+    def settle(self, resume=None):
+        """Waits until every live node works, every leaver has gone and every tile is safe.
+
+        `resume` is called if the job has suspended itself for want of room.
+        """
 
         def steady(status):
+            if resume and "does not fit" in (status["outcome"] or "") and not self.alive():
+                resume()
             working = {(n["name"], n["pid"]) for n in status["nodes"] if n["state"] == "active"}
             alive = {(name, self.nodes[name].process.pid) for name in self.alive()}
             troubles = (status[key] for key in ("resize", "exposed", "ledger_away", "note"))

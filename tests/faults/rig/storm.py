@@ -47,7 +47,7 @@ class Storm:
             for task in self._tasks:
                 task.result()
             self._pool.shutdown()
-        self._job.settle()
+        self._job.settle(resume=lambda: self._job.grant(6))
 
     def _job_options(self):
         return ["--save-every", 2, "--checkpoint-every", 5]
