@@ -35,6 +35,9 @@ def fallback_needs_two_faults(record):
         saved = record.last("saved", "started", before=t)
         if rollback["source"] == "memory" or not saved or saved["event"] != "saved":
             continue
+        earlier = {"after": saved["t"], "before": math.nextafter(t, 0), "source": "checkpoint"}
+        if record.events("rollback", **earlier):
+            continue  # That one gave up the save, and has been judged.
         if record.went_by_way_of_the_disk(rollback, saved["step"]):
             continue
         if any(saved["t"] <= demand.deadline <= t for demand in demands(record)):

@@ -19,7 +19,11 @@ def _on_two_hosts(record, holders):
 
 
 def _last_claim(record, t):
+    """A save ends with a start, and with an earlier fall back, which is judged in its own turn."""
     since = record.last("started", before=t)
+    fallback = record.last("rollback", source="checkpoint", before=math.nextafter(t, 0))
+    if fallback and (not since or fallback["t"] > since["t"]):
+        since = fallback
     span = {"after": since["t"] if since else -math.inf, "before": t}
     claims = [Claim(event["t"], event["step"], None) for event in record.events("saved", **span)]
     for poll in reversed(record.answers("layout")):
