@@ -102,11 +102,20 @@ std::optional<Call> own_call() {
   return own_slot->call();
 }
 
-Step latest_call_step() {
+std::optional<Step> earliest_running_step() {
+  std::optional<Step> earliest;
+  for (const Slot* slot = slots; slot != nullptr; slot = slot->next) {
+    if (slot->is_in_call()) earliest = std::min<Step>(earliest.value_or(slot->step), slot->step);
+  }
+  return earliest;
+}
+
+Step present_step() {
   Step latest = 0;
-  for (const Slot* slot = slots; slot != nullptr; slot = slot->next)
-    latest = std::max<Step>(latest, slot->step);
-  return latest;
+  for (const Slot* slot = slots; slot != nullptr; slot = slot->next) {
+    if (slot->tile != kNoTile) latest = std::max<Step>(latest, slot->step);
+  }
+  return earliest_running_step().value_or(latest);
 }
 
 std::vector<RunningCall> running_calls() {

@@ -38,8 +38,12 @@ class InCall {
 /// The call that this thread is in. A signal handler may ask.
 std::optional<Call> own_call();
 
-/// The superstep of the latest call on any thread. A signal handler may ask.
-Step latest_call_step();
+/// Of the calls that are under way on any thread. A signal handler may ask.
+std::optional<Step> earliest_running_step();
+
+/// That, or else the superstep of the latest kernel. Decisions that have returned do not count,
+/// since they are made well ahead. A signal handler may ask.
+Step present_step();
 
 struct RunningCall {
   Call call;

@@ -56,6 +56,7 @@ std::terminate_handler earlier_terminate = nullptr;
 Line folder;
 Line file;
 std::atomic<pid_t> watched_process{0};
+std::atomic<pid_t> protocol_thread{0};
 std::atomic<bool> has_crashed{false};
 std::atomic<const wire::Fault*> first_crash{nullptr};
 
@@ -96,7 +97,7 @@ void crash(const Line& cause) {
     return;
   }
   alarm(kWedgedAfterS);
-  const Step step = call ? call->step : grid::latest_call_step();
+  const Step step = call ? call->step : grid::present_step();
   Line what;
   tell_place(what, call, step);
   what.add(": {}", cause.c_str());
@@ -123,11 +124,14 @@ void on_fatal_signal(int number, siginfo_t* info, void* /*context*/) {
   std::raise(number);
 }
 
+/// A thread that a kernel has started is the program's too.
 void on_exit_call(int status) {
-  if (getpid() != watched_process || !grid::own_call()) return;
+  const bool is_in_aid_of_call = gettid() != protocol_thread && grid::earliest_running_step();
+  if (getpid() != watched_process || !(grid::own_call() || is_in_aid_of_call)) return;
   Line cause;
   cause.add("it called exit({}), as Fortran's STOP does", status);
   crash(cause);
+  for (;;) syscall(SYS_exit_group, EXIT_FAILURE);
 }
 
 /// Any of the node's own threads may be the one that meets the end of its memory.
@@ -170,6 +174,7 @@ void catch_crashes(const std::filesystem::path& job, NodeId node) {
   file.add("{}", (job / store::last_words_path(node)).native());
   if (watched_process.exchange(getpid()) != 0) return;
 
+  protocol_thread = gettid();
   earlier_terminate = std::set_terminate(on_terminate);
   write_raw_backtrace(-1);  // The first call loads a library.
   grid::before_first_call(give_thread_a_signal_stack);
@@ -183,8 +188,8 @@ void catch_crashes(const std::filesystem::path& job, NodeId node) {
 void die_for_want_of_memory() {
   alarm(kWedgedAfterS);
   Line what;
-  what.add("the node ran out of memory during superstep {}", grid::latest_call_step());
-  write_last_words(grid::latest_call_step(), what);
+  what.add("the node ran out of memory during superstep {}", grid::present_step());
+  write_last_words(grid::present_step(), what);
   for (;;) syscall(SYS_exit_group, EXIT_FAILURE);
 }
 
@@ -217,6 +222,12 @@ std::optional<wire::Fault> caught_crash() {
 extern "C" void exit(int status) noexcept {
   bellows::node::on_exit_call(status);
   reinterpret_cast<void (*)(int)>(dlsym(RTLD_NEXT, "exit"))(status);
+  std::abort();
+}
+
+extern "C" void quick_exit(int status) noexcept {
+  bellows::node::on_exit_call(status);
+  reinterpret_cast<void (*)(int)>(dlsym(RTLD_NEXT, "quick_exit"))(status);
   std::abort();
 }
 

@@ -16,6 +16,7 @@
 #include "base/clock.hpp"
 #include "grid/program.hpp"
 #include "hdf5/skeleton.hpp"
+#include "ledger/members.hpp"
 #include "net/tcp.hpp"
 #include "node/crash.hpp"
 #include "node/door.hpp"
@@ -44,6 +45,10 @@ constexpr Seconds kWaitForTasksAtExit = 0.05;
 constexpr Seconds kWaitForTasksToRejoin = 3600;
 constexpr Seconds kLedgerGapToRejoin = 2;
 
+// Nodes and their ledger may be started in any order, but a node that waits holds a machine.
+constexpr Seconds kWaitForFirstLedger = 30;
+constexpr Seconds kLedgerGapAtStart = 0.05;
+
 const char* const kInterrupted = "interrupted again, so this node left without being released";
 
 // SPDLOG_LEVEL=debug adds each broken connection to the log.
@@ -71,12 +76,30 @@ class Process {
         housekeeper_(options_, settings_.job_id()) {}
 
   int run() {
+    wait_for_first_ledger();
     while (true) {
       if (const std::optional<int> code = live_once()) return *code;
     }
   }
 
  private:
+  /// Once a job has run, its ledger is waited for as long as it takes.
+  void wait_for_first_ledger() const {
+    if (!settings_.etcd().empty()) return;
+    const Seconds give_up = steady_seconds() + kWaitForFirstLedger;
+    while (ledger::read_members(options_.job).empty() && !release_demanded_at() && !has_run()) {
+      if (steady_seconds() > give_up)
+        throw Error("the job has no ledger; start one with `bellows ledger`, and then its nodes");
+      sleep_for(kLedgerGapAtStart);
+    }
+  }
+
+  bool has_run() const try {
+    return store::read_head(*job_disk_).has_value();
+  } catch (const Error&) {
+    return true;
+  }
+
   /// One incarnation. Gives an exit code, unless there is to be another.
   std::optional<int> live_once() {
     net::TcpOptions tcp = net::tcp_options(credentials_, settings_);

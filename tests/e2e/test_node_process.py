@@ -106,3 +106,10 @@ def test_a_fenced_node_rejoins_in_the_same_process(job, assert_exact):
     job.wait_steady(3)
     assert job.pid_of("c") == pid
     assert_exact(job)
+
+
+def test_a_node_of_a_new_job_does_not_wait_for_ever_for_a_ledger(job):
+    job.create(1, GAUNTLET.command())
+    node = job.node("a")
+    assert node.wait() == 1
+    assert "bellows ledger" in node.stderr

@@ -1,6 +1,7 @@
 """Code that crashes, throws or hangs: on one sick node, or on every node that runs it."""
 
 import re
+import signal
 
 import pytest
 from harness import program, wait_until
@@ -52,6 +53,7 @@ def test_a_node_on_which_a_kernel_hangs_is_retired(job, reference, sick):
         ("all", "abort", "SIGABRT"),
         ("all", "exit", "exit(0)"),
         ("tile", "_exit", "exit(3)"),
+        ("tile", "quick_exit", "exit(4)"),
         ("between", "segfault", "SIGSEGV"),
     ],
 )
@@ -81,6 +83,34 @@ def test_a_crash_that_takes_its_process_along_is_told_from_its_last_words(job):
     job.run(3)
     assert job.runner.wait() == 0, job.runner.stderr
     assert len(named(job, "fault")) == 2, "the resumed job heard the old words again"
+
+
+@pytest.mark.parametrize("how, cause", [("thread", "SIGSEGV"), ("thread_exit", "exit(0)")])
+def test_a_kernels_own_thread_costs_two_nodes_though_decisions_run_ahead(job, how, cause):
+    job.create(6, program("fickle", "--pace", 0), tile="32,32")
+    job.ledger()
+    for name in "abcdef":
+        job.node(name, env={"FICKLE": how})
+    why = job.events.wait("failed")["why"]
+    assert cause in why and "superstep 60" in why
+    assert all(node.wait() != 0 for node in job.nodes.values())
+
+
+def test_a_decision_that_outlasts_a_rollback_is_thrown_away(job, reference, tmp_path):
+    command = program("dawdler")
+    job.create(len(NAMES), command, save_every=1000)
+    job.ledger()
+    for name in NAMES:
+        job.node(name, env={"DAWDLER": str(tmp_path)})
+        job.events.wait("joined", node=name)
+    job.events.wait("saved")
+    (tmp_path / "may_begin").touch()
+    wait_until((tmp_path / "deciding").exists, "the slow decision")
+    job.nodes["c"].signal(signal.SIGKILL)
+    job.events.wait("rollback")
+    (tmp_path / "may_decide").touch()
+    assert job.digest() == reference(command)
+    assert not named(job, "fault") and named(job, "lost") == ["c"]
 
 
 def test_a_slow_decision_blames_nobody(job, reference):

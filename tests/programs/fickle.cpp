@@ -37,8 +37,10 @@ void sleep_for(double seconds) {
   if (how == "abort") std::abort();
   if (how == "exit") std::exit(0);
   if (how == "_exit") _exit(3);
+  if (how == "quick_exit") std::quick_exit(4);
   if (how == "bad_alloc") throw std::bad_alloc();
   if (how == "thread") std::jthread(write_through_null).join();  // As in an OpenMP loop.
+  if (how == "thread_exit") std::jthread([] { std::exit(0); }).join();
   if (how == "long") sleep_for(8);
   while (how == "hang") pause();
 }
@@ -47,10 +49,12 @@ void sleep_for(double seconds) {
 
 int main(int argc, char** argv) {
   std::uint64_t steps = 120;
+  double pace = 0.08;
   std::string place = "tile";
   CLI::App app("A program that misbehaves in superstep 60");
   app.add_option("--steps", steps, "Supersteps to run");
   app.add_option("--in", place, "Where: one `tile`, `all` tiles, or `between`");
+  app.add_option("--pace", pace, "Seconds that a superstep takes on one thread");
   CLI11_PARSE(app, argc, argv);
   const std::string how = std::getenv("FICKLE") != nullptr ? std::getenv("FICKLE") : "";
   const rlimit no_core{};
@@ -66,7 +70,7 @@ int main(int argc, char** argv) {
       program.phase("spread").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
         const bool is_here = place == "all" || (place == "tile" && tile.box().contains(0, 0, 0));
         if (is_here && tile.step() == 60) misbehave(how);
-        sleep_for(0.08 * static_cast<double>(tile.box().cells()) / (128 * 128));
+        sleep_for(pace * static_cast<double>(tile.box().cells()) / (128 * 128));
         const auto in = tile.read(u);
         const auto out = tile.write(u);
         tile.for_each([&](Index i, Index j, Index) {

@@ -83,6 +83,7 @@ bool Stepper::has_decided() {
   const bool is_new = restore.source() == wire::Restore::START;
   const bool is_amended = restore.cursor().amendments() != office_.context.settings().amendments();
   if (is_restoring && (restore.packed() || !(is_new || is_amended))) {
+    deciding_ = {};  // One that is still being made would bring back what has been forgotten.
     decision_.reset();
     return true;
   }
