@@ -119,6 +119,13 @@ def test_a_slow_decision_blames_nobody(job, reference):
     assert not named(job, "lost") and not job.events.all("rollback")
 
 
+def test_a_decision_that_is_often_overdue_soon_costs_no_more_rollbacks(job, reference):
+    command = start(job, "often", "longish", kernel_timeout=3, failure_timeout=4)
+    assert job.digest() == reference(command, tile="32,32")
+    assert len(named(job, "set_aside")) == 1
+    assert not named(job, "sick") and not named(job, "lost")
+
+
 def test_a_kernel_that_is_long_on_a_second_node_too_costs_no_node(job, reference):
     command = start(job, "tile", "long", kernel_timeout=5, failure_timeout=4)
     assert job.digest() == reference(command, tile="32,32")

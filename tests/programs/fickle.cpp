@@ -41,6 +41,7 @@ void sleep_for(double seconds) {
   if (how == "bad_alloc") throw std::bad_alloc();
   if (how == "thread") std::jthread(write_through_null).join();  // As in an OpenMP loop.
   if (how == "thread_exit") std::jthread([] { std::exit(0); }).join();
+  if (how == "longish") sleep_for(5);
   if (how == "long") sleep_for(8);
   while (how == "hang") pause();
 }
@@ -53,7 +54,7 @@ int main(int argc, char** argv) {
   std::string place = "tile";
   CLI::App app("A program that misbehaves in superstep 60");
   app.add_option("--steps", steps, "Supersteps to run");
-  app.add_option("--in", place, "Where: one `tile`, `all` tiles, or `between`");
+  app.add_option("--in", place, "Where: one `tile`, `all` tiles, `between`, or `often` there");
   app.add_option("--pace", pace, "Seconds that a superstep takes on one thread");
   CLI11_PARSE(app, argc, argv);
   const std::string how = std::getenv("FICKLE") != nullptr ? std::getenv("FICKLE") : "";
@@ -80,6 +81,7 @@ int main(int argc, char** argv) {
       });
   program.between([=](auto& step) {
     if (place == "between" && step.number() == 60) misbehave(how);
+    if (place == "often" && step.number() % 30 == 0) misbehave(how);
     return step.number() < steps ? spread : bellows::stop;
   });
   return program.run();

@@ -107,6 +107,7 @@ bool Stepper::has_decided() {
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
     if (!result.value) return office_.context.report_fault(result.error, superstep.second);
+    office_.tempo.decided(result.took);
     if (superstep != deciding_) return;
     decision_ = std::move(result.value->decision);
     earlier_output_ = std::move(result.value->earlier_output);

@@ -178,8 +178,9 @@ Seconds Trials::timeout(const Suspect& suspect) const {
     timeout *= kShareWhileLeaversWait;
   // One long superstep says little about the next.
   const Seconds usual = busy_before_s_ > 0 ? std::min(busy_s_, busy_before_s_) : busy_s_;
-  return std::max(
-      {timeout, (suspect.is_working ? 1 : 2) * kTimesUsualWork * usual, 2 * longest_busy_s_});
+  const Seconds longest =
+      std::max(longest_busy_s_, suspect.fault.has_tile() ? 0 : office_.tempo.longest_decision_s());
+  return std::max({timeout, (suspect.is_working ? 1 : 2) * kTimesUsualWork * usual, 2 * longest});
 }
 
 void Trials::give_verdicts() {
@@ -193,8 +194,12 @@ void Trials::give_verdicts() {
     // A node joins again only once its call has returned, which shows that the call does.
     if (was_slow && member_named(office_.draft(), retirement.name()) != nullptr) known_long_ = step;
     if (cursor.step() <= step && !cursor.finished()) continue;
-    was_slow&& seconded_ == step ? acquit(office_, retirement.id())
-                                 : convict(office_, retirement.id());
+    // If the job did not have to go back before the call, it did return, and nobody has repeated
+    // it.
+    const bool has_returned = !retirement.on_trial().has_tile() && step > 0 &&
+                              office_.draft().restore().cursor().step() >= step;
+    const bool is_well = was_slow && (seconded_ == step || has_returned);
+    is_well ? acquit(office_, retirement.id()) : convict(office_, retirement.id());
   }
 }
 

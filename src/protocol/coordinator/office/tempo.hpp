@@ -27,11 +27,14 @@ class Tempo {
     mean_busiest_s_ += (busiest_s - mean_busiest_s_) / samples_;
   }
 
+  void decided(Seconds took) { longest_decision_s_ = std::max(longest_decision_s_, took); }
+
   /// One long superstep says little about the next, so this is the shorter of the last two.
   Seconds usual_s() const { return usual_s_; }
   /// What the busiest node computed, in the last one and on average.
   Seconds busiest_s() const { return busiest_s_; }
   Seconds mean_busiest_s() const { return mean_busiest_s_; }
+  Seconds longest_decision_s() const { return longest_decision_s_; }
 
  private:
   Seconds overhead_s_;
@@ -41,6 +44,7 @@ class Tempo {
   Seconds usual_s_ = 0;
   Seconds busiest_s_ = 0;
   Seconds mean_busiest_s_ = 0;
+  Seconds longest_decision_s_ = 0;
 };
 
 }  // namespace bellows::protocol
