@@ -33,32 +33,48 @@ std::vector<Bytes> read_lines(store::Disk& disk, store::Extent extent = store::E
   return lines;
 }
 
+std::vector<Bytes> batches_of(store::Disk& disk, const store::Segment& segment) {
+  std::vector<Bytes> batches;
+  store::scan_batches(disk, store::whole(disk, segment.path()), 0, [&](const store::Batch& batch) {
+    batches.push_back(batch.lines);
+    return true;
+  });
+  return batches;
+}
+
+/// A header vouches for nothing, so what is held back ends with the last batch that is not one.
+std::ptrdiff_t most_held_back(store::Disk& disk) {
+  std::ptrdiff_t lines = 0;
+  for (auto segments = store::list_segments(disk); !segments.empty(); segments.pop_back()) {
+    const auto batches = batches_of(disk, segments.back());
+    if (!batches.empty()) lines += std::ranges::count(batches.back(), '\n');
+    if (batches.size() > 1) break;
+  }
+  return lines;
+}
+
 /// What a seal must leave: the history as if no segment had been begun after the last with a
 /// header.
 struct Settled {
   std::vector<Bytes> lines;
   store::Summary summary;
-  std::optional<Bytes> last_batch;  ///< Of that segment, unless it has only its header.
+  bool is_comparable = true;  ///< With what readers show before the seal.
 };
 
 Settled settled(store::Disk& disk) {
   auto segments = store::list_segments(disk);
-  std::vector<Bytes> batches;
-  for (; !segments.empty(); segments.pop_back()) {
-    store::scan_batches(disk, store::whole(disk, segments.back().path()), 0,
-                        [&](const store::Batch& batch) {
-                          batches.push_back(batch.lines);
-                          return true;
-                        });
-    if (!batches.empty()) break;
-  }
+  const std::size_t begun = segments.size();
+  while (!segments.empty() && batches_of(disk, segments.back()).empty()) segments.pop_back();
   testing::FakeDisk copy;
   for (const store::Segment& segment : segments) {
     copy.create(segment.path())->append(*store::read_file(disk, segment.path()));
   }
+  // While the newest segment has no header, readers hold back the batch before it. If that batch is
+  // a header, what they show instead may be something that no writer would have sealed off.
+  const bool is_comparable =
+      segments.size() == begun || segments.empty() || batches_of(disk, segments.back()).size() > 1;
   return {read_lines(copy, store::Extent::kWritten),
-          store::summarise(copy, store::Extent::kWritten),
-          batches.size() > 1 ? std::optional(batches.back()) : std::nullopt};
+          store::summarise(copy, store::Extent::kWritten), is_comparable};
 }
 
 }  // namespace
@@ -85,12 +101,10 @@ void decode(std::string_view input) {
     BELLOWS_CHECK(!event || store::parse_event(store::event_json(*event)));
   }
   const Settled expected = settled(*disk);
-  // Readers hold back a batch that nothing follows. If that batch is a header, what they show
-  // instead may be something that no writer would have sealed off.
-  if (expected.last_batch) {
+  if (expected.is_comparable) {
     const auto [shown, held] = std::ranges::mismatch(lines, expected.lines);
     BELLOWS_CHECK(shown == lines.end());
-    BELLOWS_CHECK(expected.lines.end() - held <= std::ranges::count(*expected.last_batch, '\n'));
+    BELLOWS_CHECK(expected.lines.end() - held <= most_held_back(*disk));
   }
   const auto successor = store::open_history(disk, {term, {1}});
   BELLOWS_CHECK(successor->inherited() == expected.summary);
