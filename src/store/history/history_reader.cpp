@@ -20,12 +20,17 @@ struct Tip {
 
 /// How far the history goes.
 std::optional<Tip> find_tip(Disk& job, const std::vector<Segment>& segments, Extent extent) {
+  std::optional<Span> sealed;
   for (const Segment& segment : segments | std::views::reverse) {
-    Span span = whole(job, segment.path());
-    if (span.length == 0) continue;
+    const Span all = whole(job, segment.path());
+    if (all.length == 0 || (sealed && all.path > sealed->path)) continue;
     // A successor may miss the very last batch, but none that has a byte after it.
-    if (extent == Extent::kSettled) --span.length;
+    Span span{all.path, all.length - (extent == Extent::kSettled ? 1 : 0)};
+    if (sealed && all.path == sealed->path) span.length = std::min(span.length, sealed->length);
     if (const auto last = last_batch(job, span)) return Tip{{span.path, last->end}, last->summary};
+    // A successor may miss this header too. But if not, what the header cuts off stays cut off.
+    const bool is_cut = sealed && all.path == sealed->path && sealed->length < all.length;
+    if (const auto header = is_cut ? std::nullopt : read_header(job, all)) sealed = header->sealed;
   }
   return std::nullopt;
 }
