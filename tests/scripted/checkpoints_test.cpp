@@ -112,6 +112,22 @@ TEST_P(Checkpoints, ACoordinatorWhoseWholeMountHangsIsReplaced) {
   run_until_event("saved");
 }
 
+TEST_P(Checkpoints, ADamagedSaveThatMustGoByWayOfTheDiskIsGivenUp) {
+  adjust_ = [](Scenario& scenario) {
+    const auto& engine = scenario.workload.engine();
+    scenario.memory_bytes = engine.live_bytes(0) * engine.tiling().tile_count() * 3 / 4;
+    scenario.shelf_bytes = 0;
+  };
+  begin(2);
+  run_until_event("saved");
+  for (int times = 0; times < 20; ++times) node(0).scratch().damage("", cluster().random());
+  cluster().tell(&sim::Watcher::on_fault, Fault{FaultKind::kSpillDamage, {&machine(0)}});
+  node(1).crash();
+  run_for(2);
+  start(1);
+  run_until_event("rollback");
+}
+
 TEST_P(Checkpoints, ASuccessorWhoseWholeMountHangsIsReplaced) {
   begin(4);
   sicken(1, MountHealth::kHangs);

@@ -63,6 +63,11 @@ void PartWriter::write(std::optional<std::uint64_t> paced_bytes) {
   }
 }
 
+bool PartWriter::has_stopped_in(const Copy& copy) const {
+  return !unwritten_.empty() &&
+         std::ranges::count(copy.fields, unwritten_.front(), &Copy::Field::blob) > 0;
+}
+
 void PartWriter::discard() {
   if (draft_ && !done_) draft_->discard();
   draft_.reset();

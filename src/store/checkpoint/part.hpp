@@ -32,6 +32,9 @@ class PartWriter {
   /// Removes what has been written, unless that is all.
   void discard();
 
+  /// After write() has thrown Damage: whether this is the copy at fault.
+  bool has_stopped_in(const Copy& copy) const;
+
   bool is_done() const { return done_; }
   bool is_remote() const { return remote_; }  ///< Known after the first piece.
   std::uint64_t size() const { return size_; }

@@ -12,7 +12,7 @@ void DiskTrial::open(wire::DiskTrial task, NodeId accused, std::string complaint
   *office_.edit_order().mutable_trial() = std::move(task);
   accused_ = accused;
   complaint_ = std::move(complaint);
-  has_failed_alone_ = false;
+  times_alone_ = 0;
   begin_round();
 }
 
@@ -53,7 +53,8 @@ std::optional<DiskTrial::Verdict> DiskTrial::review() {
   // On a disk that is slow for all, some are just in time and some just too late.
   const bool is_alone = has_failed && round.succeeded != nullptr &&
                         (!round.accused->hangs() || round.took < hang_time(office_.context) / 4);
-  if (is_alone && !std::exchange(has_failed_alone_, true)) {
+  // A disk that fills, or gets room, in the middle of a round can make anyone seem alone.
+  if (is_alone && ++times_alone_ < (round.accused->hangs() ? 2 : 5)) {
     begin_round();
     return std::nullopt;
   }

@@ -10,7 +10,7 @@ namespace bellows::protocol {
 
 /// Finds out whose fault it is that a node could not read or write the shared disk, by having every
 /// member try the same thing. A fault of the site may come and go, and meet only some. So a node is
-/// blamed only if it fails in two rounds, in both of which another succeeds.
+/// blamed only if it fails in five rounds, or hangs in two, in all of which another succeeds.
 class DiskTrial {
  public:
   enum class Finding : std::uint8_t {
@@ -49,7 +49,7 @@ class DiskTrial {
   std::uint64_t id_ = 0;
   NodeId accused_ = 0;
   std::string complaint_;
-  bool has_failed_alone_ = false;
+  int times_alone_ = 0;
   Seconds round_ends_ = 0;
 };
 

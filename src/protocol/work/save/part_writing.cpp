@@ -203,7 +203,7 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
   const auto done = [this, &part, bytes](Result<std::string> out_of_room) {
     part.busy_since = kNever;
     if (!out_of_room.value || !out_of_room.value->empty()) {
-      if (out_of_room.is_damage) copies_.distrust();
+      if (out_of_room.is_damage) forget_damaged_copy(part, out_of_room.error);
       // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
       if (order().has_snapshot() && !out_of_room.is_damage)
         part.retry_at = context_.after(kBetweenTries);
@@ -222,6 +222,17 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
   part.busy_since = context_.now();
   context_.due(part.busy_since + hang_time(context_));
   use_disk(context_, part.tasks, "checkpoint", work, done);
+}
+
+/// Or else every recovery would count on it again.
+void PartWriting::forget_damaged_copy(const Part& part, const std::string& damage) {
+  for (const auto& copy : part.copies) {
+    const auto* saved = copies_.find(copy.step, copy.tile);
+    if (saved == nullptr || !part.writer->has_stopped_in(*saved)) continue;
+    copies_.remove(copy.step, copy.tile);
+    return copies_.distrust(damage);
+  }
+  copies_.distrust();
 }
 
 void PartWriting::set_state(Part& part, Report::State state, const std::string& trouble) {

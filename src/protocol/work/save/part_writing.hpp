@@ -79,6 +79,7 @@ class PartWriting : public Supply {
   Parts::iterator drop(Parts::iterator part);
   void advance(Part& part, const LinkUse& link);
   void write_piece(Part& part, std::uint64_t bytes, bool is_paced);
+  void forget_damaged_copy(const Part& part, const std::string& damage);
   void set_state(Part& part, wire::PartReport::State state, const std::string& trouble = "");
   void report();
   const store::Copy* find(TileId tile) const;
