@@ -198,11 +198,15 @@ void Checkpointer::follow_parts() {
   if (kind == Parts::Progress::kLost) return abandon();
   if (kind == Parts::Progress::kFailed || kind == Parts::Progress::kSpoilt) return fail(trouble);
   if (kind == Parts::Progress::kOutOfRoom) return run_out_of_room(trouble);
+  const bool is_last = office_.order().cursor().finished() || office_.draft().suspending() ||
+                       office_.draft().restore().packed();
+  // On a slow disk its deputy is minutes away, and a rollback may come first.
+  if (!is_last && office_.context.job_time() > attempt_->began_at + hang_time(office_.context)) {
+    for (const auto& [node, why] : attempt_->parts.newly_failed()) triage_.suspect(node, why);
+  }
   if (kind == Parts::Progress::kUnderWay) return;
   // A job that goes on from here will not come by the earlier snapshots again.
   if (attempt_->manifest.cursor().step() > office_.first_unsafe_snapshot) return;
-  const bool is_last = office_.order().cursor().finished() || office_.draft().suspending() ||
-                       office_.draft().restore().packed();
   if (is_last && office_.has_snapshots_to_finish) return;
   triage_.written(attempt_->parts.outdone(), attempt_->began_at);
   attempt_->publishing_since = office_.context.now();

@@ -57,6 +57,17 @@ bool Parts::depend_on(NodeId node) const {
                              [&](NodeId part) { return carriers(part).back() == node; });
 }
 
+std::map<NodeId, std::string> Parts::newly_failed() {
+  std::map<NodeId, std::string> failed;
+  for (const NodeId owner : unwritten_) {
+    const auto& report = report_of(owner, owner);
+    if (report.state() == Report::FAILED && !report.is_out_of_room() &&
+        failed_.insert(owner).second)
+      failed.emplace(owner, report.trouble());
+  }
+  return failed;
+}
+
 Parts::Progress Parts::review() {
   for (const NodeId part : std::set(unwritten_)) {
     follow_fetch(part);

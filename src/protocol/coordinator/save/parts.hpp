@@ -24,6 +24,8 @@ class Parts {
   Parts(Office& office, std::string name);
 
   Progress review();
+  /// The owners whose writes have failed since the last call, and why.
+  std::map<NodeId, std::string> newly_failed();
 
   /// Whether some part would be lost with that node.
   bool depend_on(NodeId node) const;
@@ -50,6 +52,7 @@ class Parts {
   std::string name_;
   std::size_t count_ = 0;
   std::set<NodeId> unwritten_;
+  std::set<NodeId> failed_;
   std::set<NodeId> unfit_;  ///< To be deputies.
   std::map<NodeId, std::string> outdone_;
   Seconds half_written_at_ = kNever;  ///< Job time.
