@@ -69,6 +69,21 @@ BUGS = {
         ),
         ("grid/tile/live_tile.cpp", "|| fields[field].version > step", ""),
     ],
+    "a boundary that waits for all of a debt": [
+        (
+            "protocol/core/tuning.hpp",
+            "kMostWait = 0.85;",
+            "kMostWait = 8;",
+        ),
+        (
+            "protocol/coordinator/resize/controller.cpp",
+            "BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);",
+            "",
+        ),
+    ],
+    "a commit that leaves any debt": [
+        ("protocol/coordinator/resize/controller.cpp", "&& stall <= left_over", "&& left_over > 0")
+    ],
     "a checkpoint published before fsync": [("store/disk/files.cpp", "file_->sync();", "")],
 }
 
