@@ -19,8 +19,9 @@ CREATE_OPTIONS = {
 }
 
 
-def create_arguments(scenario, program):
-    options = ["--nodes", scenario.nodes, *scenario.create_options, *scenario.tiling_options()]
+def create_arguments(scenario, program, method="shadows"):
+    tiling = scenario.tiling_options(method)
+    options = ["--nodes", scenario.nodes, *scenario.create_options, *tiling]
     return [*options, "--", program, *scenario.answer_arguments(), *scenario.cost_arguments()]
 
 
@@ -42,7 +43,7 @@ class BellowsJob(Job):
         self._mounting = []
 
     def start(self, slots):
-        arguments = create_arguments(self.scenario, self.programs["program"])
+        arguments = create_arguments(self.scenario, self.programs["program"], self._method)
         output_of(self._command("create", *CREATE_OPTIONS[self._method], *arguments))
         (self.folder / "scratch").mkdir()
         if self.scenario.file_server and self.site.runs_nodes_here:

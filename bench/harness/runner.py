@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from . import rivals
 from .answers import References
 from .processes import TETHERED, RunFailed
 from .scenario import Scenario
@@ -47,7 +48,11 @@ class Runner:
         self._programs = by_method
         self._out = out
         self._hosts = hosts
-        self._references = References(programs, out.parent / "references")
+        folder = out.parent / "references"
+        self._references = dict.fromkeys(by_method, References(programs, folder))
+        # A digest depends on the tiles, and the rivals' commit chose those in another way.
+        for method in rivals.METHODS.intersection(by_method):
+            self._references[method] = References(by_method[method], folder, method)
         self._budget_mib = 0.9 * _available_mib()
         self._free_mib = self._budget_mib
         self._room = threading.Condition()
@@ -78,7 +83,7 @@ class Runner:
 
     def _check_answer(self, run, record):
         try:
-            record["exact"] = self._references.match(run.scenario, record)
+            record["exact"] = self._references[run.method].match(run.scenario, record)
         except RunFailed as error:
             record["failure"] = f"no reference answer: {error}"
 

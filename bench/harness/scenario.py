@@ -5,6 +5,8 @@ import tomllib
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from . import rivals
+
 FOLDER = Path(__file__).resolve().parent.parent / "scenarios"
 MIB = 1 << 20
 PAYLOAD_SHARE = 1448 / 1514  # Of a full Ethernet frame that carries TCP with timestamps.
@@ -96,8 +98,10 @@ class Scenario:
     def slowdown_of(self, slot):
         return self.slowdown if slot % 2 else 1
 
-    def tiling_options(self):
-        return ["--tile", self.tile] if self.tile else ["--max-nodes", str(max(self.sizes()))]
+    def tiling_options(self, method="shadows"):
+        if self.tile:
+            return ["--tile", self.tile]
+        return [] if method in rivals.METHODS else ["--max-nodes", str(max(self.sizes()))]
 
     def answer_arguments(self):
         """The program's arguments that decide its answer."""

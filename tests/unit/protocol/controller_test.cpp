@@ -4,6 +4,7 @@
 #include <rapidcheck.h>
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace bellows::protocol {
@@ -134,6 +135,20 @@ TEST(Controller, ACrawlerThatIsNeededSetsThePaceAndWorksOnlyWhenTimeIsShort) {
   EXPECT_FALSE(ruling.commits);
   job.time_left_s = 60;
   EXPECT_TRUE(rule_on(job, {crawler}).commits);
+}
+
+TEST(Controller, SeedsAreThrownAwayOnlyWhileThereIsTimeToSendThemAgain) {
+  const std::vector<Follower> followers = {survivor(4, 30), newcomer(8, 0, 2)};
+  Conditions job = drain(80);
+  job.planned_step_s = 4;
+  job.age_s = 40;
+  auto ruling = rule_on(job, followers);
+  EXPECT_TRUE(ruling.followers[0].starts_afresh);
+  EXPECT_EQ(ruling.followers[1].verdict, Verdict::kTooSlow);
+  std::swap(job.age_s, job.time_left_s);
+  ruling = rule_on(job, followers);
+  EXPECT_FALSE(ruling.followers[0].starts_afresh);
+  EXPECT_EQ(ruling.followers[1].verdict, Verdict::kReady);
 }
 
 TEST(Controller, TheJobStandsStillOnlyForADeepDebtAtTheLastMoment) {

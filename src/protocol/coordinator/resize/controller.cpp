@@ -17,11 +17,17 @@ struct Baseline {
   Seconds affordable_s = 0;  ///< The most that a newcomer may need, and not slow the job.
 };
 
+/// A second try at the seeds would take about as long as the first has so far.
+bool may_seed_again(const Conditions& job) {
+  return job.time_left_s > job.age_s || job.age_s < kTimeToTell * job.release_within_s;
+}
+
 /// After a drain the job will run at its receivers' speed, so it may as well do so now. A grow is
 /// to make it faster, and so is never a reason for that.
 bool sets_the_pace(const Conditions& job, const Follower& follower) {
   if (!follower.is_newcomer) return true;
-  return !job.is_wave && (!is_suspect(follower) || follower.is_needed);
+  const bool will_have_to_do = !may_seed_again(job) && follower.slowdown <= kCrawlingSlowdown;
+  return !job.is_wave && (!is_suspect(follower) || follower.is_needed || will_have_to_do);
 }
 
 Baseline baseline_of(const Conditions& job, std::span<const Follower> followers) {
@@ -108,8 +114,8 @@ void time_the_seeds(const Conditions& job, const Baseline& baseline, Ruling& rul
   const Seconds left =
       job.seeding_left_s < job.kNone ? job.seeding_left_s : job.least_seeding_left_s;
   // Every tile of a leaver is to move, so it has run some in the superstep of the plan.
-  ruling.seeding_outlasts_step =
-      left > 0 && (job.elapsed_s + kHope * left > step_s || (is_drain && job.began_in_this_step));
+  ruling.seeding_outlasts_step = left > 0 && (job.elapsed_s + kHope * left > step_s ||
+                                              (is_drain && job.age_s < job.elapsed_s));
   if (!is_drain || left == 0 || ruling.seeding_outlasts_step) return;
   // The receivers' loads are known only once their first seeds have come.
   const Seconds at_first = std::min(step_s, job.busiest_s + kMostWaitForSeeds * job.stall_budget_s);
@@ -125,7 +131,7 @@ bool is_deep(const Conditions& job, Seconds debt) {
 bool should_start_afresh(const Conditions& job, const Baseline& baseline, const Follower& follower,
                          Seconds debt) {
   const Seconds to_pay = debt / (kMostWait * job.stall_budget_s) * ceiling_of(job, baseline);
-  return !job.stands_still && is_deep(job, debt - 2 * follower.one_seed_s) &&
+  return !job.stands_still && may_seed_again(job) && is_deep(job, debt - 2 * follower.one_seed_s) &&
          to_pay > 2 * (follower.seeding_s + baseline.now_s);
 }
 
@@ -166,7 +172,7 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
     return it.is_heard && !is_too_slow(job, baseline, it);
   };
 
-  Ruling ruling{.affordable_load_s = baseline.affordable_s};
+  Ruling ruling{.may_seed_again = may_seed_again(job), .affordable_load_s = baseline.affordable_s};
   ruling.seed_age_s = budget * (job.is_wave && !job.has_time_to_spare ? kSeedAge : kSeedAgeInHaste);
 
   // How long the superstep may take.

@@ -40,15 +40,15 @@ struct Conditions {
 
   Seconds stall_budget_s = 0;
   Seconds release_within_s = 0;
-  Seconds step_s = 0;              ///< Until the barrier, usually.
-  Seconds busiest_s = 0;           ///< What the busiest node computed in the last superstep.
-  Seconds mean_busiest_s = 0;      ///< The same over several, since phases differ.
-  bool is_layout_new = false;      ///< So those three are of another layout.
-  Seconds elapsed_s = 0;           ///< Of the superstep under way.
-  bool is_wave = false;            ///< Only newcomers receive tiles, and nobody waits to leave.
-  bool has_time_to_spare = false;  ///< By the plan, the receivers will.
-  Seconds planned_step_s = 0;      ///< Zero if the plan was made before any tile was timed.
-  bool began_in_this_step = false;
+  Seconds step_s = 0;                ///< Until the barrier, usually.
+  Seconds busiest_s = 0;             ///< What the busiest node computed in the last superstep.
+  Seconds mean_busiest_s = 0;        ///< The same over several, since phases differ.
+  bool is_layout_new = false;        ///< So those three are of another layout.
+  Seconds elapsed_s = 0;             ///< Of the superstep under way.
+  bool is_wave = false;              ///< Only newcomers receive tiles, and nobody waits to leave.
+  bool has_time_to_spare = false;    ///< By the plan, the receivers will.
+  Seconds planned_step_s = 0;        ///< Zero if the plan was made before any tile was timed.
+  Seconds age_s = 0;                 ///< Since the resize began.
   Seconds seeding_left_s = kNone;    ///< At the rate so far, once that can be told.
   Seconds least_seeding_left_s = 0;  ///< If the links were full.
   Seconds seeded_for_s = 0;          ///< Since the last seed came; zero until then.
@@ -83,6 +83,8 @@ struct Ruling {
   bool seeding_outlasts_step = false;
   /// If not, they seed it first, as far as a superstep this long allows.
   Seconds seeds_first_s = 0;
+  /// The deadline leaves time to send seeds again, to the same nodes or to others.
+  bool may_seed_again = false;
   bool commits = false;
   /// The deadline cannot be met within the stall budget, so the job is to stop until the commit.
   bool stands_still = false;

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -16,11 +15,7 @@ namespace bellows::protocol {
 std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ruling& ruling) {
   BELLOWS_CHECK(std::ssize(ruling.followers) == resize.nodes_size());
   const auto& view = office_.context.view();
-  // Others would need about as long for its seeds as the drain has taken so far.
   const Seconds now = office_.context.job_time();
-  const bool has_time =
-      first_deadline(view, view.record().layout()) > 2 * now - resize.began_at() ||
-      now < resize.began_at() + office_.last_moments();
   const bool is_time_up = is_time_up_for_seeds(resize, ruling);
   std::optional<std::string> why;
   for (int i = 0; i < resize.nodes_size(); ++i) {
@@ -30,7 +25,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
     if (stays_too_slow(resize, node, ruled) || has_stopped_gaining(resize, node, ruled)) {
       if (!view.is_working(node)) give_less_to(node, resize, ruling);
       why = fmt::format("node {} cannot keep up with its share", name);
-    } else if (is_time_up && (has_time || ruled.verdict == Verdict::kSilent) &&
+    } else if (is_time_up && (ruling.may_seed_again || ruled.verdict == Verdict::kSilent) &&
                !view.is_working(node) && !office_.seeding_of(resize, node).seeded()) {
       set_aside(node, tuning::kAsideIfLate);
       why = fmt::format("node {} is far behind the others", name);

@@ -138,7 +138,7 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
       .is_wave = resize.wave(),
       .has_time_to_spare = resize.leaves_time_to_spare(),
       .planned_step_s = resize.step_s(),
-      .began_in_this_step = resize.began_at() > order.cursor().issued_at(),
+      .age_s = context.job_time() - resize.began_at(),
       .least_seeding_left_s = bytes_left / resize.nodes_size() / survey_.pulse().link_bytes_per_s,
       .time_left_s = due_at - context.job_time(),
       .stands_still = stop_ && office_.next_cursor && holds_the_job()};

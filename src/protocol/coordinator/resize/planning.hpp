@@ -30,8 +30,6 @@ class Planning {
   bool has_settled() const;
   /// An era has begun, so earlier plans are void.
   void recovered(bool is_uneven);
-  /// Waves that overlap can each take only from what the others leave.
-  void waves_overlapped() { balancing_.set_uneven(true); }
 
   /// The resizes under way go on until their replacement is ready, which keeps what shadows it can.
   void replace_resizes_for(std::optional<std::string> flaw) { flaw_ = std::move(flaw); }

@@ -118,7 +118,6 @@ void Resizer::commit(const wire::Resize& resize, wire::Layout layout) {
   BELLOWS_CHECK(found != resizes.cend() && layout.number() > record.layout().number());
   note_agreement(office_, resize, record.layout());
   for (const NodeId node : resize.nodes()) find_member(record, node)->set_working(true);
-  if (resizes.size() > 1) planning_.waves_overlapped();
   resizes.erase(found);
   mismatches_ = 0;
 
