@@ -72,7 +72,7 @@ std::uint64_t Pacer::grant(std::uint64_t transfer, std::uint64_t most_bytes) {
   auto& window = window_of(flow);
   if (!context_.due(window.resting_until())) return 0;
   const auto bytes = std::min(most_bytes, window.room(window_bytes(), meter_.bytes_per_s()));
-  if (bytes == 0 || (!window.is_below_floor() && is_link_full())) return 0;
+  if (bytes == 0 || (!window.is_below_floor() && !context_.due(link_full_until()))) return 0;
   window.granted(bytes, context_.now());
   grants.push_back({granted_bytes, bytes, context_.now()});
   granted_bytes += bytes;
@@ -82,12 +82,12 @@ std::uint64_t Pacer::grant(std::uint64_t transfer, std::uint64_t most_bytes) {
 /// A window never goes below one chunk, and on a thin link a dozen of those overflow the queue. So
 /// all flows together are held to what the link carries in a moment. A grant that is long overdue
 /// is held up elsewhere.
-bool Pacer::is_link_full() {
+Seconds Pacer::link_full_until() const {
   constexpr Seconds kMoment = 0.04;
   constexpr Seconds kOverdue = 0.3;
   constexpr double kLeast = 6 << 10;
   const double rate = std::max(meter_.bytes_per_s(), context_.config().info.link_bytes_per_s());
-  if (rate == 0) return false;
+  if (rate == 0) return 0;
   const Seconds now = context_.now();
   double coming = 0;
   Seconds oldest = kNever;
@@ -99,7 +99,7 @@ bool Pacer::is_link_full() {
     }
   }
   const double limit = std::max(kLeast, rate * (kMoment + 2 * meter_.shortest_round_trip()));
-  return coming > limit && !context_.due(oldest + kOverdue);
+  return coming > limit ? oldest + kOverdue : 0;
 }
 
 // ---- Learning from what arrives.

@@ -62,7 +62,7 @@ class Pacer {
   double floor_share(wire::Purpose purpose) const;
   Window::Aim aim_of(const Flow& flow, bool is_oldest, const wire::Chunk& chunk) const;
   Seconds common_queue() const;
-  bool is_link_full();
+  Seconds link_full_until() const;
 
   Context& context_;
   LinkMeter meter_;

@@ -49,7 +49,7 @@ void Sender::advance() {
     next = serve_grants(next->first, next->second) ? std::next(next) : transfers_.erase(next);
   }
   for (auto next = waiting_.begin();
-       next != waiting_.end() && has_slot_for(next->second.purpose());) {
+       next != waiting_.end() && context_.due(next_slot_for(next->second.purpose()));) {
     const auto& [receiver, pull] = *next;
     const auto stock = supply(pull).stock(receiver, pull);
     if (stock == Supply::Stock::kComing) {
@@ -65,17 +65,19 @@ void Sender::advance() {
   }
 }
 
-bool Sender::may_send(wire::Purpose purpose) {
-  return context_.due(right_of_way_.waits_until(purpose));
-}
-
-bool Sender::has_slot_for(wire::Purpose purpose) {
-  if (!may_send(purpose)) return false;
-  const auto busy = std::ranges::count_if(transfers_, [&](const auto& entry) {
-    return entry.second.pull.purpose() <= purpose && !context_.due(entry.second.active_at + kIdle);
-  });
+/// When to start one, or to look again. A transfer that has long been idle gives up its slot.
+Seconds Sender::next_slot_for(wire::Purpose purpose) const {
+  std::size_t busy = 0;
+  Seconds first_idle = kNever;
+  for (const auto& [key, transfer] : transfers_) {
+    const Seconds idle_at = transfer.active_at + kIdle;
+    if (transfer.pull.purpose() > purpose || context_.has_passed(idle_at)) continue;
+    ++busy;
+    first_idle = std::min(first_idle, idle_at);
+  }
   const auto slots = kSlots + load_.tiles_in_a_moment(context_.engine().packed_bytes(0));
-  return std::cmp_less(busy, slots) && transfers_.size() < 2 * slots;
+  const bool has_slot = busy < slots && transfers_.size() < 2 * slots;
+  return std::max(right_of_way_.waits_until(purpose), has_slot ? 0 : first_idle);
 }
 
 void Sender::start(NodeId receiver, const wire::Pull& pull) {
@@ -117,7 +119,8 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
 
 /// Returns whether anything is left.
 bool Sender::serve_grants(const Key& key, Transfer& transfer) {
-  for (; !transfer.grants.empty() && may_send(transfer.pull.purpose());
+  for (;
+       !transfer.grants.empty() && context_.due(right_of_way_.waits_until(transfer.pull.purpose()));
        transfer.grants.pop_front()) {
     if (transfer.sent == 0 && supply(transfer.pull).has_grown_old(transfer.pull)) {
       context_.send(key.first, wire::Lane::kBulk, missing(key.second));

@@ -55,8 +55,7 @@ class Sender {
   };
 
   Supply& supply(const wire::Pull& pull) const { return pull.has_step() ? saves_ : seeds_; }
-  bool may_send(wire::Purpose purpose);
-  bool has_slot_for(wire::Purpose purpose);
+  Seconds next_slot_for(wire::Purpose purpose) const;
   void start(NodeId receiver, const wire::Pull& pull);
   void offer(const Key& key, std::optional<Cargo> cargo);
   bool serve_grants(const Key& key, Transfer& transfer);

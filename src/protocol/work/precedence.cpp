@@ -63,11 +63,15 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   return Run{cursor, rank(precedence, within), false, true};
 }
 
-bool Work::may_start(const Replica& replica, const Run& run) {
+Seconds Work::earliest_start(const Replica& replica, const Run& run) const {
   const auto is_due = [&](const Replica& other) {
     return other.step == cursor_step_ && (is_owned(other.id) || shadows_.contains(other.id));
   };
-  if (replica.step >= cursor_step_ && agenda_.should_yield(replica, is_due)) return false;
+  const Seconds until = replica.step >= cursor_step_ ? agenda_.yields_until(replica, is_due) : 0;
+  return !context_.has_passed(until) || has_room_for(replica, run) ? until : kNever;
+}
+
+bool Work::has_room_for(const Replica& replica, const Run& run) const {
   if (run.as_owner || owned_.empty() || is_owned(replica.id)) return true;
   if (replica.cost < Agenda::kShort) {
     // Each goes ahead of this node's own tiles only once.

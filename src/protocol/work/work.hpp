@@ -42,7 +42,8 @@ class Work : private Replicas::Rules {
 
  private:
   std::optional<Run> next_run(const Replica& replica) const override;
-  bool may_start(const Replica& replica, const Run& run) override;
+  Seconds earliest_start(const Replica& replica, const Run& run) const override;
+  bool has_room_for(const Replica& replica, const Run& run) const;
   void computed(const Replica& replica, Computed computed) override;
   void threw(TileId tile, const Run& run, const std::string& error) override;
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }

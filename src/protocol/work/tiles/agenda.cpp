@@ -43,10 +43,10 @@ std::int64_t Agenda::place(const Replica& replica) const {
   return static_cast<std::int64_t>(1e6 * (kLongest - std::min(replica.cost, kLongest)));
 }
 
-bool Agenda::should_yield(const Replica& replica,
-                          const std::function<bool(const Replica&)>& is_due) {
+Seconds Agenda::yields_until(const Replica& replica,
+                             const std::function<bool(const Replica&)>& is_due) const {
   constexpr Seconds kPatience = 0.25;
-  if (longest_ < 4 * kShort) return false;
+  if (longest_ < 4 * kShort) return 0;
   std::uint32_t claims = 0;
   Seconds until = kNever;
   replicas_.for_each([&](const Replica& other) {
@@ -59,7 +59,7 @@ bool Agenda::should_yield(const Replica& replica,
     ++claims;
     until = std::min(until, patient_until);
   });
-  return claims >= threads_ && until != kNever && !context_.due(until);
+  return claims >= threads_ && until != kNever ? until : 0;
 }
 
 bool Agenda::has_room_for(const Replica& shadow, std::span<const TileId> owned, Step step,

@@ -24,9 +24,10 @@ class Agenda {
   /// Among the long ones. The lowest goes first, and all fit in 32 bits.
   std::int64_t place(const Replica& replica) const;
 
-  /// Whether the free threads are better kept for a moment, for tiles that should go before this
+  /// Until when the free threads are better kept for tiles that should go before this
   /// one but are still being copied, or lack a face.
-  bool should_yield(const Replica& replica, const std::function<bool(const Replica&)>& is_due);
+  Seconds yields_until(const Replica& replica,
+                       const std::function<bool(const Replica&)>& is_due) const;
 
   /// Whether the `owned` tiles can still finish this superstep, and then the next, each within
   /// `step_s`, if `shadow` starts now. One that `may_end_now` no longer waits for this node.

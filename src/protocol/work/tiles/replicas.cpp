@@ -151,7 +151,7 @@ void Replicas::advance(bool wants_each) {
   for (auto next = runnable_.begin(); next != runnable_.end() && has_free_thread();) {
     auto& slot = slots_.at((next++)->second);
     const auto run = rules_.next_run(slot.replica);
-    if (run && !rules_.may_start(slot.replica, *run)) continue;
+    if (run && !context_.due(rules_.earliest_start(slot.replica, *run))) continue;
     runnable_.erase(*std::exchange(slot.place, std::nullopt));
     if (run) compute(slot, *run);
   }
