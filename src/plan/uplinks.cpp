@@ -116,7 +116,7 @@ Assignment next_wave(const Problem& problem, const Assignment& target, Ration ra
   Crossing all = ration.waiting;
   for (const auto& newcomer : newcomers) all.add(newcomer.seeds);
   // The last few would gain nothing by waiting.
-  if (all.busiest() <= 2 * room + share / 4) return target;
+  if (all.busiest() <= room + std::min(room, 2 * share) + share / 4) return target;
 
   double mean_left = 0;
   for (const auto& [rack, bytes] : all.in) mean_left += bytes / static_cast<double>(all.in.size());

@@ -21,6 +21,9 @@ void Uplinks::review() {
     // Those who were let in already must be given time to finish.
     search_.next_look = office_.context.after(4 * tuning::kUplinkLook);
   } else if (rate > tuning::kUplinkKeepsUp * search_.best_rate && !search_.has_overshot) {
+    // The best so far may have been slowed by a save, so it is held against the links themselves.
+    const bool is_slow = rate < tuning::kUplinkIsFull * survey_.link_bytes_per_s();
+    if (is_slow && search_.shares > Search{}.shares) return;
     search_.shares *= 2;
     next_try_ = 0;
   }
