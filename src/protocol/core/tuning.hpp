@@ -78,7 +78,7 @@ inline constexpr double kLeastShare = 0.15;
 
 // ---- Counts.
 
-/// A newcomer that has been set aside this often is a slow machine, and not a sick one. Nor
+/// A newcomer that has been set aside more often is a slow machine, and not a sick one. Nor
 /// is a seed taken afresh more often, or a drain whose shadows differ tried again.
 inline constexpr int kTrials = 3;
 
@@ -123,10 +123,10 @@ inline constexpr Seconds kUplinkRetry = 0.5;
 inline constexpr Seconds kPause = 5;
 /// For the ledger, the tree and a leaver's process to do their parts before its deadline.
 inline constexpr Seconds kExitMargin = 1;
-/// How long a newcomer is first set aside: if it was only late, and if it was found slow or wrong.
-/// It doubles each time, up to the last.
-inline constexpr Seconds kAsideIfLate = 5;
-inline constexpr Seconds kAsideIfSlow = 30;
+/// How long a newcomer is set aside. The first time is short, since the verdict may be noise, and
+/// each is so many times the one before, up to the last.
+inline constexpr Seconds kAsideAtFirst = 5;
+inline constexpr double kAsideGrowth = 4;
 inline constexpr Seconds kAsideAtMost = 60;
 /// The longest between two plans, if many have been in vain.
 inline constexpr Seconds kLongestPause = 600;

@@ -19,7 +19,8 @@ Conditions wave() {
           .mean_busiest_s = 4,
           .elapsed_s = 1,
           .is_wave = true,
-          .planned_step_s = 4};
+          .planned_step_s = 4,
+          .age_s = 10};
 }
 
 Conditions drain(Seconds time_left_s = 100) {

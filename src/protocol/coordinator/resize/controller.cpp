@@ -26,7 +26,8 @@ bool may_seed_again(const Conditions& job) {
 /// to make it faster, and so is never a reason for that.
 bool sets_the_pace(const Conditions& job, const Follower& follower) {
   if (!follower.is_newcomer) return true;
-  const bool will_have_to_do = !may_seed_again(job) && follower.slowdown <= kCrawlingSlowdown;
+  const bool will_have_to_do =
+      !may_seed_again(job) && follower.is_checked && follower.slowdown <= kCrawlingSlowdown;
   return !job.is_wave && (!is_suspect(follower) || follower.is_needed || will_have_to_do);
 }
 

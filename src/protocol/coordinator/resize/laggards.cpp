@@ -27,7 +27,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
       why = fmt::format("node {} cannot keep up with its share", name);
     } else if (is_time_up && (ruling.may_seed_again || ruled.verdict == Verdict::kSilent) &&
                !view.is_working(node) && !office_.seeding_of(resize, node).seeded()) {
-      set_aside(node, tuning::kAsideIfLate);
+      set_aside(node);
       why = fmt::format("node {} is far behind the others", name);
       // Its share may just be the larger. The next to get it has longer, or a drain might never
       // end.
@@ -102,15 +102,16 @@ void Laggards::give_less_to(NodeId node, const wire::Resize& resize, const Rulin
 
 bool Laggards::try_again_later(NodeId node) {
   if (!survey_.lift_handicap(node)) return false;
-  set_aside(node, tuning::kAsideIfSlow);
+  set_aside(node);
   return true;
 }
 
-void Laggards::set_aside(NodeId node, Seconds first_time) {
+void Laggards::set_aside(NodeId node) {
   const Seconds longest =
       tuning::kAsideAtMost + tuning::kStepsWithoutGain * office_.order().step_s();
   auto& aside = aside_[node];
-  aside.until = office_.context.now() + std::min(std::ldexp(first_time, aside.times++), longest);
+  const Seconds time = tuning::kAsideAtFirst * std::pow(tuning::kAsideGrowth, aside.times++);
+  aside.until = office_.context.now() + std::min(time, longest);
 }
 
 bool Laggards::is_set_aside(NodeId node) const {
@@ -120,7 +121,7 @@ bool Laggards::is_set_aside(NodeId node) const {
 }
 
 bool Laggards::is_known_slow(NodeId node) const {
-  return aside_.contains(node) && aside_.at(node).times >= tuning::kTrials;
+  return aside_.contains(node) && aside_.at(node).times > tuning::kTrials;
 }
 
 void Laggards::forget_old() {

@@ -22,7 +22,7 @@ class Laggards {
   bool try_again_later(NodeId node);
 
   /// For longer each time.
-  void set_aside(NodeId node, Seconds first_time);
+  void set_aside(NodeId node);
   bool is_set_aside(NodeId node) const;
   bool has_a_past(NodeId node) const { return is_set_aside(node) || aside_.contains(node); }
   bool is_known_slow(NodeId node) const;

@@ -39,7 +39,7 @@ bool Resizer::abort_on_mismatch() {
       office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
       office_.abort_resizes(seeding.mismatch());
       planning_.replace_resizes_for(std::nullopt);
-      if (!office_.context.view().is_working(node)) laggards_.set_aside(node, tuning::kAsideIfLate);
+      if (!office_.context.view().is_working(node)) laggards_.set_aside(node);
       if (seeding.has_differing_tile()) {
         const NodeId owner = owner_of(office_.draft().layout(), seeding.differing_tile());
         note_dispute(office_, node, owner, seeding.mismatch());

@@ -49,6 +49,7 @@ Seconds Workload::load() const {
   return load.seconds();
 }
 
+/// It excuses a longer superstep, so it errs low: an average remembers a crawl for long.
 Seconds Workload::settled_load() const {
   const auto& record = context_.record();
   const bool has_target = !record.resizes().empty() && !record.resizes(0).wave();
@@ -57,9 +58,9 @@ Seconds Workload::settled_load() const {
   Load after(threads());
   replicas_.for_each([&](const Replica& replica) {
     const bool is_shadow = shadows_.contains(replica.id);
-    if (!is_shadow) before.add(replica.cost);
-    if (is_shadow || owner_of(target, replica.id) == context_.self())
-      after.add(cost_of(replica.id));
+    const Seconds cost = std::min(cost_of(replica.id), std::ranges::max(replica.latest));
+    if (!is_shadow) before.add(cost);
+    if (is_shadow || owner_of(target, replica.id) == context_.self()) after.add(cost);
   });
   for (const auto& [tile, shadow] : shadows_) {
     if (replicas_.find(tile) == nullptr) after.add(cost_of(tile));

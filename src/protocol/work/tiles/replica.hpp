@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "protocol/core/context.hpp"
@@ -13,6 +14,7 @@ struct Replica {
   Step step = 0;
   Seconds cost = 0;           ///< Of a superstep on one thread, averaged over the recent ones.
   std::uint32_t samples = 0;  ///< With none, `cost` is a guess.
+  std::array<Seconds, 2> latest{kNever, kNever};  ///< What its last two supersteps took.
   Seconds running_since = kNever;
   Seconds ran_until = -kNever;
 
@@ -24,6 +26,7 @@ struct Replica {
     constexpr std::uint32_t kAveragedSteps = 16;
     samples = std::min(samples + 1, kAveragedSteps);
     cost += (took - cost) / samples;
+    latest = {took, latest[0]};
     running_since = kNever;
     ran_until = now;
     ++step;
