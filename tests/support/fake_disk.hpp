@@ -21,6 +21,7 @@ class FakeDisk final : public store::Disk {
   /// or use the disk as another node would; it is not run for the calls that it makes itself.
   std::function<void()> on_call;
   bool remote = false;
+  std::function<void(Bytes&)> on_read;  ///< May spoil what a read gives.
 
   /// What might be left after a power cut now. Seed zero loses all that can be lost.
   std::shared_ptr<FakeDisk> after_power_cut(unsigned seed) const {
@@ -58,7 +59,9 @@ class FakeDisk final : public store::Disk {
   Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
     announce();
     const Bytes& bytes = existing(path)->bytes;
-    return offset < bytes.size() ? bytes.substr(offset, size) : Bytes();
+    Bytes given = offset < bytes.size() ? bytes.substr(offset, size) : Bytes();
+    if (on_read) on_read(given);
+    return given;
   }
 
   std::optional<std::uint64_t> size(const std::string& path) override {

@@ -217,16 +217,7 @@ void Checkpoints::try_writing(NodeId writer) const {
 }
 
 void Checkpoints::check_own_reading(NodeId reader) const {
-  const Bytes written(kTrialBytes, 't');
-  Bytes read = written;
-  try {
-    replace_file(*job_, trial_path(reader), "new", written);
-    read = job_->read(trial_path(reader), 0, kTrialBytes);
-  } catch (const Error&) {
-    read = written;
-  }
-  try_remove(*job_, trial_path(reader));
-  if (read != written) throw Error("a file in {} does not read back as it was written", kFolder);
+  check_reading(*job_, trial_path(reader));
 }
 
 std::shared_ptr<void> Checkpoints::hold(const std::string& name) const {

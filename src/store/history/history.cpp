@@ -16,6 +16,8 @@
 namespace bellows::store {
 namespace {
 
+constexpr std::string_view kVoucher = " \n";
+
 void include(Summary& summary, const wire::Event& event) {
   summary.version = std::max(summary.version, event.version());
   summary.layout = std::max(summary.layout, event.layout());
@@ -100,7 +102,8 @@ class SegmentWriter final : public HistoryWriter {
 
   /// Readers give a batch only once something follows it.
   void vouch() {
-    if (!is_deposed()) perform({.bytes = " \n", .lines = unacknowledged_, .summary = summary_});
+    if (!is_deposed())
+      perform({.bytes = Bytes(kVoucher), .lines = unacknowledged_, .summary = summary_});
   }
 
   void perform(Write write) {
@@ -151,9 +154,12 @@ std::pair<Span, Summary> seal_predecessor(Disk& job, const std::vector<Segment>&
   for (const Segment& segment : segments | std::views::reverse) {
     if (segment >= own) continue;
     const std::string path = segment.path();
-    if (const auto last = last_batch(job, whole(job, path))) {
-      return {{path, last->end}, last->summary};
-    }
+    const Span span = whole(job, path);
+    const auto last = last_batch(job, span);
+    // What is left out here is lost for good, so it must not be this node that reads it badly.
+    if (span.length > (last ? last->end + kVoucher.size() : 0))
+      check_reading(job, own.path() + ".trial");
+    if (last) return {{path, last->end}, last->summary};
     // Hours of retries on a full disk must not leave thousands of files.
     if (segment.term == own.term) try_remove(job, path);
   }

@@ -100,6 +100,23 @@ TEST(History, CarriesTheSummaryAcrossGapsInTerms) {
             std::tuple(11, 99, "host:1"));
 }
 
+TEST(History, LosesNothingToASuccessorThatReadsBadly) {
+  for (const std::size_t every : {64, 100'000}) {
+    const auto disk = std::make_shared<FakeDisk>();
+    take_over(disk, 1);
+    take_over(disk, 2);
+    disk->on_read = [=](Bytes& bytes) {
+      for (std::size_t back = 9; back <= bytes.size(); back += every)
+        bytes[bytes.size() - back] ^= 1;
+    };
+    EXPECT_THROW(open(disk, 2, 2), Error);
+    EXPECT_THROW(open(disk, 3), Error);
+    disk->on_read = nullptr;
+    take_over(disk, 4);
+    EXPECT_EQ(read(disk), one_to(3));
+  }
+}
+
 TEST(History, RefusesEarlierTermsAndRivalsWithoutSilencingTheWriter) {
   const auto disk = std::make_shared<FakeDisk>();
   const auto writer = open(disk, 5);
