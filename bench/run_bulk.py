@@ -20,6 +20,7 @@ def main():
     add("--node-mib", type=int, default=4096, help="a node's share of the state")
     add("--threads", type=int, default=8)
     add("--lanes", type=int, help="for bulk-saves (default: the node's own choice)")
+    add("--brief", metavar="LABEL", help="print one line for each, as in bench/results")
     arguments = parser.parse_args()
     names = list(SCENARIOS) if "bulk" in arguments.names else arguments.names
     if "bulk-floor" in names and not os.environ.get("OWN_NETWORK"):
@@ -28,14 +29,21 @@ def main():
         script = 'ip link set lo up && OWN_NETWORK=1 exec "$@"'
         os.execvp("unshare", ["unshare", "-n", "sh", "-c", script, "-", sys.executable, *sys.argv])
     site = Site(arguments.bin.resolve(), BIN / "bulk-limit", arguments.node_mib, arguments.threads)
+    has_failed = False
     for name in names:
-        print(f"{name}: {SCENARIOS[name].__doc__}", flush=True)
         options = {"lanes": arguments.lanes} if name == "bulk-saves" else {}
         try:
-            print(*(f"  {row}" for row in SCENARIOS[name](site, **options)), sep="\n", flush=True)
+            rows = SCENARIOS[name](site, **options)
         except RunFailed as error:
-            sys.exit(f"{name} failed: {error}")
+            print(f"{name} failed: {error}", flush=True)
+            has_failed = True
+            continue
+        if arguments.brief:
+            print(name, arguments.brief, *(row.brief() for row in rows), flush=True)
+        else:
+            print(f"{name}: {SCENARIOS[name].__doc__}", *rows, sep="\n  ", flush=True)
+    return has_failed
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

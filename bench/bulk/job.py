@@ -46,6 +46,9 @@ class Job:
                 command = [*host.launcher, *command, "--listen", host.address]
             self._nodes.append(Process([*command, "--scratch", self._folder], self._folder / "log"))
 
+    def release(self, count):
+        output_of(self._command("release", "--any", count))
+
     def of(self, kind):
         return [event for event in self.events if event["event"] == kind]
 

@@ -3,7 +3,7 @@
 import json
 import math
 import statistics
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness.processes import RunFailed, output_of
@@ -23,12 +23,16 @@ class Site:
     def kestrel(self, nodes, steps):
         return ["--state-mib", nodes * self.node_mib, "--noise", 7, "--steps", steps]
 
+    def has_lanes(self):
+        return "--lanes" in output_of([str(self.programs / "bellows"), "node", "--help"])
+
     def carried(self, streams):
         return json.loads(output_of([str(self.limit), str(streams)]))
 
 
 @dataclass(frozen=True)
 class Row:
+    key: str
     what: str
     figure: float
     limit: float | None = None
@@ -36,13 +40,20 @@ class Row:
     at_least: float = 0
 
     def __str__(self):
-        target = f"at least {self.at_least:.2f}" if self.at_least else f"at most {self.at_most:.2f}"
-        verdict = "met" if self.at_least <= self.figure <= self.at_most else "MISSED"
-        limit = f"; limit {self.limit:.2f}" if self.limit is not None else ""
-        has_target = self.at_least or self.at_most < math.inf
-        return f"{self.what}: {self.figure:.2f}{limit}" + (
-            f"; {target}: {verdict}" * bool(has_target)
-        )
+        parts = [f"{self.what}: {self.figure:.2f}"]
+        if self.limit is not None:
+            parts.append(f"limit {self.limit:.2f}")
+        if self.at_least or self.at_most < math.inf:
+            target = f"least {self.at_least:.2f}" if self.at_least else f"most {self.at_most:.2f}"
+            is_met = self.figure <= self.at_most and (
+                not self.at_least or self.figure >= self.at_least
+            )
+            parts.append(f"at {target}: {'met' if is_met else 'MISSED'}")
+        return "; ".join(parts)
+
+    def brief(self):
+        limit = f" {self.key}_limit={self.limit:.2f}" if self.limit else ""
+        return f"{self.key}={self.figure:.2f}{limit}"
 
 
 def _undisturbed(site, nodes, arguments):
@@ -79,8 +90,14 @@ def saves(site, lanes=None):
     steps = _between(job, saved[1], saved[-1]) if len(saved) > 3 else job.of("step")
     rate = sum(step["save_bytes"] for step in steps[1:]) / 2 / (steps[-1]["t"] - steps[0]["t"])
     return [
-        Row("the first save, s", first_s),
-        Row("saves back to back, Gbit/s each way", 8e-9 * rate, limit, at_least=0.8 * limit),
+        Row("first_save_s", "the first save, s", first_s),
+        Row(
+            "gbit_per_s",
+            "saves back to back, Gbit/s each way",
+            8e-9 * rate,
+            limit,
+            at_least=0.8 * limit,
+        ),
     ]
 
 
@@ -98,8 +115,41 @@ def seeds(site):
         _check(job, digest)
     gigabytes = 1e-9 * sum(step["seed_bytes"] for step in job.of("step"))
     return [
-        Row("the doubling, s", committed["t"] - began["t"]),
-        Row("core-seconds for a GB seeded", (after - before) / gigabytes, limit, at_most=1.5),
+        Row("doubling_s", "the doubling, s", committed["t"] - began["t"]),
+        Row(
+            "core_s_per_gb",
+            "core-seconds for a GB seeded",
+            (after - before) / gigabytes,
+            limit,
+            at_most=1.5,
+        ),
+    ]
+
+
+def reclaim(site):
+    """Nine nodes with a quarter of the usual share each become two: 200 of 256, but for the size"""
+    share_mib, link_bytes_per_s = site.node_mib // 4, 25e9 / 8
+    arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 100]
+    lanes = ["--lanes", 8] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
+    digest, _ = _undisturbed(replace(site, threads=3), 9, arguments)
+    with Job(site.programs, 9, arguments) as job:
+        job.start(9, "--threads", 3, *lanes)
+        job.wait("saved")
+        job.release(7)
+        took_s = job.wait("released", 7)["t"] - job.wait("release_requested")["t"]
+        _check(job, digest)
+    # Each survivor takes in its part of seven shares, and then a second copy of half of all nine.
+    need_s = (7 / 2 + 9 / 2) * share_mib * MIB / link_bytes_per_s
+    scale = 6e12 / 256 / (share_mib * MIB)
+    return [
+        Row("release_s", "the release, s", took_s, need_s),
+        Row(
+            "full_size_s",
+            "the same at 23 GB a node, if no faster than 25 Gbit/s allows, s",
+            max(took_s, need_s / 0.85) * scale,
+            need_s * scale,
+            at_most=90,
+        ),
     ]
 
 
@@ -121,10 +171,18 @@ def budget(site):
     since = job.wait("saved", min(2, len(job.of("saved"))))["t"]
     held = [size for at, size in memory if since < at < steps[-1]["t"]] or [memory[-1][1]]
     return [
-        Row("saves made", len(job.of("saved"))),
-        Row("what they cost, %", 100 * slower, 0, at_most=2),
-        Row("the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5),
-        Row("memory at rest, in shares", statistics.median(held) / site.node_mib / MIB, 3, 3.3),
+        Row("saves", "saves made", len(job.of("saved"))),
+        Row("cost_percent", "what they cost, %", 100 * slower, 0, at_most=2),
+        Row(
+            "added_s", "the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5
+        ),
+        Row(
+            "rest_shares",
+            "memory at rest, in shares",
+            statistics.median(held) / site.node_mib / MIB,
+            3,
+            3.3,
+        ),
     ]
 
 
@@ -138,17 +196,21 @@ def spills(site):
         _check(job, digest)
     peak = max(size for _, size in memory)
     return [
-        Row("saves made", len(job.of("saved"))),
-        Row("the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5),
-        Row("memory at its peak, in shares", peak / site.node_mib / MIB, at_most=2.5),
+        Row("saves", "saves made", len(job.of("saved"))),
+        Row(
+            "added_s", "the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5
+        ),
+        Row(
+            "peak_shares", "memory at its peak, in shares", peak / site.node_mib / MIB, at_most=2.5
+        ),
     ]
 
 
 def floor(site):
     """Four nodes become eight, on links that halos fill in supersteps of about 60 ms"""
-    node_mib, link_mbit = 48, 200
+    node_mib, link_mbit = 48, 100
     wire = link_mbit * 125_000 * PAYLOAD_SHARE
-    arguments = ["--state-mib", 4 * node_mib, "--noise", 7, "--steps", 500]
+    arguments = ["--state-mib", 4 * node_mib, "--noise", 7, "--steps", 400]
     testbed = Testbed(Scenario("floor", "", 0, nodes=8, link_mbit=link_mbit))
     digest, _ = _undisturbed(site, 4, arguments)
     options = ["--save-every", 100_000]
@@ -164,10 +226,15 @@ def floor(site):
     step_s = statistics.median(_durations(quiet))
     save_need_s = node_mib * MIB / wire
     return [
-        Row("a superstep, ms", 1000 * step_s),
-        Row("halos' share of the link, %", 100 * quiet[-1]["halo_bytes"] / 4 / step_s / wire),
-        Row("a save, s", save_s, save_need_s, at_most=4 * save_need_s),
+        Row("step_ms", "a superstep, ms", 1000 * step_s),
         Row(
+            "halo_percent",
+            "halos' share of the link, %",
+            100 * quiet[-1]["halo_bytes"] / 4 / step_s / wire,
+        ),
+        Row("save_s", "a save, s", save_s, save_need_s, at_most=4 * save_need_s),
+        Row(
+            "doubling_s",
             "the doubling, s",
             grown["t"] - job.wait("resize_begin")["t"],
             save_need_s / 2,
@@ -179,6 +246,7 @@ def floor(site):
 SCENARIOS = {
     "bulk-saves": saves,
     "bulk-seeds": seeds,
+    "bulk-reclaim": reclaim,
     "bulk-budget": budget,
     "bulk-spills": spills,
     "bulk-floor": floor,
