@@ -78,7 +78,7 @@ def _between(job, first, last):
 
 def saves(site, lanes=None):
     """Two nodes save back to back, on loopback"""
-    arguments = site.kestrel(2, 150)
+    arguments = site.kestrel(2, 120)
     digest, _ = _undisturbed(site, 2, arguments)
     limit = site.carried(4)["gbit_per_s"] / 2
     with Job(site.programs, 2, arguments, ["--save-every", 1]) as job:
@@ -129,25 +129,32 @@ def seeds(site):
 def reclaim(site):
     """Nine nodes with a quarter of the usual share each become two: 200 of 256, but for the size"""
     share_mib, link_bytes_per_s = site.node_mib // 4, 25e9 / 8
-    arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 100]
+    arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 120]
     lanes = ["--lanes", 8] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
     digest, _ = _undisturbed(replace(site, threads=3), 9, arguments)
     with Job(site.programs, 9, arguments) as job:
         job.start(9, "--threads", 3, *lanes)
         job.wait("saved")
         job.release(7)
-        took_s = job.wait("released", 7)["t"] - job.wait("release_requested")["t"]
+        released = job.wait("released", 7)
         _check(job, digest)
-    # Each survivor takes in its part of seven shares, and then a second copy of half of all nine.
-    need_s = (7 / 2 + 9 / 2) * share_mib * MIB / link_bytes_per_s
-    scale = 6e12 / 256 / (share_mib * MIB)
+    began = job.wait("resize_begin")
+    # A superstep's event counts what was sent in it, so the one under way at the end is wanted too.
+    steps = [step for step in job.of("step") if step["t"] > began["t"]]
+    steps = steps[: 1 + sum(step["t"] < released["t"] for step in steps)]
+    taken_in = sum(step["seed_bytes"] + step["save_bytes"] for step in steps) / 2
+    rate = taken_in / (released["t"] - began["t"])
+    # At full size each of 56 survivors takes in its part of 200 shares, and then of all 256.
+    full_bytes = (200 + 256) / 56 * 6e12 / 256
+    full_s = full_bytes / min(rate, 0.85 * link_bytes_per_s)
     return [
-        Row("release_s", "the release, s", took_s, need_s),
+        Row("release_s", "the release, s", released["t"] - job.wait("release_requested")["t"]),
+        Row("gbit_per_s", "into each survivor, pauses included, Gbit/s", 8e-9 * rate),
         Row(
             "full_size_s",
-            "the same at 23 GB a node, if no faster than 25 Gbit/s allows, s",
-            max(took_s, need_s / 0.85) * scale,
-            need_s * scale,
+            "200 of 256 at that rate or 25 Gbit/s, s",
+            full_s,
+            full_bytes / link_bytes_per_s,
             at_most=90,
         ),
     ]
