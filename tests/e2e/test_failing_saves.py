@@ -68,6 +68,21 @@ def test_a_node_that_has_no_memory_for_copies_is_retired(job, switches, referenc
     assert_saves_go_on_exactly(job, reference)
 
 
+def test_a_flip_in_memory_that_the_tile_shares_is_never_saved(job, tmp_path, reference):
+    rocky = Workload(FRAIL.line + " --rock")
+    # The first to hash a field, in the first save, is always its owner.
+    (tmp_path / "flip-live").touch()
+    job.create(3, rocky.command(pace=0.2), tile=TILE, checkpoint_every=0)
+    job.ledger()
+    for name in "abc":
+        job.node(name, env={"FRAIL_SWITCHES": str(tmp_path)})
+    assert "damaged in this node's memory" in job.events.wait("sick")["why"]
+    assert job.events.all("rollback")
+    job.events.wait("saved")
+    command = bring_to_an_end(job, rocky)
+    assert job.digest() == reference(command, tile=TILE)
+
+
 def test_survivors_that_cannot_hold_the_save_write_it_out_and_suspend(job, tmp_path, reference):
     job.create(4, FRAIL.command(pace=0.2), tile=TILE, checkpoint_every=0)
     job.ledger()

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <bellows/bellows.hpp>
 #include <cerrno>
 #include <chrono>
@@ -25,9 +26,16 @@ namespace fs = std::filesystem;
 // Tests give it tiles of 64 x 64 cells, so that a copy is known by its size.
 constexpr std::size_t kCopyBytes = sizeof(double) * 64 * 64;
 
+using Rock = std::array<double, 4>;
+constexpr std::size_t kSharedBytes = sizeof(Rock) * 64 * 64;
+
 fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
   return fs::path(folder != nullptr ? folder : "/nonexistent") / name;
+}
+
+void flip_a_bit(const void* bytes) {
+  static_cast<char*>(const_cast<void*>(bytes))[99] ^= 1;
 }
 
 bool is_spill_file(int descriptor) {
@@ -44,10 +52,10 @@ extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::s
   static const auto real = reinterpret_cast<decltype(&XXH3_64bits_withSeed_dispatch)>(
       dlsym(RTLD_NEXT, "XXH3_64bits_withSeed_dispatch"));
   const std::uint64_t hash = real(bytes, size, seed);
+  if (size == kSharedBytes && unlink(switch_file("flip-live").c_str()) == 0) flip_a_bit(bytes);
   if (size != kCopyBytes) return hash;
   if (exists(switch_file("no-memory"))) throw std::bad_alloc();
-  if (unlink(switch_file("flip").c_str()) == 0)
-    static_cast<char*>(const_cast<void*>(bytes))[99] ^= 1;
+  if (unlink(switch_file("flip").c_str()) == 0) flip_a_bit(bytes);
   return hash;
 }
 
@@ -66,14 +74,17 @@ int main(int argc, char** argv) {
   Index size = 256;
   std::uint64_t steps = 10;
   double pace = 0;
+  bool has_rock = false;
   CLI::App app("Diffusion on a machine that fails on demand");
   app.add_option("--size", size, "Cells along each side");
+  app.add_flag("--rock", has_rock, "Add a large field that never changes");
   app.add_option("--steps", steps, "Supersteps to run");
   app.add_option("--pace", pace, "Node-seconds of sleep in each superstep");
   CLI11_PARSE(app, argc, argv);
 
   bellows::Program program({.extent = {size, size}});
   const auto heat = program.field<double>("heat");
+  if (has_rock) program.field<Rock>("rock");
   program.start([=](auto& tile) {
     const auto out = tile.write(heat);
     tile.for_each(
