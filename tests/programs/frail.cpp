@@ -1,9 +1,11 @@
 // Diffusion on a machine that fails on demand. A node with FRAIL_SWITCHES set looks in that folder
 // for these files. None of them changes any result.
 //
-//   flip        once, a bit flips in a copy of a tile, just after that was hashed; the file then
-//   goes no-memory   there is no memory for a copy of a tile disk-full   writing a spilled copy
-//   fails disk-hangs  writing a spilled copy never returns
+// - flip: once, a bit flips in a copy of a tile, just after that was hashed. The file then goes.
+// - flip-live: the same, in a field that is large enough for a save to share it with the tile.
+// - no-memory: there is no memory for a copy of a tile.
+// - disk-full: writing a spilled copy fails.
+// - disk-hangs: writing a spilled copy never returns.
 
 #include <dlfcn.h>
 #include <sys/syscall.h>

@@ -55,8 +55,8 @@ TEST_P(Budget, OrWhatTheJobAllows) {
   EXPECT_NEAR(interval_when_a_save_costs(1, 10), 10, 2);
 }
 
-TEST_P(Budget, ButNoMoreThanFiveMinutesOfWorkAreAtRisk) {
-  EXPECT_NEAR(interval_when_a_save_costs(3, 0.5), 295, 5);
+TEST_P(Budget, ButNoMoreThanThreeMinutesOfWorkAreAtRisk) {
+  EXPECT_NEAR(interval_when_a_save_costs(3, 0.5), 175, 5);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <string_view>
 
 namespace bellows::protocol {
 namespace {
@@ -40,6 +41,10 @@ void Pacer::close(std::uint64_t transfer) {
 }
 
 void Pacer::view_changed() {
+  std::map<std::string_view, std::size_t> racks;
+  largest_rack_ = 1;
+  for (const auto& member : context_.record().members())
+    largest_rack_ = std::max(largest_rack_, ++racks[member.info().rack()]);
   std::erase_if(windows_, [&](const auto& entry) {
     return context_.view().member(entry.first.source) == nullptr;
   });
@@ -47,6 +52,7 @@ void Pacer::view_changed() {
 
 /// A node is taken to receive as many faces as it sends.
 void Pacer::advance() {
+  halos_.note(context_.sent().halo_bytes(), context_.now());
   load_.note(meter_.bytes() + context_.sent().halo_bytes(), context_.now());
 }
 
@@ -139,8 +145,14 @@ Window::Aim Pacer::aim_of(const Flow& flow, bool is_oldest, const wire::Chunk& c
       windows_, [&](const auto& entry) { return entry.second.is_in_use(context_.now()); });
   const double sharing =
       std::max<double>({1.0, static_cast<double>(flows), static_cast<double>(chunk.receivers())});
-  return {target_delay(flow, is_oldest), floor_share(flow.purpose) * capacity / sharing,
-          capacity > 0 ? load / capacity : 0};
+  const Seconds delay = target_delay(flow, is_oldest);
+  const double share = floor_share(flow.purpose) / sharing;
+  if (!is_in_other_rack(context_, flow.source))
+    return {delay, share * capacity, capacity > 0 ? load / capacity : 0};
+  // A whole rack's floors meet on its uplink, which may be no wider than one link. Only what this
+  // node's halos are seen to get shows that there is more.
+  return {delay,
+          share * std::max(capacity / static_cast<double>(largest_rack_), halos_.bytes_per_s())};
 }
 
 /// On a slow link a few small chunks are a longer queue than the target, and to stay below that it

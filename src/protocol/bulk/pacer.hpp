@@ -66,6 +66,8 @@ class Pacer {
 
   Context& context_;
   LinkMeter meter_;
+  LinkLoad halos_{0};
+  std::size_t largest_rack_ = 1;  ///< In members.
   LinkLoad load_{context_.config().info.link_bytes_per_s()};
   std::map<std::uint64_t, Transfer> transfers_;  ///< Oldest first.
   std::map<Flow, Window> windows_;

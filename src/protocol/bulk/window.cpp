@@ -16,9 +16,6 @@ Seconds longest_rest(Window::Path path) {
 
 }  // namespace
 
-/// An uplink is seldom as wide as all its rack's links together.
-Window::Window(Path path) : path_(path), reach_(path == Path::kLinks ? 1 : 0.25) {}
-
 std::uint64_t Window::room(std::uint64_t all_windows, double link_bytes_per_s) const {
   // Each chunk costs both ends a wake-up, so its size follows all that the node is receiving. It
   // would otherwise shrink with every further sender. Its limit is a time, so that a faster link

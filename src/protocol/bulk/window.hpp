@@ -37,7 +37,7 @@ class Window {
     kUplinkLeftovers,  ///< The same, for a flow that should give way to those.
   };
 
-  explicit Window(Path path = Path::kLinks);
+  explicit Window(Path path = Path::kLinks) : path_(path) {}
 
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
   bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }
@@ -74,7 +74,7 @@ class Window {
   Seconds base_transit_ = kUnknown;  ///< Includes the difference between the two clocks.
   Seconds queueing_ = 0;             ///< On the way here, in the last round.
   Seconds mean_round_trip_ = 0;      ///< Zero after a pause.
-  double reach_;  ///< From 0 to 1: how much of its floor the path is taken to allow.
+  double reach_ = 1;  ///< From 0 to 1: how much of its floor the path is taken to allow.
   double floor_bytes_ = 0;
   Seconds last_arrival_ = 0;
   Seconds resting_until_ = 0;

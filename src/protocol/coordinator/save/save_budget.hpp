@@ -14,7 +14,7 @@ namespace bellows::protocol {
 class SaveBudget {
  public:
   static constexpr double kDefaultPercent = 2;
-  static constexpr Seconds kMostAtRisk = 300;
+  static constexpr Seconds kMostAtRisk = 180;
 
   explicit SaveBudget(const Office& office) : office_(office) {}
 
