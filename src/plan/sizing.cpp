@@ -19,12 +19,16 @@ constexpr double kUneven = 1.25;
 constexpr double kLeastMemory = 2;  ///< Live tiles, with their halos and working copies.
 constexpr double kAmpleMemory = 5;  ///< Also two saves, each with its second copies.
 
+double node_bytes_per_s(const JobShape& job) {
+  const double link = job.link_bytes_per_s * kUsable;
+  return job.carried_bytes_per_s > 0 ? std::min(link, job.carried_bytes_per_s) : link;
+}
+
 /// For `bytes` to go from `senders` nodes to `receivers`, all of them through the uplinks.
 Seconds crossing_s(const JobShape& job, double bytes, std::uint32_t senders,
                    std::uint32_t receivers) {
-  const double links =
-      std::min<double>(std::min(senders, receivers), job.nodes / job.oversubscription);
-  return bytes / (links * job.link_bytes_per_s * kUsable);
+  const double uplinks = job.nodes / job.oversubscription * job.link_bytes_per_s * kUsable;
+  return bytes / std::min(std::min(senders, receivers) * node_bytes_per_s(job), uplinks);
 }
 
 Seconds save_s(const JobShape& job) {
@@ -47,8 +51,7 @@ Reclaim size_reclaim(const JobShape& job, std::uint32_t leavers) {
 
   Drain drain{
       .step_s = job.step_s, .new_step_s = reclaim.new_step_s, .step_left_s = job.step_s / 2};
-  const Seconds hindrance =
-      (kUneven - 1) * job.state_bytes / job.nodes / (job.link_bytes_per_s * kUsable);
+  const Seconds hindrance = (kUneven - 1) * job.state_bytes / job.nodes / node_bytes_per_s(job);
   drain.seeding_s =
       crossing_s(job, job.state_bytes * leavers / job.nodes, leavers, survivors) + hindrance;
   if (survivors > 1) {

@@ -15,6 +15,7 @@ struct JobShape {
   double oversubscription = 1;  ///< A rack's links together, over its uplink.
   double memory_bytes = 0;      ///< Of one node.
   Seconds step_s = 0;
+  double carried_bytes_per_s = 0;  ///< Measured, of one node's lanes. Zero if they fill any link.
 };
 
 enum class Fit {

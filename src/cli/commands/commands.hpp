@@ -34,6 +34,7 @@ struct EstimateOptions {
   std::uint64_t state_bytes = 0;
   std::uint32_t nodes = 0;
   double link_mbit = 0;
+  double lanes_mbit = 0;
   double oversubscription = 1;
   std::uint64_t memory_bytes = 0;
   Seconds step_s = 0;

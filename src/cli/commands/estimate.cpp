@@ -37,7 +37,8 @@ void print_estimate(const EstimateOptions& options) {
                            .link_bytes_per_s = options.link_mbit * 1e6 / 8,
                            .oversubscription = options.oversubscription,
                            .memory_bytes = static_cast<double>(options.memory_bytes),
-                           .step_s = options.step_s};
+                           .step_s = options.step_s,
+                           .carried_bytes_per_s = options.lanes_mbit * 1e6 / 8};
   if (options.release >= job.nodes) {
     throw Error("--release must leave some of the {} nodes", job.nodes);
   }

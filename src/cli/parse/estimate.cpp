@@ -28,6 +28,9 @@ Example:
   add("--link-mbit", options->link_mbit, "N", "One node's link")
       ->required()
       ->check(between(1e-3, 1e9));
+  add("--lanes-mbit", options->lanes_mbit, "N",
+      "What one node's lanes were measured to carry (default: all the link can)")
+      ->check(between(1e-3, 1e9));
   add_size("--memory", options->memory_bytes, "One node's memory");
   add("--step", options->step_s, "SECONDS", "A superstep on those nodes")
       ->required()

@@ -81,6 +81,14 @@ TEST(Release, MemoryAndUplinksLimitAReclaimToo) {
   EXPECT_LT(size_job(narrow, 120).deepest.leavers, 200u);
 }
 
+TEST(Release, SlowLanesLimitANodeButNotAnUplink) {
+  JobShape slow = kKestrel;
+  slow.carried_bytes_per_s = 0.85 * kKestrel.link_bytes_per_s / 2;
+  EXPECT_NEAR(size_job(slow, 120).save_s, 2 * size_job(kKestrel, 120).save_s, 1e-9);
+  slow.oversubscription = 8;
+  EXPECT_NEAR(size_job(slow, 120).save_s, 8 * size_job(kKestrel, 120).save_s, 1e-9);
+}
+
 TEST(Leavers, SparesGoFirstThenPreemptibleNodesAndTheSparedLast) {
   Problem problem = settled(even_problem(cubes(4, 4, 4), 4));
   add_nodes(problem, 1);

@@ -1,0 +1,36 @@
+# Lanes
+
+Every byte of a save or a seed used to pass through Protocol Buffers on the protocol's one thread. Now the protocol hands a transfer to a
+`Carrier`, whose lane threads send from pinned tile memory and receive into its final place. The first save of 4 GiB a node took 4.3 s,
+where the review of the old path had found 68 s. This still stands. The lines are in `bench/results/round2-bulk.txt`.
+
+## Pins
+
+A save takes a reference to a tile's buffer. Whichever thread is about to rewrite a pinned buffer takes another from the pool first, so
+the boundary copies nothing. The pool matters more than we expected: a fresh page costs about 0.9 core-seconds a GB to zero here, and 3 s
+on the benchmark machine.
+
+## The floor
+
+A window that yields to delay starves on a link that halos fill, because their own bursts make the queue. The old code made no save in 400
+short supersteps. A flow now keeps 40% of the link whatever the delay, and up to 80% as a deadline nears. With halos at 82% of the
+link, a save took 2.3 times the wire's need and a doubling 2.9 times.
+
+The first floor was a share of each node's link. Behind uplinks at 8:1 a rack's floors added up to more than its uplink, and saves
+stretched supersteps of 2.2 s to between 8 and 19 s. Flows between racks now share the floor of one link, unless the halos are seen to get more.
+
+## The budget
+
+The coordinator compares the supersteps that a save overlaps with the others, and takes the middle cost of the last three saves. Noise can
+hide a cost, so it is never taken for less than the processor time that the bytes needed.
+
+## What is still short
+
+| Target | Measured | Bottleneck |
+|---|---|---|
+| Saves at 80% of plain TLS streams | 58% at 4 GiB a node, 86% at 768 MiB | The lanes idle for a quarter of the time: the next save is ordered once the last is whole, and pinned a superstep later. |
+| 1.5 core-seconds a GB seeded | 2.8 and 4.6, where plain streams took 1.6 and 2.2 | Fresh pages at the newcomer, and hashing in a pass of its own. |
+| 200 of 256 back in 90 s | 189 s, projected from 9 nodes of 1 GiB | Fresh pages, and fixed pauses that the projection multiplies. |
+
+The cost of default saves, the memory at rest and the effect of more lanes have scenarios, but no full-size run has finished. The sender's
+right of way and the size of a checkpoint's pieces are still apart from the window and its floor.
