@@ -63,6 +63,7 @@ class SegmentWriter final : public HistoryWriter {
       }
       write.bytes = close_batch(std::move(text), write.summary);
       write.lines = std::move(lines);
+      write.is_batch = true;
       perform(std::move(write));
     }
     if (!events.empty()) vouch();
@@ -98,6 +99,7 @@ class SegmentWriter final : public HistoryWriter {
     Bytes bytes;
     std::vector<std::string> lines;
     Summary summary;
+    bool is_batch = false;
   };
 
   /// Readers give a batch only once something follows it.
@@ -109,7 +111,8 @@ class SegmentWriter final : public HistoryWriter {
   void perform(Write write) {
     in_doubt_ = std::move(write);
     file_->append(in_doubt_->bytes);
-    settle(length_ + in_doubt_->bytes.size());
+    if (!settle(length_ + in_doubt_->bytes.size()))
+      throw Error("{} does not read back as it was written", segment_.path());
   }
 
   /// A write that failed may have left nothing, a torn batch that readers skip, or a whole one.
@@ -117,13 +120,33 @@ class SegmentWriter final : public HistoryWriter {
     if (in_doubt_) settle(whole(*job_, segment_.path()).length);
   }
 
-  void settle(std::uint64_t length) {
-    if (length == length_ + in_doubt_->bytes.size()) {
+  /// Returns whether the write counts.
+  bool settle(std::uint64_t length) {
+    const bool is_whole = length == length_ + in_doubt_->bytes.size() && !is_spoilt();
+    if (is_whole) {
       summary_ = in_doubt_->summary;
       unacknowledged_ = std::move(in_doubt_->lines);
     }
     length_ = length;
     in_doubt_.reset();
+    return is_whole;
+  }
+
+  /// Readers skip a spoilt batch, so it must be written again. But one that only looks so from this
+  /// node would then be there twice. While that may be, this throws, and the write stays in doubt.
+  bool is_spoilt() const {
+    const auto differs = [&] {
+      try {
+        const auto [path, length] = whole(*job_, segment_.path());
+        const std::uint64_t size = in_doubt_->bytes.size();
+        return length >= size && job_->read(path, length - size, size) != in_doubt_->bytes;
+      } catch (const Error&) {
+        return false;  // That shows nothing.
+      }
+    };
+    if (!in_doubt_->is_batch || !differs()) return false;
+    check_reading(*job_, segment_.path() + ".trial");
+    return differs();
   }
 
   void write_whole(const std::string& path, Bytes bytes) {

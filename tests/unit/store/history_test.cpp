@@ -117,6 +117,30 @@ TEST(History, LosesNothingToASuccessorThatReadsBadly) {
   }
 }
 
+TEST(History, WritesASpoiltBatchAgain) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  Bytes& file = disk->contents(list_segments(*disk).back().path());
+  const std::size_t at = file.size() + 20;
+  disk->on_call = [&] {
+    if (file.size() > at) file[at] = '#';
+  };
+  EXPECT_THROW(writer->append(supersteps({1}), true), Error);
+  writer->append(supersteps({1, 2}), true);
+  EXPECT_EQ(read(disk), one_to(2));
+}
+
+TEST(History, RepeatsNoBatchThatOnlyLooksSpoilt) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  disk->on_read = [](Bytes& bytes) { bytes.at(20) ^= 1; };
+  EXPECT_THROW(writer->append(supersteps({1}), true), Error);
+  EXPECT_THROW(writer->append(supersteps({1}), true), Error);
+  disk->on_read = nullptr;
+  writer->append(supersteps({1, 2}), true);
+  EXPECT_EQ(read(disk), one_to(2));
+}
+
 TEST(History, RefusesEarlierTermsAndRivalsWithoutSilencingTheWriter) {
   const auto disk = std::make_shared<FakeDisk>();
   const auto writer = open(disk, 5);
