@@ -41,6 +41,13 @@ job with a light kernel, `--tile` trades smooth resizes for speed.
 - Huge pages (`glibc.malloc.hugetlb=1`). A first pair of runs showed 50% more speed. Repeats showed that
   most of that was the other load, and that the tiles gained no more than the single block.
 
-**Not tried.** Copying straight from tile to tile on the same node would save one of the two copies. But a face
-would no longer be a value that can also be sent to a shadow, and a tile would be read while another thread
-computes it.
+## Larger tiles
+
+Kestrel on 4 GiB showed what the small tiles cost. With nothing else changed, a superstep on 8 threads took 368 ms with the 4,400
+automatic tiles, 132 ms with tiles of 152 x 31 x 31, and 141 ms with 228 x 25 x 25. That was one run each, on a busy machine.
+
+A job now gets 128 to 512 tiles up to 3 GiB, and tiles of about 6 MiB from there. Rows are five times as long as the other edges, or
+sixteen times in two dimensions. The order of a floating-point sum depends on the cut, so the cut must not depend on `--nodes`.
+Only `--max-nodes` refines it, and only if a node would otherwise have fewer than 8 tiles.
+
+Halos are now also [copied straight from tile to tile](threads-take-tiles.md).
