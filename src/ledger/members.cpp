@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
@@ -24,7 +25,10 @@ std::vector<Member> read_members(const fs::path& job) {
   for (fs::directory_iterator at(ledger_folder(job), error), end; !error && at != end;
        at.increment(error)) {
     if (at->path().extension() != ".json") continue;
-    auto json = nlohmann::json::parse(std::ifstream(at->path()), nullptr, false);
+    // The parser would let a failed read throw.
+    std::ostringstream text;
+    text << std::ifstream(at->path()).rdbuf();
+    auto json = nlohmann::json::parse(text.str(), nullptr, false);
     if (!json.is_object() || !json["client_url"].is_string() || !json["peer_url"].is_string()) {
       continue;
     }

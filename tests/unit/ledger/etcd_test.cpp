@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "ledger/gateway.hpp"
+#include "ledger/members.hpp"
 #include "support/temp_folder.hpp"
 #include "unit/ledger/running_member.hpp"
 
@@ -260,6 +261,12 @@ TEST_F(EtcdTest, ThreeMembersOutliveAHangAndALostDisk) {
   c.reset();  // Now nothing can be agreed without the new member.
   EXPECT_EQ(read(etcd_).value, "second");
   EXPECT_EQ(swap(etcd_, "2", {"3", "third"}).stamp, "3");
+}
+
+TEST(Members, AFileThatOpensButCannotBeReadIsPassedOver) {
+  const bellows::testing::TempFolder job;
+  std::filesystem::create_directories(ledger_folder(job.path()) / "folder.json");
+  EXPECT_TRUE(read_members(job.path()).empty());
 }
 
 }  // namespace
