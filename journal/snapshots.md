@@ -29,7 +29,22 @@ With `--snapshots` it compares every file with that of a serial run.
 - A rollback to an old save deleted the parts of a later snapshot, since its superstep would be run again. A second loss then took the job to a checkpoint beyond it. Those parts now stay.
 - The `snapshot_lost` event was itself lost, when the disk was full and the coordinator left. It now goes through the ledger, up to 200 in a row.
 
+## What it costs
+
+Kestrel with 1 GiB of state on four processes of one thread, for 120 supersteps; a snapshot is 93 MiB. The machine was heavily loaded by other
+work and had one local disk, so both of two runs are given. All six had the same digest.
+
+| Snapshots | Mean superstep | Longest superstep | From asking until durable, median |
+|---|---|---|---|
+| none | 57 ms, 38 ms | 1.00 s, 0.14 s | |
+| every 20 supersteps | 53 ms, 52 ms | 0.22 s, 0.12 s | 0.29 s, 0.33 s |
+| every superstep, which is more than the disk can take | 267 ms, 204 ms | 1.39 s, 0.42 s | 0.99 s, 0.75 s |
+
+Exporting all of it took 2.3 s and 1.6 s. ParaView 5.11 read the movies, with their times, bounds and ranges, through all three of its XDMF
+readers. Only the plain "XDMF Reader" shows a field whose width comes last.
+
 ## Left undone
+
 
 - `export` writes on the threads of one machine, and not on the nodes.
 - Shares are not paced, so on a network filesystem they compete with faces.
