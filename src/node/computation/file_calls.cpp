@@ -139,7 +139,8 @@ BELLOWS_ASKS_AT(fstatat64, void*)
 BELLOWS_STANDS_IN(dlclose, int, void* handle) {
   link_map* library = nullptr;
   Inputs* const inputs = Inputs::of_process();
-  if (inputs != nullptr && handle != nullptr && dlinfo(handle, RTLD_DI_LINKMAP, &library) == 0)
+  if (inputs != nullptr && handle != nullptr &&
+      dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&library)) == 0)
     inputs->closing_library(library->l_name);
   return next_dlclose()(handle);
 }
