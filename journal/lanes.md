@@ -14,7 +14,7 @@ on the benchmark machine.
 
 A window that yields to delay starves on a link that halos fill, because their own bursts make the queue. The old code made no save in 400
 short supersteps. A flow now keeps 40% of the link whatever the delay, and up to 80% as a deadline nears. With halos at 82% of the
-link, a save took 2.3 times the wire's need and a doubling 2.9 times.
+link, a save took 2.3 times the wire's need and a doubling 2.9 times. At half the link's rate they took 2.5 and 3.5 times.
 
 The first floor was a share of each node's link. Behind uplinks at 8:1 a rack's floors added up to more than its uplink, and saves
 stretched supersteps of 2.2 s to between 8 and 19 s. Flows between racks now share the floor of one link, unless the halos are seen to get more.
@@ -32,5 +32,11 @@ hide a cost, so it is never taken for less than the processor time that the byte
 | 1.5 core-seconds a GB seeded | 2.8 and 4.6, where plain streams took 1.6 and 2.2 | Fresh pages at the newcomer, and hashing in a pass of its own. |
 | 200 of 256 back in 90 s | 189 s, projected from 9 nodes of 1 GiB | Fresh pages, and fixed pauses that the projection multiplies. |
 
-The cost of default saves, the memory at rest and the effect of more lanes have scenarios, but no full-size run has finished. The sender's
-right of way and the size of a checkpoint's pieces are still apart from the window and its floor.
+On a busy machine, four lanes carried 8.3 Gbit/s and one lane 2.7. A node of 512 MiB held 3.3 to 3.35 shares at rest, and 5.35 for about
+4 s around each save. That machine was too noisy to show what default saves cost, and no full-size run of that has finished.
+
+A save still holds up a superstep when the pool is cold, because the threads that compute then touch fresh pages: 3.1 s was seen once on a
+virtual machine with 1 GiB a node. Filling the pool in the background before the pin would hide that. Behind uplinks at 8:1, a doubling no
+longer stalls for saves, but it took 148 s where `9af6f78` took 102 to 117, and no save became whole during it or in the 30 s after.
+
+The sender's right of way and the size of a checkpoint's pieces are still apart from the window and its floor.

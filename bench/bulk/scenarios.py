@@ -175,7 +175,7 @@ def budget(site):
         _check(job, digest)
     steps = job.of("step")
     slower = sum(_durations(steps)) / sum(_durations(plain)) - 1
-    since = job.wait("saved", min(2, len(job.of("saved"))))["t"]
+    since = job.wait("saved", 1)["t"]
     held = [size for at, size in memory if since < at < steps[-1]["t"]] or [memory[-1][1]]
     return [
         Row("saves", "saves made", len(job.of("saved"))),
