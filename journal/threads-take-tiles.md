@@ -45,7 +45,9 @@ loop does, but four nodes wait for the slowest. We have not shown that this is t
 Other tile shapes gave 54 to 63%, and turning saves off gained a tenth. The likely cost is encrypting faces and passing them through
 sockets on the computing core, where MPI copies them through shared memory. We did not profile it. Run one node on each machine.
 
-**Several sockets.** Threads and their tiles are kept to one socket, but we had no such machine to measure on.
+**Many threads, and several sockets.** The scenario `many-threads` has not been run on a quiet machine. On a busy one, a tiny tile took
+0.9 µs of wall time on 32 threads, against 0.4 µs on 8: they share one lock. Threads and their tiles are kept to one socket, but we had
+no machine with several to measure on.
 
 ## Wrong guesses
 
