@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -62,6 +63,28 @@ def test_nodes_with_other_processors_agree(job, created_on, monkeypatch):
     job.node("late", env=OLD_PROCESSOR)
     job.events.wait("resize_commit")
     assert job.digest() == (new if created_on == "new" else old)
+
+
+def test_another_processor_agrees_after_a_fall_back_to_a_checkpoint(job):
+    """It is then given tiles from the disk, which no shadow checks."""
+    job.start(["a", "b", "c"], program("recipe", ENDLESS))
+    job.events.wait("step")
+    job.command("checkpoint")
+    job.node("old", env=OLD_PROCESSOR)
+    job.wait_steady(4)
+    job.events.wait("saved", after=job.events.mark())
+    pairs = [names for names in job.layout()["holders"] if len(names) == 2 and "old" not in names]
+    for number in (signal.SIGSTOP, signal.SIGKILL):  # So that neither outlives the other.
+        for name in pairs[0]:
+            job.nodes[name].signal(number)
+    job.events.wait("rollback", source="checkpoint")
+    job.events.wait("saved", after=job.events.mark())
+    assert "old" in job.layout()["owners"]
+    job.command("suspend")
+    command = program("recipe", job.status()["checkpoint_step"] + 5)
+    job.command("amend", "--", *command)
+    job.run(1)
+    assert job.digest() == solo(command)
 
 
 def test_a_node_that_differs_is_refused_with_the_difference(job, tmp_path):
