@@ -39,6 +39,20 @@ bounds cannot be told of a wider one.
 OpenMP could have been warned of, or switched off by `OMP_NUM_THREADS`. The variable would also slow the program's set-up, and does
 not stop a `num_threads` clause. So each thread that calls the program sets its own limit of active levels to zero.
 
+## The elastic example against MPI
+
+On a quiet machine, 271³ cells, eight cores, 200 steps, 17 ms between exchanges; each figure is a share of MPI's speed, in three runs.
+
+| Tiles | One node of 8 threads | 8 nodes of one thread |
+|---|---|---|
+| automatic, about 440 | 0.82, 0.89, 0.91 | 0.47, 0.53, 0.54 |
+| 271 × 34 × 34, 64 of them | 0.95, 0.95, 1.00 | not measured |
+| 271 × 68 × 68, 16 of them | 0.86, 0.86, 1.01 | 0.64, 0.64, 0.68 |
+
+The example now asks for the second row. The aim was 90% at 10 ms; we did not measure at 10 ms, and across nodes we miss it by far. In
+a profile of four nodes on a busy machine the kernels had 63% of the samples and copying memory 11%. How the rest of that gap
+divides between halos, the first save and fresh memory is not known.
+
 ## Wrong guesses
 
 - That check mode covered edge functions because it rehearsed them. It ran them on the real tile first, and AddressSanitizer caught
