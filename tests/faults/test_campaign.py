@@ -2,6 +2,7 @@
 
 import pytest
 from rig.network import why_no_namespaces
+from rig.sick import SickStorm
 from rig.storm import SITES, Storm
 
 
@@ -9,3 +10,9 @@ from rig.storm import SITES, Storm
 def test_random_faults(new_job, seed, program):
     site = SITES[program] | ({"mbit": None} if why_no_namespaces() else {})
     Storm(new_job(program, **site), seed).blow(faults=10)
+
+
+@pytest.mark.parametrize("seed", [4, 5])
+def test_random_sickness(new_job, seed):
+    site = SITES["reef"] | {"pace": 0.1} | ({"mbit": None} if why_no_namespaces() else {})
+    SickStorm(new_job("reef", **site, can_sicken=True), seed).blow(faults=4)
