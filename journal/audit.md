@@ -159,3 +159,10 @@ None of the three had a test, and each now has.
 | A crawling coordinator need not be named `sick` if it is deposed first | a limit; the test is new, and its bound and seeds are unchanged |
 | A gate on how soon newcomers are in use was 14 s for one draw, which came to 14.1 s. It is 15 s for each of four, and 13.5 s for their mean | **looser by 1 s** for that draw. It holds no promise, and the old design misses 14 s on one of the four |
 | `step` and `saved` events may be missing from the history | **a new limit,** only after a fault of a disk, and only for the supersteps that a warning names |
+| A script of balancing skews its load only after the first save; a script of a failing scratch disk also ends its round on `sick` | as strict: each had waited for something that was already over. Seeds and bounds are unchanged |
+| With `--snapshots`, stalls are not judged after the job warns that its disk cannot keep up, and a spoilt copy excuses one rollback | **limits** of a new mix. No old seed takes snapshots |
+| With `--short-steps`, a superstep's end is read from the history | as strict, and only in that new mix |
+| Output after `amend` is said again, and the check of output learnt that | as strict in intent, but it read events by kind and failed every job with output; mended, with tests |
+
+The auditor also changed checks in `tests/faults/checker/`, so that they know of sick nodes. [They are listed](promise-check.md#the-fifth-check),
+and this audit does not vouch for them.

@@ -179,3 +179,46 @@ replay. The program is now impure in every phase, and the documents state that l
 
 **etcd found its port taken,** between our choosing it and its listening. Its start is now tried up to four times.
 `tests/e2e/test_ports.py` takes the port from under a real etcd.
+
+## The fifth check
+
+This one was made while the runtime learnt to survive sick nodes, again without reading `src/`. It ran again and again as the code changed, so that
+most breaches reached their authors within the hour.
+
+**Making a node sick.** A preloaded library fails, spoils or holds the node's disk calls and allocations, and the test program calls it in each
+kernel. A file in shared memory switches each ailment on, and counts how often it was met. That count matters: a node that
+reads badly meets its fault only if the job goes back to a checkpoint, and a fault that did not land proves nothing. A full JOB disk is a real
+one, so that etcd meets it too. The first library also replaced `cos`, which the runtime rightly takes for another library, so the odd cosine is a second build.
+
+**Real compute needs a cheap answer.** A reference run costs as much as the job, so real compute on gigabytes seemed out of reach. `reef`'s stencil is linear over
+single bits, and 2^n of its supersteps are one stencil with longer offsets. NumPy gives the answer for 6.9 GB after 1,200 supersteps in about two minutes.
+
+### What it found
+
+| Seed or test | What the record showed | Since |
+|---|---|---|
+| `test_sickness.py` | **A wrong answer.** A newcomer that erred only in kernels was caught by its shadow, and left spare. The next fall back to a checkpoint gave it tiles | mended |
+| 92104, 92201, 92305 | **A hang.** A node whose mount hung was made coordinator. No client could find it, saves stopped, and healthy leavers were held for good | mended |
+| 92407 | **A hang.** The coordinator's mount hung, two nodes died, and the job waited for a checkpoint that ten others could read | mended |
+| 92203, 92308, 92600 | A coordinator whose mount hung stayed for up to 73 s, with no save meanwhile | about 13 s now |
+| 90015, 90016; 95002 | With a full or stale disk, a change of coordinator silently cost the history its `step` events, and once a `rollback` | the rollback is kept, and a warning names the supersteps |
+| 90101, 90102 | A node that could not allocate died unnamed, or tried for ever to rejoin | mended |
+| 92108 | Such a node deposed a healthy coordinator within a second | mended |
+| 92404 | A scratch disk that failed only some saves was never named | mended |
+| 92103 | Once two nodes had been retired, a hung kernel held the job for ever | mended |
+| 6 machines of 1.1 GB | Healthy newcomers were set aside as too slow seven times. A drain from 7 nodes to 4 went to 2, and took 119.7 s | mended: 36 s |
+| 160 nodes | A recovery waited 60 s for a node whose kernel had hung, then dropped its copies and went back to a checkpoint | a limit: those are two losses |
+
+### Checks that were changed
+
+Each exemption needs the rig's own word that the fault was dealt and met. Without such a fault, no record is judged more leniently than before, but for the last row.
+
+| The check | Now |
+|---|---|
+| Only the faulty are lost, and no node crashes | A node that has met its sickness may be lost. A crashing kernel or a want of memory may end it with a signal |
+| The job never fails | It may, under a poison tile, and must then keep its save and be resumed |
+| Every superstep and save is in the history | After a fault of a disk, but for the span that a warning names |
+| A save survives one loss | A node that was set aside for a hang counts as a loss. On nodes with little memory the save may come back from a checkpoint, if the job says so and loses no work |
+| A save is held against every later rollback | Only until a fall back to a checkpoint, which is itself judged |
+
+A round whose last fault left too little memory used to be given up, though the job had rightly suspended (seeds 70167 and 96112). It is now granted nodes again.
