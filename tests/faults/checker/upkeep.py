@@ -6,7 +6,7 @@ from .timing import resizes
 # How far past its time a save may be, in seconds and in supersteps. It is late if beyond both.
 SAVE_GRACE_S, SAVE_GRACE_STEPS = 30, 10
 # The longest that the default leaves between two saves.
-DEFAULT_SAVE_GAP_S = 300
+DEFAULT_SAVE_GAP_S = 180
 WARN_OF_A_SAVE_WITHIN_S = 150
 CHECKPOINT_GRACE_S, DEFAULT_CHECKPOINT_GAP_S = 60, 600
 
