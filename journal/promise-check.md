@@ -211,7 +211,7 @@ single bits, and 2^n of its supersteps are one stencil with longer offsets. NumP
 
 ### Checks that were changed
 
-Each exemption needs the rig's own word that the fault was dealt and met. Without such a fault, no record is judged more leniently than before, but for the last row.
+Each exemption needs the rig's own word that the fault was dealt and met. Without such a fault, no record is judged more leniently than before, but for the last two rows.
 
 | The check | Now |
 |---|---|
@@ -219,6 +219,7 @@ Each exemption needs the rig's own word that the fault was dealt and met. Withou
 | The job never fails | It may, under a poison tile, and must then keep its save and be resumed |
 | Every superstep and save is in the history | After a fault of a disk, but for the span that a warning names |
 | A save survives one loss | A node that was set aside for a hang counts as a loss. On nodes with little memory the save may come back from a checkpoint, if the job says so and loses no work |
+| A leaver stays a leaver from a second after its event's stamp | From the answer to its request, or a second after a client saw the event. A coordinator whose disk hung had stamped the event 6 s before it answered |
 | A save is held against every later rollback | Only until a fall back to a checkpoint, which is itself judged |
 
 A round whose last fault left too little memory used to be given up, though the job had rightly suspended (seeds 70167 and 96112). It is now granted nodes again.

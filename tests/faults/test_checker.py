@@ -361,6 +361,8 @@ BREACHES = {
     "deadline_never_moves": [
         lambda s: s.leaver.update(deadline_in_s=20),
         lambda s: s.leaver.update(state="active"),
+        lambda s: (s.leaver.update(state="active"), s.status.update(began=30.3, t=30.4)),
+        lambda s: (s.leaver.update(state="active"), s.release.update(t=34)),
     ],
     "exit_codes_are_true": [
         lambda s: s.exit.update(code=1),

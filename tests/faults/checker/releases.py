@@ -1,6 +1,7 @@
 """Giving nodes back."""
 
 import json
+import math
 from typing import NamedTuple
 
 from .record import ENDINGS, FATAL, SLACK_S
@@ -13,6 +14,7 @@ class Demand(NamedTuple):
     t: float
     deadline: float
     warned: bool
+    answered: float = math.inf
 
     @property
     def latest(self):
@@ -30,7 +32,7 @@ def _requests(record):
             # The clock starts when the request arrives, which is before the answer to it.
             heard = record.first("release_requested", node=node, after=command["began"])
             t = min(command["t"], heard["t"]) if heard else command["t"]
-            yield Demand(node, command["began"], t + within, bool(reply["warning"]))
+            yield Demand(node, command["began"], t + within, bool(reply["warning"]), command["t"])
 
 
 def _signals(record):
@@ -97,8 +99,10 @@ def deadline_never_moves(record):
         if not heard:
             continue
         left = record.first("released", "lost", node=demand.node, after=heard["t"])
+        # An event is stamped when it is drafted, and binds the job once a client has heard of it.
+        known = min(demand.answered, record.told_at(heard) + SLACK_S)
         for poll in polls:
-            if poll["began"] < heard["t"] + SLACK_S or (left and poll["t"] > left["t"]):
+            if poll["began"] < known or (left and poll["t"] > left["t"]):
                 continue
             for node in poll["answer"]["nodes"]:
                 if node["name"] == demand.node and (breach := _moved(demand, node, poll)):
