@@ -125,6 +125,8 @@ Someone who wrote none of the runtime, and did not read it, went through every c
 | Leavers keep their copies while they can | Both exemptions are gone: for a late demand, and for a dead member | Seed 733453 failed: a leaver went on the strength of a verdict that then lapsed |
 | The history's fuzzer | It compares what readers showed, also when the last batch is a header, and bounds what they hold back | One input failed: readers ignored a header that sealed off lines they went on showing |
 
+The system was mended in all three places, and no check was touched for it.
+
 **The tree's two old bounds cannot both hold.** Three levels of 8 children hold 1 + 8 + 64 + 512 = 585 members, and the test of depth asks
 for three levels at 586. The old pair passed only because the two tests built different records. So no tree of that depth can be narrower than the test now demands.
 
@@ -163,6 +165,9 @@ None of the three had a test, and each now has.
 | With `--snapshots`, stalls are not judged after the job warns that its disk cannot keep up, and a spoilt copy excuses one rollback | **limits** of a new mix. No old seed takes snapshots |
 | With `--short-steps`, a superstep's end is read from the history | as strict, and only in that new mix |
 | Output after `amend` is said again, and the check of output learnt that | as strict in intent, but it read events by kind and failed every job with output; mended, with tests |
+| Three scale tests failed when a new task, giving a tile's faces again, was charged as a copy of the whole tile. The simulator now charges a tenth | a change of the model and of no bound; faces are 6 to 9% of a tile there |
+| The most work that default saves leave at risk went from 300 s to 180 s, and its script with it | stricter |
+| ThreadSanitizer no longer runs the simulator and the scripts | as strict: they have one thread |
 
 The auditor also changed checks in `tests/faults/checker/`, so that they know of sick nodes. [They are listed](promise-check.md#the-fifth-check),
 and this audit does not vouch for them.
