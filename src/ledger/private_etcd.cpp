@@ -149,7 +149,7 @@ void move_data(const MemberOptions& options, const fs::path& to) {
   fs::remove_all(draft, ignored);
 }
 
-MemberLaunch prepare_member(const MemberOptions& options) {
+MemberLaunch prepare_member(const MemberOptions& options) try {
   const std::string program = find_etcd();
   const fs::path job = fs::absolute(options.job);
   net::load_credentials(job);
@@ -187,6 +187,9 @@ MemberLaunch prepare_member(const MemberOptions& options) {
   }
   publish_member(job, member);
   return launch;
+} catch (const fs::filesystem_error& error) {
+  // Whoever serves the ledger may run nodes too, and must outlive a mount that has gone stale.
+  throw Error("cannot use {}: {}", error.path1().string(), error.code().message());
 }
 
 void wait_until_healthy(const fs::path& job, Seconds timeout,
