@@ -27,6 +27,7 @@ void include(Summary& summary, const wire::Event& event) {
   if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
   // What lies beyond the checkpoint will be computed by another program, which has its own output.
   if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
+  summary.reached = reached_after(summary.reached, event);
   if (kind == "saved") summary.saved = event.step();
   if (kind == "rollback" && summary.saved > event.step()) summary.saved.reset();
   if (kind == "snapshot") summary.snapshot = event.step();
@@ -190,6 +191,11 @@ std::pair<Span, Summary> seal_predecessor(Disk& job, const std::vector<Segment>&
 }
 
 }  // namespace
+
+std::optional<Step> reached_after(std::optional<Step> before, const wire::Event& event) {
+  const bool goes_back = event.event() == "rollback" && before > event.step();
+  return goes_back || event.event() == "step" ? event.step() : before;
+}
 
 std::uint64_t microseconds_of(const wire::Event& event) {
   return event.t() > 0 ? static_cast<std::uint64_t>(std::min(1e6 * event.t(), 1e18)) : 0;

@@ -25,12 +25,15 @@ struct Summary {
   Step checkpoint = 0;            ///< Of the last `checkpoint` event.
   std::optional<Step> snapshot;   ///< Of the last `snapshot` event.
   std::uint64_t microseconds = 0;  ///< The highest `t`.
+  std::optional<Step> reached;     ///< Of the last `step` event, or a later `rollback` below it.
 
   bool operator==(const Summary&) const = default;
 };
 
 /// An event's `t`, as a summary holds it.
 std::uint64_t microseconds_of(const wire::Event& event);
+
+std::optional<Step> reached_after(std::optional<Step> before, const wire::Event& event);
 
 /// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.
 struct Head {

@@ -56,7 +56,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .saved = number_at(closing, "saved"),
                            .checkpoint = number_at(closing, "checkpoint").value_or(0),
                            .snapshot = number_at(closing, "snapshot"),
-                           .microseconds = number_at(closing, "us").value_or(0)}};
+                           .microseconds = number_at(closing, "us").value_or(0),
+                           .reached = number_at(closing, "reached")}};
 }
 
 }  // namespace
@@ -89,6 +90,7 @@ std::string close_batch(std::string lines, const Summary& summary) {
   if (summary.saved) fmt::format_to(out, R"(,"saved":{})", *summary.saved);
   if (summary.snapshot) fmt::format_to(out, R"(,"snapshot":{})", *summary.snapshot);
   if (summary.microseconds > 0) fmt::format_to(out, R"(,"us":{})", summary.microseconds);
+  if (summary.reached) fmt::format_to(out, R"(,"reached":{})", *summary.reached);
   lines += closing_end(lines);
   return lines;
 }

@@ -92,9 +92,9 @@ TEST(History, CarriesTheSummaryAcrossGapsInTerms) {
                         false);
   open(disk, 4);
   const auto writer = open(disk, 11, 99);
-  EXPECT_EQ(writer->inherited(), (Summary{9, 2, 4, 8, 5, 4}));
+  EXPECT_EQ(writer->inherited(), (Summary{9, 2, 4, 8, 5, 4, std::nullopt, 0, 5}));
   writer->append(std::array{event("rollback", 4)}, false);
-  EXPECT_EQ(summarise(*disk), (Summary{9, 2, 4, 8, std::nullopt, 4}));
+  EXPECT_EQ(summarise(*disk), (Summary{9, 2, 4, 8, std::nullopt, 4, std::nullopt, 0, 4}));
   const Head head = read_head(*disk).value();
   EXPECT_EQ(std::tie(head.term, head.coordinator.id, head.coordinator.address),
             std::tuple(11, 99, "host:1"));

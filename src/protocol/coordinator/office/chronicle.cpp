@@ -211,6 +211,7 @@ void Chronicle::opened() {
   failing_ = false;
   inherited_ = writer_->inherited();
   last_step_ = inherited_.last_step;
+  reached_ = inherited_.reached;
   std::erase_if(bequeathed_, [&](const wire::Event& event) {
     if (is_note(event)) return store::microseconds_of(event) <= inherited_.microseconds;
     return event.has_version() ? event.version() <= inherited_.version : event.step() <= last_step_;
@@ -229,11 +230,13 @@ void Chronicle::drop_repeated_output() {
   std::optional<std::pair<Step, Step>> missing;
   const auto is_repeated = [&](const wire::Event& event) {
     if (event.event() == "step") {
-      if (last_step_ && event.step() > *last_step_ + 1)
-        missing = {missing ? missing->first : *last_step_ + 1, event.step() - 1};
+      if (reached_ && event.step() > *reached_ + 1)
+        missing = {std::min(missing ? missing->first : event.step(), *reached_ + 1),
+                   std::max(missing ? missing->second : 0, event.step() - 1)};
       is_replay = last_step_ && event.step() <= *last_step_;
       last_step_ = std::max(last_step_.value_or(0), event.step());
     }
+    reached_ = store::reached_after(reached_, event);
     return is_replay && event.event() == "output";
   };
   std::size_t kept = vetted_;

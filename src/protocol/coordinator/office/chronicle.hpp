@@ -93,6 +93,7 @@ class Chronicle {
   store::Summary inherited_;
   store::LooseEnds loose_ends_;
   std::optional<Step> last_step_;
+  std::optional<Step> reached_;  ///< Less than `last_step_` during a replay.
   std::vector<wire::Event> bequeathed_;
   std::vector<wire::Event> pending_;
   std::vector<wire::Event> unsynced_;       ///< All but `saved` and silent `step` events.
