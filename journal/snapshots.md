@@ -29,6 +29,9 @@ With `--snapshots` it compares every file with that of a serial run.
 - A rollback to an old save deleted the parts of a later snapshot, since its superstep would be run again. A second loss then took the job to a checkpoint beyond it. Those parts now stay.
 - The `snapshot_lost` event was itself lost, when the disk was full and the coordinator left. It now goes through the ledger, up to 200 in a row.
 
+A review found one more: a node that flipped bits as it filled its share gave a wrong file and no warning. Shares are now read back. On a network
+filesystem that read bypasses the cache, as a client may write back the whole of a page that it has read, over another node's bytes.
+
 ## What it costs
 
 Kestrel with 1 GiB of state on four processes of one thread, for 120 supersteps; a snapshot is 93 MiB. The machine was heavily loaded by other

@@ -50,6 +50,11 @@ class Disk {
     throw Error("cannot write into the middle of {}", path);
   }
 
+  /// Reads what a Patcher has written, and leaves none of it in a network file system's cache.
+  virtual Bytes read_patch(const std::string& path, std::uint64_t offset, std::uint64_t size) {
+    return read(path, offset, size);
+  }
+
   /// Gives fewer bytes only at the end of the file.
   virtual Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) = 0;
   virtual std::optional<std::uint64_t> size(const std::string& path) = 0;  ///< None if absent.

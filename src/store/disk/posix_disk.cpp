@@ -96,6 +96,25 @@ class File final : public Disk::Writer, public Disk::Patcher {
     return bytes;
   }
 
+  /// Nothing if the file system cannot do that.
+  std::optional<Bytes> read_uncached(std::uint64_t offset, std::uint64_t size) const {
+    if (::fcntl(descriptor_, F_SETFL, O_DIRECT) != 0) return std::nullopt;
+    constexpr std::size_t kPage = 4096;
+    const std::size_t before = offset % kPage;
+    const std::size_t length = (before + size + kPage - 1) / kPage * kPage;
+    Bytes room(length + kPage, '\0');
+    char* const pages = room.data() + kPage - reinterpret_cast<std::uintptr_t>(room.data()) % kPage;
+    std::size_t filled = 0;
+    while (filled < before + size) {
+      const ssize_t got = ::pread(descriptor_, pages + filled, length - filled,
+                                  static_cast<off_t>(offset - before + filled));
+      if (got < 0 && errno == EINVAL) return std::nullopt;
+      if (got == 0 || (got < 0 && errno != EINTR)) fail("read back", path_);
+      if (got > 0) filled += got;
+    }
+    return Bytes(pages + before, size);
+  }
+
  private:
   int descriptor_;
   fs::path path_;
@@ -127,6 +146,13 @@ class PosixDisk final : public Disk {
     const int descriptor = ::open((root_ / path).c_str(), O_WRONLY | O_CLOEXEC);
     if (descriptor < 0) fail("open", root_ / path);
     return std::make_unique<File>(descriptor, root_ / path);
+  }
+
+  Bytes read_patch(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
+    const File file = File::open(root_ / path);
+    if (!file.is_remote()) return file.read(offset, size);
+    auto bytes = file.read_uncached(offset, size);
+    return bytes ? std::move(*bytes) : read(path, offset, size);
   }
 
   Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override {

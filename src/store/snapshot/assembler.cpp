@@ -8,6 +8,8 @@
 namespace bellows::store {
 namespace {
 
+using Pieces = std::vector<std::pair<std::uint64_t, std::string_view>>;
+
 constexpr std::uint64_t kPieceBytes = 32 << 20;
 
 /// Shares are whole rows of tiles, if there are enough of those.
@@ -15,6 +17,14 @@ TileId first_tile(const grid::Tiling& tiling, std::uint64_t share, std::uint64_t
   const auto row = static_cast<std::uint64_t>(tiling.counts()[0]);
   const std::uint64_t unit = tiling.tile_count() / row >= shares ? row : 1;
   return static_cast<TileId>(tiling.tile_count() / unit * share / shares * unit);
+}
+
+/// The file has no checksums, so nobody would ever find what a sick node had written wrongly.
+void read_back(Disk& disk, const std::string& path, const Pieces& pieces) {
+  for (const auto& [offset, bytes] : pieces) {
+    if (disk.read_patch(path, offset, bytes.size()) != bytes)
+      throw Error("{} does not read back as it was written", path);
+  }
 }
 
 }  // namespace
@@ -25,6 +35,7 @@ void write_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleto
   const auto file = disk.patch(path);
   for (const auto& [offset, bytes] : skeleton.pieces) file->write_at(offset, bytes);
   file->sync();
+  read_back(disk, path, {skeleton.pieces.begin(), skeleton.pieces.end()});
 }
 
 Assembler::Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selection selection,
@@ -92,13 +103,16 @@ void Assembler::write_run(int nth, const Box& run) {
   Index rows_at_once = run.size(0) == extent[0] ? run.size(1) : 1;
   if (rows_at_once == extent[1] && run.size(0) == extent[0]) rows_at_once *= run.size(2);
   const std::size_t row_bytes = run.size(0) * element;
+  Pieces pieces;
   for (Index row = 0; row * row_bytes < run_.size(); row += rows_at_once) {
     const Index plane = row / run.size(1);
     const Index j = run.lower[1] + row % run.size(1);
     const Index k = run.lower[2] + plane % run.size(2) + plane / run.size(2) * extent[2];
-    file_->write_at(offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
-                    std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));
+    pieces.emplace_back(offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
+                        std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));
   }
+  for (const auto& [offset, bytes] : pieces) file_->write_at(offset, bytes);
+  read_back(*disk_, path_, pieces);
 }
 
 }  // namespace bellows::store

@@ -33,13 +33,21 @@ void Snapshots::publish(const wire::Manifest& manifest, const std::string& draft
                         NodeId publisher) const {
   const Step step = manifest.cursor().step();
   const std::string file = path(manifest.snapshot(), step);
-  const std::string index = folder_of(manifest.snapshot()) + "/movie.xdmf";
+  const std::string folder = folder_of(manifest.snapshot());
+  const std::string index = folder + "/movie.xdmf";
   const std::string movie =
       xdmf_with_frame(read_file(*disk_, index).value_or(""), manifest, file_name(step));
+  // A publisher that was killed may have left its draft.
+
+  for (const std::string& entry : disk_->list(folder)) {
+    if (entry.starts_with("movie.xdmf.") && entry.ends_with(".tmp"))
+      try_remove(*disk_, fmt::format("{}/{}", folder, entry));
+  }
   // This also makes the series' folder. The index names no file that is not there.
   Draft next_index(*disk_, index, fmt::format("{:x}", publisher));
   try {
     next_index.file().append(movie);
+    next_index.read_back(0, movie);
     if (disk_->size(draft) || !disk_->size(file)) disk_->rename(draft, file);
     if (!movie.empty()) return next_index.commit();
     next_index.discard();

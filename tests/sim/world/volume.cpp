@@ -116,6 +116,8 @@ class Volume::Mount::FileWriter : public Writer, public Patcher {
       throw store::NoRoom("cannot write {}: no space left on device", path_);
     file_->bytes.resize(std::max<std::size_t>(file_->bytes.size(), offset + bytes.size()));
     file_->bytes.replace(offset, bytes.size(), bytes);
+    if (mount_.suffers(MountHealth::kFlipsWrites, path_) && !bytes.empty())
+      file_->bytes[offset] ^= 1;
     file_->synced = std::min<std::size_t>(file_->synced, offset);
   }
 
