@@ -28,8 +28,8 @@ inline constexpr double kMostLeftOver = 0.5;
 inline constexpr double kTimeToPay = 4;
 /// How old seeds may grow on their way: without time to spare, each second of that is one of debt.
 inline constexpr double kSeedAge = 0.5;
-/// The same where the receivers have time to spare, or where leavers wait and no link may idle.
-inline constexpr double kSeedAgeInHaste = 1;
+/// The same where the receivers have time to spare.
+inline constexpr double kSeedAgeWithTimeToSpare = 1;
 /// What balancing may add to a superstep, while nodes compute both what they give and what they
 /// get.
 inline constexpr double kMostOverlap = 0.35;

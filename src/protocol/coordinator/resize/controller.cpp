@@ -174,7 +174,7 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
   };
 
   Ruling ruling{.may_seed_again = may_seed_again(job), .affordable_load_s = baseline.affordable_s};
-  ruling.seed_age_s = budget * (job.is_wave && !job.has_time_to_spare ? kSeedAge : kSeedAgeInHaste);
+  ruling.seed_age_s = budget * (job.has_time_to_spare ? kSeedAgeWithTimeToSpare : kSeedAge);
 
   // How long the superstep may take.
   Seconds wait = 0;
