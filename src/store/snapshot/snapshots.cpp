@@ -38,7 +38,6 @@ void Snapshots::publish(const wire::Manifest& manifest, const std::string& draft
   const std::string movie =
       xdmf_with_frame(read_file(*disk_, index).value_or(""), manifest, file_name(step));
   // A publisher that was killed may have left its draft.
-
   for (const std::string& entry : disk_->list(folder)) {
     if (entry.starts_with("movie.xdmf.") && entry.ends_with(".tmp"))
       try_remove(*disk_, fmt::format("{}/{}", folder, entry));

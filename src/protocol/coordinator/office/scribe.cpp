@@ -197,10 +197,6 @@ void Scribe::committed() {
   for (const auto& departure : written_.departures()) {
     if (departure.why() != wire::Departure::RELEASED) lost_.insert(departure.id());
   }
-  deadlines_.clear();
-  for (const auto& member : written_.members()) {
-    if (member.has_deadline()) deadlines_[member.info().id()] = member.deadline();
-  }
   // Stamped now, as they have only now happened.
   for (auto event : written_.events()) {
     if (event.version() != written_.version()) continue;

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -59,8 +58,6 @@ class Scribe {
 
   /// Its loss has happened, though the nodes may not have been told yet.
   bool is_lost(NodeId node) const { return lost_.contains(node); }
-  /// Likewise, these releases have been granted.
-  const std::map<NodeId, Seconds>& deadlines() const { return deadlines_; }
 
  private:
   Seconds next_write_at() const;
@@ -77,7 +74,6 @@ class Scribe {
   const std::uint64_t term_;
   wire::Record draft_;
   wire::Record written_;  ///< The last that was, or is being, written.
-  std::map<NodeId, Seconds> deadlines_;
   std::set<NodeId> lost_;
   std::string ledger_stamp_;
   std::uint64_t confirmed_;  ///< The last version that the ledger is known to have taken.
