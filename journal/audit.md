@@ -169,5 +169,24 @@ None of the three had a test, and each now has.
 | The most work that default saves leave at risk went from 300 s to 180 s, and its script with it | stricter |
 | ThreadSanitizer no longer runs the simulator and the scripts | as strict: they have one thread |
 
-The auditor also changed checks in `tests/faults/checker/`, so that they know of sick nodes. [They are listed](promise-check.md#the-fifth-check),
-and this audit does not vouch for them.
+### The auditor's own changes
+
+The auditor also [changed checks](promise-check.md#the-fifth-check) in `tests/faults/`, so that they know of sick nodes. A second auditor read
+those changes up to `ee971c5`, and wrote four records that break a promise and still passed. Each now fails, and is a test.
+270 real records with such faults were judged again by the tightened checks, and no verdict changed.
+
+| Change | Outcome |
+|---|---|
+| A node that has met a sickness may be lost | **too loose:** it held for ever. Now only until 120 s after the cure |
+| The history may have a gap that a warning names | **too loose:** any sickness excused it, even a hung kernel. Now only a full disk or a bad mount, though at any earlier time |
+| Processes may crash under a poison tile | **too loose:** crashes after the `failed` event were not counted. Now they count towards the two |
+| Naming a sick node may wait for a replay | **too loose:** a job that merely stood still earned the same time. Now only after a rollback or a restart |
+| The job may fail under a poison; a node set aside counts as a loss; a long kernel is no stall | wider, to fit new rules. A healthy node that is set aside still excuses no fall back to a checkpoint |
+| A save may come back by way of a checkpoint; a round that suspends for want of room is resumed | wider, to fit a new rule. No work may be lost, but the lack of room is the job's own word |
+| A checkpoint may be late by as long as the quickest one took | wider, in a new check. That time is the job's own word, and is allowed on a fast store too |
+| A reference may lack a digest | a limit: `reef` is judged by a checksum of every cell in its output. Nothing checks that another program's output has one |
+| A leaver is bound from the answer to its request | stricter for requests. After a signal it binds later, by the time that a client takes to see the event |
+| A save is not held against rollbacks after a fall back; output after `amend`; a resize ends when its job stops | as strict |
+| Spares, leavers after a warning, and the clocks' lag | stricter |
+| Half the rounds with sick nodes do not wipe a released node | a limit of those rounds. In return they show that its process ends by itself |
+| The simulator charges a tenth of a tile's copy for its faces (`16c7218`) | a fair model, and no bound moved. Six faces are 1 to 2% of a full-size tile, but 16% of the smallest. Unlike a copy, the task takes no longer on a slowed machine |

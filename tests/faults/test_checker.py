@@ -502,6 +502,42 @@ def test_a_good_record_may_have_other_twists(twist):
     assert judge(story.record(), EVERY_PROMISE) == []
 
 
+def lose_long_after_a_cure(story):
+    sicken(story, "e", "failing_writes", since=40, until=41)
+    story.event(200, "lost", node="e")
+
+
+def blame_a_gap_on_a_kernel(story):
+    story.entries.remove(admit_a_gap(retire(story), "34 to 35"))
+
+
+def crash_after_failing(story):
+    poison(story)
+    for node in "fg":
+        story.note(48.2, "node_exit", node=node, code=-6)
+
+
+def stand_still_for_the_sick(story):
+    sicken(story, "e", "hung_kernels", since=45.5)
+    story.steps(250, [41, 42], layout=3, nodes=2)
+    story.event(249, "sick", node="e", why="its kernel hung")
+
+
+@pytest.mark.parametrize(
+    "breach, promise",
+    [
+        (lose_long_after_a_cure, "only_the_faulty_are_lost"),
+        (blame_a_gap_on_a_kernel, "supersteps_run_in_order"),
+        (crash_after_failing, "a_poison_tile_stops_the_job"),
+        (stand_still_for_the_sick, "the_sick_are_named"),
+    ],
+)
+def test_a_fault_excuses_only_what_it_can_cause(breach, promise):
+    story = Story()
+    breach(story)
+    assert judge(story.record(), [check for check in PROMISES if check.__name__ == promise])
+
+
 def test_a_warning_excuses_a_short_deadline():
     story = Story()
     warn_and_go_at(story, 100)

@@ -80,7 +80,7 @@ def one_kill_excuses_one_loss(record):
             continue
         if node in _silenced(record, t, t) or _was_cut_off_by_a_tie(record, node, t):
             continue
-        if record.was_sick(node, t) or record.poisons(after=t, before=t):
+        if record.was_lately_sick(node, t) or record.poisons(after=t, before=t):
             continue
         unexplained[node] += 1
         if unexplained[node] > max(1, _kills(record, node, record.by_our_clock(t))):
@@ -193,7 +193,7 @@ def a_short_silence_is_no_death(record):
     for lost in record.events("lost"):
         node, t = lost["node"], lost["t"]
         faults = _faults_of(record, node, t)
-        if record.was_sick(node, t) or record.poisons(after=t, before=t):
+        if record.was_lately_sick(node, t) or record.poisons(after=t, before=t):
             continue
         if faults and all(fault.what in SILENCING for fault in faults):
             seconds = sum(min(fault.ended, t) - fault.began for fault in faults)

@@ -157,7 +157,7 @@ def only_the_faulty_are_lost(record):
             continue
         if any(entry["node"] == node and entry["t"] <= t + SLACK_S for entry in _exits(record)):
             continue
-        if _was_left_by_run(record, node, t) or record.was_sick(node, t):
+        if _was_left_by_run(record, node, t) or record.was_lately_sick(node, t):
             continue
         if record.poisons(after=t, before=t):  # How many it may cost is checked elsewhere.
             continue

@@ -19,6 +19,9 @@ SILENCING = ("pause", "crawl", *NETWORK)
 LEDGER = ("ledger_pause", "ledger_kill")
 ENDINGS = ("finished", "suspended", "failed")
 
+_SUSPECT_FOR_S = 120  # How long after its cure a sickness may still cost a node its place.
+_BAD_MOUNTS = ("stale_mount", "hung_mount")  # The sicknesses that reach the history.
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -89,9 +92,13 @@ class Record:
         troubles = self.landed("trouble", **span)
         return [fault for fault in troubles if fault.details["ailment"].startswith("poison")]
 
-    def was_sick(self, node, t):
-        """Whether it had met a sickness of its own by then."""
-        return any(node in f.nodes and f.landed <= t + SLACK_S for f in self.landed("sickness"))
+    def was_sick(self, node, t, after=-math.inf):
+        """Whether it had met a sickness of its own by then, which was not cured before `after`."""
+        sicknesses = self.landed("sickness", after=after)
+        return any(node in f.nodes and f.landed <= t + SLACK_S for f in sicknesses)
+
+    def was_lately_sick(self, node, t):
+        return self.was_sick(node, t, after=t - _SUSPECT_FOR_S)
 
     def went_by_way_of_the_disk(self, rollback, saved_step):
         """A save that its holders have no room to bring to life comes back from a checkpoint.
@@ -110,7 +117,8 @@ class Record:
         for warning in self.events("warning"):
             said = re.search(r"the history lacks .* from superstep (\d+) to (\d+)", warning["why"])
             causes = self.faults("full_disk", before=warning["t"])
-            causes += self.landed("sickness", before=warning["t"])
+            sicknesses = self.landed("sickness", before=warning["t"])
+            causes += [fault for fault in sicknesses if fault.details["ailment"] in _BAD_MOUNTS]
             gaps += [(int(said[1]), int(said[2]))] if said and causes else []
         return gaps
 

@@ -26,6 +26,8 @@ def _was_struck(record, node, after, before):
 
 def _when_due(record, met):
     """The second opinion may need the job to compute its way back from a rollback."""
+    if not record.events("rollback", "started", after=met, before=met + NAMED_WITHIN_S):
+        return met + NAMED_WITHIN_S
     reached = record.last("step", before=met)
     again = reached and record.first("step", step=reached["step"] + 2, after=met)
     return max(met + NAMED_WITHIN_S, again["t"] + record.failure_timeout if again else 0)
@@ -102,9 +104,10 @@ def a_poison_tile_stops_the_job(record):
         lost.update(
             e["node"]
             for e in record.entries("node_exit")
-            if e["code"] != 0 and span["after"] <= e["t"] <= span["before"]
+            # Once the job has stopped, all may exit with an error, but none may crash.
+            if e["code"] != 0 and met <= e["t"] <= (poison.ended if e["code"] < 0 else failed["t"])
         )
-        cost = sorted(node for node in lost if not _was_struck(record, node, 0, failed["t"]))
+        cost = sorted(node for node in lost if not _was_struck(record, node, 0, poison.ended))
         if len(cost) > MOST_PROCESSES_FOR_A_POISON:
             yield f"the poison {record.when(poison.landed)} cost {cost}"
         words = ("phase", "tile", f"superstep {poison.details['setting']}")
