@@ -151,6 +151,16 @@ def test_a_newcomer_that_computes_wrongly_is_retired(job):
     assert not job.events.all("rollback")
 
 
+def test_a_slow_receivers_opinion_of_a_wrong_node_is_heard(job):
+    job.create(3, program("fickle", "--steps", 10**6), tile="16,16", save_every=5)
+    job.ledger()
+    for name, how in {"a": "", "b": "odd", "c": "sluggish"}.items():
+        job.node(name, env={"FICKLE": how})
+    job.events.wait("saved")
+    job.release("b", wait=False)
+    assert "node b computes differently" in job.events.wait("failed")["why"]
+
+
 def test_a_working_node_that_computes_wrongly_stops_the_job_once_tiles_move(job):
     start_endless(job, odd="b")
     job.release("b", wait=False)

@@ -71,7 +71,8 @@ int main(int argc, char** argv) {
       program.phase("spread").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
         const bool is_here = place == "all" || (place == "tile" && tile.box().contains(0, 0, 0));
         if (is_here && tile.step() == 60) misbehave(how);
-        sleep_for(pace * static_cast<double>(tile.box().cells()) / (128 * 128));
+        sleep_for((how == "sluggish" ? 1.6 : 1) * pace * static_cast<double>(tile.box().cells()) /
+                  (128 * 128));
         const auto in = tile.read(u);
         const auto out = tile.write(u);
         tile.for_each([&](Index i, Index j, Index) {

@@ -57,6 +57,12 @@ void judge(Office& office, const wire::Member& member, const std::string& what) 
 
 }  // namespace
 
+bool is_in_dispute(const wire::Record& record, NodeId shadow, NodeId owner) {
+  return std::ranges::any_of(record.disputes(), [&](const wire::Dispute& dispute) {
+    return dispute.shadow() == name_of(record, shadow) && dispute.owner() == name_of(record, owner);
+  });
+}
+
 void note_dispute(Office& office, NodeId shadow, NodeId owner, const std::string& what) {
   const auto& record = office.draft();
   if (find_member(record, shadow) == nullptr || find_member(record, owner) == nullptr) return;

@@ -21,4 +21,7 @@ void note_agreement(Office& office, const wire::Resize& resize, const wire::Layo
 /// Owners that these newcomers have differed from, and should be compared with no more for now.
 std::set<NodeId> owners_to_avoid(const wire::Record& record, const std::set<NodeId>& newcomers);
 
+/// Whether that shadow is known to have differed from that owner.
+bool is_in_dispute(const wire::Record& record, NodeId shadow, NodeId owner);
+
 }  // namespace bellows::protocol

@@ -31,30 +31,51 @@ void Resizer::review() {
 
 // ---- Resizes under way.
 
+/// A difference that is known already does not tell who is wrong. So the other receivers get a few
+/// supersteps to give their opinion, or the quickest would be the only one ever heard.
 bool Resizer::abort_on_mismatch() {
   for (const auto& resize : office_.context.record().resizes()) {
+    NodeId repeated = 0;
+    bool is_opinion_awaited = false;
     for (const NodeId node : resize.nodes()) {
       const auto& seeding = office_.seeding_of(resize, node);
-      if (seeding.mismatch().empty()) continue;
-      office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
-      office_.abort_resizes(seeding.mismatch());
-      planning_.replace_resizes_for(std::nullopt);
-      if (!office_.context.view().is_working(node)) laggards_.set_aside(node);
-      if (seeding.has_differing_tile()) {
-        const NodeId owner = owner_of(office_.draft().layout(), seeding.differing_tile());
-        note_dispute(office_, node, owner, seeding.mismatch());
-        if (has_ended(office_.draft())) return true;
+      if (seeding.mismatch().empty()) {
+        is_opinion_awaited = is_opinion_awaited || !seeding.checked();
+      } else if (seeding.has_differing_tile() &&
+                 is_in_dispute(office_.draft(), node,
+                               owner_of(office_.draft().layout(), seeding.differing_tile()))) {
+        repeated = node;
+      } else {
+        abort_for(node, seeding);
+        return true;
       }
-      planning_.pause(
-          std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
-      // Leavers cannot wait for ever, and a checkpoint needs no replay.
-      if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles()) {
-        office_.suspend("its tiles cannot be moved, as the kernel is impure");
-      }
-      return true;
     }
+    if (repeated == 0) continue;
+    if (std::exchange(in_doubt_, resize.id()) != resize.id()) {
+      opinions_due_ = office_.context.after(tuning::kPause / 2 + 2 * office_.order().step_s());
+    }
+    if (!is_opinion_awaited || office_.context.due(opinions_due_))
+      abort_for(repeated, office_.seeding_of(resize, repeated));
+    return true;
   }
   return false;
+}
+
+void Resizer::abort_for(NodeId node, const wire::Seeding& seeding) {
+  office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
+  office_.abort_resizes(seeding.mismatch());
+  planning_.replace_resizes_for(std::nullopt);
+  if (!office_.context.view().is_working(node)) laggards_.set_aside(node);
+  if (seeding.has_differing_tile()) {
+    const NodeId owner = owner_of(office_.draft().layout(), seeding.differing_tile());
+    note_dispute(office_, node, owner, seeding.mismatch());
+    if (has_ended(office_.draft())) return;
+  }
+  planning_.pause(std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
+  // Leavers cannot wait for ever, and a checkpoint needs no replay.
+  if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles()) {
+    office_.suspend("its tiles cannot be moved, as the kernel is impure");
+  }
 }
 
 std::optional<std::string> Resizer::find_flaw() {

@@ -35,6 +35,7 @@ class Resizer {
 
   bool is_busy() const { return busy_ || planning_.is_busy(); }
   bool abort_on_mismatch();
+  void abort_for(NodeId node, const wire::Seeding& seeding);
   std::optional<std::string> find_flaw();
   void commit_if_ready();
   void commit_prepared_wave();
@@ -49,6 +50,8 @@ class Resizer {
   Tasks tasks_;
   bool busy_ = false;  ///< A layout to commit is being made.
   std::optional<Prepared> prepared_;
+  std::uint64_t in_doubt_ = 0;  ///< The resize that waits for second opinions.
+  Seconds opinions_due_ = 0;
   int mismatches_ = 0;
 };
 
