@@ -42,7 +42,33 @@ The testbed's model, with 32 nodes of 64 MiB, supersteps of 4 s and 72 Mbit/s. T
 | The same with skewed costs | 45 and 43 | 42 and 27 |
 | A release asked for during a skewed drain: the estimate, for what it took | 629 for 46 | 42 for 45 |
 
+## Old and new with real processes
 
+Each run had an 8-core VM to itself, at `--scale 0.5`; all are in `bench/results/round2-control.txt`. The default tiles grew between the two, so
+the controller is not the only difference. `1cdeb0b` has the old bulk lane, and `16c7218` the new one. Each cell has the worst stall, and
+then the time until the nodes were in use or released, in seconds.
+
+| Scenario | `9af6f78` | `1cdeb0b` | `16c7218` |
+|---|---|---|---|
+| grow 32 to 64 | 0.41; 12.2, 8.83, 6.17 | 0.23; 17.7, 9.19, 10.7 | 1.11; 8.49, 9.87, 11.6 |
+| grow-skew 32 to 64 | 0.26; 7.53, 9.59 | 0.68; 11.8, 14 | 0.32; 11.6 |
+| dribs 32 to 58 | 0.00; 12.2, 14.1 | 0.01; 12.9, 12.8 | not run |
+| shrink 32 to 64 | 0.29; 7.36, 8.78, 6.68 | 0.25; 11.7, 9.04, 10.6 | 1.10; 12.1, 10.1 |
+| shrink 64 to 39 | 0.34; 15.7, 15.6, 15.2 | 0.51; 16, 15.6, 15.8 | 0.72; 15.3, 15.6 |
+| deep 32 to 7 | 0.36; 74.7, 76.1 | 0.38; 77.1, 74.4 | 0.60; 72.8 |
+| lean 32 to 7 | 0.15; 22.1, 19.8, 21.3 | 0.53; 22.9, 19.5, 22.5 | not run |
+| grow-racks 32 to 64 | 0.02; 102, 117 | 2.72; 177, 216 | 3.43; 126, 158 |
+| grow-racks2 32 to 64 | 0.11; 15.2, 16.8, 14.2 | 0.15; 15.6, 17.3, 14.4 | not run |
+| tour 4 to 8 | not run | not run | 1.00; 7.02 |
+| tour 7 to 3 | not run | not run | 4.19; 19.8 |
+
+**The new design is no faster, and in several rows it is worse.** What we know of why:
+
+- With skewed costs the larger tiles leave an imbalance of 1.57, where it was 1.12.
+- Behind 8:1 uplinks a save in flight depressed the first rate that the ration saw, so it doubled twice and let every newcomer in. It is now held against
+  the links' own rate too. Without any ration that grow never ended, in two runs of two, so the ration stays. At 2:1 it made no difference.
+  One of the two runs at `16c7218` still stalled for 3.4 s there, which breaks the promise.
+- At `16c7218` supersteps jitter at rest by more than the stalls that we are trying to measure. We take that for the cost of saves, and have not proved it.
 
 ## What had to come back
 
@@ -68,6 +94,9 @@ for a deadline that fresh seeds would have met. It is now one comparison in the 
 - **Waiting for every slow receiver,** once the others could not hold the tiles, paced a drain by a crawler when a merely slow machine would have done.
 - **One slow kernel as a verdict.** Simulated kernels vary by 2%. On a loaded machine healthy newcomers were set aside 0.1 s after their plan, again and
   again. A verdict must now last two supersteps.
+- **Starting afresh at any time.** Its estimate went by the receiver's link, when the sender's was shared. Seeds that had taken 60 s were thrown away with 50 s left.
+- **Older seeds in a drain,** so that no link would idle. Halving their age halved most stalls in the simulator, for under a second of most releases.
+- **Correcting a node's load by the barrier's.** The two are measured differently on several threads, and 4 of 2,500 calm seeds never paid their debts.
 - **A blocked owner.** It waited for word of a seed that had been corrupted, whose receiver had no slot left to ask again. Every wait needs an end.
 
 ## The other cures

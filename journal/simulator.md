@@ -2,7 +2,7 @@
 
 The promises must hold whichever fault meets whichever moment, and failures of real processes are rare and do not repeat. So
 we run the shipped protocol in one thread, under a simulated network, clock, disk and etcd, all drawn from a seed. Of the
-first 1,000 seeds 161 failed, and by the end of the first version 8 in a million did, none on a wrong answer. This still
+first 1,000 seeds 161 failed, and by the end of the first version 8 in a million did, none on a wrong answer. After the second version's changes 35 do. This still
 stands, and it has found more bugs than anything else that we built.
 
 **The problem.** The promises must hold when a fault meets any phase. Real processes give a few faults
@@ -124,8 +124,24 @@ Each began at seed 1. The checks grew stricter from one to the next, so the coun
 | `03b7304` | 1,000,000 | 17,108 | 11 |
 | `9377e33` | 1,000,000 | 17,107 | 15 |
 | `8aaa239` | 1,000,000 | 16,955 | 8 |
+| `16c7218` | 1,000,000 | 16,679 | 35 |
 
-A million seeds take about seven core-hours. None failed on the answer, a save, a layout, a checkpoint or an eviction.
+A million seeds take about ten core-hours. Up to `8aaa239` none failed on the answer, a save, a layout, a checkpoint or an eviction.
+
+**These 35 fail at `16c7218`,** after [the controller](one-controller.md), the bulk lanes and the handling of sick nodes were all new. That is worse
+than before. None gives a wrong answer. `./run test` runs them from `tests/sim/known-failures.txt`. We read only those that have a cause below.
+
+| Seeds | What happens |
+|---|---|
+| 150246 | **One failure loses the save.** The coordinator loses power just as it keeps a drain's save and frees the leaver. It seems that the ledger's write lands and the order does not, so its successor lets the leaver go and knows only the older save |
+| 128356, 167815, 233220, 334098, 494703, 692602, 890005, 973497 | A healthy node is retired for a link that crawls |
+| 331526 | The job rolls back, and nobody was lost |
+| 86298, 102735 | The job is exposed, though leavers could have kept their copies. In the first, a lone owner is asked back while the ledger is away |
+| 362031, 787296, 902260, 491387 | A release is late; the last without a warning |
+| 85086, 105363, 177786, 324377, 332058, 446772, 778272, 809846, 895771, 970434 | A resize outlasts the check's patience |
+| 412068, 423880, 469293 | An announced stall of 3 to 6 s that the deadline did not need |
+| 109995, 198909, 797591, 807380, 585821 | Stalls of 2.1 to 2.4 s, and one of 5.4 s |
+| 922937 | The job stands still for a drain from 8 nodes onto one, whose receiver is then asked back too. It stands for 119 s |
 
 Three of the 11 were fixed. One was a drain that never ended: a survivor had been given a tile that never fitted beside
 its own within the stall limit, so the shadow never ran. Two were grows by way of balancing, which were given up while
@@ -145,7 +161,7 @@ Printing the values at the moment of the verdict settled it.
 A run at `c506ad6` was stopped after some 800,000. It found a recovery that hung because a lost request for the record was never
 repeated (691556). That is mended.
 
-**These 8 still fail at `8aaa239`,** and so are not in the lists that CI runs. The check of releases had lost its allowance for
+**These 8 failed at `8aaa239`.** The check of releases had lost its allowance for
 replay, so it is stricter than in the earlier runs. All have slow links, on which a drain's seeds take most of the 120 s.
 
 | Seeds | What happens |
