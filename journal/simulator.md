@@ -133,7 +133,7 @@ than before. None gives a wrong answer. `./run test` runs them from `tests/sim/k
 
 | Seeds | What happens |
 |---|---|
-| 150246 | **One failure loses the save.** The coordinator loses power just as it keeps a drain's save and frees the leaver. It seems that the ledger's write lands and the order does not, so its successor lets the leaver go and knows only the older save |
+| 150246 | **One failure lost the save; mended since.** With the disk full, the coordinator lost power just as it kept a drain's save and freed the leaver. The ledger's write landed and the order did not, so its successor knew only the older save. The record now names that save |
 | 128356, 167815, 233220, 334098, 494703, 692602, 890005, 973497 | A healthy node is retired for a link that crawls |
 | 331526 | The job rolls back, and nobody was lost |
 | 86298, 102735 | The job is exposed, though leavers could have kept their copies. In the first, a lone owner is asked back while the ledger is away |

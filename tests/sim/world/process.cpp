@@ -323,7 +323,8 @@ Seconds Process::price(const protocol::Task& task) {
   }
   if (std::string_view(task.name) == kExchange) return kBatch;
   // A tile's faces are at most a tenth of it.
-  if (std::string_view(task.name) == "faces" && scenario.copy_s) return *scenario.copy_s / 10;
+  if (std::string_view(task.name) == "faces" && scenario.copy_s)
+    return *scenario.copy_s / 10 * machine_.slowdown;
   switch (task.pool) {
     case protocol::Pool::kDecide:
       return 0;

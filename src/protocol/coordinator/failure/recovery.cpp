@@ -216,7 +216,8 @@ bool Recovery::knows_the_last_save() {
 }
 
 /// The last save, if every tile still has a copy of it. An older one that happens to be complete
-/// will not do: a checkpoint may be newer, and leavers are not held for its sake.
+/// will not do: a checkpoint may be newer, and leavers are not held for its sake. A newer one
+/// will if leavers were freed for it, though the history could not be told that it was kept.
 std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) const {
   std::map<Step, Save> saves;
   std::set<Step> has_cursor;
@@ -233,8 +234,10 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
     }
   }
   const auto is_lost = [](const auto& holders) { return holders.empty(); };
-  if (has_cursor.contains(last) && std::ranges::none_of(saves[last].holders, is_lost))
-    return saves[last];
+  for (const Step step : {std::max(last, Step{office_.draft().freed_by_save()}), last}) {
+    if (has_cursor.contains(step) && std::ranges::none_of(saves[step].holders, is_lost))
+      return saves[step];
+  }
   return std::nullopt;
 }
 

@@ -18,8 +18,10 @@ void Releaser::review() {
   }
   for (const NodeId node : free) {
     const auto& member = *find_member(office_.draft(), node);
-    if (member.working() && office_.order().has_kept())
+    if (member.working() && office_.order().has_kept()) {
       saver_.report_if_exposed(office_.order().kept());
+      office_.scribe.edit().set_freed_by_save(office_.order().kept().step());
+    }
     if (leaves_tree_first(member)) continue;
     // A sick node that nobody asked for must not exit as if all were well.
     const bool is_released = is_wanted_back(office_.draft(), member);
