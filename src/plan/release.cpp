@@ -15,7 +15,7 @@ constexpr Seconds kAllowance = 0.5;
 
 /// Of a bare save's time. A save that is slower still is held up by uplinks, or by nodes that send
 /// and receive at once, and a drain has less of both.
-constexpr double kMostHindrance = 0.3;
+constexpr double kMostHindrance = 0.5;
 
 std::vector<double> owned_bytes(const Problem& problem) {
   std::vector<double> bytes(problem.nodes.size());
