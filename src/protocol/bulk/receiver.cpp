@@ -219,6 +219,7 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
   if (found == transfers_.end() || found->second.queued.source() != from) return;
   const auto samples = meter().samples();
   if (!pacer_.arrived(found->first, chunk)) return;
+  context_.post().count_chunk(chunk.size());
   may_start_ = may_start_ || meter().samples() != samples;
   auto& transfer = found->second;
   transfer.awaited -= chunk.size();

@@ -159,6 +159,7 @@ void Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t size) 
                                     slices_of(transfer.buffers, transfer.sent, size));
   }
   transfer.sent += size;
+  context_.post().count_chunk(size);
 
   auto& sent = context_.sent();
   if (transfer.pull.has_step()) {

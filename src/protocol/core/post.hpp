@@ -55,8 +55,10 @@ class Post {
     std::optional<wire::Peer> mostly_to;
   };
   Backlog backlog(wire::Lane lane) const;
-  /// The bytes of all numbered messages so far, sent or received.
+  /// The bytes of all numbered messages and chunks so far, sent or received.
   std::uint64_t traffic() const { return traffic_; }
+  /// Chunks go by the carrier, but over the same link.
+  void count_chunk(std::uint64_t bytes) { traffic_ += bytes; }
 
  private:
   using Key = std::pair<NodeId, wire::Lane>;
