@@ -385,7 +385,7 @@ void Recovery::restored() {
   const bool is_saved = restore.source() == wire::Restore::MEMORY;
   office_.saved_step = is_saved ? std::min(office_.saved_step, step) : 0;
   office_.edit_order().set_saved_step(office_.saved_step);
-  if (restore.source() == wire::Restore::CHECKPOINT) office_.edit_order().set_checkpoint_step(step);
+  if (!is_saved) office_.edit_order().set_checkpoint_step(step);
   office_.scribe.edit().set_state(wire::RUNNING);
 }
 

@@ -167,7 +167,8 @@ void Office::end_job(wire::JobState state, const std::string& outcome) {
   auto event = chronicle.event(state == wire::FINISHED ? "finished"
                                : state == wire::FAILED ? "failed"
                                                        : "suspended");
-  event.set_step(state == wire::SUSPENDED ? order_.checkpoint_step() : order_.cursor().step());
+  const bool is_on_disk = state == wire::SUSPENDED || !order_.has_cursor();
+  event.set_step(is_on_disk ? order_.checkpoint_step() : order_.cursor().step());
   if (state == wire::FINISHED) {
     event.set_digest(outcome);
   } else {

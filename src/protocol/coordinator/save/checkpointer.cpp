@@ -267,8 +267,12 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   for (const Step other : others_kept) {
     if (other > last_reported && other < step) report(other, std::nullopt);
   }
+  const Step newest = office_.order().checkpoint_step();
   report(step, now - began);
   auto& order = office_.edit_order();
+  // A rollback to a save can go behind a checkpoint, which is then still the one to resume from.
+  if (newest > step && std::ranges::count(others_kept, newest) > 0)
+    order.set_checkpoint_step(newest);
   order.set_checkpointed_at(began);
   order.set_checkpoint_s(now - began);
   // The interval runs from one beginning to the next, but a slow disk gets a rest.
