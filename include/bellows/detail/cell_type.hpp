@@ -158,8 +158,8 @@ void describe(grid::CellType& type, std::type_identity<std::complex<T>>) {
   type.number = "opaque";
   type.bytes = 2 * sizeof(T);
   type.members.assign(2, cell_type<T>());
-  type.members[0].name = "r";
-  type.members[1].name = "i";
+  type.members[0].name.assign(1, 'r');
+  type.members[1].name.assign(1, 'i');
   type.members[1].offset = sizeof(T);
 }
 

@@ -23,6 +23,9 @@ class Parts {
   /// The order must have one of that name.
   Parts(Office& office, std::string name);
 
+  /// Only once the manifest is on disk: until then a successor must know who wrote each part.
+  static void dismiss_deputies(wire::CheckpointOrder& order) { order.clear_deputies(); }
+
   Progress review();
   /// The owners whose writes have failed since the last call, and why.
   std::map<NodeId, std::string> newly_failed();

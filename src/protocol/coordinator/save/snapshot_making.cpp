@@ -59,7 +59,7 @@ SnapshotMaking::Progress SnapshotMaking::follow_parts() {
   };
   return do_here("snapshot's manifest", write(), [this](auto) {
     edit_order().set_has_manifest(true);
-    edit_order().clear_deputies();
+    Parts::dismiss_deputies(edit_order());
     edit_order().clear_layout();
     edit_order().mutable_cursor()->clear_globals();
   });
