@@ -70,6 +70,32 @@ def _headroom(some):
     return 1.2 * max(seconds for series in some for _, seconds in series.supersteps)
 
 
+def write_tour(series, path):
+    """The README's picture: a job that grows, loses one node, and shrinks."""
+    figure = Figure(figsize=(9, 3.6), layout="constrained")
+    above, below = figure.subplots(2, sharex=True, height_ratios=[1, 2])
+    edges = [edge - series.start for edge in series.boundaries()]
+    nodes, seconds = zip(*series.supersteps)
+    colour = STYLES[series.method][1]
+    above.stairs(nodes, edges, baseline=None, color=colour, linewidth=2)
+    above.set(ylabel="Nodes at work", ylim=(0, 1.5 * max(nodes)), yticks=[0, nodes[0], max(nodes)])
+    below.bar(edges[:-1], seconds, width=seconds, align="edge", color=colour, edgecolor="white")
+    below.set(ylabel="One superstep (s)", xlabel="Seconds since the job began")
+    lost = next(i for i in range(1, len(nodes)) if nodes[i] < nodes[i - 1])
+    returned = nodes.index(nodes[-1], lost + 1)
+    for at, label in [
+        (-series.start, f"{max(nodes) - nodes[0]} nodes are granted"),
+        (edges[lost], "one is killed"),
+        (edges[returned], f"{nodes[lost] - nodes[-1]} are given back"),
+    ]:
+        above.text(at, 1.2 * max(nodes), " " + label)
+        for axes in (above, below):
+            axes.axvline(at, color="black", linestyle=":", linewidth=1)
+    for axes in (above, below):
+        axes.spines[["top", "right"]].set_visible(False)
+    figure.savefig(path, dpi=110)
+
+
 def write_plots(all_series, folder):
     _write_overview(all_series, folder / "resize.png")
     for scenario in {series.scenario for series in all_series}:

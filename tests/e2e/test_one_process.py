@@ -52,7 +52,7 @@ def test_a_failure_is_one_line(args, variables, expected):
     assert expected in result.stderr and result.stderr.count("\n") == 1
 
 
-@pytest.mark.parametrize("page", ["tutorial.md", "porting.md"])
+@pytest.mark.parametrize("page", ["../README.md", "tutorial.md", "porting.md"])
 def test_the_code_in_the_docs_is_code_that_is_built(page):
     files = [*(ROOT / "examples").rglob("*.*"), ROOT / "tests/install/project/CMakeLists.txt"]
     sources = [file.read_text() for file in files]
