@@ -3,7 +3,7 @@
 Tiles must fill a link without delaying the halos that each superstep waits for, and nobody tells Bellows how fast the link
 is. We steered each transfer by the one-way delay of its pieces, which moved 27 MiB in a superstep of a possible 33, against
 24 when steered by round trips. Delay is still the signal, but it no longer decides alone: on real links the halos' own
-bursts made it starve the transfers.
+bursts made it starve the transfers, so they now [keep a share of the link](lanes.md) whatever the delay.
 
 Unless it says otherwise, each figure is one run on the testbed at 72 Mbit/s, on an 8-core virtual machine,
 with compute paced by sleeps. A link carries at most 8.15 MiB/s of payload, or 33 MiB a superstep.
