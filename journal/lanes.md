@@ -39,4 +39,9 @@ A save still holds up a superstep when the pool is cold, because the threads tha
 virtual machine with 1 GiB a node. Filling the pool in the background before the pin would hide that. Behind uplinks at 8:1, a doubling no
 longer stalls for saves, but it took 148 s where `9af6f78` took 102 to 117, and no save became whole during it or in the 30 s after.
 
+**A wrong guess: that keeping the spares would cure it.** We ran the `tour` scenario at half size on six 8-core virtual machines, three with spares
+kept for 3 s and three for 5 minutes. Each node had one core. On 3 nodes of 0.7 GB, the worst superstep of a save at rest took 6.4, 6.5 and 8.2 s in the first
+case, and 5.1, 8.8 and 8.9 s in the second, against a usual 2.2 to 2.8 s. So the spares still go after 3 s. The likely reason is that each of those saves
+needed more memory than its node had ever held, so that there were no spares to keep. We have not profiled it.
+
 The sender's right of way and the size of a checkpoint's pieces are still apart from the window and its floor.
