@@ -84,9 +84,9 @@ def write_tour(series, path):
     lost = next(i for i in range(1, len(nodes)) if nodes[i] < nodes[i - 1])
     returned = nodes.index(nodes[-1], lost + 1)
     for at, label in [
-        (-series.start, f"{max(nodes) - nodes[0]} nodes are granted"),
+        (-series.start, f"{max(nodes) - nodes[0]} are granted"),
         (edges[lost], "one is killed"),
-        (edges[returned], f"{nodes[lost] - nodes[-1]} are given back"),
+        (edges[returned], f"{nodes[-1]} take over, so that {nodes[lost] - nodes[-1]} can go"),
     ]:
         above.text(at, 1.2 * max(nodes), " " + label)
         for axes in (above, below):
