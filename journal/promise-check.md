@@ -169,7 +169,7 @@ took its place, and the case is a test.
 | 47750, 47756 | was new, and wanted both damaged files of one checkpoint named | wants one, with its folder (`6f018ee`) |
 
 `only_leavers_are_released` also had to learn that `release --any` may have been acted on without an answer.
-[docs/promises.md](../docs/promises.md#the-last-check) has the last check.
+It ended at `491a858`, where 132 of 134 rounds passed all 46 checks. On seed 73001, `layout` listed a leaver as a holder 9 ms after its release.
 
 ## Two failures of the end-to-end tests
 
@@ -198,7 +198,7 @@ single bits, and 2^n of its supersteps are one stencil with longer offsets. NumP
 | Seed or test | What the record showed | Since |
 |---|---|---|
 | `test_sickness.py` | **A wrong answer.** A newcomer that erred only in kernels was caught by its shadow, and left spare. The next fall back to a checkpoint gave it tiles | mended |
-| 92104, 92201, 92305 | **A hang.** A node whose mount hung was made coordinator. No client could find it, saves stopped, and healthy leavers were held for good | mended |
+| 92104, 92201, 92305 | **A hang.** A node whose mount hung was made coordinator. No client could find it, saves stopped, and healthy leavers were held for good | rarer, but [one form is open](#the-last-run) |
 | 92407 | **A hang.** The coordinator's mount hung, two nodes died, and the job waited for a checkpoint that ten others could read | mended |
 | 92203, 92308, 92600 | A coordinator whose mount hung stayed for up to 73 s, with no save meanwhile | about 13 s now |
 | 90015, 90016; 95002 | With a full or stale disk, a change of coordinator silently cost the history its `step` events, and once a `rollback` | the rollback is kept, and a warning names the supersteps |
@@ -223,3 +223,31 @@ Each exemption needs the rig's own word that the fault was dealt and met. Withou
 | A save is held against every later rollback | Only until a fall back to a checkpoint, which is itself judged |
 
 A round whose last fault left too little memory used to be given up, though the job had rightly suspended (seeds 70167 and 96112). It is now granted nodes again.
+
+A second auditor [read these changes](audit.md#the-auditors-own-changes), and tightened four of them before the last run.
+
+### The last run
+
+At `cd1c9bd`, on eighteen 8-core virtual machines. One ran the 258 fault tests, which all passed. The others ran three to six rounds at once, with `--timed`.
+Each seed was new and ran once. [docs/promises.md](../docs/promises.md#the-last-check) has the figures.
+
+| Options of `campaign.py` | Seeds from | Rounds | Passed every check |
+|---|---|--:|--:|
+| none, and `--program orchard` | 112700, 112800, 112900, 113000 | 72 | 71 |
+| `--rough`, with `glacier` and `highway` | 113100, 113200, 113300 | 45 | 44 |
+| `--program reef` | 113400, 113500 | 24 | 24 |
+| `--sick` | 113600, 113700 and so on to 114300 | 120 | 116 |
+
+`apart.py` ran two jobs beside them. Seed 115001 had `--edge 383` and ten nodes on each of 11 to 16 machines. Seed 115002 had `--edge 831` and one node of three threads on each of 6 to 8.
+Links between the machines went through tunnels, and their speed was not measured. A few small changes to `src/` came after `cd1c9bd`, and this run does not vouch for them.
+
+**Open breaches.** No check was changed for any of these.
+
+| Seed | What the record shows |
+|---|---|
+| 113903, 114110 | **A hang, which breaks promise 4.** The coordinator's mount hung, and it stayed coordinator for the two minutes and more until the test gave up. Supersteps went on, but no save, checkpoint or release. In both, its part of a checkpoint had hung and gone to a deputy, and another fault was near: a partition, or a pause of the ledger. Its `sick` event came in the instant of the cure. In 114110 so did its log's word that the ledger answered again, 145 s after it did. So after a failed call, the node probably hangs while reading the ledger's address from JOB |
+| 115002 | **No periodic checkpoint finished in 270 s,** with one due every 60 s. The store needs 52 s for one at full speed, and there were two rollbacks 81 s apart. Two earlier runs of this job did no better. It was warned of |
+| 115002; 112916 | `layout` listed a node as a holder 0.15 s after its release, and 0.24 s after its loss. Each question was asked before any client had seen that event, and no tile was on that node alone. This is seed 73001 again |
+| 113209; 96005 at `dacc15a` | A leaver exited with 0, and its `released` event came 11 s later. Both times a node was paused and the ledger then went away, so the release was probably in the ledger and not yet in the history |
+| 114112 | Just after a poison tile had failed the job, `layout` showed a save with no holders. The save was on disk. That `failed` event also gives its `step` as 0 |
+| 114201 | `status` showed a save that the history never got, while the coordinator's mount was stale. The job later rolled back to that save |
