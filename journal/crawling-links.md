@@ -68,3 +68,10 @@ A heartbeat that acknowledges an order now counts as an answer too. A plain sile
 
 A message that is older than the failure timeout still counts as a sign of life. So a link on which even heartbeats queue up without
 bound is found only when they pause. In one simulated run of 96, with a link ten thousand times too slow, that took 12 timeouts.
+
+## Chunks that the test did not count
+
+When tiles moved onto lanes of their own, their bytes dropped out of the traffic that excuses a slow sample. They are counted again.
+We hoped that this would cure the eight simulated runs in a million in which a healthy node is retired as crawling, and it cured none.
+In the one that we read, the simulator charges 1.6 MB on the wire for each byte of a tile, so the node cannot know how full its link is.
+They remain among the known failures.
