@@ -2,12 +2,14 @@
 
 #include <openssl/evp.h>
 
+#include <fstream>
+#include <sstream>
 #include <utility>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
-#include "ledger/members.hpp"
+#include "ledger/directory.hpp"
 
 namespace bellows::ledger {
 namespace {
@@ -31,12 +33,25 @@ CURL* make_curl() {
   return curl_easy_init();
 }
 
+/// Given a path, curl reads the file for each new connection. The job's own credentials are on the
+/// shared disk, which may hang, so they are held in memory. A site's may be renewed, and are not.
+void set_file(CURL* curl, CURLoption by_path, CURLoption by_content,
+              const std::filesystem::path& path, bool is_held) {
+  if (path.empty()) return;
+  std::ostringstream stream;
+  if (is_held) stream << std::ifstream(path).rdbuf();
+  std::string content = stream.str();
+  curl_blob blob{content.data(), content.size(), CURL_BLOB_COPY};
+  if (content.empty() || curl_easy_setopt(curl, by_content, &blob) != CURLE_OK)
+    curl_easy_setopt(curl, by_path, path.c_str());
+}
+
 }  // namespace
 
 Access private_access(const std::filesystem::path& job) {
-  const auto endpoints = [job] {
+  const auto endpoints = [directory = std::make_shared<Directory>(job)] {
     std::vector<std::string> urls;
-    for (const Member& member : read_members(job)) urls.push_back(member.client_url);
+    for (const Member& member : directory->members()) urls.push_back(member.client_url);
     return urls;
   };
   return {endpoints, net::load_credentials(job), true};
@@ -70,11 +85,14 @@ Gateway::Gateway(Access access)
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, collect);
 
   const net::Credentials& files = access_.credentials;
-  if (!files.authority.empty()) curl_easy_setopt(curl, CURLOPT_CAINFO, files.authority.c_str());
-  if (!files.certificate.empty())
-    curl_easy_setopt(curl, CURLOPT_SSLCERT, files.certificate.c_str());
-  if (!files.key.empty()) curl_easy_setopt(curl, CURLOPT_SSLKEY, files.key.c_str());
-  if (access_.own_authority) curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
+  const bool is_own = access_.own_authority;
+  if (is_own) {
+    curl_easy_setopt(curl, CURLOPT_CAINFO, nullptr);
+    curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
+  }
+  set_file(curl, CURLOPT_CAINFO, CURLOPT_CAINFO_BLOB, files.authority, is_own);
+  set_file(curl, CURLOPT_SSLCERT, CURLOPT_SSLCERT_BLOB, files.certificate, is_own);
+  set_file(curl, CURLOPT_SSLKEY, CURLOPT_SSLKEY_BLOB, files.key, is_own);
 }
 
 std::optional<nlohmann::json> Gateway::call(const std::string& path,

@@ -41,6 +41,18 @@ def test_a_working_node_falls_sick(new_job, victim, ailment):
     assert all(event["source"] == "memory" for event in job.client.events("rollback"))
 
 
+def test_a_coordinator_whose_disk_hangs_finds_the_ledger_again(new_job):
+    """A call to the ledger fails, so its address and the credentials are needed once more."""
+    job = start(new_job)
+    name = job.coordinator()
+    wake = job.faults.pause_ledger()
+    sickness = job.faults.sicken(name, "hung_mount")
+    job.sigterm(job.followers()[0])
+    time.sleep(8)
+    wake()
+    see_it_retired(job, name, sickness)
+
+
 @pytest.mark.parametrize("ailment", ["odd_library", "odd_rounding", "odd_kernels", "hung_kernels"])
 def test_a_newcomer_is_sick(new_job, ailment):
     job, dealt = start(new_job), []
