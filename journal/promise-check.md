@@ -251,3 +251,13 @@ Links between the machines went through tunnels, and their speed was not measure
 | 113209; 96005 at `dacc15a` | A leaver exited with 0, and its `released` event came 11 s later. Both times a node was paused and the ledger then went away, so the release was probably in the ledger and not yet in the history |
 | 114112 | Just after a poison tile had failed the job, `layout` showed a save with no holders. The save was on disk. That `failed` event also gives its `step` as 0 |
 | 114201 | `status` showed a save that the history never got, while the coordinator's mount was stale. The job later rolled back to that save |
+
+### The hang, mended
+
+The guess about 113903 and 114110 was close. After a failed call, a node looked the ledger's address up in JOB again, and its HTTP library also read the
+credentials from there for each new connection. So a coordinator whose mount hung could not write its own resignation. The credentials are now held in memory,
+and a list of the ledger's members that takes over 3 s to read is replaced by the last one. A new fault test pauses the ledger while the coordinator's mount hangs.
+It gave up after two minutes before the change, and passed in 23 s after it. We changed both at once, so we do not know that each was needed.
+
+The price falls under Slurm, where a node reads that list after each answer to learn whether its ledger has been replaced. While its mount hangs it cannot learn that,
+just as it could not with a stale mount.
