@@ -259,5 +259,13 @@ credentials from there for each new connection. So a coordinator whose mount hun
 and a list of the ledger's members that takes over 3 s to read is replaced by the last one. A new fault test pauses the ledger while the coordinator's mount hangs.
 It gave up after two minutes before the change, and passed in 23 s after it. We changed both at once, so we do not know that each was needed.
 
-The price falls under Slurm, where a node reads that list after each answer to learn whether its ledger has been replaced. While its mount hangs it cannot learn that,
-just as it could not with a stale mount.
+The check was then repeated on one busy machine, with 36 rounds of which 33 passed. It found that the mend was too narrow, and in one place unsafe.
+
+| Seed | What the record shows | Outcome |
+|---|---|---|
+| 120091 | The same hang with a stale mount, whose empty list replaced the good one | mended, and the new test has this case too |
+| 120041 | A follower's mount hung just after a fall back to a checkpoint. It was never named, and one checkpoint took 152 s | open |
+| 120040 | Two nodes were killed while the coordinator's mount hung. For 6 s `status` did not show that copies were missing | open |
+
+Under Slurm a node also reads the list after each answer, to learn whether its ledger has been replaced. The first mend used the last list there too, which could have let
+it believe a replaced ledger. That was taken back. So under Slurm a coordinator whose mount hangs still cannot resign.

@@ -92,7 +92,7 @@ std::optional<Entry> ask(Gateway& gateway, const std::string& path, const json& 
 }  // namespace
 
 Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
-    : directory_(job),
+    : job_(job),
       gateway_(std::make_unique<Gateway>(access_for(job, settings))),
       prefix_("/bellows/" + settings.job_id() + "/") {
   if (!settings.etcd().empty()) tenancy_ = std::make_unique<Tenancy>(*gateway_, settings.job_id());
@@ -128,7 +128,7 @@ void Etcd::erase() {
 /// ledger that went back to an older state at the takeover, which the protocol copes with.
 std::optional<Entry> Etcd::unless_replaced(std::optional<Entry> answer) {
   if (!answer || may_move_ == false) return answer;
-  const std::vector<Member> members = directory_.members();
+  const std::vector<Member> members = read_members(job_);
   const auto sender = std::ranges::find(members, gateway_->endpoint(), &Member::client_url);
   if (sender != members.end()) may_move_ = sender->may_move;
   if (sender != members.end() || members.empty()) return answer;

@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 
-#include "ledger/directory.hpp"
 #include "protocol/world.hpp"
 #include "wire/job.pb.h"
 
@@ -44,7 +43,7 @@ class Etcd {
   std::optional<Entry> write(const std::string& expected_stamp, const Entry& next);
   std::optional<Entry> unless_replaced(std::optional<Entry> answer);
 
-  Directory directory_;
+  const std::filesystem::path job_;
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<Tenancy> tenancy_;  ///< Null for a private etcd.
   std::optional<bool> may_move_;      ///< As in Member, once it is known.

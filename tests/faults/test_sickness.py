@@ -41,12 +41,13 @@ def test_a_working_node_falls_sick(new_job, victim, ailment):
     assert all(event["source"] == "memory" for event in job.client.events("rollback"))
 
 
-def test_a_coordinator_whose_disk_hangs_finds_the_ledger_again(new_job):
+@pytest.mark.parametrize("ailment", ["hung_mount", "stale_mount"])
+def test_a_coordinator_whose_disk_fails_finds_the_ledger_again(new_job, ailment):
     """A call to the ledger fails, so its address and the credentials are needed once more."""
     job = start(new_job)
     name = job.coordinator()
     wake = job.faults.pause_ledger()
-    sickness = job.faults.sicken(name, "hung_mount")
+    sickness = job.faults.sicken(name, ailment)
     job.sigterm(job.followers()[0])
     time.sleep(8)
     wake()
