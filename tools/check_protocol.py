@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Checks two rules of src/protocol: each part of the order has one writer, and no predicate arms a
-timer."""
+"""Checks rules of src/protocol: each part of the order and of the record has one writer, and no
+predicate arms a timer."""
 
 import collections
 import re
@@ -8,6 +8,8 @@ import sys
 from pathlib import Path
 
 EDIT = re.compile(r"edit_order\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(\)?(->\w+_deputies)?")
+# The compiler keeps the rest of the record to office/draft.
+EDIT_OF_RECORD = re.compile(r"changes\.edit_(\w+)\(")
 # A recovery rewinds these before the era's order has a cursor. Their writers start only after it.
 REWOUND = {"failure/recovery.cpp", "failure/fallback.cpp"}
 
@@ -22,10 +24,12 @@ def writers(folder):
     for file in sorted(folder.rglob("*.cpp")):
         name = str(file.relative_to(folder))
         for field, deputies in EDIT.findall(file.read_text()) if name not in REWOUND else []:
-            found[field + ".deputies" * bool(deputies)].add(name)
+            found["order's " + field + ".deputies" * bool(deputies)].add(name)
+        for field in EDIT_OF_RECORD.findall(file.read_text()):
+            found["record's " + field].add(name)
     for field, files in found.items():
         if len(files) > 1:
-            yield f"the order's {field} is written by {' and '.join(sorted(files))}"
+            yield f"the {field} is written by {' and '.join(sorted(files))}"
 
 
 def body(text, start):

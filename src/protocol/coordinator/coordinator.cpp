@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "protocol/coordinator/office/retirement.hpp"
-#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/office/succession.hpp"
 #include "protocol/coordinator/status.hpp"
 
@@ -81,13 +80,9 @@ void Coordinator::take_office() {
   office_.saved_step = history.saved.value_or(history.last_step ? 0 : office_.saved_step);
   auto& order = office_.edit_order();
   order.set_checkpoint_step(std::max(order.checkpoint_step(), history.checkpoint));
-  auto& self = *find_member(office_.scribe.edit(), context_.self());
-  if (self.joined_at() == 0) {
-    self.set_joined_at(context_.job_time());
-    office_.announce("joined", self);
-    if (!self.has_deadline() && was_asked_for(office_.draft(), self.info()))
-      self.set_deadline(self.joined_at());
-  }
+  office_.changes.touch();  // A job that has ended is wound up by this version.
+  if (find_member(office_.draft(), context_.self())->joined_at() == 0)
+    office_.changes.admit(context_.config().info, 0);
   recovery_.begin("the coordinator was lost");
   for (const auto& member : office_.draft().members()) {
     if (tree_.contacts.is_gone(member.info().id())) detector_.probe(member.info().id());
@@ -313,8 +308,7 @@ void Coordinator::hand_over_if_leaving() {
   // It may have died unnoticed, and the job would then have to elect another.
   const NodeId id = successor->info().id();
   if (context_.now() > tree_.contacts.answered_at(id) + kProbePatience) return detector_.probe(id);
-  office_.scribe.edit().set_coordinator(id);
-  office_.scribe.edit().set_term(record.term() + 1);
+  office_.changes.name_successor(id);
   stage_ = Stage::kHandingOver;
 }
 

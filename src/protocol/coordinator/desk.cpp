@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "protocol/coordinator/office/retirement.hpp"
-#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/status.hpp"
 #include "wire/record_codec.hpp"
 
@@ -44,11 +43,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   const Seconds age_s = now - applicant.started_by;
   if (!is_name_free(from, join.info().name())) return;
   office_.unfit.erase(join.info().name());
-  auto& member = add_member(office_.scribe.edit_aside(), join.info());
-  member.set_joined_at(office_.context.job_time());
-  office_.announce("joined", member);
-  if (was_asked_for(draft, join.info(), member.joined_at(), age_s))
-    member.set_deadline(member.joined_at());
+  office_.changes.admit(join.info(), age_s);
   parts_.planning.nodes_changed();
 }
 
@@ -112,10 +107,7 @@ void Desk::ask_for_checkpoint(const wire::Peer& from, std::uint64_t id, bool bet
 /// A node that a scheduler starts over and over is named once in a term.
 void Desk::note_unfit(const wire::Request::Unfit& unfit) {
   if (office_.unfit.size() >= kMaxWaiting || !office_.unfit.insert(unfit.node()).second) return;
-  auto event = office_.chronicle.event("refused");
-  event.set_node(unfit.node());
-  event.set_why(unfit.why());
-  office_.scribe.announce(std::move(event));
+  office_.changes.announce("refused", unfit.node(), unfit.why());
   office_.needs_review = true;
 }
 

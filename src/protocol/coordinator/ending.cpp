@@ -14,7 +14,8 @@ void Ending::review() {
   const bool has_finished = office_.order().cursor().finished();
   if (waiting_ || (!has_finished && !office_.context.record().suspending())) return;
   if (!office_.context.due(next_try_)) return;
-  office_.abort_resizes(has_finished ? "the job has finished" : "the job is being suspended");
+  office_.changes.abort_resizes(has_finished ? "the job has finished"
+                                             : "the job is being suspended");
   waiting_ = true;
   checkpointer_.abandon();
   checkpointer_.request([this, era = office_.draft().era()](Step step, const std::string& error) {
@@ -66,8 +67,7 @@ void Ending::suspended(const std::string& error) {
   if (++failures_ < kMaxFailures) return;
   failures_ = 0;
   office_.chronicle.warn("the job cannot be suspended without a checkpoint, so it goes on");
-  office_.scribe.edit().set_suspending(false);
-  office_.scribe.edit().clear_outcome();
+  office_.changes.set_suspending("");
 }
 
 }  // namespace bellows::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <optional>
@@ -38,6 +39,14 @@ class View {
   std::unordered_map<NodeId, std::size_t> positions_;
   std::size_t fan_out_ = 0;
 };
+
+/// std::erase_if, for a list in a message.
+template <class Item, class Unwanted>
+int erase_if(google::protobuf::RepeatedPtrField<Item>& list, Unwanted unwanted) {
+  const int before = list.size();
+  list.erase(std::remove_if(list.begin(), list.end(), unwanted), list.end());
+  return before - list.size();
+}
 
 /// For a record, or anything else that names one by its term and version.
 template <class Versioned>

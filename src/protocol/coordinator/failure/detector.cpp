@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "protocol/coordinator/office/retirement.hpp"
-#include "protocol/coordinator/office/roster.hpp"
 
 namespace bellows::protocol {
 
@@ -203,10 +202,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   const auto& member = *find_member(office_.draft(), node);
   const bool is_retired = retirement_of(office_.draft(), node) != nullptr;
   const bool may_rejoin = is_set_aside(office_.draft(), node);
-  auto event = office_.chronicle.event(may_rejoin ? "set_aside" : "lost");
-  event.set_node(member.info().name());
-  event.set_why(why);
-  office_.scribe.announce(std::move(event));
+  office_.changes.announce(may_rejoin ? "set_aside" : "lost", member.info().name(), why);
   if (checkpointer_.is_written_by(node)) checkpointer_.abandon();
   if (!recovery_.can_do_without(member)) {
     recovery_.begin(fmt::format("node {} was lost", member.info().name()));
@@ -214,7 +210,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;
   if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
   if (!contacts_.is_gone(node) && !is_retired) verdicts_.push_back({member, office_.context.now()});
-  remove_member(office_.scribe.edit(), node, how);
+  office_.changes.remove(node, how);
 }
 
 /// If the ledger went away just as a verdict was given, it lapses, and the node is tried afresh.
@@ -229,7 +225,7 @@ bool Detector::review(const Verdict& verdict) {
     return event.event() == "lost" && event.node() == info.name();
   };
   if (!office_.scribe.retract(is_its_loss)) return false;
-  reinstate_member(office_.scribe.edit(), verdict.member);
+  office_.changes.reinstate(verdict.member);
   probe(info.id());
   return true;
 }

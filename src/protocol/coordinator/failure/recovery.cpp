@@ -38,20 +38,14 @@ bool fits(const plan::Problem& problem, const plan::Assignment& owners,
 
 void Recovery::stop(wire::JobState state, const std::string& why) {
   if (has_ended(office_.draft()) || office_.draft().has_halt()) return;
-  auto& halt = *office_.scribe.edit().mutable_halt();
-  halt.set_state(state);
-  halt.set_why(why);
+  office_.changes.set_halt(state, why);
   begin(why);
 }
 
 void Recovery::begin(const std::string& why) {
   if (has_ended(office_.draft())) return;
   began_at_ = office_.context.now();
-  office_.abort_resizes(why);
-  auto& record = office_.scribe.edit();
-  record.set_era(record.era() + 1);
-  record.clear_restore();
-  if (record.state() == wire::RUNNING) record.set_state(wire::RECOVERING);
+  office_.changes.begin_era(why);
 }
 
 bool Recovery::can_do_without(const wire::Member& member) const {
@@ -190,8 +184,8 @@ bool Recovery::enlist_everyone() {
     return false;
   }
   enlisted_in_ = office_.draft().era();
-  for (auto& member : *office_.scribe.edit().mutable_members()) {
-    if (is_wanted(member)) member.set_working(true);
+  for (const auto& member : office_.draft().members()) {
+    if (is_wanted(member)) office_.changes.set_working(member.info().id(), true);
   }
   return true;
 }
@@ -258,35 +252,25 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
                       step));
     }
     restore.set_packed(!plan.fits || office_.draft().has_halt());
-    if (plan.fits || !is_on_disk(restore.cursor())) commit(restore, std::move(*plan.layout));
+    if (!plan.fits && is_on_disk(restore.cursor())) return;
+    office_.changes.commit_restore(restore, std::move(*plan.layout));
+    if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();
   };
   tasks_.run(Pool::kPlan, "plan", {}, std::move(work), done);
-}
-
-void Recovery::commit(wire::Restore restore, wire::Layout layout) {
-  layout.set_number(office_.next_layout_number());
-  // Clients are about to see this number, so the history must vouch for it.
-  auto event = office_.chronicle.event("restoring");
-  event.set_layout(layout.number());
-  office_.scribe.announce(std::move(event));
-  const bool is_from_memory = restore.source() == wire::Restore::MEMORY;
-  *office_.scribe.edit().mutable_layout() = std::move(layout);
-  *office_.scribe.edit().mutable_restore() = std::move(restore);
-  if (is_from_memory) discharge_the_empty_handed();
 }
 
 /// Those who came after the save have no tiles now. As newcomers they get some in the next wave; as
 /// working members they would have to wait until no more arrive.
 void Recovery::discharge_the_empty_handed() {
-  auto& record = office_.scribe.edit();
+  const auto& record = office_.draft();
   const auto is_of_save = [&](const wire::Inventory::Save& save) {
     return save.step() == record.restore().cursor().step() && !save.tiles().empty();
   };
-  for (auto& member : *record.mutable_members()) {
+  for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
     if (node == office_.context.self() || takes_part(record.layout(), node)) continue;
     if (std::ranges::none_of(office_.report_of(node).inventory().saves(), is_of_save))
-      member.set_working(false);
+      office_.changes.set_working(node, false);
   }
 }
 
@@ -386,7 +370,7 @@ void Recovery::restored() {
   office_.saved_step = is_saved ? std::min(office_.saved_step, step) : 0;
   office_.edit_order().set_saved_step(office_.saved_step);
   if (!is_saved) office_.edit_order().set_checkpoint_step(step);
-  office_.scribe.edit().set_state(wire::RUNNING);
+  office_.changes.set_running();
 }
 
 }  // namespace bellows::protocol

@@ -62,7 +62,6 @@ class Recovery {
   void lay_out_afresh(wire::Restore restore);
   template <class Work>
   void commit_when_planned(wire::Restore restore, Work work);
-  void commit(wire::Restore restore, wire::Layout layout);
   bool is_on_disk(const wire::Cursor& cursor) const;
   void cannot_fit();
 

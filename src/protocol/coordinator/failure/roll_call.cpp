@@ -22,10 +22,11 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
     sample_.reset();
   }
   if (has_failed && asked_at_ > contacts_.running_since()) failed_at_ = context.now();
+  // Where most have died no side has a majority, and the sides can compare only through the ledger.
   if (!is_needed || is_in_touch()) {
-    declare(std::nullopt);
+    office_.changes.set_support(std::nullopt);
   } else if (has_failed && asked_at_ > valid_since()) {
-    declare(contacts_.support(*sample_, asked_at_));
+    office_.changes.set_support(contacts_.support(*sample_, asked_at_));
   }
   if (!wanted || has_failed) {
     first_answered_at_ = kNever;
@@ -54,14 +55,6 @@ void RollCall::begin_round() {
 bool RollCall::is_answered() const {
   const bool has_witness = sample_->nodes.size() > 1 || witnessed_ == asked_at_;
   return has_witness && contacts_.is_in_touch(*sample_, asked_at_);
-}
-
-/// Where most have died no side has a majority, and the sides can compare only through the ledger.
-void RollCall::declare(std::optional<std::uint32_t> support) {
-  const auto& draft = office_.draft();
-  if (!support && draft.has_support()) office_.scribe.edit_aside().clear_support();
-  if (support && (!draft.has_support() || draft.support() != *support))
-    office_.scribe.edit_aside().set_support(*support);
 }
 
 Seconds RollCall::in_touch_for(Seconds since) const {

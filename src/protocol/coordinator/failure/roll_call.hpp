@@ -31,7 +31,6 @@ class RollCall {
  private:
   void begin_round();
   bool is_answered() const;
-  void declare(std::optional<std::uint32_t> support);
   /// Before this the coordinator did not run, or the ledger was away, or some had no vote yet.
   Seconds valid_since() const;
 

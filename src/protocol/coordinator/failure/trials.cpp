@@ -75,9 +75,7 @@ void Trials::read_last_words() {
     for (const auto& gone : departures) {
       if (!is_unexplained(gone) || !words.value->contains(gone.id())) continue;
       // So that no later coordinator, and no later run of the job, hears the same words again.
-      for (auto& departure : *office_.scribe.edit().mutable_departures()) {
-        if (departure.id() == gone.id()) departure.set_why(wire::Departure::REFUSED);
-      }
+      office_.changes.refuse(gone.id());
       Suspect suspect{.fault = words.value->at(gone.id())};
       suspect.node.set_id(gone.id());
       suspect.node.set_name(gone.name());
@@ -92,12 +90,9 @@ void Trials::hear_failure(const Suspect& suspect) {
   const auto* known = retirement_of(record, node.id());
   if (has_ended(record) || record.has_halt() || (known != nullptr && known->has_on_trial())) return;
   if (!heard_.insert(node.id()).second) return;
-  auto event = office_.chronicle.event("fault");
-  event.set_node(node.name());
+  auto& event = office_.changes.announce("fault", node.name(), fault.what());
   event.set_step(fault.step());
-  event.set_why(fault.what());
   if (!fault.backtrace().empty()) event.set_backtrace(fault.backtrace());
-  office_.scribe.announce(std::move(event));
 
   // A whole rack of newcomers may crash in one superstep that its owners compute well.
   const bool stops_the_job = is_working && furthest_ < fault.step();

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -11,7 +10,8 @@ namespace bellows::protocol {
 Office::Office(Context& context, wire::Record record, wire::Order order, Scribe::Hooks hooks)
     : context(context),
       chronicle(context, record),
-      scribe(context, chronicle, std::move(record), std::move(hooks)),
+      changes(context, record),
+      scribe(context, chronicle, changes, std::move(record), std::move(hooks)),
       order_(std::move(order)) {
   order_.set_term(draft().term());
 }
@@ -30,11 +30,6 @@ std::optional<wire::Order> Office::take_edited_order() {
 std::uint64_t Office::next_id() {
   constexpr int kTermShift = 40;
   return (order_.term() << kTermShift) + context.unique_number();
-}
-
-std::uint64_t Office::next_layout_number() {
-  scribe.edit().set_last_number(draft().last_number() + 1);
-  return draft().last_number();
 }
 
 const wire::Report& Office::report_of(NodeId node) const {
@@ -117,64 +112,15 @@ bool Office::may_be_in(std::uint64_t layout, NodeId node) const {
   return !known || takes_part(*known, node);
 }
 
-void Office::announce(const char* event, const wire::Member& member) {
-  auto announced = chronicle.event(event);
-  announced.set_node(member.info().name());
-  if (member.has_deadline()) announced.set_deadline(member.deadline());
-  scribe.announce(std::move(announced));
-}
-
-void Office::abort_resizes(const std::string& why) {
-  if (draft().resizes().empty()) return;
-  for (const auto& resize : draft().resizes()) {
-    auto event = chronicle.event("resize_abort");
-    event.set_resize(resize.id());
-    event.set_why(why);
-    scribe.announce(std::move(event));
-  }
-  scribe.edit().clear_resizes();
-}
-
 void Office::suspend(const std::string& why) {
   if (!draft().has_layout()) return end_job(wire::SUSPENDED, why);
-  if (draft().suspending()) return;
-  scribe.edit().set_suspending(true);
-  scribe.edit().set_outcome(why);
+  if (!draft().suspending()) changes.set_suspending(why);
 }
 
-void Office::halt(wire::JobState state, const std::string& why) {
-  if (has_ended(draft())) return;
-  scribe.edit().set_needs_mending(true);
-  end_job(state, why);
-}
-
-void Office::end_job(wire::JobState state, const std::string& outcome) {
-  if (has_ended(draft())) return;
-  abort_resizes("the job has ended");
-  auto& record = scribe.edit();
-  record.set_state(state);
-  record.set_outcome(outcome);
-  record.set_suspending(false);
-  record.clear_halt();
-  for (const auto& member : record.members()) {
-    // What the nodes hold may be newer than the checkpoint, if a fault has stopped the job.
-    const bool is_released = (state == wire::SUSPENDED && !record.needs_mending()) ||
-                             (state == wire::FINISHED && is_wanted_back(record, member));
-    if (!is_released) continue;
-    announce("released", member);
-    note_departure(record, member.info(), wire::Departure::RELEASED);
-  }
-  auto event = chronicle.event(state == wire::FINISHED ? "finished"
-                               : state == wire::FAILED ? "failed"
-                                                       : "suspended");
+void Office::end_job(wire::JobState state, const std::string& outcome, bool needs_mending) {
   const bool is_on_disk = state == wire::SUSPENDED || !order_.has_cursor();
-  event.set_step(is_on_disk ? order_.checkpoint_step() : order_.cursor().step());
-  if (state == wire::FINISHED) {
-    event.set_digest(outcome);
-  } else {
-    event.set_why(outcome);
-  }
-  scribe.announce(std::move(event));
+  changes.end(state, outcome, is_on_disk ? order_.checkpoint_step() : order_.cursor().step(),
+              needs_mending);
 }
 
 }  // namespace bellows::protocol

@@ -23,9 +23,10 @@ class Office {
 
   Context& context;
   Chronicle chronicle;
+  Draft changes;  ///< To the record.
   Scribe scribe;
 
-  const wire::Record& draft() const { return scribe.draft(); }
+  const wire::Record& draft() const { return changes.record(); }
 
   const wire::Order& order() const { return order_; }
   wire::Order& edit_order();
@@ -33,7 +34,6 @@ class Office {
   std::optional<wire::Order> take_edited_order();
   /// Unique within the job.
   std::uint64_t next_id();
-  std::uint64_t next_layout_number();
 
   /// All working members' tallies combined; null while no shape of the tree is whole.
   /// Until the tree has formed, it leaves out those who have just been put to work.
@@ -95,13 +95,11 @@ class Office {
   /// Whether the node owns tiles in that layout, or may: a successor need not know old layouts.
   bool may_be_in(std::uint64_t layout, NodeId node) const;
 
-  void announce(const char* event, const wire::Member& member);
-  void abort_resizes(const std::string& why);
   void suspend(const std::string& why);
   /// Ends the job at once, as SUSPENDED or FAILED, for a fault that the user must mend. Its nodes
   /// exit with an error, and it can be resumed.
-  void halt(wire::JobState state, const std::string& why);
-  void end_job(wire::JobState state, const std::string& outcome);
+  void halt(wire::JobState state, const std::string& why) { end_job(state, why, true); }
+  void end_job(wire::JobState state, const std::string& outcome, bool needs_mending = false);
 
  private:
   wire::Order order_;

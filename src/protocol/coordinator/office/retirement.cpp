@@ -30,7 +30,7 @@ bool is_remembered(const Office& office, const wire::Retirement& retirement) {
 }
 
 wire::Retirement& edit_retirement(Office& office, NodeId node) {
-  auto& all = *office.scribe.edit().mutable_retirements();
+  auto& all = office.changes.edit_retirements();
   const auto found =
       std::find_if(all.begin(), all.end(), [&](const auto& one) { return one.id() == node; });
   BELLOWS_CHECK(found != all.end());
@@ -43,12 +43,6 @@ bool has_another_node(const wire::Record& record, NodeId node) {
   });
 }
 
-void forget_old_retirements(Office& office) {
-  auto& all = *office.scribe.edit().mutable_retirements();
-  const auto is_old = [&](const auto& one) { return !is_remembered(office, one); };
-  all.erase(std::remove_if(all.begin(), all.end(), is_old), all.end());
-}
-
 /// Null if no more may be retired.
 wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node) {
   const auto* member = find_member(office.draft(), node.id());
@@ -56,8 +50,9 @@ wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node) {
   const bool is_working = member == nullptr || member->working();
   if (is_working && retirements_left(office) == 0) return nullptr;
   if (!has_another_node(office.draft(), node.id())) return nullptr;
-  forget_old_retirements(office);
-  auto* retirement = office.scribe.edit().add_retirements();
+  auto& all = office.changes.edit_retirements();
+  erase_if(all, [&](const auto& one) { return !is_remembered(office, one); });
+  auto* retirement = all.Add();
   retirement->set_id(node.id());
   retirement->set_name(node.name());
   retirement->set_was_working(is_working);
@@ -65,13 +60,6 @@ wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node) {
   retirement->set_is_wanted_back(member != nullptr && member->has_deadline());
   office.needs_review = true;
   return retirement;
-}
-
-void announce(Office& office, const char* name, const wire::Retirement& retirement) {
-  auto event = office.chronicle.event(name);
-  event.set_node(retirement.name());
-  event.set_why(retirement.evidence());
-  office.scribe.announce(std::move(event));
 }
 
 }  // namespace
@@ -87,7 +75,7 @@ bool retire(Office& office, NodeId node, const std::string& evidence, wire::Reti
   if (retirement == nullptr) return false;
   retirement->set_evidence(evidence);
   retirement->set_how(how);
-  announce(office, "sick", *retirement);
+  office.changes.announce("sick", retirement->name(), evidence);
   return true;
 }
 
@@ -111,14 +99,12 @@ void convict(Office& office, NodeId node) {
   retirement.clear_on_trial();
   retirement.set_at(office.context.job_time());
   retirement.set_evidence(retirement.evidence() + ", which did not happen on another node");
-  announce(office, "sick", retirement);
-  if (was_set_aside) announce(office, "lost", retirement);
+  office.changes.announce("sick", retirement.name(), retirement.evidence());
+  if (was_set_aside) office.changes.announce("lost", retirement.name(), retirement.evidence());
 }
 
 void acquit(Office& office, NodeId node) {
-  auto& all = *office.scribe.edit().mutable_retirements();
-  const auto is_its = [&](const auto& one) { return one.id() == node; };
-  all.erase(std::remove_if(all.begin(), all.end(), is_its), all.end());
+  erase_if(office.changes.edit_retirements(), [&](const auto& one) { return one.id() == node; });
 }
 
 bool is_set_aside(const wire::Record& record, NodeId node) {

@@ -48,13 +48,6 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) 
   members.erase(found);
 }
 
-void reinstate_member(wire::Record& record, const wire::Member& member) {
-  auto& departures = *record.mutable_departures();
-  const auto is_its = [&](const auto& departure) { return departure.id() == member.info().id(); };
-  departures.erase(std::remove_if(departures.begin(), departures.end(), is_its), departures.end());
-  *record.add_members() = member;
-}
-
 bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now,
                    Seconds age_s) {
   // Its age has grown a little on the way here.

@@ -4,22 +4,20 @@
 #include "protocol/core/context.hpp"
 #include "wire/record.pb.h"
 
-// Edits to the record's list of members.
+// The record's list of members: how the Draft edits it, and questions about it.
 namespace bellows::protocol {
 
 wire::Member* find_member(wire::Record& record, NodeId node);
 
 wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node);
 void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why);
-/// Undoes remove_member().
-void reinstate_member(wire::Record& record, const wire::Member& member);
 void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why);
 
 /// Whether a request was meant for this node, which is joining. It may have been released before it
 /// heard of its admission, by a ledger that has forgotten both. Or it was named just after a
 /// restart, while the record still had its dead self.
-bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now = kNever,
-                   Seconds age_s = 0);
+bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now,
+                   Seconds age_s);
 
 bool receives_in_drain(const wire::Record& record, NodeId node);
 

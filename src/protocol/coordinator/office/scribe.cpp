@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
-#include "protocol/coordinator/office/roster.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
@@ -14,60 +12,40 @@ constexpr Seconds kAuditInterval = 2;
 
 }  // namespace
 
-Scribe::Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hooks hooks)
+Scribe::Scribe(Context& context, Chronicle& chronicle, Draft& draft, wire::Record record,
+               Hooks hooks)
     : context_(context),
       chronicle_(chronicle),
+      draft_(draft),
       hooks_(std::move(hooks)),
       tasks_(context.world()),
       term_(record.term()),
-      draft_(record),
       written_(std::move(record)),
       ledger_stamp_(stamp_of(written_)),
       confirmed_(written_.version()),
       published_(written_.version()),
       kept_layout_(written_.layout().number()),
-      next_audit_(context.now() + kAuditInterval) {
-  draft_.clear_events();
-  draft_.clear_claims();
-}
-
-wire::Record& Scribe::edit() {
-  settles_at_ = draft_.version() + 1;
-  return edit_aside();
-}
-
-wire::Record& Scribe::edit_aside() {
-  dirty_ = true;
-  context_.again();
-  return draft_;
-}
+      next_audit_(context.now() + kAuditInterval) {}
 
 /// The ledger may have taken that write, or may yet. Then the next one goes over it, and as it was
 /// never published nothing rests on it.
 bool Scribe::retract(const std::function<bool(const wire::Event&)>& is_it) {
   if (busy_ || written_.term() != term_) return false;
-  std::vector<wire::Event> events;
-  for (const auto& event : written_.events()) {
-    if (writing_ && event.version() == written_.version()) events.push_back(event);
-  }
-  events.insert(events.end(), draft_.events().begin(), draft_.events().end());
-  const auto found = std::ranges::find_if(events, is_it);
-  if (found == events.end()) return false;
-  events.erase(found);
-  edit().mutable_events()->Assign(events.begin(), events.end());
+  if (!draft_.retract(is_it, writing_ ? &written_ : nullptr)) return false;
   writing_ = false;
   return true;
 }
 
 void Scribe::when_published(std::function<void()> callback) {
   if (has_published_all()) return callback();
-  waiters_.emplace_back(draft_.version() + (dirty_ ? 1 : 0), std::move(callback));
+  waiters_.emplace_back(draft_.record().version() + (draft_.has_changed() ? 1 : 0),
+                        std::move(callback));
 }
 
 void Scribe::when_output_is_safe(std::function<void()> callback) {
   chronicle_.after_writing(true, [this, callback = std::move(callback)] {
     if (!chronicle_.is_output_at_risk()) return callback();
-    edit();
+    draft_.touch();
     when_published(callback);
   });
 }
@@ -78,42 +56,13 @@ void Scribe::reconcile(const store::Summary& history) {
   if (written_.version() > written_.claims() || !chronicle_.loose_ends().nodes.empty()) {
     chronicle_.warn("the ledger is older than the job's history; it must have been restored");
   }
-  constexpr std::uint64_t kLeap = 1000;
-  auto& record = edit();
-  record.set_version(history.version + kLeap);
-  record.set_era(record.era() + record.version());
-  record.set_shape(record.shape() + record.version());
-  record.set_last_number(std::max(record.last_number(), history.layout) + kLeap);
-  record.set_last_resize(std::max(record.last_resize(), history.resize) + kLeap);
-  record.clear_resizes();
-  const auto& ends = chronicle_.loose_ends();
-  for (const auto& member : written_.members()) {
-    const auto& info = member.info();
-    if (info.id() == context_.self() || ends.nodes.contains(info.name())) continue;
-    const bool was_released = ends.released.contains(info.name());
-    remove_member(record, info.id(),
-                  was_released ? wire::Departure::RELEASED : wire::Departure::LOST);
-  }
-  auto forgotten = ends.nodes;
-  for (const auto& member : record.members()) {
-    if (member.joined_at() > 0) forgotten.erase(member.info().name());
-  }
-  for (const auto& name : forgotten) {
-    auto event = chronicle_.event("lost");
-    event.set_node(name);
-    announce(std::move(event));
-  }
-  for (const auto resize : ends.resizes) {
-    auto event = chronicle_.event("resize_abort");
-    event.set_resize(resize);
-    event.set_why("the ledger has forgotten it");
-    announce(std::move(event));
-  }
+  draft_.catch_up(written_, history, chronicle_.loose_ends());
 }
 
 void Scribe::advance() {
   if (busy_ || deposed_) return;
-  if (!writing_ && dirty_ && written_.term() == term_ && context_.due(next_write_at()))
+  if (!writing_ && draft_.has_changed() && written_.term() == term_ &&
+      context_.due(next_write_at()))
     begin_write();
   if (writing_) {
     if (context_.due(next_try_)) write();
@@ -129,24 +78,18 @@ Seconds Scribe::next_write_at() const {
     return std::tuple(record.term(), record.era(), record.state(), record.layout().number(),
                       record.last_resize());
   };
-  if (gist(draft_) != gist(written_)) return -kNever;
-  return began_writing_at_ + kGapPerMember * draft_.members_size();
+  if (gist(draft_.record()) != gist(written_)) return -kNever;
+  return began_writing_at_ + kGapPerMember * draft_.record().members_size();
 }
 
 void Scribe::begin_write() {
   began_writing_at_ = context_.now();
-  dirty_ = false;
   writing_ = true;
   next_try_ = 0;
-  draft_.set_version(draft_.version() + 1);
-  draft_.set_written_at(context_.job_time());
-  arrange_tree(draft_, written_);
-  for (auto& event : *draft_.mutable_events()) event.set_version(draft_.version());
-  written_ = draft_;
+  written_ = draft_.next_version(written_);
   chronicle_.entrust(written_, has_ended(written_) || chronicle_.is_output_at_risk()
                                    ? Chronicle::kRoomInLedger
                                    : 0);
-  draft_.clear_events();
 }
 
 void Scribe::write() {
@@ -163,7 +106,7 @@ void Scribe::audit() {
     next_audit_ = context_.after(kAuditInterval);
     if (writing_ || version != written_.version()) return;
     away_ = !entry;
-    if (entry && entry->stamp != ledger_stamp_) edit();
+    if (entry && entry->stamp != ledger_stamp_) draft_.touch();
   };
   context_.world().read_ledger(tasks_.guard(read));
 }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/coordinator/office/draft.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -22,17 +23,7 @@ class Scribe {
   };
 
   /// `record` is in the ledger already.
-  Scribe(Context& context, Chronicle& chronicle, wire::Record record, Hooks hooks);
-
-  /// The record as it will be.
-  const wire::Record& draft() const { return draft_; }
-  wire::Record& edit();
-  /// For a change that nothing has to wait for, such as an arrival. A stream of those could
-  /// otherwise keep the record from ever being settled.
-  wire::Record& edit_aside();
-
-  /// An event that is logged if and when the draft commits.
-  void announce(wire::Event event) { *edit_aside().add_events() = std::move(event); }
+  Scribe(Context& context, Chronicle& chronicle, Draft& draft, wire::Record record, Hooks hooks);
 
   /// Takes back an announcement, and with it the write that carries it, if the ledger has not
   /// confirmed that. Not while a call is under way. Returns whether it did.
@@ -50,9 +41,11 @@ class Scribe {
   void advance();
 
   bool is_writing() const { return writing_; }
-  /// The draft is what the nodes have been told, but for edits made aside.
-  bool is_settled() const { return published_ >= settles_at_; }
-  bool has_published_all() const { return !dirty_ && published_ == draft_.version(); }
+  /// The draft is what the nodes have been told, but for changes that nothing waits for.
+  bool is_settled() const { return published_ >= draft_.settles_at(); }
+  bool has_published_all() const {
+    return !draft_.has_changed() && published_ == draft_.record().version();
+  }
   bool is_deposed() const { return deposed_; }
   bool is_ledger_away() const { return away_; }
 
@@ -69,19 +62,17 @@ class Scribe {
 
   Context& context_;
   Chronicle& chronicle_;
+  Draft& draft_;
   Hooks hooks_;
   Tasks tasks_;
   const std::uint64_t term_;
-  wire::Record draft_;
   wire::Record written_;  ///< The last that was, or is being, written.
   std::set<NodeId> lost_;
   std::string ledger_stamp_;
   std::uint64_t confirmed_;  ///< The last version that the ledger is known to have taken.
   std::uint64_t published_;
-  std::uint64_t settles_at_ = 0;
   std::uint64_t kept_layout_;
   std::deque<std::pair<std::uint64_t, std::function<void()>>> waiters_;
-  bool dirty_ = false;
   bool writing_ = false;
   bool busy_ = false;
   bool away_ = false;

@@ -15,8 +15,6 @@
 namespace bellows::protocol {
 namespace {
 
-constexpr int kMaxReceipts = 16;
-
 /// Whether it is worth queueing behind. One that has left a job on one node may be waiting for the
 /// next resize itself.
 bool is_ahead(const wire::Record& record, const wire::Member& member) {
@@ -66,24 +64,13 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
 
 void Demands::grant(wire::Receipt receipt, Seconds deadline) {
   for (int i = 0; i < receipt.ids_size(); ++i) {
-    auto event = office_.chronicle.event("receipt");
+    auto& event = office_.changes.announce("receipt", receipt.names(i));
     event.set_request(receipt.request());
-    event.set_node(receipt.names(i));
     event.set_id(receipt.ids(i));
     event.set_deadline(deadline);
-    office_.scribe.announce(std::move(event));
     mark(receipt.ids(i), deadline);
   }
-  keep(std::move(receipt));
-}
-
-void Demands::keep(wire::Receipt receipt) {
-  auto& kept = *office_.scribe.edit().mutable_receipts();
-  const auto earlier =
-      std::ranges::find(std::as_const(kept), receipt.request(), &wire::Receipt::request);
-  if (earlier != kept.cend()) kept.erase(earlier);
-  if (kept.size() >= kMaxReceipts) kept.DeleteSubrange(0, 1);
-  *kept.Add() = std::move(receipt);
+  office_.changes.keep(std::move(receipt));
 }
 
 void Demands::recall(const std::vector<wire::Event>& events) {
@@ -93,7 +80,7 @@ void Demands::recall(const std::vector<wire::Event>& events) {
     receipt.set_request(granted.request());
     receipt.add_names(granted.node());
     receipt.add_ids(granted.id());
-    keep(receipt);
+    office_.changes.keep(receipt);
     mark(granted.id(), granted.deadline());
   }
 }
@@ -158,7 +145,7 @@ void Demands::mark(NodeId node, Seconds deadline) {
   set_deadline(node, deadline);
   if (!is_new) return;
   note_wanted_back(office_, node);
-  office_.announce("release_requested", *member);
+  office_.changes.announce("release_requested", *member);
 }
 
 void Demands::set_deadline(NodeId node, Seconds deadline) {
@@ -167,9 +154,7 @@ void Demands::set_deadline(NodeId node, Seconds deadline) {
   const bool is_new = !known->has_deadline();
   const bool was_draining = is_draining(*known);
   const bool queues = is_new && can_queue(*known, deadline);
-  auto& member = *find_member(queues ? office_.scribe.edit_aside() : office_.scribe.edit(), node);
-  member.set_deadline(deadline);
-  member.set_queued(queues);
+  office_.changes.set_deadline(node, deadline, queues);
   if (queues) return;
   deadline_.leavers_changed();
   if (was_draining) return;
@@ -243,7 +228,7 @@ void Demands::review_queue() {
     next_queue_estimate_ = office_.context.after(1);
     if (can_wait_until(earliest)) return;
   }
-  for (auto& member : *office_.scribe.edit().mutable_members()) member.clear_queued();
+  office_.changes.call_up_queue();
   deadline_.leavers_changed();
   planning_.nodes_changed();
 }

@@ -29,7 +29,6 @@ class Demands {
  private:
   wire::Receipt choose(const wire::Request::Release& release) const;
   void grant(wire::Receipt receipt, Seconds deadline);
-  void keep(wire::Receipt receipt);
   void mark(NodeId node, Seconds deadline);
   void set_deadline(NodeId node, Seconds deadline);
   bool can_queue(const wire::Member& leaver, Seconds deadline) const;

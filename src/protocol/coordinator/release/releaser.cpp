@@ -20,14 +20,14 @@ void Releaser::review() {
     const auto& member = *find_member(office_.draft(), node);
     if (member.working() && office_.order().has_kept()) {
       saver_.report_if_exposed(office_.order().kept());
-      office_.scribe.edit().set_freed_by_save(office_.order().kept().step());
+      office_.changes.set_freed_by_save(office_.order().kept().step());
     }
     if (leaves_tree_first(member)) continue;
     // A sick node that nobody asked for must not exit as if all were well.
     const bool is_released = is_wanted_back(office_.draft(), member);
-    office_.announce(is_released ? "released" : "lost", member);
-    remove_member(office_.scribe.edit(), node,
-                  is_released ? wire::Departure::RELEASED : wire::Departure::REFUSED);
+    office_.changes.announce(is_released ? "released" : "lost", member);
+    office_.changes.remove(node,
+                           is_released ? wire::Departure::RELEASED : wire::Departure::REFUSED);
   }
 }
 
@@ -39,7 +39,7 @@ bool Releaser::leaves_tree_first(const wire::Member& leaver) {
   const bool has_time = office_.context.job_time() < leaver.deadline() - office_.last_moments();
   if (has_time && office_.is_running() && !office_.is_exposed()) {
     if (leaver.working()) {
-      find_member(office_.scribe.edit(), node)->set_working(false);
+      office_.changes.set_working(node, false);
       awaited_shapes_[node] = office_.draft().shape() + 1;
     }
     const auto awaited = awaited_shapes_.find(node);

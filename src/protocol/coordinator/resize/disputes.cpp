@@ -73,7 +73,7 @@ void note_dispute(Office& office, NodeId shadow, NodeId owner, const std::string
     return other.shadow() == dispute.shadow() && other.owner() == dispute.owner();
   });
   if (known == record.disputes().end()) {
-    auto& disputes = *office.scribe.edit().mutable_disputes();
+    auto& disputes = office.changes.edit_disputes();
     if (disputes.size() >= kMaxDisputes) disputes.DeleteSubrange(0, 1);
     *disputes.Add() = std::move(dispute);
   } else if (known->has_matched_another()) {
@@ -85,8 +85,8 @@ void note_dispute(Office& office, NodeId shadow, NodeId owner, const std::string
 
 void note_agreement(Office& office, const wire::Resize& resize, const wire::Layout& before) {
   if (office.draft().disputes().empty()) return;
-  auto& record = office.scribe.edit();
-  auto& disputes = *record.mutable_disputes();
+  const auto& record = office.draft();
+  auto& disputes = office.changes.edit_disputes();
   std::set<std::pair<NodeId, NodeId>> pairs;
   for_each_move(resize, [&](TileId tile, NodeId to) { pairs.emplace(to, owner_of(before, tile)); });
   for (const auto& [to, from] : pairs) {
@@ -95,7 +95,7 @@ void note_agreement(Office& office, const wire::Resize& resize, const wire::Layo
     const auto is_settled = [&](const wire::Dispute& dispute) {
       return dispute.shadow() == shadow && dispute.owner() == owner;
     };
-    disputes.erase(std::remove_if(disputes.begin(), disputes.end(), is_settled), disputes.end());
+    erase_if(disputes, is_settled);
     for (auto& dispute : disputes) {
       if (dispute.shadow() == shadow) dispute.set_has_matched_another(true);
     }

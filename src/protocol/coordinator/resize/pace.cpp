@@ -188,10 +188,9 @@ void Pace::committed(const wire::Resize& resize) {
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
   promise_.nodes.insert(promise_.nodes.end(), resize.nodes().begin(), resize.nodes().end());
   if (!stop_) return;
-  auto event = office_.chronicle.event("warning");
+  auto& event = office_.changes.announce("warning");
   event.set_layout(office_.draft().layout().number());
   event.set_why("a deadline cannot be met gently, so the next superstep may stall");
-  office_.scribe.announce(std::move(event));
 }
 
 bool Pace::is_promise_open() const {

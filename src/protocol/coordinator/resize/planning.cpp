@@ -199,31 +199,15 @@ void Planning::planned(Aim aim, std::optional<Proposal> proposal) {
     return office_.suspend("it does not fit on the nodes that remain");
   }
   if (aim == Aim::kDrain || flaw_) {
-    office_.abort_resizes(flaw_.value_or("a reclaim overrides it"));
+    office_.changes.abort_resizes(flaw_.value_or("a reclaim overrides it"));
     flaw_.reset();
     balancing_.put_off();
   }
   if (!proposal || (aim == Aim::kBalance && !balancing_.accept(*proposal))) return;
-  if (!proposal->resize.tiles().empty()) begin(std::move(*proposal));
-}
-
-void Planning::begin(Proposal proposal) {
-  auto& record = office_.scribe.edit();
-  auto& resize = *record.add_resizes() = std::move(proposal.resize);
-  record.set_last_resize(record.last_resize() + 1);
-  resize.set_id(record.last_resize());
-  resize.set_began_at(office_.context.job_time());
-  if (!resize.wave()) resize.mutable_target()->set_number(office_.next_layout_number());
-  if (survey_.censuses() > 0) {
-    resize.set_step_s(std::max(proposal.step_before, proposal.step_after));
-  }
-
-  auto event = office_.chronicle.event("resize_begin");
-  event.set_resize(resize.id());
-  event.set_from(resize.from_count());
-  event.set_to(resize.to_count());
-  event.set_bytes(resize.bytes());
-  office_.scribe.announce(std::move(event));
+  if (proposal->resize.tiles().empty()) return;
+  if (survey_.censuses() > 0)
+    proposal->resize.set_step_s(std::max(proposal->step_before, proposal->step_after));
+  office_.changes.begin_resize(std::move(proposal->resize));
 }
 
 }  // namespace bellows::protocol

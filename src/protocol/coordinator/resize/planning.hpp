@@ -67,7 +67,6 @@ class Planning {
   Situation situation_for(Aim aim) const;
   void note_spares(std::set<NodeId> newcomers, Standing made_for);
   void planned(Aim aim, std::optional<Proposal> proposal);
-  void begin(Proposal proposal);
 
   Office& office_;
   Survey& survey_;

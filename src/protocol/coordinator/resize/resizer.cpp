@@ -6,7 +6,6 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/resize/disputes.hpp"
 #include "protocol/core/tuning.hpp"
 
@@ -63,7 +62,7 @@ bool Resizer::abort_on_mismatch() {
 
 void Resizer::abort_for(NodeId node, const wire::Seeding& seeding) {
   office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
-  office_.abort_resizes(seeding.mismatch());
+  office_.changes.abort_resizes(seeding.mismatch());
   planning_.replace_resizes_for(std::nullopt);
   if (!office_.context.view().is_working(node)) laggards_.set_aside(node);
   if (seeding.has_differing_tile()) {
@@ -128,26 +127,13 @@ void Resizer::commit_prepared_wave() {
   if (made_for != Premise(office_.draft()) || !are_receivers_staying(office_.draft(), resize) ||
       !pace_.ruling_on(resize).commits)
     return;
-  layout.set_number(office_.next_layout_number());
   commit(resize, std::move(layout));
 }
 
 void Resizer::commit(const wire::Resize& resize, wire::Layout layout) {
-  auto& record = office_.scribe.edit();
-  auto& resizes = *record.mutable_resizes();
-  const auto found = std::ranges::find(std::as_const(resizes), resize.id(), &wire::Resize::id);
-  BELLOWS_CHECK(found != resizes.cend() && layout.number() > record.layout().number());
-  note_agreement(office_, resize, record.layout());
-  for (const NodeId node : resize.nodes()) find_member(record, node)->set_working(true);
-  resizes.erase(found);
+  note_agreement(office_, resize, office_.draft().layout());
+  office_.changes.commit_resize(resize, std::move(layout), office_.order().cursor().step());
   mismatches_ = 0;
-
-  auto event = office_.chronicle.event("resize_commit");
-  event.set_resize(resize.id());
-  event.set_layout(layout.number());
-  event.set_step(office_.order().cursor().step());
-  office_.scribe.announce(std::move(event));
-  *record.mutable_layout() = std::move(layout);
   pace_.committed(resize);
 }
 

@@ -196,7 +196,7 @@ bool Saver::can_spare_while_failing(NodeId leaver) {
 void Saver::mark_exposed() {
   office_.edit_order().mutable_kept()->set_level(wire::SAVE_PINNED);
   office_.still_safe = office_.order().kept().id();
-  office_.scribe.edit();  // The release follows.
+  office_.changes.touch();  // The release follows.
   office_.scribe.when_published([this] { office_.still_safe = 0; });
 }
 
@@ -204,9 +204,7 @@ bool Saver::report_if_exposed(const wire::SaveOrder& save) {
   if (save.level() >= wire::SAVE_SAFE && is_on_two_nodes(save.layout())) return false;
   if (is_known_to_be_exposed()) return false;
   office_.edit_order().set_exposed_after(office_.saved_step);
-  auto event = office_.chronicle.event("exposed");
-  event.set_step(save.step());
-  office_.scribe.announce(std::move(event));
+  office_.changes.announce("exposed").set_step(save.step());
   return true;
 }
 

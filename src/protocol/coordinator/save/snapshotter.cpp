@@ -313,7 +313,8 @@ void Snapshotter::give_up(const wire::Snapshot& snapshot, Step step, const std::
   office_.chronicle.warn(fmt::format("{} will be missing: {}", event.file(), why));
   // The history is on the disk that is failing, and the ledger has room for only so many.
   constexpr int kMostInLedger = 200;
-  if (lost_in_a_row_++ < kMostInLedger) return office_.scribe.announce(std::move(event));
+  if (lost_in_a_row_++ < kMostInLedger)
+    return void(office_.changes.announce("snapshot_lost") = event);
   office_.chronicle.log(std::move(event));
 }
 

@@ -1,0 +1,295 @@
+#include "protocol/coordinator/office/draft.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "protocol/coordinator/office/roster.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+constexpr int kMaxReceipts = 16;
+
+wire::Member& edit_member(wire::Record& record, NodeId node) {
+  auto* member = find_member(record, node);
+  BELLOWS_CHECK(member != nullptr);
+  return *member;
+}
+
+/// What every version keeps to, and every step from one to the next.
+void check(const wire::Record& record, const wire::Record& previous) {
+  BELLOWS_CHECK(record.version() > previous.version() && record.term() >= previous.term());
+  BELLOWS_CHECK(record.era() >= previous.era() && record.shape() >= previous.shape());
+  BELLOWS_CHECK(record.members(0).info().id() == record.coordinator());
+  // Observers never see a mixed layout, or an old one again.
+  const auto& layout = record.layout();
+  BELLOWS_CHECK(layout.number() >= previous.layout().number());
+  BELLOWS_CHECK(layout.number() <= record.last_number());
+  BELLOWS_CHECK(layout.keepers_size() == layout.owners_size());
+  // Only waves run beside each other, and no tile is in two of them.
+  std::vector<bool> moves(layout.owners().size());
+  for (const auto& resize : record.resizes()) {
+    BELLOWS_CHECK(resize.wave() || record.resizes_size() == 1);
+    for (const TileId tile : resize.tiles()) {
+      BELLOWS_CHECK(!moves.at(tile));
+      moves[tile] = true;
+    }
+  }
+  BELLOWS_CHECK(record.resizes().empty() || (record.has_restore() && !has_ended(record)));
+}
+
+}  // namespace
+
+Draft::Draft(Context& context, wire::Record record)
+    : context_(context), record_(std::move(record)) {
+  record_.clear_events();
+  record_.clear_claims();
+}
+
+wire::Record& Draft::edit() {
+  settles_at_ = record_.version() + 1;
+  return edit_aside();
+}
+
+wire::Record& Draft::edit_aside() {
+  has_changed_ = true;
+  context_.again();
+  return record_;
+}
+
+wire::Record Draft::next_version(const wire::Record& previous) {
+  has_changed_ = false;
+  record_.set_version(record_.version() + 1);
+  record_.set_written_at(context_.job_time());
+  arrange_tree(record_, previous);
+  check(record_, previous);
+  for (auto& event : *record_.mutable_events()) event.set_version(record_.version());
+  wire::Record version = record_;
+  record_.clear_events();
+  return version;
+}
+
+// ---- Events.
+
+wire::Event& Draft::announce(const char* name) {
+  auto& event = *edit_aside().add_events();
+  event.set_t(context_.job_time());
+  event.set_event(name);
+  return event;
+}
+
+wire::Event& Draft::announce(const char* name, const std::string& node, const std::string& why) {
+  auto& event = announce(name);
+  event.set_node(node);
+  if (!why.empty()) event.set_why(why);
+  return event;
+}
+
+void Draft::announce(const char* name, const wire::Member& member) {
+  auto& event = announce(name, member.info().name());
+  if (member.has_deadline()) event.set_deadline(member.deadline());
+}
+
+bool Draft::retract(const std::function<bool(const wire::Event&)>& is_it,
+                    const wire::Record* writing) {
+  std::vector<wire::Event> events;
+  if (writing != nullptr) {
+    std::ranges::copy_if(writing->events(), std::back_inserter(events),
+                         [&](const auto& event) { return event.version() == writing->version(); });
+  }
+  events.insert(events.end(), record_.events().begin(), record_.events().end());
+  const auto found = std::ranges::find_if(events, is_it);
+  if (found == events.end()) return false;
+  events.erase(found);
+  edit().mutable_events()->Assign(events.begin(), events.end());
+  return true;
+}
+
+// ---- Members.
+
+void Draft::admit(const wire::NodeInfo& node, Seconds age_s) {
+  auto& member = node.id() == context_.self() ? edit_member(edit(), node.id())
+                                              : add_member(edit_aside(), node);
+  member.set_joined_at(context_.job_time());
+  announce("joined", member);
+  if (!member.has_deadline() && was_asked_for(record_, node, member.joined_at(), age_s))
+    member.set_deadline(member.joined_at());
+}
+
+void Draft::set_working(NodeId node, bool is_working) {
+  edit_member(edit(), node).set_working(is_working);
+}
+
+void Draft::set_deadline(NodeId node, Seconds deadline, bool is_queued) {
+  auto& member = edit_member(is_queued ? edit_aside() : edit(), node);
+  BELLOWS_CHECK(!member.has_deadline() || deadline < member.deadline());
+  member.set_deadline(deadline);
+  member.set_queued(is_queued);
+}
+
+void Draft::call_up_queue() {
+  for (auto& member : *edit().mutable_members()) member.clear_queued();
+}
+
+void Draft::remove(NodeId node, wire::Departure::Why why) {
+  BELLOWS_CHECK(node != context_.self());
+  remove_member(edit(), node, why);
+}
+
+void Draft::reinstate(const wire::Member& member) {
+  erase_if(*edit().mutable_departures(),
+           [&](const auto& departure) { return departure.id() == member.info().id(); });
+  *record_.add_members() = member;
+}
+
+void Draft::refuse(NodeId departed) {
+  for (auto& departure : *edit().mutable_departures()) {
+    if (departure.id() == departed) departure.set_why(wire::Departure::REFUSED);
+  }
+}
+
+void Draft::keep(wire::Receipt receipt) {
+  auto& kept = *edit().mutable_receipts();
+  erase_if(kept, [&](const auto& earlier) { return earlier.request() == receipt.request(); });
+  if (kept.size() >= kMaxReceipts) kept.DeleteSubrange(0, 1);
+  *kept.Add() = std::move(receipt);
+}
+
+void Draft::set_support(std::optional<std::uint32_t> support) {
+  if (support == (record_.has_support() ? std::optional(record_.support()) : std::nullopt)) return;
+  support ? edit_aside().set_support(*support) : edit_aside().clear_support();
+}
+
+void Draft::name_successor(NodeId node) {
+  BELLOWS_CHECK(record_.coordinator() == context_.self() && node != context_.self());
+  edit().set_coordinator(node);
+  record_.set_term(record_.term() + 1);
+}
+
+// ---- Resizes.
+
+std::uint64_t Draft::next_layout_number() {
+  edit().set_last_number(record_.last_number() + 1);
+  return record_.last_number();
+}
+
+void Draft::begin_resize(wire::Resize resize) {
+  BELLOWS_CHECK(!resize.tiles().empty() && resize.wave() != resize.has_target());
+  edit().set_last_resize(record_.last_resize() + 1);
+  resize.set_id(record_.last_resize());
+  resize.set_began_at(context_.job_time());
+  if (!resize.wave()) resize.mutable_target()->set_number(next_layout_number());
+  auto& event = announce("resize_begin");
+  event.set_resize(resize.id());
+  event.set_from(resize.from_count());
+  event.set_to(resize.to_count());
+  event.set_bytes(resize.bytes());
+  *record_.add_resizes() = std::move(resize);
+}
+
+void Draft::commit_resize(const wire::Resize& resize, wire::Layout layout, Step step) {
+  if (layout.number() == 0) layout.set_number(next_layout_number());
+  BELLOWS_CHECK(layout.number() > record_.layout().number());
+  const auto erased = erase_if(*edit().mutable_resizes(),
+                               [&](const auto& other) { return other.id() == resize.id(); });
+  BELLOWS_CHECK(erased == 1);
+  for (const NodeId node : resize.nodes()) set_working(node, true);
+  auto& event = announce("resize_commit");
+  event.set_resize(resize.id());
+  event.set_layout(layout.number());
+  event.set_step(step);
+  *record_.mutable_layout() = std::move(layout);
+}
+
+void Draft::abort_resizes(const std::string& why) {
+  if (record_.resizes().empty()) return;
+  for (const auto& resize : record_.resizes()) {
+    auto& event = announce("resize_abort");
+    event.set_resize(resize.id());
+    event.set_why(why);
+  }
+  edit().clear_resizes();
+}
+
+// ---- Eras, and the end.
+
+void Draft::begin_era(const std::string& why) {
+  BELLOWS_CHECK(!has_ended(record_));
+  abort_resizes(why);
+  edit().set_era(record_.era() + 1);
+  record_.clear_restore();
+  if (record_.state() == wire::RUNNING) record_.set_state(wire::RECOVERING);
+}
+
+void Draft::commit_restore(wire::Restore restore, wire::Layout layout) {
+  BELLOWS_CHECK(!record_.has_restore());
+  layout.set_number(next_layout_number());
+  // Clients are about to see this number, so the history must vouch for it.
+  announce("restoring").set_layout(layout.number());
+  *record_.mutable_layout() = std::move(layout);
+  *record_.mutable_restore() = std::move(restore);
+}
+
+void Draft::set_halt(wire::JobState state, const std::string& why) {
+  BELLOWS_CHECK(state == wire::SUSPENDED || state == wire::FAILED);
+  edit().mutable_halt()->set_state(state);
+  record_.mutable_halt()->set_why(why);
+}
+
+void Draft::set_suspending(const std::string& why) {
+  edit().set_suspending(!why.empty());
+  record_.set_outcome(why);
+}
+
+void Draft::end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending) {
+  if (has_ended(record_)) return;
+  abort_resizes("the job has ended");
+  edit().set_state(state);
+  BELLOWS_CHECK(has_ended(record_));
+  record_.set_outcome(outcome);
+  record_.set_needs_mending(needs_mending);
+  record_.clear_suspending();
+  record_.clear_halt();
+  for (const auto& member : record_.members()) {
+    // What the nodes hold may be newer than the checkpoint, if a fault has stopped the job.
+    const bool is_released = (state == wire::SUSPENDED && !needs_mending) ||
+                             (state == wire::FINISHED && is_wanted_back(record_, member));
+    if (!is_released) continue;
+    announce("released", member);
+    note_departure(record_, member.info(), wire::Departure::RELEASED);
+  }
+  auto& event = announce(state == wire::FINISHED ? "finished"
+                         : state == wire::FAILED ? "failed"
+                                                 : "suspended");
+  event.set_step(step);
+  state == wire::FINISHED ? event.set_digest(outcome) : event.set_why(outcome);
+}
+
+void Draft::catch_up(const wire::Record& inherited, const store::Summary& history,
+                     const store::LooseEnds& ends) {
+  constexpr std::uint64_t kLeap = 1000;
+  edit().set_version(history.version + kLeap);
+  record_.set_era(record_.era() + record_.version());
+  record_.set_shape(record_.shape() + record_.version());
+  record_.set_last_number(std::max(record_.last_number(), history.layout) + kLeap);
+  record_.set_last_resize(std::max(record_.last_resize(), history.resize) + kLeap);
+  record_.clear_resizes();
+  for (const auto& member : inherited.members()) {
+    const auto& info = member.info();
+    if (info.id() == context_.self() || ends.nodes.contains(info.name())) continue;
+    const bool was_released = ends.released.contains(info.name());
+    remove(info.id(), was_released ? wire::Departure::RELEASED : wire::Departure::LOST);
+  }
+  for (const auto& name : ends.nodes) {
+    const auto* member = member_named(record_, name);
+    if (member == nullptr || member->joined_at() == 0) announce("lost", name);
+  }
+  for (const auto resize : ends.resizes) {
+    auto& event = announce("resize_abort");
+    event.set_resize(resize);
+    event.set_why("the ledger has forgotten it");
+  }
+}
+
+}  // namespace bellows::protocol

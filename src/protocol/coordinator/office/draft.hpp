@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "protocol/core/context.hpp"
+#include "store/history/history_reader.hpp"
+
+namespace bellows::protocol {
+
+/// The record as it will be, and its one writer. The coordinator's other parts decide, and these
+/// are all the changes that they can ask for. None has happened until the Scribe has had the ledger
+/// take it. Its events are logged only then, so the history never tells of one that did not happen.
+class Draft {
+ public:
+  template <class Item>
+  using List = google::protobuf::RepeatedPtrField<Item>;
+
+  Draft(Context& context, wire::Record record);
+
+  const wire::Record& record() const { return record_; }
+
+  /// An event that is logged if and when this version commits.
+  wire::Event& announce(const char* name);
+  wire::Event& announce(const char* name, const std::string& node, const std::string& why = "");
+  void announce(const char* name, const wire::Member& member);
+  /// Has a version written, even if nothing changes.
+  void touch() { edit(); }
+
+  // ---- Members.
+
+  /// `age_s` is that of its process. A coordinator that has elected itself is listed already.
+  void admit(const wire::NodeInfo& node, Seconds age_s);
+  void set_working(NodeId node, bool is_working);
+  void set_deadline(NodeId node, Seconds deadline, bool is_queued);
+  void call_up_queue();
+  void remove(NodeId node, wire::Departure::Why why);
+  /// Undoes remove().
+  void reinstate(const wire::Member& member);
+  /// One that has gone turns out to have been sick.
+  void refuse(NodeId departed);
+  void keep(wire::Receipt receipt);
+  void set_freed_by_save(Step step) { edit().set_freed_by_save(step); }
+  void set_support(std::optional<std::uint32_t> support);
+  void name_successor(NodeId node);
+  // Each of these two has one writer, which tools/check_protocol.py sees to.
+  List<wire::Retirement>& edit_retirements() { return *edit().mutable_retirements(); }
+  List<wire::Dispute>& edit_disputes() { return *edit().mutable_disputes(); }
+
+  // ---- Resizes.
+
+  void begin_resize(wire::Resize resize);
+  /// A layout that has no number is given the next. `step` is the one under way.
+  void commit_resize(const wire::Resize& resize, wire::Layout layout, Step step);
+  void abort_resizes(const std::string& why);
+
+  // ---- Eras, each in three steps, and the end.
+
+  void begin_era(const std::string& why);
+  void commit_restore(wire::Restore restore, wire::Layout layout);
+  void set_running() { edit().set_state(wire::RUNNING); }
+  void set_halt(wire::JobState state, const std::string& why);
+  /// With no reason, the job goes on after all.
+  void set_suspending(const std::string& why);
+  void end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending);
+
+  /// For a ledger that was restored from an old copy: steps over the numbers that it has forgotten,
+  /// and closes what the history leaves open.
+  void catch_up(const wire::Record& inherited, const store::Summary& history,
+                const store::LooseEnds& ends);
+
+  // ---- For the Scribe.
+
+  bool has_changed() const { return has_changed_; }
+  /// The version with the last change that the coordinator has to wait for.
+  std::uint64_t settles_at() const { return settles_at_; }
+  wire::Record next_version(const wire::Record& previous);
+  /// Takes back an announcement: one of this draft's, or of the version that is being written. The
+  /// others of that version are then announced afresh. Returns whether it was found.
+  bool retract(const std::function<bool(const wire::Event&)>& is_it, const wire::Record* writing);
+
+ private:
+  wire::Record& edit();
+  /// For a change that nothing has to wait for, such as an arrival. A stream of those could
+  /// otherwise keep the record from ever being settled.
+  wire::Record& edit_aside();
+  std::uint64_t next_layout_number();
+
+  Context& context_;
+  wire::Record record_;
+  bool has_changed_ = false;
+  std::uint64_t settles_at_ = 0;
+};
+
+}  // namespace bellows::protocol
