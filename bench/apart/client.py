@@ -37,7 +37,8 @@ class ClientPart:
     def _create(self):
         options = self._options
         ports = ["--ports", options.ports] if options.ports else []
-        self._must("create", *ports, *create_arguments(self._timetable.scenario, BIN / "wave"))
+        arguments = create_arguments(self._timetable.scenario, BIN / "bellows", BIN / "wave")
+        self._must("create", *ports, *arguments)
         settings = json.loads((options.job / "settings.json").read_text())
         timeout = settings.get("failure_timeout_s", 10)
         self._notes.add("job", failure_timeout=timeout, clocks_differ=options.clocks_differ)

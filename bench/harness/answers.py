@@ -24,8 +24,7 @@ def answer_in(events):
 class References:
     """Reference answers, kept in `folder` by program and arguments."""
 
-    def __init__(self, programs, folder, method="shadows"):
-        self._method = method
+    def __init__(self, programs, folder):
         self._programs = programs
         self._folder = folder
         self._binary = hashlib.sha256(Path(programs["program"]).read_bytes()).hexdigest()
@@ -38,7 +37,8 @@ class References:
         return all(answer and answer.items() <= reference.items() for answer in answers)
 
     def answer_for(self, scenario):
-        options, arguments = scenario.tiling_options(self._method), scenario.answer_arguments()
+        options = scenario.tiling_options(self._programs["bellows"])
+        arguments = scenario.answer_arguments()
         key = hashlib.sha256(repr((self._binary, options, arguments)).encode()).hexdigest()[:16]
         path = self._folder / f"{key}.json"
         with self._locks[key]:

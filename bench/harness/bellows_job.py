@@ -12,6 +12,7 @@ from .processes import Process, RunFailed, follow_lines, output_of
 PATIENT = ["--failure-timeout", "120"]
 CREATE_OPTIONS = {
     "shadows": [],
+    "first": [],
     "unsaved": ["--save-every", "0"],
     "handover": ["--move-by", "handover"],
     "stopping": ["--move-by", "stopping", *PATIENT],
@@ -19,8 +20,8 @@ CREATE_OPTIONS = {
 }
 
 
-def create_arguments(scenario, program, method="shadows"):
-    tiling = scenario.tiling_options(method)
+def create_arguments(scenario, bellows, program):
+    tiling = scenario.tiling_options(bellows)
     options = ["--nodes", scenario.nodes, *scenario.create_options, *tiling]
     return [*options, "--", program, *scenario.answer_arguments(), *scenario.cost_arguments()]
 
@@ -43,7 +44,9 @@ class BellowsJob(Job):
         self._mounting = []
 
     def start(self, slots):
-        arguments = create_arguments(self.scenario, self.programs["program"], self._method)
+        arguments = create_arguments(
+            self.scenario, self.programs["bellows"], self.programs["program"]
+        )
         output_of(self._command("create", *CREATE_OPTIONS[self._method], *arguments))
         (self.folder / "scratch").mkdir()
         if self.scenario.file_server and self.site.runs_nodes_here:

@@ -5,6 +5,7 @@ from matplotlib.figure import Figure
 STYLES = {
     "shadows": ("Bellows", "#1b6ca8"),
     "unsaved": ("Bellows, saves off", "#5fa8d3"),
+    "first": ("Bellows, first version", "#6c757d"),
     "handover": ("Handover, a few tiles at a time", "#2a9d8f"),
     "storm": ("All at once, unpaced", "#c0392b"),
     "stopping": ("Stop, copy, resume", "#e08e0b"),

@@ -1,10 +1,11 @@
-"""The ways of moving tiles that shadows are measured against. They keep none of the promises, so
-they are no part of the product, and are built from the last commit that had them."""
+"""What Bellows is measured against: its first version, and three other ways of moving tiles. Those
+keep none of the promises, so they are no part of the product, and that version was the last to have
+them."""
 
 import subprocess
 import sys
 
-METHODS = {"stopping", "storm", "handover"}
+METHODS = {"first", "stopping", "storm", "handover"}
 COMMIT = "9af6f78"
 
 

@@ -52,7 +52,7 @@ class Runner:
         self._references = dict.fromkeys(by_method, References(programs, folder))
         # A digest depends on the tiles, and the rivals' commit chose those in another way.
         for method in rivals.METHODS.intersection(by_method):
-            self._references[method] = References(by_method[method], folder, method)
+            self._references[method] = References(by_method[method], folder)
         self._budget_mib = 0.9 * _available_mib()
         self._free_mib = self._budget_mib
         self._room = threading.Condition()

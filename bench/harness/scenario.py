@@ -5,7 +5,7 @@ import tomllib
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from . import rivals
+from .processes import output_of
 
 FOLDER = Path(__file__).resolve().parent.parent / "scenarios"
 MIB = 1 << 20
@@ -98,10 +98,12 @@ class Scenario:
     def slowdown_of(self, slot):
         return self.slowdown if slot % 2 else 1
 
-    def tiling_options(self, method="shadows"):
+    def tiling_options(self, bellows):
+        """Older versions of that command cannot be told the job's greatest size."""
         if self.tile:
             return ["--tile", self.tile]
-        return [] if method in rivals.METHODS else ["--max-nodes", str(max(self.sizes()))]
+        can_be_told = "--max-nodes" in output_of([bellows, "create", "--help"])
+        return ["--max-nodes", str(max(self.sizes()))] if can_be_told else []
 
     def answer_arguments(self):
         """The program's arguments that decide its answer."""
