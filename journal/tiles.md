@@ -48,6 +48,7 @@ automatic tiles, 132 ms with tiles of 152 x 31 x 31, and 141 ms with 228 x 25 x 
 
 A job now gets 128 to 512 tiles up to 3 GiB, and tiles of about 6 MiB from there. Rows are five times as long as the other edges, or
 sixteen times in two dimensions. The order of a floating-point sum depends on the cut, so the cut must not depend on `--nodes`.
-Only `--max-nodes` refines it, and only if a node would otherwise have fewer than 8 tiles.
+Only `--max-nodes` refines it. At first that gave 16 tiles to a node, and only to one that would have had fewer than 8. But where some cells cost
+40 times the rest, one such tile took 1.57 times an even share of the superstep, and no layout could help. A node now gets 64, while they stay at 1 MiB or more.
 
 Halos are now also [copied straight from tile to tile](threads-take-tiles.md).

@@ -19,12 +19,14 @@ constexpr Index kMaxTiles = Index{1} << 24;
 /// that is fast, and stay there until the job is very large: 4 GiB gives 683 tiles of 6 MiB, and
 /// 6 TB gives 153,000 of 37 MiB.
 ///
-/// The answer depends on the tiling, so the nodes play a part only if there would be too few tiles
-/// for them, or if more tiles for their threads would cost no speed.
+/// A job that knows its most nodes gives each enough tiles to even out a load in which some cells
+/// cost dozens of times more than others, unless that makes tiles so small that they are slow. Then
+/// a node gets just a few. With fast tiles to spare, it gets plenty for its threads.
 Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   constexpr double kFastMib = 6;
-  constexpr double kTooFewForANode = 8;
-  constexpr double kEnoughForANode = 16;
+  constexpr double kSlowMib = 1;
+  constexpr double kFewForANode = 16;
+  constexpr double kEnoughForANode = 64;
   constexpr double kPlentyForANode = 256;
   double mib = 0;
   for (const FieldSpec& field : definition.fields) {
@@ -33,8 +35,9 @@ Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   for (const Index extent : definition.grid.extent) mib *= static_cast<double>(extent);
   const double if_small = std::clamp(16 * std::sqrt(mib), 128.0, 512.0);
   const double if_large = std::max(64 * std::sqrt(mib), kPlentyForANode * max_nodes);
-  double wanted = std::max(if_small, std::min(mib / kFastMib, if_large));
-  if (wanted < kTooFewForANode * max_nodes) wanted = kEnoughForANode * max_nodes;
+  const double for_nodes =
+      std::clamp(mib / kSlowMib, kFewForANode * max_nodes, kEnoughForANode * max_nodes);
+  const double wanted = std::max({if_small, std::min(mib / kFastMib, if_large), for_nodes});
   return static_cast<Index>(std::min(wanted, kMaxTiles / 2.0));
 }
 

@@ -32,8 +32,10 @@ TEST(Schema, TheMostNodesChangeTheTilingOnlyIfTheyNeedMoreTiles) {
   const auto tiles = [](Index side, std::uint32_t max_nodes) {
     return tiling_of(describe(*stencil({{side, side, side}}), {}, max_nodes)).tile_count();
   };
-  EXPECT_EQ(tiles(512, 64), tiles(512, 0));
-  EXPECT_GE(tiles(512, 65), 16U * 65);
+  EXPECT_EQ(tiles(512, 8), tiles(512, 0));
+  EXPECT_GE(tiles(1024, 32), 64U * 32);
+  EXPECT_LT(tiles(512, 64), 32U * 64);
+  EXPECT_GE(tiles(512, 200), 16U * 200);
   EXPECT_EQ(tiles(9100, 512), tiles(9100, 0));
   EXPECT_GE(tiles(9100, 2400), 256U * 2400);
   EXPECT_EQ(tiles(16, 1000), 8U);
