@@ -25,7 +25,8 @@ class Timetable:
     """Node `n{slot}` runs on host `slot // per_host`. Hosts are granted and lost whole."""
 
     def __init__(self, scenario, hosts, start):
-        if scenario.jobs > 1 or not scenario.superstep_s:
+        superstep_s = scenario.superstep_s or scenario.expected_superstep_s
+        if scenario.jobs > 1 or not superstep_s:
             raise RunFailed("a timetable needs one job, with supersteps of a known length")
         if any(resize.grant or resize.crash_after_s for resize in scenario.resizes[1:]):
             raise RunFailed("only the first resize may have a grant or a crash")
@@ -35,9 +36,7 @@ class Timetable:
         self.arrivals = dict.fromkeys(range(scenario.nodes), start)
         self.first_request = self.crash = None
         if resizes:
-            self._add(
-                resizes[0], start + START_UP_S + resizes[0].after_steps * scenario.superstep_s
-            )
+            self._add(resizes[0], start + START_UP_S + resizes[0].after_steps * superstep_s)
 
     def host_of(self, slot):
         return slot // self.per_host

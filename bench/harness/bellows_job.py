@@ -41,6 +41,7 @@ class BellowsJob(Job):
         self._method = method
         self._processes = {}
         self._killed = set()
+        self._sent_when_released = {}
         self._mounting = []
 
     def start(self, slots):
@@ -78,18 +79,19 @@ class BellowsJob(Job):
         reply = json.loads(output_of(command))
         request.released, request.estimate_s = reply["names"], reply["estimate_s"]
 
-    def crash(self, request, draw):
-        """Kills a node that worked before the request, and is to work after it."""
+    def crash(self, request, count, draw):
+        """Kills nodes that worked before the request, and are to work after it."""
         moving = {*request.granted, *request.released}
-        victim = draw.choice([node for node in self.present() if node.name not in moving])
-        self._killed.add(victim.name)
+        victims = draw.sample([node for node in self.present() if node.name not in moving], count)
         request.crashed_at = time.time()
-        self._processes[victim.name].kill()
+        for victim in victims:
+            self._kill(victim, request.cuts_power)
 
     def settled(self, request):
         """Whether the request is met, and a superstep has ended with no resize under way."""
         layout = self.steps[-1]["layout"]
-        first_layouts = [self.nodes[name].first_layout for name in request.granted]
+        staying = [self.nodes[name] for name in request.granted if not self.nodes[name].left]
+        first_layouts = [node.first_layout for node in staying]
         if any(first is None or first > layout for first in first_layouts):
             return False
         if any(self.nodes[name].left is None for name in request.released):
@@ -113,6 +115,8 @@ class BellowsJob(Job):
             if process is None or process.ended is None:
                 continue
             node.left = process.ended
+            if (before := self._sent_when_released.get(node.name)) is not None:
+                node.bytes_after_release = self.site.bytes_sent(node.slot) - before
             if self.site.runs_nodes_here:
                 node.peak_rss_mib = process.usage.ru_maxrss / 1024
                 node.cpu_s = process.usage.ru_utime + process.usage.ru_stime
@@ -143,8 +147,22 @@ class BellowsJob(Job):
             {"WAVE_SLOWDOWN": str(scenario.slowdown_of(node.slot))},
         )
 
+    def _kill(self, node, cuts_power):
+        if cuts_power:
+            self.site.cut_power(node.slot)
+        self._killed.add(node.name)
+        self._processes[node.name].kill()
+
+    def _on_release(self, node):
+        if any(each.cuts_power and node.name in each.released for each in self.requests):
+            self._kill(node, cuts_power=True)
+        elif self.scenario.host_nodes == 1:
+            self._sent_when_released[node.name] = self.site.bytes_sent(node.slot)
+
     def _on_event(self, line):
         event = json.loads(line)
+        if event["event"] == "released":
+            self._on_release(self.nodes[event["node"]])
         if event["event"] == "resize_commit":
             self._note_owners()
         self.note(event)

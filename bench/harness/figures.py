@@ -40,7 +40,7 @@ def uplink_figures(scenario, samples, racks, start, end):
 
 
 def _grant_figures(scenario, record, timeline, request):
-    nodes = [timeline.nodes[name] for name in request["granted"]]
+    nodes = timeline.newcomers(request)
     waits = [timeline.in_use_at(node["name"]) - node["arrived"] for node in nodes]
     figures = {"in_use_s": max(waits), "in_use_mean_s": statistics.mean(waits)}
     if record.get("uplinks"):
@@ -58,6 +58,9 @@ def _release_figures(timeline, request):
         "release_s": max(waits),
         "least_copies": request["least_copies"],
     }
+    sent = [timeline.nodes[name].get("bytes_after_release") for name in request["released"]]
+    if sent := [count for count in sent if count is not None]:
+        figures["bytes_after_release"] = max(sent)
     if request["estimate_s"] is not None:
         figures["estimate_s"] = request["estimate_s"]
         if not request["crashed_at"]:
@@ -69,8 +72,9 @@ def resize_figures(scenario, record, timelines, index):
     timeline = timelines[0]
     request, window = timeline.requests[index], timeline.windows[index]
     before, after = scenario.sizes()[index : index + 2]
+    around = scenario.sizes_around(index)
     figures = {
-        "stall_s": timeline.stall(window),
+        "stall_s": timeline.stall(window, around if len(around) > 2 else ()),
         "strict_stall_s": timeline.strict_stall(window),
         "lost_node_s": timeline.node_seconds_lost(window),
         "floor_s": wire_floor_s(scenario, before, after),
@@ -80,12 +84,14 @@ def resize_figures(scenario, record, timelines, index):
             s.nodes == after and s.start >= window[-1].end for s in timeline.undisturbed
         ),
     }
-    if request["granted"]:
+    if timeline.newcomers(request):
         figures |= _grant_figures(scenario, record, timeline, request)
     if request["released"]:
         figures |= _release_figures(timeline, request)
     if request["crashed_at"]:
         figures["recovery_s"] = timeline.recovery_s(request)
+        if not request["released"]:
+            figures["after_loss_s"] = timeline.slowness_after_loss(request)
     for neighbour in timelines[1:]:
         figures["neighbour_stall_s"] = neighbour.stall(neighbour.windows[index])
     return figures
@@ -122,6 +128,11 @@ def run_figures(scenario, record, timelines):
     figures = {
         "jitter_s": max(s.seconds - timeline.baseline(s.nodes) for s in timeline.undisturbed),
         "rollbacks": sum(len(each.events_of("rollback")) for each in timelines),
+        "fallbacks": sum(e.get("source") == "checkpoint" for e in timeline.events_of("rollback")),
+        "rebalances": len(timeline.rebalances()),
+        "found_slow": sum(
+            "cannot keep up" in e.get("why", "") for e in timeline.events_of("resize_abort")
+        ),
         "machine_busy": record.get("machine_busy"),
         "drops": record.get("drops"),
     }

@@ -4,6 +4,8 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
+from .processes import RunFailed
+
 
 @dataclass(frozen=True)
 class Host:
@@ -23,6 +25,12 @@ class GivenSite:
         self.driver_address = given["driver_address"]
         hosts = [Host(**host) for host in given["host"]]
         self.hosts = [hosts[slot % len(hosts)] for slot in range(count)]
+
+    def cut_power(self, slot):
+        raise RunFailed("only the testbed can cut a host's power")
+
+    def bytes_sent(self, slot):
+        return None
 
     def measurements(self):
         return {}

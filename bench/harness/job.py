@@ -17,11 +17,13 @@ class Node:
     left: float | None = None
     peak_rss_mib: float | None = None
     cpu_s: float | None = None
+    bytes_after_release: int | None = None  # What it sent from that event until its exit.
 
 
 @dataclass
 class Request:
     t: float
+    cuts_power: bool = False
     granted: list[str] = field(default_factory=list)
     released: list[str] = field(default_factory=list)
     estimate_s: float | None = None

@@ -1,5 +1,6 @@
 """Child processes, watched from outside: when each began and ended, and what it used."""
 
+import contextlib
 import os
 import select
 import signal
@@ -38,8 +39,9 @@ class Process:
         return Path(f"/proc/{self._child.pid}")
 
     def kill(self):
-        if self.ended is None:
-            os.kill(self._child.pid, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):  # It may be ending at this very moment.
+            if self.ended is None:
+                os.kill(self._child.pid, signal.SIGKILL)
 
     def _reap(self):
         _, status, self.usage = os.wait4(self._child.pid, 0)

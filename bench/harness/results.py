@@ -12,6 +12,7 @@ HIGHER_IS_BETTER = {
     "uplink_use",
     "cross_traffic_kept",
     "least_copies",
+    "fallbacks",  # Only a scenario that is about one has a gate on them.
     "rested_after",
     "speed_over_mpi",
 }

@@ -22,8 +22,11 @@ class Resize:
     within_s: float = 120
     to_neighbour: bool = False  # Each released host is granted to the second job.
     crash_after_s: float | None = None  # A working node that is not leaving is killed.
-    crash_nodes: int = 1  # More where a host has several.
+    crash_nodes: int = 1
+    # Those that crash, or are reported released, fall silent: nothing closes their connections.
+    cuts_power: bool = False
     after_steps: int = 6  # Undisturbed supersteps before the request.
+    overlaps_after_s: float | None = None  # Or it comes so long after the last, met or not.
     gates: dict = field(default_factory=dict)
 
     def change(self):
@@ -51,6 +54,7 @@ class Scenario:
     jobs: int = 1
     node_mib: float = 64
     superstep_s: float = 4  # Made up by sleeping. Zero: real compute alone.
+    expected_superstep_s: float = 0  # A guess for that case, by which separate machines keep time.
     work: int = 0
     skew: bool = False
     tile: str = ""  # As for `bellows create --tile`. By default the runtime chooses.
@@ -78,8 +82,21 @@ class Scenario:
 
     def slots(self):
         """How many hosts it needs."""
-        grown = [size + resize.grant for size, resize in zip(self.sizes(), self.resizes)]
-        return max(self.nodes, *grown, 0) + (self.jobs - 1) * self.nodes
+        most = held = self.nodes
+        for size, resize in zip(self.sizes(), self.resizes):
+            held = (size if resize.overlaps_after_s is None else held) + resize.grant
+            most = max(most, held)
+        return most + (self.jobs - 1) * self.nodes
+
+    def sizes_around(self, index):
+        """Before and after that resize, and each of those that it overlaps."""
+        overlaps = [resize.overlaps_after_s is not None for resize in self.resizes] + [False]
+        first, last = index, index + 1
+        while overlaps[first]:
+            first -= 1
+        while overlaps[last]:
+            last += 1
+        return self.sizes()[first : last + 1]
 
     def state_mib(self):
         return round(self.nodes * self.node_mib)
@@ -123,7 +140,11 @@ class Scenario:
         def scale(count):
             return count and max(1, round(count * factor))
 
-        resizes = [replace(r, grant=scale(r.grant), release=scale(r.release)) for r in self.resizes]
+        counts = ("grant", "release", "crash_nodes")
+        resizes = [
+            replace(resize, **{name: scale(getattr(resize, name)) for name in counts})
+            for resize in self.resizes
+        ]
         return replace(
             self, nodes=scale(self.nodes), rack_nodes=scale(self.rack_nodes), resizes=resizes
         )

@@ -32,6 +32,12 @@ def _switch_address(rack):
     return f"10.{rack + 1}.0.1"
 
 
+def _bytes_sent_by_device():
+    lines = Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]
+    rows = (line.replace(":", " ").split() for line in lines)
+    return {row[0]: int(row[9]) for row in rows}
+
+
 class Testbed:
     """Builds itself around the caller's namespace, which must be a fresh one."""
 
@@ -55,6 +61,7 @@ class Testbed:
         self._switches = []
         self._samples = []
         self._cross = []
+        self._networks = []  # For each slot.
         self.hosts = []
         slots = scenario.slots()
         per_rack = scenario.rack_nodes if scenario.oversubscription else slots
@@ -69,6 +76,15 @@ class Testbed:
         shown.append(self._core.batch("tc -s -j", ["qdisc show"]))
         drops = sum(queue["drops"] for text in shown for queue in json.loads(text))
         return {"drops": drops, "uplinks": list(self._samples)}
+
+    def cut_power(self, slot):
+        """From now on nothing that it sends gets past its switch. Unlike a change to its link, this
+        needs no program to be run, and so can be done to hundreds at once."""
+        self._networks[slot].set("ipv4/ip_default_ttl", 1)
+
+    def bytes_sent(self, slot):
+        with self._networks[slot].entered():
+            return _bytes_sent_by_device()["eth0"]
 
     def _namespace(self):
         made = Namespace.create()
@@ -114,6 +130,7 @@ class Testbed:
             launcher = [*self._pinning(slot), "nsenter", f"--net={nodes[index].path}"]
             host = f"host{slots[index * sharing]}"
             self.hosts.append(Host(host, addresses[index], launcher, name))
+            self._networks.append(nodes[index])
 
     def _pinning(self, slot):
         if not self._scenario.pinned:
@@ -164,12 +181,11 @@ class Testbed:
 
     def _sample_uplinks(self):
         while True:
-            rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-            sent = {row[0]: int(row[9]) for row in rows}
+            sent = _bytes_sent_by_device()
             self._samples.append(
                 {
                     "t": time.time(),
-                    "into_rack": [sent[f"rack{rack}:"] for rack in range(len(self._switches))],
+                    "into_rack": [sent[f"rack{rack}"] for rack in range(len(self._switches))],
                     "cross": [flow.bytes_into_rack for flow in self._cross],
                 }
             )

@@ -30,9 +30,13 @@ class Timeline:
             Superstep(a["t"], b["t"], b["step"], b["layout"], b["nodes"], a["nodes"])
             for a, b in zip(ends, ends[1:])
         ]
+        touched = [self._touched_by(request) for request in self.requests]
         limits = [request["t"] for request in self.requests[1:]] + [float("inf")]
-        self.windows = [self._window(*pair) for pair in zip(self.requests, limits)]
-        disturbed = {step for window in self.windows for step in window}
+        self.windows = [
+            steps[:1] + [step for step in steps[1:] if step.end <= limit]
+            for steps, limit in zip(touched, limits)
+        ]
+        disturbed = {step for steps in touched for step in steps}
         self.undisturbed = [step for step in self.supersteps if step not in disturbed]
         self.measured_baselines = {
             nodes: statistics.median(s.seconds for s in self.undisturbed if s.nodes == nodes)
@@ -48,8 +52,9 @@ class Timeline:
         costs = [size * self.measured_baselines[size] for size in sizes]
         return float(numpy.interp(nodes, sizes, costs)) / nodes
 
-    def stall(self, window):
-        slower = max(self.baseline(window[0].nodes_before), self.baseline(window[-1].nodes))
+    def stall(self, window, other_sizes=()):
+        """A resize that overlaps others has their sizes too."""
+        slower = max(map(self.baseline, [window[0].nodes_before, window[-1].nodes, *other_sizes]))
         return max((step.seconds - slower for step in self._but_crashes(window)), default=None)
 
     def strict_stall(self, window):
@@ -72,6 +77,25 @@ class Timeline:
         useful = {step.number: step for step in window if step.number > done_before}
         return held - sum(step.nodes * self.baseline(step.nodes) for step in useful.values())
 
+    def newcomers(self, request):
+        """Those that were put to work, and not taken back before that."""
+        nodes = [self.nodes[name] for name in request["granted"]]
+        return [node for node in nodes if node["first_layout"] is not None]
+
+    def rebalances(self):
+        """The resizes that began while no request was open."""
+        return [
+            begin
+            for begin in self.events_of("resize_begin")
+            if any(step.start <= begin["t"] < step.end for step in self.undisturbed)
+        ]
+
+    def slowness_after_loss(self, request):
+        """The most that the next few supersteps took beyond B, after the one of the recovery."""
+        recovered = request["crashed_at"] + self.recovery_s(request)
+        steps = [step for step in self.supersteps if step.start >= recovered - 1e-4][:6]
+        return max((step.seconds - self.baseline(step.nodes) for step in steps), default=None)
+
     def in_use_at(self, name):
         """When a newcomer began its first superstep as an owner, after any pause before it."""
         step = self._first_under(self.nodes[name]["first_layout"])
@@ -85,23 +109,19 @@ class Timeline:
     def _first_under(self, layout):
         return next((s for s in self.supersteps if s.layout >= layout), self.supersteps[-1])
 
-    def _window(self, request, next_request_t):
+    def _touched_by(self, request):
         """The supersteps from a request until it is met, with any resize that follows on."""
         end = max(
             [request["t"]]
             + [self.nodes[name]["left"] for name in request["released"]]
-            + [
-                self._first_under(self.nodes[name]["first_layout"]).end
-                for name in request["granted"]
-            ]
+            + [self._first_under(node["first_layout"]).end for node in self.newcomers(request)]
             + ([request["crashed_at"] + self.recovery_s(request)] if request["crashed_at"] else [])
         )
         commits = {event["resize"]: event for event in self.events_of("resize_commit")}
         for begin in self.events_of("resize_begin"):
             if request["t"] <= begin["t"] <= end and begin["resize"] in commits:
                 end = max(end, self._first_under(commits[begin["resize"]]["layout"]).end)
-        touched = [s for s in self.supersteps if s.end > request["t"] and s.start < end]
-        return touched[:1] + [step for step in touched[1:] if step.end <= next_request_t]
+        return [s for s in self.supersteps if s.end > request["t"] and s.start < end]
 
     def _but_crashes(self, window):
         """Leaves out the superstep in which the job rolled back after a deliberate crash."""

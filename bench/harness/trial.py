@@ -39,6 +39,7 @@ class Trial:
             GivenSite(order["hosts"], scenario.slots()) if order["hosts"] else Testbed(scenario)
         )
         self._jobs = []
+        self._settled = 0  # So many requests are known to have been met.
         for index in range(scenario.jobs):
             common = (scenario, self._site, folder / f"job{index}", order["programs"])
             common[2].mkdir()
@@ -53,8 +54,13 @@ class Trial:
         for index, job in enumerate(self._jobs):
             job.start(range(index, scenario.jobs * scenario.nodes, scenario.jobs))
         for index, resize in enumerate(scenario.resizes):
-            self._rest(resize.after_steps, (0.3 + GOLDEN_RATIO * (self._repeat + index)) % 1)
+            if resize.overlaps_after_s is None:
+                self._settle()
+                self._rest(resize.after_steps, (0.3 + GOLDEN_RATIO * (self._repeat + index)) % 1)
+            else:
+                sleep_until(self._jobs[0].requests[-1].t + resize.overlaps_after_s)
             self._resize(resize)
+        self._settle()
         for job in self._jobs:
             job.finish()
 
@@ -75,7 +81,7 @@ class Trial:
     def _resize(self, resize):
         now = time.time()
         for job in self._jobs:
-            job.requests.append(Request(now))
+            job.requests.append(Request(now, resize.cuts_power))
         job = self._jobs[0]
         request = job.requests[-1]
         if resize.release:
@@ -86,11 +92,16 @@ class Trial:
             self._jobs[1].grant(self._jobs[1].requests[-1], self._as_released(request))
         if resize.crash_after_s is not None and request.crashed_at is None:
             sleep_until(now + resize.crash_after_s)
-            job.crash(request, self._draw)
-        for each in self._jobs:
-            each.wait_until("the request was met", lambda: each.settled(each.requests[-1]))
-        if resize.release and isinstance(job, BellowsJob):
-            job.count_copies(request)
+            job.crash(request, resize.crash_nodes, self._draw)
+
+    def _settle(self):
+        """Waits until every request so far is met."""
+        first, self._settled = self._settled, len(self._jobs[0].requests)
+        for job in self._jobs:
+            for request in job.requests[first:]:
+                job.wait_until("the request was met", lambda: job.settled(request))
+                if request.released and isinstance(job, BellowsJob):
+                    job.count_copies(request)
 
     def _arrivals(self, resize, request):
         """Yields free slots, each when it is due. A crash that falls among them happens on time."""
@@ -101,7 +112,7 @@ class Trial:
             crash_s = resize.crash_after_s
             if crash_s is not None and request.crashed_at is None and crash_s <= delay:
                 sleep_until(request.t + crash_s)
-                job.crash(request, self._draw)
+                job.crash(request, resize.crash_nodes, self._draw)
             sleep_until(request.t + delay)
             yield slot
 
