@@ -12,7 +12,16 @@ and took 2.4 times as long when copied in and out. Now nothing is copied, and th
 - *Both neighbours*, as in AMReX and in most MPI codes. Chosen. Every tile has the same shape, and kernels run unchanged. The
   price is one more layer in each staggered dimension, and a sum has to leave that layer out. Files take the upper tile's copy.
 
-Only the second was built. Nothing checks that two copies agree: a job is deterministic either way, but then depends on its tiling.
+Only the second was built. At first nothing checked that two copies agree, as a job is deterministic either way. That was a mistake.
+In a trial port, a loop over the tile's box in place of the view's gave a wrong answer, and even check mode passed it.
+
+- *Send the shared layer with each face.* But a staggered field often has no halo, and so no face, and it would add to every exchange.
+- *Compare in checkpoints.* That is ten minutes late, and misses a program that runs by itself.
+- *Add a hash of each lower seam to the superstep's total, and subtract one of each upper seam.* Chosen. It needs no message and no
+  change to the protocol. It names the field but not the place.
+
+The same port showed that gfortran, unlike gcc, vectorises `exp` and `sin` without `-ffast-math`. The vector versions round differently, so
+a cell's value depended on whether it lay at the end of its tile's row. The installed flags now turn that off.
 
 ## When the edges are filled
 

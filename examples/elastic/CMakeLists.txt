@@ -2,7 +2,7 @@
 add_library(elastic_kernels OBJECT kernels.f90)
 set_target_properties(elastic_kernels PROPERTIES Fortran_MODULE_DIRECTORY modules)
 target_include_directories(elastic_kernels PUBLIC ${CMAKE_CURRENT_BINARY_DIR}/modules)
-target_compile_options(elastic_kernels PRIVATE -O3 -frecursive)
+target_compile_options(elastic_kernels PRIVATE -O3 ${BELLOWS_FORTRAN_FLAGS})
 
 add_executable(elastic main.f90)
 target_link_libraries(elastic elastic_kernels Bellows::fortran)

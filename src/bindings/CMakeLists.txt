@@ -6,12 +6,20 @@ if(NOT CMAKE_Fortran_COMPILER)
 endif()
 
 # Without -frecursive, gfortran makes a large local array static, and threads would share it.
-set(flags $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive>)
+# And without -nostdinc, it calls vector versions of exp, sin and the like. They round otherwise than
+# the plain ones that serve the end of a row, so a cell's value would depend on its place in its tile.
+# That flag also hides modules such as omp_lib, so their folder is named again.
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=finclude
+                  OUTPUT_VARIABLE own_modules OUTPUT_STRIP_TRAILING_WHITESPACE)
+  set(BELLOWS_FORTRAN_FLAGS -frecursive -nostdinc -fintrinsic-modules-path=${own_modules}
+      CACHE INTERNAL "What every Fortran source of a program is compiled with")
+endif()
 add_library(bellows_fortran STATIC bellows_c.f90 bellows_tiles.F90 bellows_loops.f90 bellows.f90)
 add_library(Bellows::fortran ALIAS bellows_fortran)
 set_target_properties(bellows_fortran PROPERTIES EXPORT_NAME fortran
                       Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)
 target_include_directories(bellows_fortran INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>)
 target_link_libraries(bellows_fortran PUBLIC Bellows::bellows)
-target_compile_options(bellows_fortran PUBLIC ${flags}
+target_compile_options(bellows_fortran PUBLIC "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${BELLOWS_FORTRAN_FLAGS}>"
                        INTERFACE $<$<AND:$<CONFIG:Debug>,$<COMPILE_LANG_AND_ID:Fortran,GNU>>:-fcheck=bounds>)

@@ -62,7 +62,7 @@ class ProgramEngine final : public Engine {
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
                   const Partial& total) const override {
     Decision decision = loop_.decide(step, phase, globals, trail, total);
-    if (!definition_.checks_loop) return decision;
+    if (!definition_.is_in_check_mode) return decision;
     const Decision again = second_loop_.decide(step, phase, globals, trail, total);
     if (std::tie(again.phase, again.globals, again.trail) !=
         std::tie(decision.phase, decision.globals, decision.trail)) {

@@ -28,12 +28,27 @@ contains
     if (.not. holds) call bellows_fail('wrong: '//what)
   end subroutine
 
+  ! A loop that the compiler can vectorise must give what one call at a time does.
+  subroutine expect_exp_alike(seed)
+    integer, intent(in) :: seed
+    real(real64) :: x(64), together(64)
+    real(real64), volatile :: alone
+    integer :: i
+    x = [(real(i, real64)/seed, i=1, 64)]
+    together = exp(x)
+    do i = 1, 64
+      alone = x(i)
+      call expect(transfer(exp(alone), 0_int64) == transfer(together(i), 0_int64), 'exp in a loop')
+    end do
+  end subroutine
+
   subroutine begin(t)
     type(bellows_tile), intent(in) :: t
     integer(int64), pointer :: a(:, :, :), b(:, :, :)
     real(real32), pointer :: f(:, :)
     real(real64), pointer :: h(:, :)
     integer :: i, j, m
+    nullify (a, b, f, h)
     call t%write(first, a); call t%write(last, b); call t%write(face, f); call t%read(loaded, h)
     call expect(all(lbound(a) == [1, t%lo(1:2) - 1]) .and. size(a, 1) == width, 'width first')
     call expect(all(ubound(b) == [t%hi(1) + 1, t%hi(2) + 1, width]), 'width last')
@@ -48,6 +63,7 @@ contains
     if (index(mode, '.h5') > 0) then
       call expect(nint(h(t%lo(1), t%lo(2))) == a(1, t%lo(1), t%lo(2)), 'what was loaded')
     end if
+    call expect_exp_alike(t%lo(1) + t%lo(2))
     call t%reduce(cells, product(t%hi - t%lo + 1))
     if (all(t%lo == 1)) call t%emit('the first tile starts')
   end subroutine
@@ -56,6 +72,7 @@ contains
     type(bellows_tile), intent(in) :: t
     integer, intent(in) :: lo(3), hi(3)
     real(real32), pointer :: f(:, :)
+    nullify (f)
     call t%write(face, f)
     f(lo(1):hi(1), lo(2):hi(2)) = -real(t%step)
   end subroutine
@@ -74,6 +91,7 @@ contains
     type(state), pointer :: g
     type(visit), pointer :: items(:)
     integer :: m, count, threads, i, j
+    nullify (a, b, f, too_flat)
     if (mode == 'type') call t%read(first, f)
     if (mode == 'rank') call t%read(first, too_flat)
     if (mode == 'write') call t%write(face, f)

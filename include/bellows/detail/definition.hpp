@@ -159,7 +159,7 @@ struct Definition {
   std::function<bool(LoopContext&)> loop;  ///< One iteration. It gives whether to go on.
   bool uses_between = false;
   Phase first_phase{0};
-  bool checks_loop = false;  ///< It is run twice, to see that it is pure.
+  bool is_in_check_mode = false;  ///< The loop is run twice, and all seams are compared.
   std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;
   std::uint64_t expected_steps = 0;

@@ -61,7 +61,7 @@ std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> 
     start = checked_kernel(definition, as_phase(*definition, start));
   }
   for (PhaseSpec& phase : checked->phases) phase.kernel = checked_kernel(definition, phase);
-  checked->checks_loop = true;
+  checked->is_in_check_mode = true;
   return checked;
 }
 

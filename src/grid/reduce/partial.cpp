@@ -25,9 +25,14 @@ Partial::Partial(TileId tile, std::vector<Column> columns, std::vector<std::stri
   bound_output();
 }
 
+void Partial::add_seams(const std::string& field, std::uint64_t term) {
+  if (term != 0 && (seams_[field] += term) == 0) seams_.erase(field);
+}
+
 void Partial::merge(const Partial& other) {
   mismatched_ |= other.mismatched_;
   merge_columns(other.columns_);
+  for (const auto& [field, term] : other.seams_) add_seams(field, term);
   overflowed_ |= other.overflowed_;
   for (const auto& [tile, lines] : other.output_) add_lines(tile, lines);
   bound_output();
@@ -62,6 +67,12 @@ void Partial::bound_output() {
 
 std::vector<std::string> Partial::lines() const {
   if (overflowed_) throw too_much_output("the tiles together");
+  if (!seams_.empty()) {
+    throw Error(
+        "two tiles differ on points of the staggered field '{}' that both of them hold: every "
+        "kernel that changes it must compute the points at both ends of its tile, and alike",
+        seams_.begin()->first);
+  }
   std::vector<std::string> all;
   for (const auto& [tile, lines] : output_) all.insert(all.end(), lines.begin(), lines.end());
   return all;
@@ -84,6 +95,11 @@ Bytes Partial::encode() const {
     encoded.set_tile(tile);
     encoded.mutable_lines()->Add(lines.begin(), lines.end());
   }
+  for (const auto& [field, term] : seams_) {
+    auto& encoded = *message.add_seams();
+    encoded.set_field(field);
+    encoded.set_term(term);
+  }
   message.set_overflowed(overflowed_);
   message.set_mismatched(mismatched_);
   return message.SerializeAsString();
@@ -102,6 +118,7 @@ std::optional<Partial> Partial::decode(std::string_view bytes) {
     if (!column) return std::nullopt;
     partial.columns_.push_back(std::move(*column));
   }
+  for (const auto& encoded : message.seams()) partial.add_seams(encoded.field(), encoded.term());
   partial.mismatched_ = message.mismatched();
   partial.overflowed_ = message.overflowed();
   for (const auto& encoded : message.output()) {

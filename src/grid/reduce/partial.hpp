@@ -21,9 +21,12 @@ class Partial {
   /// One tile's.
   Partial(TileId tile, std::vector<Column> columns, std::vector<std::string> lines);
 
+  /// See grid/tile/seams.hpp.
+  void add_seams(const std::string& field, std::uint64_t term);
+
   void merge(const Partial& other);
   bool is_identity() const {
-    return columns_.empty() && output_.empty() && !overflowed_ && !mismatched_;
+    return columns_.empty() && output_.empty() && seams_.empty() && !overflowed_ && !mismatched_;
   }
 
   Bytes encode() const;
@@ -35,7 +38,8 @@ class Partial {
   /// Whether partials of unlike phases were merged. If so, the columns mean nothing.
   bool mismatched() const { return mismatched_; }
 
-  /// In tile order. Throws Error if the tiles emitted more than a superstep may.
+  /// Of all tiles, in their order. Throws Error for the mistakes that no tile can see by itself: if
+  /// they emitted more than a superstep may, or disagree on their seams.
   std::vector<std::string> lines() const;
 
   /// Of the reductions and the output, for a shadow to be compared with its owner.
@@ -48,6 +52,7 @@ class Partial {
 
   std::vector<Column> columns_;
   bool mismatched_ = false;
+  std::map<std::string, std::uint64_t> seams_;  ///< By field. Sums of zero are left out.
   std::map<TileId, std::vector<std::string>> output_;
   std::size_t output_bytes_ = 0;
   bool overflowed_ = false;  ///< The job is going to fail, so no output is carried further.

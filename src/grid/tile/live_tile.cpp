@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "grid/tile/edges.hpp"
+#include "grid/tile/seams.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -46,6 +47,7 @@ void LiveTile::start() {
     for (const Kernel& kernel : blueprint_->definition->starts) kernel(run);
     start_ = run.finish();
   });
+  add_seams(start_);
   for (const std::uint32_t field : blueprint_->halo_fields) fill_outside(field);
 }
 
@@ -76,7 +78,18 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
     versions_[field] = {.step = step_};
     fill_outside(field);
   }
+  add_seams(partial);
   return partial;
+}
+
+void LiveTile::add_seams(Partial& partial) const {
+  const Definition& definition = *blueprint_->definition;
+  if (!definition.is_in_check_mode && !is_seam_checked(step_)) return;
+  for (std::uint32_t field = 0; field < fields_.size(); ++field) {
+    const FieldSpec& spec = definition.fields[field];
+    partial.add_seams(spec.name, seam_term(blueprint_->tiling, id_, spec, shapes_[field],
+                                           fields_[field].cells.data()));
+  }
 }
 
 void LiveTile::fill_outside(std::uint32_t field) {

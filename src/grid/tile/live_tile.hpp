@@ -63,6 +63,7 @@ class LiveTile final : public Tile {
   std::size_t rim_bytes() const;
   const char* scatter_halos(FieldSet set, Side side, const char* packed);
   SharedBytes pack_face(FieldSet set, Side side) const;
+  void add_seams(Partial& partial) const;
   void fill_outside(std::uint32_t field);
   bool is_packed_already(std::uint32_t field) const;
   void unpack_field(std::uint32_t field, const Buffer& packed);

@@ -223,6 +223,33 @@ TEST(Layouts, ChecksKnowOfOneSidedHalosAndOfEdgeFunctions) {
   EXPECT_THAT(checking(-1, -1), throws_error("'w' outside"));
 }
 
+TEST(Layouts, TilesThatDifferOnAStaggeredPointStopTheJob) {
+  // From that superstep on, or only in it, one tile forgets its last points.
+  const auto forgetting = [](Step first, Step last, bool in_check_mode) {
+    Program<> program({.extent = {9, 8}, .periodic = {false, true}});
+    program.field<float>("calm", {.staggered = {true, true}});
+    const auto u = program.field<double>("u", {.staggered = {false, true}});
+    const auto set = [=](auto& tile) {
+      const auto v = tile.write(u);
+      const bool forgets = tile.step() >= first && tile.step() <= last && tile.box().contains(4, 1);
+      (forgets ? tile.box() : v.box()).for_each([&](Index i, Index j, Index) {
+        v(i, j) = static_cast<double>(1 + i + j + tile.step());
+      });
+    };
+    program.start(set);
+    program.phase("p").updates(u).kernel(set);
+    const auto definition = repeated(program, 1000);
+    return [=] {
+      run_to_end(engine_of(in_check_mode ? with_checks(definition) : definition, Triple{3, 4, 1}));
+    };
+  };
+  EXPECT_NO_THROW(forgetting(2000, 2000, true)());
+  EXPECT_THAT(forgetting(0, 0, false), throws_error("staggered field 'u'"));
+  EXPECT_THAT(forgetting(3, 3, false), throws_error("superstep 3", "staggered field 'u'"));
+  EXPECT_THAT(forgetting(500, 1000, false), throws_error("staggered field 'u'"));
+  EXPECT_THAT(forgetting(500, 500, true), throws_error("superstep 500", "staggered field 'u'"));
+}
+
 TEST(Layouts, TilesKeepToTheProgramsLimits) {
   Program<> program({.extent = {120, 100, 90}});
   program.field<double>("u");

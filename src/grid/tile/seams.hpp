@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/types.hpp"
+#include "grid/tile/array_shape.hpp"
+#include "grid/tiling.hpp"
+
+// Two neighbours both have the staggered points on the seam between them, and both must compute
+// the same values there. If they did not, the answer would depend on the tiling. To compare them
+// takes no message: one adds a hash of the seam to the superstep's total, and the other subtracts
+// its own.
+namespace bellows::grid {
+
+/// Whether tiles compare their seams after this superstep. To do so after all would cost a few
+/// percent, and a mistake seldom comes only once.
+bool is_seam_checked(Step step);
+
+/// A tile's term in a wrapping sum that is zero if all tiles agree on one field.
+std::uint64_t seam_term(const Tiling& tiling, TileId tile, const FieldSpec& field,
+                        const ArrayShape& shape, const std::byte* cells);
+
+}  // namespace bellows::grid
