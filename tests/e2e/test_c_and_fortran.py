@@ -57,3 +57,9 @@ def test_a_mistake_gets_one_clear_line(mistake, complaint):
     result = alone("tour", 1, mistake)
     assert result.returncode == 1 and len(result.stderr.splitlines()) == 1
     assert complaint in result.stderr
+
+
+def test_a_mistake_in_the_first_superstep_is_blamed_on_the_program_and_not_on_a_node(job):
+    job.run(3, program("tour", 1, "loop"))
+    assert job.runner.wait() == 1
+    assert "so the program is at fault" in job.runner.stderr

@@ -134,6 +134,7 @@ contains
     done = loop%iteration + 1
     g%gain = g%gain + 1
     call loop%run(advance)
+    call expect(mode /= 'loop', 'the loop, as asked')
     call expect(nint(loop%result(least)) == -loop%step(), 'the minimum')
     call expect(nint(loop%result(most)) == nx + 1, 'the maximum')
     call expect(loop%integer_result(visited) == done, 'the length of lists')

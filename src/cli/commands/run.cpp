@@ -51,8 +51,8 @@ class Supervisor {
   store::HistoryReader history_;
   Screen screen_;
   std::optional<LocalLedger> ledger_;
-  Crew crew_;  ///< After the ledger, so that it goes first.
-  bool stepping_ = false;
+  Crew crew_;                     ///< After the ledger, so that it goes first.
+  bool has_its_nodes_ = false;    ///< From then on, the job deals with one that fails.
   bool has_other_nodes_ = false;  ///< Than the crew's, when the coordinator last answered.
   Seconds asked_at_ = 0;
   Seconds alive_at_ = 0;
@@ -99,7 +99,7 @@ wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const nod
 
 void Supervisor::tell_events() {
   history_.read_new_events([this](const wire::Event& event) {
-    if (event.event() == "step") stepping_ = true;
+    if (event.event() == "restoring") has_its_nodes_ = true;
     if (const auto text = event_line(event)) screen_.say(*text);
   });
 }
@@ -121,7 +121,7 @@ void Supervisor::look_after_processes() {
     if (job_.final_status()) return;
     last_complaint_ = fmt::format(" ({} said: {})", name, complaint);
     // The job would wait for ever for its full count.
-    if (!stepping_) throw Error("{} could not start: {}", name, complaint);
+    if (!has_its_nodes_) throw Error("{} could not start: {}", name, complaint);
     screen_.say(fmt::format("warning: {} exited: {}", name, complaint));
   }
   if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) {
