@@ -75,3 +75,10 @@ When tiles moved onto lanes of their own, their bytes dropped out of the traffic
 We hoped that this would cure the eight simulated runs in a million in which a healthy node is retired as crawling, and it cured none.
 In the one that we read, the simulator charges 1.6 MB on the wire for each byte of a tile, so the node cannot know how full its link is.
 They remain among the known failures.
+
+## A silence taken for a crawl
+
+Eight simulated clusters in a million retired a healthy node as a crawler. We first put that down to the simulator's scaling of bytes, and were wrong. In each, two partitions
+followed one another. The witnesses' timing got through in the moment between them, and the samples, which were simply cut off, then looked slow. The test's clock now
+stands still while the first witness, whose heartbeats a crawling link does pass, is silent. Ending the test at such a silence would be simpler, but
+at 0.1 Mbit/s heartbeats have gaps too. In one of the eight a witness had also dropped the sample, as it had yet to hear that its sender was a member.

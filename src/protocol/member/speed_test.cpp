@@ -36,7 +36,7 @@ void SpeedTest::receive(const wire::Peer& from, wire::Echo echo) {
     echo.set_is_returning(true);
     const bool is_sample = !echo.padding().empty();
     *message.mutable_echo() = std::move(echo);
-    if (is_sample) return context_.send(from.id, wire::Lane::kHalo, std::move(message));
+    if (is_sample) return context_.send(from, wire::Lane::kHalo, std::move(message));
     return context_.send_once(from, message, wire::Lane::kHalo);
   }
   if (echo.padding().empty()) {
@@ -86,6 +86,10 @@ void SpeedTest::advance() {
                         context_.due(test_->began_at + kLongestTest * context_.failure_timeout());
   const bool was_paused = contacts_.running_since() > test_->began_at;
   if (is_stuck || was_paused || std::ranges::any_of(test_->witnesses, has_left)) return end();
+  // A silence is no crawl, though no sample comes back in it either. It is for the detector.
+  const Seconds since_last_look = context_.now() - std::exchange(test_->looked_at, context_.now());
+  if (contacts_.is_overdue(contacts_.heard_at(test_->witnesses[0].id)))
+    test_->slow_since += since_last_look;
   if (context_.due(test_->slow_since + context_.failure_timeout())) confess();
   if (!context_.due(test_->next_timing)) return;
   // Without waiting for the last answer, which a link that crawls may take many seconds to bring.
@@ -117,7 +121,8 @@ void SpeedTest::begin() {
   const auto share = context_.post().backlog(wire::Lane::kHalo).bytes / kSamplesInBacklog;
   test_ = {.witnesses = *witnesses,
            .sample_bytes = std::clamp(share, kLeastSampleBytes, kMostSampleBytes),
-           .began_at = context_.now()};
+           .began_at = context_.now(),
+           .looked_at = context_.now()};
   for (auto& witness : test_->witnesses) send_sample(witness);
   context_.again();
 }

@@ -42,10 +42,11 @@ class SpeedTest {
     std::array<Witness, 2> witnesses;
     std::uint64_t sample_bytes = 0;
     Seconds began_at = 0;
+    Seconds looked_at = 0;
     std::optional<Seconds> reference_s;  ///< What the sample last took between the witnesses.
     Seconds next_timing = 0;
     Seconds next_confession = 0;
-    Seconds slow_since = kNever;  ///< By every timing, without a gap.
+    Seconds slow_since = kNever;  ///< By every timing, and leaving out silences.
   };
 
   void watch_faces();
