@@ -264,8 +264,14 @@ The check was then repeated on one busy machine, with 36 rounds of which 33 pass
 | Seed | What the record shows | Outcome |
 |---|---|---|
 | 120091 | The same hang with a stale mount, whose empty list replaced the good one | mended, and the new test has this case too |
-| 120041 | A follower's mount hung just after a fall back to a checkpoint. It was never named, and one checkpoint took 152 s | open |
+| 120041 | A follower's mount hung just after a fall back to a checkpoint. It was never named, and one checkpoint took 152 s | mended: see below |
 | 120040 | Two nodes were killed while the coordinator's mount hung. For 6 s `status` did not show that copies were missing | open |
 
 Under Slurm a node also reads the list after each answer, to learn whether its ledger has been replaced. The first mend used the last list there too, which could have let
-it believe a replaced ledger. That was taken back. So under Slurm a coordinator whose mount hangs still cannot resign.
+it believe a replaced ledger. That was taken back. Now a list that cannot be read in 3 s, or at all, makes the answer count as none.
+Such a coordinator can write neither the record nor the history, so it puts its own retirement into the order, which needs only the network, and stops a failure timeout
+later. Its successor names it. That costs a rollback to the last save. Our first try stopped without telling anyone, and the check rightly said that the node was never named.
+
+We had read 120041 as a follower that nobody suspected. Run again, it showed something else. The follower was suspected, but the role changed hands twice before its trial, and
+the second time went to that very node. It had joined by way of the history, so its first call to the ledger was still to come, and the first reading of the list
+had no time limit. Every node now reads the list as it starts. A new fault test hands the role to such a node; it gave up after two minutes before the change.

@@ -1,5 +1,6 @@
 #include "ledger/directory.hpp"
 
+#include <algorithm>
 #include <chrono>
 #include <system_error>
 #include <thread>
@@ -7,6 +8,7 @@
 namespace bellows::ledger {
 namespace {
 
+/// As long as etcd itself is given, in two attempts.
 constexpr std::chrono::seconds kPatience{3};
 
 bool is_ready(const std::future<std::vector<Member>>& reading, std::chrono::seconds within) {
@@ -15,26 +17,27 @@ bool is_ready(const std::future<std::vector<Member>>& reading, std::chrono::seco
 
 }  // namespace
 
-std::vector<Member> Directory::members() {
-  if (last_.empty()) return keep(read_members(job_));
+std::vector<Member> Directory::read() {
   // At most one thread is ever stuck in the disk.
-  if (overdue_.valid()) return is_ready(overdue_, {}) ? keep(overdue_.get()) : last_;
+  if (reading_.valid() && !is_ready(reading_, {})) return {};
   std::packaged_task read([job = job_] { return read_members(job); });
-  auto reading = read.get_future();
+  reading_ = read.get_future();
   try {
     std::thread(std::move(read)).detach();
   } catch (const std::system_error&) {
-    return keep(read_members(job_));
+    return read_members(job_);
   }
-  if (is_ready(reading, kPatience)) return keep(reading.get());
-  overdue_ = std::move(reading);
+  return is_ready(reading_, kPatience) ? reading_.get() : std::vector<Member>();
+}
+
+const std::vector<Member>& Directory::last_known() {
+  if (auto members = read(); !members.empty()) last_ = std::move(members);
   return last_;
 }
 
-/// A disk that fails gives an empty list.
-const std::vector<Member>& Directory::keep(std::vector<Member> members) {
-  if (!members.empty()) last_ = std::move(members);
-  return last_;
+bool Directory::may_move(const std::string& client_url) const {
+  const auto member = std::ranges::find(last_, client_url, &Member::client_url);
+  return member != last_.end() && member->may_move;
 }
 
 }  // namespace bellows::ledger

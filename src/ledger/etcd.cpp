@@ -21,11 +21,6 @@ using nlohmann::json;
 // etcd refuses a request of more than 1.5 MiB, unless the site has said otherwise.
 constexpr std::size_t kPieceBytes = 1 << 20;
 
-Access access_for(const std::filesystem::path& job, const wire::Settings& settings) {
-  if (settings.etcd().empty()) return private_access(job);
-  return site_access({settings.etcd().begin(), settings.etcd().end()});
-}
-
 json range(const std::string& from, const std::string& to) {
   return {{"key", to_base64(from)}, {"range_end", to_base64(to)}};
 }
@@ -92,10 +87,15 @@ std::optional<Entry> ask(Gateway& gateway, const std::string& path, const json& 
 }  // namespace
 
 Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
-    : job_(job),
-      gateway_(std::make_unique<Gateway>(access_for(job, settings))),
-      prefix_("/bellows/" + settings.job_id() + "/") {
-  if (!settings.etcd().empty()) tenancy_ = std::make_unique<Tenancy>(*gateway_, settings.job_id());
+    : prefix_("/bellows/" + settings.job_id() + "/") {
+  if (settings.etcd().empty()) {
+    directory_ = std::make_shared<Directory>(job);
+    gateway_ = std::make_unique<Gateway>(private_access(job, directory_));
+  } else {
+    gateway_ =
+        std::make_unique<Gateway>(site_access({settings.etcd().begin(), settings.etcd().end()}));
+    tenancy_ = std::make_unique<Tenancy>(*gateway_, settings.job_id());
+  }
 }
 
 Etcd::~Etcd() = default;
@@ -127,12 +127,13 @@ void Etcd::erase() {
 /// answer counts only if JOB still names its sender afterwards. That makes the two look like one
 /// ledger that went back to an older state at the takeover, which the protocol copes with.
 std::optional<Entry> Etcd::unless_replaced(std::optional<Entry> answer) {
-  if (!answer || may_move_ == false) return answer;
-  const std::vector<Member> members = read_members(job_);
-  const auto sender = std::ranges::find(members, gateway_->endpoint(), &Member::client_url);
-  if (sender != members.end()) may_move_ = sender->may_move;
-  if (sender != members.end() || members.empty()) return answer;
-  error_ = fmt::format("etcd at {} has been replaced by another", gateway_->endpoint());
+  const std::string sender = gateway_->endpoint();
+  if (!answer || !directory_->may_move(sender)) return answer;
+  const std::vector<Member> members = directory_->read();
+  if (std::ranges::count(members, sender, &Member::client_url) > 0) return answer;
+  error_ = fmt::format("etcd at {} {}", sender,
+                       members.empty() ? "may have been replaced: the job's folder cannot be read"
+                                       : "has been replaced by another");
   gateway_->forget_endpoints();
   return std::nullopt;
 }

@@ -12,6 +12,7 @@ namespace bellows::ledger {
 
 using Entry = protocol::LedgerEntry;
 
+class Directory;
 class Gateway;
 class Tenancy;
 
@@ -43,10 +44,9 @@ class Etcd {
   std::optional<Entry> write(const std::string& expected_stamp, const Entry& next);
   std::optional<Entry> unless_replaced(std::optional<Entry> answer);
 
-  const std::filesystem::path job_;
+  std::shared_ptr<Directory> directory_;  ///< Null for a site's etcd.
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<Tenancy> tenancy_;  ///< Null for a private etcd.
-  std::optional<bool> may_move_;      ///< As in Member, once it is known.
   std::string prefix_;                ///< Of all the job's keys.
   std::string error_;
 };

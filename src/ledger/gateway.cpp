@@ -9,7 +9,6 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
-#include "ledger/directory.hpp"
 
 namespace bellows::ledger {
 namespace {
@@ -48,10 +47,11 @@ void set_file(CURL* curl, CURLoption by_path, CURLoption by_content,
 
 }  // namespace
 
-Access private_access(const std::filesystem::path& job) {
-  const auto endpoints = [directory = std::make_shared<Directory>(job)] {
+Access private_access(const std::filesystem::path& job, std::shared_ptr<Directory> directory) {
+  if (!directory) directory = std::make_shared<Directory>(job);
+  const auto endpoints = [directory = std::move(directory)] {
     std::vector<std::string> urls;
-    for (const Member& member : directory->members()) urls.push_back(member.client_url);
+    for (const Member& member : directory->last_known()) urls.push_back(member.client_url);
     return urls;
   };
   return {endpoints, net::load_credentials(job), true};

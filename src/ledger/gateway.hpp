@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "ledger/directory.hpp"
 #include "net/credentials.hpp"
 
 namespace bellows::ledger {
@@ -25,7 +26,7 @@ struct Access {
 };
 
 /// For a job's private etcd. Throws Error.
-Access private_access(const std::filesystem::path& job);
+Access private_access(const std::filesystem::path& job, std::shared_ptr<Directory> directory = {});
 
 /// For a site's etcd, with the files that ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY name.
 Access site_access(std::vector<std::string> urls);

@@ -3,6 +3,7 @@
 The checks judge who was named and what it cost. `campaign.py --sick` mixes these with resizes.
 """
 
+import json
 import time
 
 import pytest
@@ -52,6 +53,40 @@ def test_a_coordinator_whose_disk_fails_finds_the_ledger_again(new_job, ailment)
     time.sleep(8)
     wake()
     see_it_retired(job, name, sickness)
+
+
+@pytest.mark.parametrize("ailment", ["hung_mount", "stale_mount"])
+def test_a_coordinator_whose_disk_fails_resigns_though_the_ledger_may_move(new_job, ailment):
+    """As under Slurm, where an answer of the ledger's counts only if JOB still names its sender."""
+
+    def let_the_ledger_move(_):
+        listing = job.path / "ledger" / "first.json"
+        listing.write_text(json.dumps(json.loads(listing.read_text()) | {"may_move": True}))
+
+    job = new_job("reef", pace=0.1, failure_timeout=4, can_sicken=True)
+    job.start(5, "--save-every", 4, "--checkpoint-every", 2, prepare=let_the_ledger_move)
+    job.client.wait("checkpoint")
+    name = job.coordinator()
+    see_it_retired(job, name, job.faults.sicken(name, ailment))
+    assert all(event["source"] == "memory" for event in job.client.events("rollback"))
+
+
+def test_a_node_whose_disk_hangs_is_handed_the_role_before_it_has_needed_the_ledger(new_job):
+    job = new_job("reef", pace=0.1, failure_timeout=4, can_sicken=True)
+    job.create(1, "--save-every", 4, "--checkpoint-every", 1000)
+    (first,) = job.grant(1)
+    job.client.wait("step")
+    (heir,) = job.grant(1)
+    job.settle()
+    job.grant(3)
+    job.settle()
+    sickness = job.faults.sicken(heir, "hung_mount")
+    job.sigterm(first)
+    job.client.wait_until(lambda: not {first, heir} & {*job.alive()}, "both to exit")
+    assert sickness.has_landed()
+    sickness.heal()
+    job.client.wait("saved", time.time())
+    assert [event["node"] for event in job.client.events("sick")] == [heir]
 
 
 @pytest.mark.parametrize("ailment", ["odd_library", "odd_rounding", "odd_kernels", "hung_kernels"])

@@ -83,6 +83,8 @@ void Coordinator::take_office() {
   office_.changes.touch();  // A job that has ended is wound up by this version.
   if (find_member(office_.draft(), context_.self())->joined_at() == 0)
     office_.changes.admit(context_.config().info, 0);
+  if (const auto& sick = context_.order().resignation(); sick.id() != 0)
+    retire(office_, sick.id(), sick.evidence(), wire::Retirement::LOSE);
   recovery_.begin("the coordinator was lost");
   for (const auto& member : office_.draft().members()) {
     if (tree_.contacts.is_gone(member.info().id())) detector_.probe(member.info().id());

@@ -163,6 +163,7 @@ std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds sin
 }
 
 void Detector::evict_the_sick() {
+  resign_if_cut_from_ledger();
   for (const auto& retirement : overdue_retirements(office_)) {
     if (retirement.id() == office_.context.self()) {
       stand_down(retirement);
@@ -170,6 +171,22 @@ void Detector::evict_the_sick() {
       evict(retirement.id(), retirement.evidence(), wire::Departure::LOST);
     }
   }
+}
+
+/// A ledger that can move is believed only while the shared disk still names it. So a coordinator
+/// that is retired for its disk may be able to write neither the record nor the history. It tells
+/// the nodes instead, and stops. Whichever of them succeeds it names it.
+void Detector::resign_if_cut_from_ledger() {
+  auto& context = office_.context;
+  const auto* own = retirement_of(office_.draft(), context.self());
+  if (own == nullptr || !office_.scribe.is_ledger_away() || !office_.chronicle.is_in_trouble())
+    return;
+  if (office_.order().resignation().id() != context.self()) {
+    *office_.edit_order().mutable_resignation() = *own;
+    resigns_at_ = context.now() + context.failure_timeout();
+  }
+  if (context.due(resigns_at_) && recovery_.is_save_whole_without(context.self()))
+    context.stop(Outcome::Kind::kFailed, "this node was retired: " + own->evidence());
 }
 
 /// A coordinator cannot evict itself. It stops once the record says why, and its successor does.

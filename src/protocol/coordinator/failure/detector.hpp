@@ -54,6 +54,7 @@ class Detector {
   bool may_convict(NodeId node, const Case& open_case) const;
   std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
   void evict_the_sick();
+  void resign_if_cut_from_ledger();
   void stand_down(const wire::Retirement& retirement);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
   /// Returns whether the verdict is done with.
@@ -67,6 +68,7 @@ class Detector {
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Links links_{office_, contacts_};
+  Seconds resigns_at_ = kNever;
   std::set<NodeId> kept_crawlers_;  ///< Each is warned of once.
 };
 
