@@ -66,3 +66,11 @@ program only if it keeps the job from getting any further, and newcomers do not 
 
 - A kernel that gets its process killed by SIGKILL, as the out-of-memory killer does, leaves no word. It looks like any other loss.
 - A call that hangs on every node is waited for, with a warning. A leaver cannot be drained meanwhile.
+
+## A kernel that gets its process killed
+
+SIGKILL, from the out-of-memory killer say, leaves no last words, so the job lost node after node and wrote no checkpoint. The only evidence is that it is set back in
+the same superstep each time. A parent process could see the signal, but not who sent it. Stopping at the second or third time, as for a crash, would turn a run of
+ordinary losses into a failed job. So the evidence buys what is harmless first: the third time, the last save is written to disk before the job tries again. The job stops at the eighth.
+The count is in the record, since the coordinator is as likely a victim as any. A successor may not have heard the last order, so each setback counts as a range of
+supersteps, and the ranges must overlap. Without that the count began again whenever the coordinator died, and a job of 11 nodes lost them all.

@@ -17,10 +17,15 @@ inline constexpr const char* kCancelled = "the job was cancelled";
 inline constexpr const char* kAmendedSince =
     "the job was amended after this node or its coordinator had started; start the node again";
 
-/// Whether a job can never run again, given its record or its status. One that failed can.
+/// How the outcome ends if the job's checkpoints may hold wrong results.
+inline constexpr const char* kInDoubt = "all results since that node began to work are in doubt";
+
+/// Whether a job cannot be resumed as it is, given its record or its status. One that failed can,
+/// unless that could end in a wrong answer.
 template <class Job>
 bool is_over(const Job& job) {
-  return job.state() == FINISHED || (job.state() == FAILED && job.outcome() == kCancelled);
+  if (job.state() != FAILED) return job.state() == FINISHED;
+  return job.outcome() == kCancelled || job.outcome().ends_with(kInDoubt);
 }
 
 /// Whether it has ended for now, and can be resumed.

@@ -96,6 +96,28 @@ def test_a_kernels_own_thread_costs_two_nodes_though_decisions_run_ahead(job, ho
     assert all(node.wait() != 0 for node in job.nodes.values())
 
 
+@pytest.mark.parametrize("nodes, pace", [(5, 0.08), (12, 0.08), (12, 0)])
+def test_a_kernel_that_gets_its_process_killed_costs_no_work(job, reference, nodes, pace):
+    """As by the out-of-memory killer, so with no last words."""
+    command = program("fickle", "--pace", pace)
+    job.create(nodes, command, tile="32,32", save_every=5)
+    job.ledger()
+    for name in range(nodes):
+        job.node(f"n{name}", env={"FICKLE": "killed"})
+    job.events.wait("warning", why=lambda why: "set back 3 times" in why)
+    wait_until(lambda: not any(node.running for node in job.nodes.values()), "the nodes to exit")
+    if nodes > 8:
+        assert "set back 8 times" in job.events.wait("failed")["why"]
+        # A coordinator that dies may take the news of where the job was with it.
+        assert 8 <= len(named(job, "lost")) <= 9
+    first_loss = job.events.all("lost")[0]["t"]
+    saved = [event["step"] for event in job.events.all("saved") if event["t"] < first_loss]
+    job.run(3)
+    assert job.runner.wait() == 0, job.runner.stderr
+    assert job.events.all("rollback")[-1]["step"] >= max(saved, default=0)
+    assert job.events.all("finished")[0]["digest"] == reference(command, tile="32,32")
+
+
 def test_a_decision_that_outlasts_a_rollback_is_thrown_away(job, reference, tmp_path):
     command = program("dawdler")
     job.create(len(NAMES), command, save_every=1000)
@@ -165,3 +187,13 @@ def test_a_working_node_that_computes_wrongly_stops_the_job_once_tiles_move(job)
     start_endless(job, odd="b")
     job.release("b", wait=False)
     assert "node b computes differently" in job.events.wait("failed")["why"]
+    assert all(node.wait() != 0 for node in job.nodes.values())
+
+    # Its checkpoints may hold that node's results, so only the user's word can reopen it.
+    refused = job.spawn("run", nodes=2)
+    assert refused.wait() != 0 and "bellows amend" in refused.stderr
+    assert job.node("late").wait() != 0
+    assert not job.events.all("rollback")
+    job.command("amend", "--", *program("fickle", "--steps", 10))
+    job.run(2)
+    assert job.runner.wait() == 0, job.runner.stderr

@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <bellows/bellows.hpp>
 #include <chrono>
+#include <csignal>
 #include <cstdlib>
 #include <string>
 #include <thread>
@@ -38,6 +39,7 @@ void sleep_for(double seconds) {
   if (how == "exit") std::exit(0);
   if (how == "_exit") _exit(3);
   if (how == "quick_exit") std::quick_exit(4);
+  if (how == "killed") kill(getpid(), SIGKILL);
   if (how == "bad_alloc") throw std::bad_alloc();
   if (how == "thread") std::jthread(write_through_null).join();  // As in an OpenMP loop.
   if (how == "thread_exit") std::jthread([] { std::exit(0); }).join();

@@ -44,6 +44,12 @@ std::string Job::explain_end(const wire::JobStatus& status) const {
       return fmt::format("the job is suspended at step {} ({}); resume it with {}",
                          status.checkpoint_step(), status.outcome(), resume_command());
     default:
+      if (status.outcome().ends_with(wire::kInDoubt)) {
+        return fmt::format(
+            "the job failed: {}; start a new one, or if you trust its checkpoint all the same, "
+            "reopen it with `bellows amend {} -- PROGRAM ARGS...`",
+            status.outcome(), name);
+      }
       if (is_over(status)) return fmt::format("the job failed: {}", status.outcome());
       return fmt::format("the job failed: {}; once that is mended, resume it from step {} with {}",
                          status.outcome(), status.checkpoint_step(), resume_command());

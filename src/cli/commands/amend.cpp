@@ -105,7 +105,7 @@ void amend_job(const Job& job, const JobOptions& options) {
   const Sighting sighting = look_at(job, coordinator);
   const wire::JobStatus& last = sighting.status;
   if (sighting.nodes_answer) throw Error("{0} is running; first `bellows suspend {0}`", job.name);
-  if (is_over(last) && last.state() != wire::FINISHED)
+  if (last.state() == wire::FAILED && last.outcome() == wire::kCancelled)
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
 
   wire::Settings amended = job.settings;

@@ -12,6 +12,12 @@
 namespace bellows::protocol {
 namespace {
 
+/// A kernel that gets its process killed leaves no evidence but that the job loses a node each time
+/// that it comes to one superstep. That can be bad luck too, so at first the job only gets its save
+/// onto the disk. It stops once bad luck is past belief.
+constexpr std::uint32_t kSetbacksToCheckpoint = 3;
+constexpr std::uint32_t kSetbacksToStop = 8;
+
 bool has_working_members(const wire::Record& record) {
   return std::ranges::any_of(record.members(), &wire::Member::working);
 }
@@ -45,7 +51,47 @@ void Recovery::stop(wire::JobState state, const std::string& why) {
 void Recovery::begin(const std::string& why) {
   if (has_ended(office_.draft())) return;
   began_at_ = office_.context.now();
+  count_setback();
   office_.changes.begin_era(why);
+}
+
+/// By the order that this node has heard, since the coordinator may be the one that was lost.
+void Recovery::count_setback() {
+  const auto& order = office_.context.order();
+  const auto& draft = office_.draft();
+  const bool was_stepping = order.has_cursor() && order.era() == draft.era();
+  if (!was_stepping || draft.restore().packed() || draft.has_halt()) return;
+  // Nodes may have run ahead, or have heard an order that this one has not.
+  wire::Setbacks now;
+  now.set_first_step(order.cursor().step() + 1);
+  now.set_last_step(horizon_of(order) + 1);
+  now.set_count(1);
+  const auto& before = draft.setbacks();
+  if (now.first_step() <= before.last_step() && now.last_step() >= before.first_step()) {
+    now.set_first_step(std::max(now.first_step(), before.first_step()));
+    now.set_last_step(std::min(now.last_step(), before.last_step()));
+    now.set_count(before.count() + 1);
+  }
+  const auto why = fmt::format(
+      "the job has been set back {} times in or soon after superstep {}; a kernel may be getting "
+      "its process "
+      "killed, for want of memory say",
+      now.count(), now.first_step());
+  if (now.count() >= kSetbacksToStop) {
+    office_.changes.set_halt(wire::FAILED, why);
+    now.Clear();
+  } else if (now.count() >= kSetbacksToCheckpoint) {
+    office_.chronicle.warn(why);
+  }
+  office_.changes.set_setbacks(now);
+}
+
+/// No leaver is kept waiting for the disk on so little evidence.
+bool Recovery::should_write_first(const wire::Cursor& save) const {
+  const auto& record = office_.draft();
+  return record.setbacks().count() >= kSetbacksToCheckpoint && !is_on_disk(save) &&
+         !salvage_.has_given_up() &&
+         std::ranges::none_of(record.members(), &wire::Member::has_deadline);
 }
 
 bool Recovery::can_do_without(const wire::Member& member) const {
@@ -251,7 +297,8 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
                       "so it goes by way of a checkpoint",
                       step));
     }
-    restore.set_packed(!plan.fits || office_.draft().has_halt());
+    restore.set_packed(!plan.fits || office_.draft().has_halt() ||
+                       should_write_first(restore.cursor()));
     if (!plan.fits && is_on_disk(restore.cursor())) return;
     office_.changes.commit_restore(restore, std::move(*plan.layout));
     if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();

@@ -50,6 +50,8 @@ class Recovery {
     std::vector<std::vector<plan::NodeIndex>> holders;
   };
 
+  void count_setback();
+  bool should_write_first(const wire::Cursor& save) const;
   void start_when_enough_have_joined();
   bool enlist_everyone();
   void check_restore();

@@ -57,6 +57,7 @@ class Draft {
 
   // ---- Eras, each in three steps, and the end.
 
+  void set_setbacks(const wire::Setbacks& setbacks) { *edit().mutable_setbacks() = setbacks; }
   void begin_era(const std::string& why);
   void commit_restore(wire::Restore restore, wire::Layout layout);
   void set_running() { edit().set_state(wire::RUNNING); }

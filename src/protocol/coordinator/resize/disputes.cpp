@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/coordinator/office/retirement.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -33,8 +34,8 @@ std::set<std::string> opponents_of(const wire::Record& record, const std::string
 void stop_for(Office& office, const std::string& name, const std::string& what) {
   office.halt(wire::FAILED,
               fmt::format("node {} computes differently from other nodes, or the kernel is impure "
-                          "({}); all results since that node began to work are in doubt",
-                          name, what));
+                          "({}); {}",
+                          name, what, wire::kInDoubt));
 }
 
 /// If two newcomers are at odds with everybody, an impure kernel is the likelier cause.
