@@ -40,5 +40,18 @@ TEST_P(Uneven, AFallBackWithoutTheCoordinatorIsPlannedByCost) {
   EXPECT_LT(overload(), 1.2);
 }
 
+TEST_P(Uneven, ALossBringsNoBalancingThatWasForbidden) {
+  adjust_ = [](Scenario& scenario) {
+    std::fill_n(scenario.kernel_s.begin(), scenario.kernel_s.size() / 8, 0.8);
+    scenario.settings.set_no_balancing(true);
+  };
+  begin(8);
+  node(5).crash();
+  run_until_event("rollback");
+  run_for(120);
+  EXPECT_GT(overload(), 1.3);
+  EXPECT_EQ(events("resize_begin").size(), 0U);
+}
+
 }  // namespace
 }  // namespace bellows::sim

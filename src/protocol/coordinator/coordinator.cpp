@@ -201,7 +201,7 @@ void Coordinator::step() {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
       stepper_.end_restoring();
-      resizer_.planning().recovered(context_.record().restore().source() == wire::Restore::MEMORY);
+      resizer_.planning().recovered();
       if (context_.record().restore().source() == wire::Restore::MEMORY) {
         saver_.repair(*office_.next_cursor);
       }

@@ -1,7 +1,6 @@
 #include "protocol/coordinator/resize/balancing.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "protocol/core/tuning.hpp"
 
@@ -12,8 +11,8 @@ bool Balancing::is_due() const {
   const auto workers = std::ranges::count_if(record.members(), [](const auto& member) {
     return member.working() && !member.has_deadline();
   });
-  const bool has_reason = is_uneven_ || workers > record.layout().nodes_size() ||
-                          !office_.context.settings().no_balancing();
+  const bool has_reason =
+      workers > record.layout().nodes_size() || !office_.context.settings().no_balancing();
   // Its seeds would take the links from a save that leavers are waiting for.
   const bool may_balance = has_reason && office_.order().release_by() == 0 &&
                            record.resizes().empty() && office_.has_switched() &&
@@ -31,7 +30,6 @@ bool Balancing::accept(const Proposal& proposal) {
   const Seconds gain = before - proposal.step_after;
   // Whoever granted a node expects to see it used, and costs are only estimates.
   const bool employs = resize.to_count() > resize.from_count();
-  const bool has_cause = std::exchange(is_uneven_, false);
   if (resize.tiles().empty() || (!employs && gain < tuning::kWorthwhile * before)) {
     uneven_since_.reset();
     return false;
@@ -42,7 +40,7 @@ bool Balancing::accept(const Proposal& proposal) {
   const Seconds cost =
       stall_budget(office_.context.settings()) +
       static_cast<double>(resize.bytes()) / resize.nodes_size() / survey_.link_bytes_per_s();
-  if (!employs && !has_cause && lost < cost) return false;
+  if (!employs && lost < cost) return false;
 
   uneven_since_.reset();
   put_off();

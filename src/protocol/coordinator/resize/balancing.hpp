@@ -18,8 +18,6 @@ class Balancing {
     pause_ = next_ = 0;
     uneven_since_.reset();
   }
-  /// For a reason that is not noise.
-  void set_uneven(bool is_uneven) { is_uneven_ = is_uneven; }
   void put_off() { next_ = office_.context.now() + pause_; }
 
   bool is_due() const;
@@ -31,7 +29,6 @@ class Balancing {
   Office& office_;
   const Survey& survey_;
   std::uint64_t census_ = 0;
-  bool is_uneven_ = false;
   std::optional<Step> uneven_since_;
   Seconds pause_ = 0;  ///< Each round waits longer than the last, in case each brings on the next.
   Seconds next_ = 0;

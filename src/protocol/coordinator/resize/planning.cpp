@@ -18,9 +18,8 @@ void Planning::nodes_changed() {
   balancing_.start_afresh();
 }
 
-void Planning::recovered(bool is_uneven) {
+void Planning::recovered() {
   flaw_.reset();
-  balancing_.set_uneven(is_uneven);
   balancing_.start_afresh();
 }
 

@@ -29,7 +29,7 @@ class Planning {
   void nodes_changed();
   bool has_settled() const;
   /// An era has begun, so earlier plans are void.
-  void recovered(bool is_uneven);
+  void recovered();
 
   /// The resizes under way go on until their replacement is ready, which keeps what shadows it can.
   void replace_resizes_for(std::optional<std::string> flaw) { flaw_ = std::move(flaw); }
