@@ -72,6 +72,13 @@ std::set<NodeId> holders_of(const Office& office, const View& view, TileId tile)
   return nodes;
 }
 
+/// The nodes hear of a loss only once the history has it, which a slow disk can put off.
+bool has_lost_a_holder(const Office& office) {
+  const auto layout = office.context.layout(office.order().kept().layout());
+  const auto is_lost = [&](NodeId node) { return office.scribe.is_lost(node); };
+  return layout && std::ranges::any_of(layout->nodes(), is_lost);
+}
+
 void describe_holders(const Office& office, const View& view, wire::JobStatus& status) {
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     auto& holders = *status.add_holders();
@@ -108,7 +115,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_coordinator(view.member(record.coordinator())->info().name());
   status.set_step_s(order.step_s());
   status.set_expected_steps(office.context.engine().expected_steps());
-  status.set_exposed(office.is_exposed());
+  status.set_exposed(office.is_exposed() || has_lost_a_holder(office));
   status.set_ledger_away(office.scribe.is_ledger_away());
   status.set_suspending(record.suspending());
   status.set_checkpoint_s(order.checkpoint_s());

@@ -43,6 +43,13 @@ class LayoutCheck : public Watcher {
     }
     seen_number_ = status.layout();
     seen_owners_ = std::move(owners);
+    const auto lacks_a_copy = [](const auto& holders) { return holders.nodes_size() < 2; };
+    const bool claims_two_copies =
+        status.state() == wire::RUNNING && status.saved_step() > 0 && !status.exposed();
+    if (claims_two_copies && std::ranges::any_of(status.holders(), lacks_a_copy)) {
+      cluster_.fail("layouts: a copy of save {} is missing, and status hides it",
+                    status.saved_step());
+    }
   }
 
   void on_end(const std::vector<wire::Event>& history) override {
