@@ -127,6 +127,8 @@ void Broadcast::dismiss(const wire::Peer& peer, wire::Departure::Why why) {
 }
 
 void Broadcast::send_order(NodeId child) {
+  // Until its first order a node has only its own clock, which may be skewed.
+  if (context_.order().serial() == 0) return;
   wire::Message message;
   auto& order = *message.mutable_order() = context_.order();
   order.set_job_time(context_.job_time());
