@@ -186,6 +186,7 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
     return void(retry(found));
   }
   transfer.is_offered = true;
+  if (transfer.queued.errand.offered) transfer.queued.errand.offered();
   transfer.awaited = transfer.ungranted = transfer.cargo.size();
   if (transfer.awaited == 0) return verify(found);
   context_.config().carrier->expect(from, found->first, transfer.cargo.buffers());

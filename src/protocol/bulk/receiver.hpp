@@ -21,6 +21,8 @@ struct Errand {
   bool frees_source = false;
   /// Fills in the rest of the pull, each time that it is about to be sent.
   std::function<void(wire::Pull&)> prepare;
+  /// If set, told when the source has the tile ready to send.
+  std::function<void()> offered;
   /// Given only cargo that matches its checksums. It must call `done` once it has let go of it.
   std::function<void(Cargo, std::function<void()> done)> deliver;
 };

@@ -18,6 +18,7 @@ class Admission {
   void review(Seconds now, Seconds most_age_s, double seeds_per_s);
   void arrived(Seconds now);
 
+  std::size_t window() const { return window_; }
   bool has_room(std::size_t on_their_way) const { return on_their_way < window_; }
 
  private:

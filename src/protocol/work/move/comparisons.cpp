@@ -2,15 +2,20 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
-void Comparisons::add(TileId tile) {
-  const bool is_new = tiles_.try_emplace(tile).second;
-  BELLOWS_CHECK(is_new);
+void Comparisons::start(TileId tile) {
+  auto& entry = tiles_[tile];
+  entry.open.clear();
+  entry.is_checked = false;
+  // If it was slow, that may be over before the next seed has come and can tell.
+  entry.took_here = std::min(entry.took_here, entry.took_there);
 }
 
 void Comparisons::remove(TileId tile) {
@@ -24,7 +29,11 @@ void Comparisons::seeded(TileId tile, Step step) {
 }
 
 void Comparisons::add_owners(TileId tile, Step step, Outcome outcome) {
-  tiles_.at(tile).open[step].owners = outcome;
+  auto& entry = tiles_.at(tile);
+  entry.open[step].owners = outcome;
+  // The cost that it was told at first may include a pause of the owner's.
+  const int samples = entry.owners_cost > 0 ? tuning::kAveragedSteps : 1;
+  entry.owners_cost += (outcome.took - entry.owners_cost) / samples;
   compare(tile, step);
 }
 

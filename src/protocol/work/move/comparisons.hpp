@@ -33,7 +33,8 @@ class Comparisons {
     bool is_of_results = false;  ///< Otherwise the shadow had none to compare.
   };
 
-  void add(TileId tile);
+  /// For each seed. What an earlier one has shown of the tile's cost is kept.
+  void start(TileId tile);
   void remove(TileId tile);
 
   void set_owners_cost(TileId tile, Seconds cost) { tiles_.at(tile).owners_cost = cost; }

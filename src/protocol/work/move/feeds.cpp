@@ -260,7 +260,6 @@ void Feeds::limit_logs() {
 
 void Feeds::forward_hash(TileId tile, Step step, const Computed& computed) {
   if (!is_fed(tile)) return;
-  if (!moves_.at(tile).is_cost_told) tell_costs(moves_.at(tile).to);
   auto& listed = *outbox_.inputs_for(moves_.at(tile).to).add_hashes();
   listed.set_tile(tile);
   listed.set_step(step);

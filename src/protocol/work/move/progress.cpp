@@ -64,7 +64,7 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   describe_shadows(seeding);
   seeding.set_bytes_per_s(pulls_.recent_bytes_per_s());
   seeding.set_shadows(static_cast<std::uint32_t>(shadows_.size()));
-  seeding.set_seeding_s(pulls_.time_for(seeding.bytes_done()));
+  seeding.set_seeding_s(pulls_.time_for(shadows_.size()));
   seeding.set_slowdown(workload.slowdown());
   seeding.set_load_s(workload.load());
   seeding.set_settled_load_s(workload.settled_load());
@@ -86,7 +86,7 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
 void Progress::describe_shadows(wire::Seeding& seeding) const {
   // An older check says nothing of this node now: it may have been paused since, or fallen sick.
   const Seconds of_late = std::min(previous_issued_at_, context_.job_time()) - tuning::kReportLife;
-  seeding.set_caught_up(true);
+  seeding.set_caught_up(!replicas_.has_orphans());
   for (const auto& [tile, shadow] : shadows_) {
     const auto bytes = context_.engine().packed_bytes(tile);
     const auto* replica = replicas_.find(tile);

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/core/tuning.hpp"
 #include "protocol/work/move/seed.hpp"
 
 namespace bellows::protocol {
@@ -14,14 +15,18 @@ double link_rate(const Context& context, const Receiver& receiver) {
   return measured > 0 ? measured : context.config().info.link_bytes_per_s();
 }
 
-Seconds Pulls::time_for(std::uint64_t bytes) const {
+/// The link's rate says nothing of an owner that is busy, or of an uplink. The last seeds do.
+Seconds Pulls::time_for(std::size_t seeds) const {
   const double rate = link_rate(context_, receiver_);
-  return rate > 0 ? static_cast<double>(bytes) / rate : kNever;
+  const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
+  const Seconds as_seen = quickest_s_ / static_cast<double>(admission_.window());
+  return static_cast<double>(seeds) * std::max(rate > 0 ? bytes / rate : 0, as_seen);
 }
 
 void Pulls::add(TileId tile, NodeId source) {
   BELLOWS_CHECK(source != context_.self() && !asked_.contains(tile));
   waiting_[source].insert(tile);
+  quickest_s_ = kNever;
 }
 
 void Pulls::drop(const std::set<TileId>& tiles) {
@@ -34,44 +39,54 @@ void Pulls::drop(const std::set<TileId>& tiles) {
   std::erase_if(waiting_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-void Pulls::advance(wire::Purpose purpose) {
+void Pulls::advance() {
   if (waiting_.empty()) return;
   const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
-  admission_.review(context_.now(), context_.order().steering().seed_age_s(),
-                    link_rate(context_, receiver_) / bytes);
-  while (admission_.has_room(asked_.size())) {
-    const auto source = next_source();
+  const Seconds age_s = context_.order().steering().seed_age_s();
+  admission_.review(context_.now(), age_s, link_rate(context_, receiver_) / bytes);
+  // A source that is busy with others must not keep this node from those that are idle.
+  std::multiset<NodeId> busy;
+  for (const auto& [tile, asked] : asked_) {
+    if (!asked.is_offered && context_.due(asked.at + stall_budget(context_.settings())))
+      busy.insert(asked.source);
+  }
+  while (admission_.has_room(asked_.size() - busy.size())) {
+    const auto source = next_source(busy);
     if (!source) return;
-    ask(*source, purpose);
+    ask(*source);
   }
 }
 
 /// All sources are kept busy, and should finish together. Receivers break ties differently, or they
 /// would all turn to the same one.
-std::optional<NodeId> Pulls::next_source() const {
-  if (waiting_.empty()) return std::nullopt;
+std::optional<NodeId> Pulls::next_source(const std::multiset<NodeId>& except) const {
   const auto turn = [&](NodeId source) {
     const auto asked = std::ranges::count(asked_ | std::views::values, source, &Asked::source);
     const auto left = static_cast<double>(waiting_.at(source).size());
-    return std::tuple(asked > 0, static_cast<double>(asked + 1) / left, source * context_.self());
+    return std::tuple(except.contains(source), asked > 0, static_cast<double>(asked + 1) / left,
+                      source * context_.self());
   };
-  return std::ranges::min(waiting_ | std::views::keys, {}, turn);
+  if (waiting_.empty()) return std::nullopt;
+  const NodeId source = std::ranges::min(waiting_ | std::views::keys, {}, turn);
+  return except.contains(source) ? std::nullopt : std::optional(source);
 }
 
-void Pulls::ask(NodeId source, wire::Purpose purpose) {
+void Pulls::ask(NodeId source) {
   auto& waiting = waiting_.at(source);
   const TileId tile = waiting.extract(waiting.begin()).value();
   if (waiting.empty()) waiting_.erase(source);
-  asked_[tile] = {source};
+  asked_[tile] = {source, context_.now()};
 
   Errand errand;
   errand.pull.set_tile(tile);
-  errand.pull.set_purpose(purpose);
+  const auto* owner = context_.view().member(source);
+  errand.pull.set_purpose(owner != nullptr && is_draining(*owner) ? wire::RECLAIM : wire::GROW);
   errand.sources = {source};
   errand.prepare = [this, tile](wire::Pull& pull) {
     asked_.at(tile).transfer = pull.transfer();
     hooks_.sending(pull);
   };
+  errand.offered = [this, tile] { asked_.at(tile).is_offered = true; };
   errand.deliver = [this, tile](Cargo cargo, auto done) {
     unpack(tile, std::move(cargo), std::move(done));
   };
@@ -88,6 +103,7 @@ void Pulls::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
     done();
     const auto asked = asked_.find(tile);
     if (asked == asked_.end() || asked->second.transfer != transfer) return;
+    quickest_s_ = std::min(quickest_s_, context_.now() - asked->second.at);
     asked_.erase(asked);
     admission_.arrived(context_.now());
     hooks_.arrived(tile, std::move(result));

@@ -30,21 +30,23 @@ class Pulls {
 
   void add(TileId tile, NodeId source);
   void drop(const std::set<TileId>& tiles);
-  void advance(wire::Purpose purpose);
+  void advance();
 
   bool has_asked_for_all() const { return waiting_.empty(); }
-  /// If this node had its sources to itself.
-  Seconds time_for(std::uint64_t bytes) const;
+  /// What so many would take, at best.
+  Seconds time_for(std::size_t seeds) const;
   double recent_bytes_per_s() const { return receiver_.meter().recent_bytes_per_s(); }
 
  private:
   struct Asked {
     NodeId source = 0;
+    Seconds at = 0;
+    bool is_offered = false;
     std::uint64_t transfer = 0;  ///< Zero until the bulk lane has sent the pull.
   };
 
-  std::optional<NodeId> next_source() const;
-  void ask(NodeId source, wire::Purpose purpose);
+  std::optional<NodeId> next_source(const std::multiset<NodeId>& except) const;
+  void ask(NodeId source);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);
 
   Context& context_;
@@ -54,6 +56,7 @@ class Pulls {
   Admission admission_;
   std::map<NodeId, std::set<TileId>> waiting_;  ///< In order, so that neighbours come together.
   std::map<TileId, Asked> asked_;
+  Seconds quickest_s_ = kNever;  ///< From asking to arrival, since a tile was last added.
 };
 
 /// What this node's link carries, by measurement or else by its options; zero if neither says.

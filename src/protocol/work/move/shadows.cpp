@@ -19,7 +19,7 @@ Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Recei
 
 void Shadows::advance() {
   start_afresh_if_told();
-  pulls_.advance(purpose_);
+  pulls_.advance();
   take_over();
   subscriptions_.flush();
   progress_.advance(resize_, old_tiles_.empty());
@@ -44,6 +44,7 @@ void Shadows::update_plan() {
     if (found == sources.end() || found->second != shadow.source) unwanted.insert(tile);
   }
   drop(unwanted);
+  for (const TileId tile : unwanted) comparisons_.remove(tile);
   const auto& mismatch = comparisons_.mismatch();
   if (mismatch && unwanted.contains(mismatch->tile)) comparisons_.forgive();
   follow_record();
@@ -83,7 +84,6 @@ void Shadows::follow_record() {
   for (const auto& resize : context_.record().resizes()) {
     if (std::ranges::find(resize.nodes(), context_.self()) == resize.nodes().end()) continue;
     resize_ = resize.id();
-    purpose_ = resize.wave() ? wire::GROW : wire::RECLAIM;
     // It never falls, as neighbours' owners may be counting on what was expected.
     has_time_to_spare_ = has_time_to_spare_ || resize.leaves_time_to_spare();
   }
@@ -97,7 +97,7 @@ bool Shadows::has_an_old_tile_gone() const {
 void Shadows::add(TileId tile, Shadow shadow) {
   BELLOWS_CHECK(!contains(tile) && replicas_.find(tile) == nullptr);
   shadows_[tile] = shadow;
-  comparisons_.add(tile);
+  comparisons_.start(tile);
   subscriptions_.add(tile);
   pulls_.add(tile, shadow.source);
 }
@@ -108,14 +108,24 @@ void Shadows::drop(const std::set<TileId>& tiles) {
   progress_.feeds_closed();
   for (const TileId tile : tiles) {
     replicas_.remove(tile);
-    comparisons_.remove(tile);
     subscriptions_.remove(tile);
     shadows_.erase(tile);
   }
 }
 
+void Shadows::seed_again(const std::set<TileId>& tiles) {
+  ShadowMap fresh;
+  for (const TileId tile : tiles)
+    fresh[tile] = {.source = shadows_.at(tile).source,
+                   .switched_at = shadows_.at(tile).switched_at};
+  drop(tiles);
+  for (const auto& [tile, shadow] : fresh) add(tile, shadow);
+  expect_seeds();
+  progress_.changed();
+}
+
 /// The owner has stopped feeding a shadow, because that fell too far behind.
-void Shadows::seed_again(NodeId source, std::uint64_t transfer) {
+void Shadows::feed_closed(NodeId source, std::uint64_t transfer) {
   const auto found = std::ranges::find_if(shadows_, [&](const auto& entry) {
     return entry.second.transfer == transfer && entry.second.source == source;
   });
@@ -124,13 +134,9 @@ void Shadows::seed_again(NodeId source, std::uint64_t transfer) {
   const Step switched_at = found->second.switched_at;
   // Once it has run as the owner's, it needs the feed no more.
   const auto* replica = replicas_.find(tile);
-  if (replica != nullptr && switched_at != kNoStep && replica->step >= switched_at &&
-      (replica->step > switched_at || replicas_.is_computing(tile))) {
-    return;
-  }
-  drop({tile});
-  add(tile, {.source = source, .switched_at = switched_at});
-  expect_seeds();
+  const bool has_run = replica != nullptr && replica->step >= switched_at &&
+                       (replica->step > switched_at || replicas_.is_computing(tile));
+  if (!has_run) seed_again({tile});
 }
 
 /// Not while a kernel is stuck, as the new seeds would only grow old behind it. And not for ever,
@@ -140,22 +146,17 @@ void Shadows::start_afresh_if_told() {
   if (std::ranges::find(told, context_.self()) == told.end() || fresh_starts_ >= tuning::kTrials)
     return;
   if (replicas_.has_orphans()) return;
-  std::map<TileId, Shadow> behind;
-  std::set<TileId> tiles;
+  std::set<TileId> behind;
   for (const auto& [tile, shadow] : shadows_) {
     const auto* replica = replicas_.find(tile);
     if (replica == nullptr) return;
-    if (replica->step >= progress_.latest_step() || shadow.switched_at != kNoStep) continue;
-    behind[tile] = {shadow.source};
-    tiles.insert(tile);
+    if (replica->step < progress_.latest_step() && shadow.switched_at == kNoStep)
+      behind.insert(tile);
   }
-  if (tiles.empty() || Workload(context_, shadows_, comparisons_, replicas_).is_overrunning())
+  if (behind.empty() || Workload(context_, shadows_, comparisons_, replicas_).is_overrunning())
     return;
   ++fresh_starts_;
-  drop(tiles);
-  for (const auto& [tile, shadow] : behind) add(tile, shadow);
-  expect_seeds();
-  progress_.changed();
+  seed_again(behind);
 }
 
 // ---- Seeding.
@@ -171,7 +172,7 @@ void Shadows::pulled(wire::Pull& pull) {
 
 void Shadows::arrived(TileId tile, Result<Pulls::Unpacked> seed) {
   context_.tried_to(Chore::kUnpack, seed.error);
-  if (!seed.value) return seed_again(shadows_.at(tile).source, shadows_.at(tile).transfer);
+  if (!seed.value) return seed_again({tile});
   const auto& replica = replicas_.add(tile, seed.value->tile, comparisons_.of(tile).owners_cost);
   comparisons_.seeded(tile, replica.step);
   subscriptions_.set_supplied(tile, replica.step);
@@ -211,7 +212,7 @@ void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
     comparisons_.add_owners(hash.tile(), hash.step(), {hash.hash(), hash.took_s()});
     progress_.changed();
   }
-  for (const auto transfer : inputs.dropped()) seed_again(from, transfer);
+  for (const auto transfer : inputs.dropped()) feed_closed(from, transfer);
 }
 
 void Shadows::replayed(const Replica& replica, const Computed& computed) {

@@ -48,7 +48,8 @@ class Shadows {
   std::map<TileId, NodeId> wanted() const;
   void add(TileId tile, Shadow shadow);
   void drop(const std::set<TileId>& tiles);
-  void seed_again(NodeId source, std::uint64_t transfer);
+  void seed_again(const std::set<TileId>& tiles);
+  void feed_closed(NodeId source, std::uint64_t transfer);
   void start_afresh_if_told();
   void pulled(wire::Pull& pull);
   void arrived(TileId tile, Result<Pulls::Unpacked> seed);
@@ -68,7 +69,6 @@ class Shadows {
   std::vector<TileId> switched_;
   std::vector<TileId> old_tiles_;  ///< Given away, and to come back, but not yet let go.
   std::uint64_t resize_ = 0;       ///< From its plan until its switch.
-  wire::Purpose purpose_ = wire::GROW;
   bool has_time_to_spare_ = false;
   int fresh_starts_ = 0;
 };

@@ -15,7 +15,9 @@ Workload::Workload(const Context& context, const ShadowMap& shadows, const Compa
   for (const auto& [tile, shadow] : shadows) {
     const auto& standing = comparisons.of(tile);
     Timing timing{standing.took_here, standing.took_there};
-    // A kernel that is still running is the first sign that this node has begun to crawl.
+    if (timing.there > 0) by_source_[shadow.source].add(timing);
+    // A kernel that is still running is the first sign that this node has begun to crawl. It does
+    // not count as a cost, which would excuse a longer superstep.
     const Replica* replica = replicas.find(tile);
     if (replica != nullptr && replica->is_running()) {
       const Seconds so_far = context.now() - replica->running_since;
@@ -25,11 +27,7 @@ Workload::Workload(const Context& context, const ShadowMap& shadows, const Compa
         is_overrunning_ = true;
       }
     }
-    if (timing.there == 0) continue;
-    for (Timing* sum : {&by_source_[shadow.source], &all_}) {
-      sum->here += timing.here;
-      sum->there += timing.there;
-    }
+    if (timing.there > 0) all_.add(timing);
   }
 }
 

@@ -33,6 +33,7 @@ class Workload {
   struct Timing {
     Seconds here = 0;
     Seconds there = 0;
+    void add(const Timing& more) { *this = {here + more.here, there + more.there}; }
     double ratio() const { return there > 0 ? here / there : 0; }
   };
 
