@@ -35,12 +35,7 @@ Baseline baseline_of(const Conditions& job, std::span<const Follower> followers)
   Baseline baseline{job.step_s, job.busiest_s};
   bool is_timed = true;
   for (const auto& follower : followers) {
-    if (!sets_the_pace(job, follower)) {
-      // Its word counts as far as the barrier bears it out.
-      baseline.settled_s =
-          std::max(baseline.settled_s, std::min(follower.settled_load_s, job.step_s));
-      continue;
-    }
+    if (!sets_the_pace(job, follower)) continue;
     is_timed = is_timed && follower.is_seeded && follower.slowdown > 0;
     if (!follower.is_heard) continue;
     baseline.now_s = std::max(baseline.now_s, follower.load_s);
@@ -129,11 +124,12 @@ bool is_deep(const Conditions& job, Seconds debt) {
 }
 
 /// Admission keeps seeds young, but a node that was paused is behind however young they were.
+/// `debt` is what this superstep will leave, so one that is told this is far from being ready.
 bool should_start_afresh(const Conditions& job, const Baseline& baseline, const Follower& follower,
                          Seconds debt) {
   const Seconds to_pay = debt / (kMostWait * job.stall_budget_s) * ceiling_of(job, baseline);
   return !job.stands_still && may_seed_again(job) && is_deep(job, debt - 2 * follower.one_seed_s) &&
-         to_pay > 2 * (follower.seeding_s + baseline.now_s);
+         to_pay > 2 * follower.seeding_s + baseline.now_s;
 }
 
 /// Whether letting one more boundary pass would make a leaver late. Until its seeds have come, a
@@ -217,7 +213,7 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
                                                        : Verdict::kBehind;
     const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, 1);
     const bool starts_afresh =
-        verdict == Verdict::kBehind && should_start_afresh(job, baseline, follower, debt);
+        verdict == Verdict::kBehind && should_start_afresh(job, baseline, follower, stall);
     ruling.followers.push_back({verdict, debt, starts_afresh});
     ruling.commits &= verdict == Verdict::kReady && may_commit_to(job, ruling, follower);
     ruling.stall_s = std::max(ruling.stall_s, stall);

@@ -17,12 +17,13 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
   const auto& view = office_.context.view();
   const Seconds now = office_.context.job_time();
   const bool is_time_up = is_time_up_for_seeds(resize, ruling);
+  const auto stuck = find_stuck(resize, ruling);
   std::optional<std::string> why;
   for (int i = 0; i < resize.nodes_size(); ++i) {
     const NodeId node = resize.nodes(i);
     const auto& name = view.member(node)->info().name();
     const auto& ruled = ruling.followers[i];
-    if (stays_too_slow(resize, node, ruled) || has_stopped_gaining(resize, node, ruled)) {
+    if (stays_too_slow(resize, node, ruled) || node == stuck) {
       if (!view.is_working(node)) give_less_to(node, resize, ruling);
       why = fmt::format("node {} cannot keep up with its share", name);
     } else if (is_time_up && (ruling.may_seed_again || ruled.verdict == Verdict::kSilent) &&
@@ -50,22 +51,25 @@ bool Laggards::stays_too_slow(const wire::Resize& resize, NodeId node, const Rul
          doubt.slow_for_s > std::max(steps_s, stall_budget(office_.context.settings()));
 }
 
-/// The rule waits for it as long as it may, and yet its debt does not fall.
-bool Laggards::has_stopped_gaining(const wire::Resize& resize, NodeId node,
-                                   const Ruling::Each& ruled) {
-  auto& seeded = races_[resize.id()].seeded;
-  if (ruled.verdict != Verdict::kBehind) {
-    if (ruled.verdict == Verdict::kReady || ruled.verdict == Verdict::kSeeding) seeded.erase(node);
-    return false;
-  }
+/// All seeds have come, the rule waits as long as it may, and yet the deepest debt does not fall.
+/// Gives the future owner who has it. To be ready for a moment is no gain, unless all are at once.
+std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Ruling& ruling) {
   const Seconds now = office_.context.job_time();
   const Seconds budget = stall_budget(office_.context.settings());
-  auto& best = seeded[node];
+  auto& best = races_[resize.id()].best;
+  const auto& all = ruling.followers;
+  if (std::ranges::count(all, Verdict::kSeeding, &Ruling::Each::verdict) > 0) best = {kNever, now};
+  const auto worst = std::ranges::max_element(all, {}, [](const Ruling::Each& it) {
+    return std::pair(it.verdict == Verdict::kBehind, it.debt_s);
+  });
+  if (worst->verdict != Verdict::kBehind) return std::nullopt;
+  const NodeId node = resize.nodes(static_cast<int>(worst - all.begin()));
   // Its debt is known only once its shadows have been timed.
   const bool is_timed = office_.seeding_of(resize, node).checked();
-  if (best.at == 0 || (is_timed && ruled.debt_s < best.debt_s - tuning::kUnnoticed * budget))
-    best = {is_timed ? ruled.debt_s : kNever, now};
-  return now > best.at + tuning::kStepsWithoutGain * (office_.order().step_s() + budget);
+  if (best.at == 0 || (is_timed && worst->debt_s < best.debt_s - tuning::kUnnoticed * budget))
+    best = {is_timed ? worst->debt_s : kNever, now};
+  const Seconds patience = tuning::kStepsWithoutGain * (office_.order().step_s() + budget);
+  return now > best.at + patience ? std::optional(node) : std::nullopt;
 }
 
 /// Links differ, so once half are ready the rest are given twice as long again as those took.

@@ -30,7 +30,7 @@ class Laggards {
   void forget_old();
 
  private:
-  /// The least debt that a future owner has had since its last seed came.
+  /// The least that the deepest debt has been since the last seed came.
   struct Best {
     Seconds debt_s = kNever;
     Seconds at = 0;
@@ -40,7 +40,7 @@ class Laggards {
     Seconds as_of = 0;
   };
   struct Race {
-    std::map<NodeId, Best> seeded;
+    Best best;
     std::map<NodeId, Doubt> doubts;
     std::optional<Seconds> half_ready_at;
   };
@@ -50,7 +50,7 @@ class Laggards {
   };
 
   bool stays_too_slow(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled);
-  bool has_stopped_gaining(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled);
+  std::optional<NodeId> find_stuck(const wire::Resize& resize, const Ruling& ruling);
   bool is_time_up_for_seeds(const wire::Resize& resize, const Ruling& ruling);
   void give_less_to(NodeId node, const wire::Resize& resize, const Ruling& ruling);
 
