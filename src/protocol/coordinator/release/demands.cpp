@@ -172,9 +172,10 @@ bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
   };
   // A sick node may be the very reason that those before it cannot go.
   if (retirement_of(office_.draft(), leaver.info().id()) != nullptr) return false;
-  return (leaver.working() || receives_in_drain(office_.draft(), leaver.info().id())) &&
-         deadline > office_.context.job_time() + tuning::kLeastTimeToDrain * within &&
-         std::ranges::any_of(office_.draft().members(), is_well_ahead);
+  if (!leaver.working() && !receives_in_drain(office_.draft(), leaver.info().id())) return false;
+  return pace_.holds_the_job() ||
+         (deadline > office_.context.job_time() + tuning::kLeastTimeToDrain * within &&
+          std::ranges::any_of(office_.draft().members(), is_well_ahead));
 }
 
 /// It is no use waiting for a drain that will still be seeding when the queue must be called. And
@@ -224,6 +225,8 @@ void Demands::review_queue() {
   }
   if (earliest == kNever) return;
   if (is_anyone_ahead && office_.is_running()) {
+    // A job that stands still for a drain would go on standing for all that were added to it.
+    if (pace_.holds_the_job()) return;
     if (!office_.context.due(next_queue_estimate_)) return;
     next_queue_estimate_ = office_.context.after(1);
     if (can_wait_until(earliest)) return;

@@ -5,15 +5,19 @@
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/release/deadline.hpp"
-#include "protocol/coordinator/resize/planning.hpp"
+#include "protocol/coordinator/resize/resizer.hpp"
 
 namespace bellows::protocol {
 
 /// Turns clients' requests and nodes' signals into leavers, and says when each is to be drained.
 class Demands {
  public:
-  Demands(Office& office, Survey& survey, Planning& planning, Deadline& deadline)
-      : office_(office), survey_(survey), planning_(planning), deadline_(deadline) {}
+  Demands(Office& office, Survey& survey, Resizer& resizer, Deadline& deadline)
+      : office_(office),
+        survey_(survey),
+        planning_(resizer.planning()),
+        pace_(resizer.pace()),
+        deadline_(deadline) {}
 
   /// The reply holds only once the draft has been published.
   wire::Reply request(std::uint64_t id, const wire::Request::Release& release);
@@ -38,6 +42,7 @@ class Demands {
   Office& office_;
   Survey& survey_;
   Planning& planning_;
+  const Pace& pace_;
   Deadline& deadline_;
   Seconds last_made_at_ = -kNever;
   Seconds next_queue_estimate_ = 0;
