@@ -115,6 +115,7 @@ void Saver::keep(wire::SaveLevel level) {
   failures_ = 0;
   if (!save.repair()) budget_.succeeded();
   keeping_ = true;
+  kept_at_ = office_.context.now();
   const auto replace_kept = [this, save] {
     keeping_ = false;
     if (office_.order().save().id() != save.id()) return;
@@ -239,6 +240,13 @@ std::optional<std::uint64_t> Saver::layout_to_drain_into() const {
   return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
 }
 
+/// Leavers wait for the next save, or resizes have put it off for as long as they may.
+bool Saver::is_urgent() const {
+  const auto& order = office_.order();
+  return office_.context.has_passed(kept_at_ + SaveBudget::kMostAtRisk) ||
+         (order.has_kept() && has_leavers(order.kept().layout()));
+}
+
 bool Saver::is_due() const {
   const auto& order = office_.order();
   const auto& kept = order.kept();
@@ -270,8 +278,10 @@ void Saver::review() {
   const bool holds_up_leavers = current.has_save() && save.replicate() &&
                                 save.layout() != in_force &&
                                 save.layout() == save.source_layout() && has_leavers(save.layout());
-  if (current.has_save() && !holds_up_leavers) return;
-  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due()) &&
+  const bool is_held_up = save.replicate() && !save.urgent() && !is_kept(save) && is_urgent() &&
+                          !office_.context.record().resizes().empty();
+  if (current.has_save() && !holds_up_leavers && !is_held_up) return;
+  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_held_up || is_due()) &&
                          !would_expose_needlessly(in_force);
   if (replicate || checkpointer_.is_wanted()) order(in_force, replicate);
 }
@@ -336,6 +346,7 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   save.set_layout(layout);
   save.set_source_layout(cursor.layout());
   save.set_replicate(replicate);
+  save.set_urgent(replicate && (layout != cursor.layout() || is_urgent()));
   if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
   *office_.edit_order().mutable_save() = std::move(save);
 

@@ -60,6 +60,7 @@ class Saver {
 
   bool has_leavers(std::uint64_t layout) const;
   std::optional<std::uint64_t> layout_to_drain_into() const;
+  bool is_urgent() const;
   bool is_due() const;
 
   void review_in_drain();
@@ -73,6 +74,7 @@ class Saver {
   wire::Flaw flaw_;
 
   SaveBudget budget_{office_};
+  Seconds kept_at_ = office_.context.now();
   Seconds retry_at_ = 0;
   std::uint64_t failed_ = 0;     ///< The last save that did.
   int failures_ = 0;             ///< Since a save last succeeded.

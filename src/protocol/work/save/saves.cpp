@@ -172,9 +172,9 @@ void Saves::pull(TileId tile) {
   Errand errand;
   errand.pull.set_tile(tile);
   errand.pull.set_step(duty.order.step());
-  errand.pull.set_purpose(duty.order.repair()          ? wire::REPAIR
-                          : duty.source != duty.target ? wire::RECLAIM
-                                                       : wire::SAVE);
+  errand.pull.set_purpose(duty.order.repair()   ? wire::REPAIR
+                          : duty.order.urgent() ? wire::RECLAIM
+                                                : wire::SAVE);
   errand.frees_source = duty.missing.at(tile) == wire::SAVE_WHOLE;
   errand.sources = sources_of(tile, errand.frees_source);
   if (errand.sources.empty()) {
