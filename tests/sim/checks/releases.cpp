@@ -119,12 +119,19 @@ class ReleaseCheck : public Watcher {
   /// For a second node that had joined, with time left for a save on one if it never worked.
   bool could_leavers_have_waited(const wire::Record& before, const wire::Record& written,
                                  Seconds at) const {
+    // While the ledger is away, a node can be asked for after the exposure and in the same record.
+    const auto was_asked_later = [&](const wire::Member& member) {
+      return std::ranges::any_of(written.events(), [&](const wire::Event& event) {
+        return event.event() == "release_requested" && event.node() == member.info().name() &&
+               event.t() > at;
+      });
+    };
     Seconds earliest = std::numeric_limits<Seconds>::infinity();
     for (const wire::Record* record : {&before, &written}) {
       int staying = 0;
       for (const wire::Member& member : record->members()) {
         if (!member.has_deadline() && member.joined_at() < at) ++staying;
-        if (member.has_deadline() && member.working())
+        if (member.has_deadline() && member.working() && !was_asked_later(member))
           earliest = std::min(earliest, member.deadline());
       }
       if (staying < 2) return false;
