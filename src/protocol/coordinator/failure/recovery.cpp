@@ -87,9 +87,10 @@ void Recovery::count_setback() {
 }
 
 /// No leaver is kept waiting for the disk on so little evidence.
-bool Recovery::should_write_first(const wire::Cursor& save) const {
+bool Recovery::should_write_first(const wire::Restore& restore) const {
   const auto& record = office_.draft();
-  return record.setbacks().count() >= kSetbacksToCheckpoint && !is_on_disk(save) &&
+  return record.setbacks().count() >= kSetbacksToCheckpoint &&
+         restore.source() == wire::Restore::MEMORY && !is_on_disk(restore.cursor()) &&
          !salvage_.has_given_up() &&
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
 }
@@ -297,8 +298,7 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
                       "so it goes by way of a checkpoint",
                       step));
     }
-    restore.set_packed(!plan.fits || office_.draft().has_halt() ||
-                       should_write_first(restore.cursor()));
+    restore.set_packed(!plan.fits || office_.draft().has_halt() || should_write_first(restore));
     if (!plan.fits && is_on_disk(restore.cursor())) return;
     office_.changes.commit_restore(restore, std::move(*plan.layout));
     if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();

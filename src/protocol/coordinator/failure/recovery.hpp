@@ -51,7 +51,7 @@ class Recovery {
   };
 
   void count_setback();
-  bool should_write_first(const wire::Cursor& save) const;
+  bool should_write_first(const wire::Restore& restore) const;
   void start_when_enough_have_joined();
   bool enlist_everyone();
   void check_restore();
