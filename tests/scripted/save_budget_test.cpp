@@ -59,5 +59,26 @@ TEST_P(Budget, ButNoMoreThanThreeMinutesOfWorkAreAtRisk) {
   EXPECT_NEAR(interval_when_a_save_costs(3, 0.5), 175, 5);
 }
 
+// A newcomer comes every 20 s, and needs longer than that for its seeds, so the links never rest.
+TEST_P(Budget, GrowsInARowDoNotKeepASaveFromFinishing) {
+  constexpr int kNewcomers = 20;
+  adjust_ = [](Scenario& scenario) {
+    scenario.fabric.chunk_scale *= 40;
+    scenario.settings.clear_save_every();
+  };
+  begin(2, kNewcomers);
+  Seconds longest = 0;
+  Seconds saved_at = cluster().now();
+  auto saves = events("saved").size();
+  for (int second = 0; second < 20 * kNewcomers; ++second) {
+    if (second % 20 == 0) start(2 + second / 20);
+    run_for(1);
+    longest = std::max(longest, cluster().now() - saved_at);
+    const auto before = std::exchange(saves, events("saved").size());
+    if (saves != before) saved_at = cluster().now();
+  }
+  EXPECT_LT(longest, 180);
+}
+
 }  // namespace
 }  // namespace bellows::sim
