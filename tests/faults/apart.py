@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from rig.job import Job, Machine
-from rig.programs import Reef
+from rig.programs import Marsh, Reef
 
 PAUSE_S = 25
 # A fraction of the machines that have nodes: about as deep as 200 back from 512.
@@ -124,6 +124,7 @@ def parse_options():
     add("--threads", type=int, default=1)
     add("--memory", help="of each node")
     add("--edge", type=int, default=255, help="of the program's cube, whose cells have 12 bytes")
+    add("--marsh", type=int, nargs=3, metavar="N", help="run it: patches, snapshot-every, thin")
     add("--job", type=Path, required=True, help="on shared storage")
     add("--out", type=Path, required=True, help="for this machine's part of the record")
     add("--start", type=float, required=True, help="of the first nodes, in Unix time")
@@ -137,7 +138,8 @@ def parse_options():
 def main():
     options = parse_options()
     machine = Machine(f"m{options.index}", options.listen, options.job)
-    program, is_host = Reef.of(options.edge), options.index > 0
+    program = Marsh.of(*options.marsh) if options.marsh else Reef.of(options.edge)
+    is_host = options.index > 0
     job = Job(
         options.out, program, pace=0, threads=options.threads, can_sicken=is_host, machine=machine
     )

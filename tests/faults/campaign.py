@@ -18,6 +18,7 @@ from rig.clocks import why_no_wrong_clocks
 from rig.job import Job
 from rig.network import why_no_namespaces
 from rig.programs import ROOT
+from rig.lying import LyingStorm
 from rig.rough import RoughStorm
 from rig.sick import SickStorm
 from rig.storm import SITES, Storm
@@ -27,11 +28,12 @@ FAULTS_A_ROUND = 20
 FAULTS_A_SICK_ROUND = 5
 # Adding to these would change what the seeds in the journal stand for.
 IN_TURN = ("kestrel", "gauntlet", "converge")
+SICK_STORMS = {"reef": SickStorm, "marsh": LyingStorm}
 
 
 def storm_for(job, seed, options):
     if options.sick:
-        return SickStorm(job, seed, options.only)
+        return SICK_STORMS[options.program](job, seed, options.only)
     return (RoughStorm if options.rough else Storm)(job, seed)
 
 
@@ -80,8 +82,8 @@ def parse_options():
         parser.error(f"{why}; or give --loopback")
     if options.rough and (why := why_no_wrong_clocks()):
         parser.error(f"--rough {why}")
-    if options.sick and (options.rough or not (options.program or "reef").startswith("reef")):
-        parser.error("--sick needs the program reef, and does not go with --rough")
+    if options.sick and (options.rough or (options.program or "reef") not in SICK_STORMS):
+        parser.error("--sick needs the program reef or marsh, and does not go with --rough")
     options.program = options.program or ("reef" if options.sick else None)
     options.out = options.out.resolve()
     return options

@@ -29,7 +29,10 @@ class Story:
         self._release_a_worker()
         self.last_checkpoint = self.event(299, "checkpoint", step=40)
         self.finished = self.event(300, "finished", step=40, digest="good")
-        self.note(301, "reference", digest="good", output=["hello"], fields={"2": "good"})
+        self.snapshot = self.event(5.5, "snapshot", step=5)
+        self.snapshots = self.note(301, "snapshots", fields={"5": "good"})["fields"]
+        known = {"fields": {"2": "good"}, "snapshots": {"5": "good"}}
+        self.note(301, "reference", digest="good", output=["hello"], **known)
 
     def _lose_a_newcomer(self):
         self.event(10.2, "joined", node="d")
@@ -253,6 +256,19 @@ BREACHES = {
         lambda s: amend(s).update(text="a wrong line that was later said again"),
     ],
     "export_is_exact": [lambda s: s.note(3, "export", step=2, fields="bad")],
+    "snapshots_are_exact": [
+        lambda s: s.snapshots.update({"5": "bad"}),
+        lambda s: s.snapshots.update({"5": None}),
+        lambda s: s.snapshots.update({"6": "good"}),
+    ],
+    "each_snapshot_is_reported_once": [
+        lambda s: s.snapshots.clear(),
+        lambda s: s.history.remove(s.snapshot),
+        lambda s: s.event(22, "snapshot", step=5),
+        lambda s: s.event(22, "snapshot_lost", step=5),
+        lambda s: (s.snapshots.clear(), s.history.remove(s.snapshot)),
+    ],
+    "a_snapshot_is_lost_only_for_cause": [lambda s: s.snapshot.update(event="snapshot_lost")],
     "supersteps_run_in_order": [
         lambda s: s.history.remove(s.last_steps[3]),
         lambda s: s.history.remove(s.rollback),

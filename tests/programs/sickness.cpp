@@ -21,6 +21,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
+#include <memory>
 #include <stdexcept>
 #include <string_view>
 
@@ -31,6 +32,7 @@ enum Ailment : std::uint8_t {
   kFailingReads,
   kFlippedReads,
   kFailingWrites,
+  kFlippedWrites,
   kStaleMount,
   kHungMount,
   kSlowStore,
@@ -109,7 +111,11 @@ Function* real(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-enum class Place : std::uint8_t { kElsewhere, kScratch, kJob, kCheckpoints };
+enum class Place : std::uint8_t { kElsewhere, kScratch, kJob, kCheckpoints, kSnapshots };
+
+bool holds_fields(Place place) {
+  return place >= Place::kCheckpoints;
+}
 
 bool has_sick_disks() {
   for (int ailment = kFailingReads; ailment <= kFullScratch; ++ailment) {
@@ -123,8 +129,9 @@ Place place_of(const char* name) {
   const std::string_view path = name;
   if (path.starts_with(scratch_folder)) return Place::kScratch;
   if (!path.starts_with(job_folder)) return Place::kElsewhere;
-  const bool is_checkpoint = path.substr(job_folder.size()).starts_with("/checkpoints");
-  return is_checkpoint ? Place::kCheckpoints : Place::kJob;
+  const std::string_view within = path.substr(job_folder.size());
+  if (within.starts_with("/checkpoints")) return Place::kCheckpoints;
+  return within.starts_with("/snapshots") ? Place::kSnapshots : Place::kJob;
 }
 
 Place place_of(int file) {
@@ -145,7 +152,7 @@ bool fail_with(int error) {
 
 /// What befalls every call on the job's folder.
 bool mount_fails(Place place) {
-  if (place != Place::kJob && place != Place::kCheckpoints) return false;
+  if (place != Place::kJob && !holds_fields(place)) return false;
   hang_while(kHungMount);
   return meets(kStaleMount) && fail_with(ESTALE);
 }
@@ -160,21 +167,33 @@ void cross_to_store(Place place, std::size_t bytes) {
 ssize_t reading(int file, void* to, const auto& read) {
   const Place place = place_of(file);
   if (mount_fails(place)) return -1;
-  if (place == Place::kCheckpoints && meets(kFailingReads) && fail_with(EIO)) return -1;
+  if (holds_fields(place) && meets(kFailingReads) && fail_with(EIO)) return -1;
   const ssize_t got = read();
   if (got <= 0) return got;
   cross_to_store(place, got);
-  if (place == Place::kCheckpoints && meets(kFlippedReads)) static_cast<char*>(to)[got / 2] ^= 4;
+  if (holds_fields(place) && meets(kFlippedReads)) static_cast<char*>(to)[got / 2] ^= 4;
   return got;
 }
 
 bool write_fails(int file, std::size_t bytes) {
   const Place place = place_of(file);
   if (mount_fails(place)) return true;
-  if (place == Place::kCheckpoints && meets(kFailingWrites)) return fail_with(EIO);
+  if (holds_fields(place) && meets(kFailingWrites)) return fail_with(EIO);
   if (place == Place::kScratch && bytes > 0 && meets(kFullScratch)) return fail_with(ENOSPC);
   cross_to_store(place, bytes);
   return false;
+}
+
+/// From a copy with one bit flipped, if the node has that ailment.
+ssize_t writing(int file, const void* from, std::size_t bytes, const auto& write) {
+  constexpr std::size_t kPage = 4096;  // For files that bypass the page cache.
+  if (write_fails(file, bytes)) return -1;
+  if (bytes == 0 || !holds_fields(place_of(file)) || !meets(kFlippedWrites)) return write(from);
+  const std::unique_ptr<char, decltype(&std::free)> copy(
+      static_cast<char*>(std::aligned_alloc(kPage, bytes - bytes % kPage + kPage)), std::free);
+  std::memcpy(copy.get(), from, bytes);
+  copy.get()[bytes / 2] ^= 4;
+  return write(copy.get());
 }
 
 std::size_t size_of(const iovec* pieces, int count) {
@@ -237,12 +256,17 @@ ssize_t pread(int file, void* to, std::size_t bytes, off_t at) {
   return reading(file, to, [&] { return syscall(SYS_pread64, file, to, bytes, at); });
 }
 ssize_t write(int file, const void* from, std::size_t bytes) {
-  return write_fails(file, bytes) ? -1 : syscall(SYS_write, file, from, bytes);
+  return writing(file, from, bytes,
+                 [&](auto* data) { return syscall(SYS_write, file, data, bytes); });
 }
 ssize_t pwrite(int file, const void* from, std::size_t bytes, off_t at) {
-  return write_fails(file, bytes) ? -1 : syscall(SYS_pwrite64, file, from, bytes, at);
+  return writing(file, from, bytes,
+                 [&](auto* data) { return syscall(SYS_pwrite64, file, data, bytes, at); });
 }
 ssize_t writev(int file, const iovec* pieces, int count) {
+  if (count > 0 && pieces[0].iov_len > 0 && setting(kFlippedWrites) != 0 &&
+      holds_fields(place_of(file)))
+    return write(file, pieces[0].iov_base, pieces[0].iov_len);  // A short write is allowed.
   return write_fails(file, size_of(pieces, count)) ? -1 : syscall(SYS_writev, file, pieces, count);
 }
 int fsync(int file) {

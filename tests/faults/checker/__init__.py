@@ -9,6 +9,7 @@ from . import (
     losses,
     releases,
     sickness,
+    snapshots,
     timing,
     upkeep,
 )
@@ -23,6 +24,9 @@ PROMISES = (
     answers.commands_tell_the_truth,
     answers.job_makes_progress,
     answers.job_computes_without_its_ledger,
+    snapshots.snapshots_are_exact,
+    snapshots.each_snapshot_is_reported_once,
+    snapshots.a_snapshot_is_lost_only_for_cause,
     losses.save_is_on_two_hosts,
     losses.rollback_keeps_the_save,
     losses.fallback_is_the_newest_checkpoint,

@@ -7,9 +7,10 @@ from .programs import BIN
 
 # Each has a setting, which is 1 unless its comment says otherwise.
 AILMENTS = (
-    "failing_reads",  # Of checkpoints.
-    "flipped_reads",  # One bit of each read of a checkpoint.
-    "failing_writes",  # Of checkpoints.
+    "failing_reads",  # Of checkpoints and snapshots, as are the next three.
+    "flipped_reads",  # One bit of each read.
+    "failing_writes",
+    "flipped_writes",  # One bit of each write, and the call succeeds.
     "stale_mount",  # Every file in the job's folder fails to open, read, write or sync.
     "hung_mount",  # Those calls do not return.
     "slow_store",  # Checkpoints cross at so many bytes a second, and each call takes 20 ms.

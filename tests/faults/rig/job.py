@@ -1,5 +1,6 @@
 """One job, run as a scheduler would run it, with everything written down."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -245,6 +246,7 @@ class Job:
     def await_the_end(self):
         finished = self.client.wait("finished")
         self.wait_for_exits()
+        self.notes.add("snapshots", fields=self._read_snapshots())
         self.notes.add("reference", **self.program.reference(finished["step"], self._exported))
 
     def close(self):
@@ -260,6 +262,16 @@ class Job:
         # Each member of the ledger has set aside 128 MB.
         for log in self.path.glob("ledger/*/data/member/wal"):
             shutil.rmtree(log, ignore_errors=True)
+
+    def _read_snapshots(self):
+        """A hash of the fields in each file, by its superstep. None if it cannot be read."""
+        found = {}
+        for path in self.path.glob("snapshots/[0-9]*.h5"):
+            found[int(path.stem)] = None
+            with contextlib.suppress(OSError, KeyError), h5py.File(path) as file:
+                fields = {name: file[name][...] for name in file if name != "per_tile"}
+                found[int(path.stem)] = oracles.fingerprint(fields)
+        return found
 
     def _wipe_if_released(self, event):
         if event["event"] == "released" and event["node"] in self.nodes and self.wipes_released:

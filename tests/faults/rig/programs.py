@@ -1,12 +1,14 @@
 """The programs that are run, each for as long as it is needed."""
 
+import itertools
 import os
 import subprocess
+import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from . import oracles, reef
+from . import marsh, oracles, reef
 
 ROOT = Path(__file__).resolve().parents[3]
 BIN = Path(os.environ.get("BELLOWS_BIN", ROOT / "build" / "bin")).resolve()
@@ -36,9 +38,10 @@ class Program:
         An oracle gives the output instead, and the fields of the supersteps that were exported.
         """
         env = os.environ | ({"BELLOWS_TILE": self.tile} if self.tile else {})
-        *output, last = subprocess.check_output(
-            self.command(steps), env=env, text=True
-        ).splitlines()
+        with tempfile.TemporaryDirectory() as snapshots:
+            env |= {"BELLOWS_SNAPSHOTS": snapshots}
+            printed = subprocess.check_output(self.command(steps), env=env, text=True)
+        *output, last = printed.splitlines()
         digest, prints = last.split()[-1], {}
         if self.oracle:
             output = []
@@ -73,6 +76,38 @@ class Reef(Program):
         }
 
 
+@dataclass(frozen=True)
+class Marsh(Program):
+    """Its output, exports and snapshots are all known without the library."""
+
+    patches: int = 0
+    snapshot_every: int = 0
+    thin: int = 0
+
+    @classmethod
+    def of(cls, patches, snapshot_every, thin, **more):
+        line = f"marsh --patches {patches} --snapshot-every {snapshot_every} --thin {thin}"
+        sizes = {"patches": patches, "snapshot_every": snapshot_every, "thin": thin}
+        return cls(line + " --steps {steps}", can_pace=False, **sizes, **more)
+
+    def fields_to_judge(self):
+        return ["reeds", "roots", "water"]
+
+    def reference(self, steps, exported=()):
+        """An export that falls inside an iteration has no fields here, and so is wrong."""
+        patch, fields, snapshots = marsh.Patch(self.patches), {}, {}
+        for iteration in itertools.takewhile(lambda _: patch.step < steps - 1, itertools.count()):
+            patch.iterate(iteration)
+            if patch.step in exported:
+                fields[str(patch.step)] = patch.fingerprint(self.fields_to_judge())
+            if (iteration + 1) % self.snapshot_every == 0:
+                snapshots[str(patch.step)] = patch.fingerprint(["reeds", "water"], self.thin)
+        patch.survey()
+        is_quick = steps * self.patches**2 < 2e7
+        digest = super().reference(steps - 1)["digest"] if is_quick else None
+        return {"digest": digest, "output": patch.output, "fields": fields, "snapshots": snapshots}
+
+
 PROGRAMS = {
     # Dense, incompressible state that all changes in every superstep.
     "kestrel": Program("kestrel --state-mib 12 --noise 7 --steps {steps}"),
@@ -88,5 +123,7 @@ PROGRAMS = {
     "glacier": Program("glacier --steps {steps}", oracle=oracles.glacier, tight_memory="3M"),
     # Real compute in supersteps of some milliseconds, and kernels that can fall sick.
     "reef": Reef.of(63, tight_memory="4M"),
+    # The same, but with a time loop that branches, phases with no barrier, and snapshots.
+    "marsh": Marsh.of(30, snapshot_every=100, thin=3, tight_memory="4M"),
     "four-tiles": Program("kestrel --grid 32,32,64 --noise 7 --steps {steps}", tile="32,32,16"),
 }

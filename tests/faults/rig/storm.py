@@ -17,6 +17,7 @@ SITES = {
     "highway": {"pace": 1.2, "mbit": 6, "failure_timeout": 4},
     "glacier": {"pace": 4, "mbit": 6, "failure_timeout": 4, "threads": 2},
     "reef": {"pace": 0, "mbit": 200, "failure_timeout": 4},
+    "marsh": {"pace": 0, "mbit": 200, "failure_timeout": 4},
 }
 
 

@@ -1,0 +1,43 @@
+"""The files that a program asks for as it runs."""
+
+from collections import Counter
+
+from .record import SLACK_S
+from .releases import demands
+
+_SPOILING = ("flipped_writes", "flipped_reads")
+_DEADLINE_IS_NEAR_S = 30
+
+
+def _found_and_wanted(record):
+    for found, reference in zip(record.entries("snapshots"), record.entries("reference")):
+        yield found["fields"], reference.get("snapshots", {})
+
+
+def snapshots_are_exact(record):
+    """A file is whole or absent, and holds the cells of an undisturbed run."""
+    for found, wanted in _found_and_wanted(record):
+        for step, fields in found.items():
+            if not fields or fields != wanted.get(step):
+                yield f"the snapshot of superstep {step} differs"
+
+
+def each_snapshot_is_reported_once(record):
+    """As written if its file is there, and otherwise as lost."""
+    written = Counter(str(event["step"]) for event in record.events("snapshot"))
+    lost = Counter(str(event["step"]) for event in record.events("snapshot_lost"))
+    for found, wanted in _found_and_wanted(record):
+        for step in sorted({*wanted, *written, *lost}, key=int):
+            if (written[step], lost[step]) != ((1, 0) if step in found else (0, 1)):
+                told = f"written {written[step]} times and lost {lost[step]} times"
+                yield f"snapshot {step} is {'there' if step in found else 'absent'}, but was {told}"
+
+
+def a_snapshot_is_lost_only_for_cause(record):
+    """So that a leaver can go on time, or because a disk has spoilt it."""
+    for lost in record.events("snapshot_lost"):
+        t = lost["t"]
+        if any(f.details["ailment"] in _SPOILING for f in record.landed("sickness", before=t)):
+            continue
+        if not any(-SLACK_S < d.deadline - t < _DEADLINE_IS_NEAR_S for d in demands(record)):
+            yield f"snapshot {lost['step']} was given up {record.when(t)}: {lost.get('why')}"
