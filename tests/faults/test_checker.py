@@ -185,6 +185,11 @@ def sicken(story, node, ailment, since, until=None):
     story.note(until or 290, "healed", fault=node)
 
 
+def lose_both_ends(story):
+    story.kill.update(what="bad_link", nodes=["b", "e"], id=2)
+    story.event(20.7, "lost", node="e")
+
+
 def retire(story):
     """b's kernels hang, where in the plain story it is killed."""
     story.entries.remove(story.kill)
@@ -266,6 +271,7 @@ BREACHES = {
         lambda s: s.history.remove(s.snapshot),
         lambda s: s.event(22, "snapshot", step=5),
         lambda s: s.event(22, "snapshot_lost", step=5),
+        lambda s: s.event(250, "amended", step=2),
         lambda s: (s.snapshots.clear(), s.history.remove(s.snapshot)),
     ],
     "a_snapshot_is_lost_only_for_cause": [lambda s: s.snapshot.update(event="snapshot_lost")],
@@ -436,10 +442,9 @@ BREACHES = {
         lambda s: (s.kill.update(t=19.9, what="pause", id=2), s.note(20.4, "healed", fault=2))
     ],
     "a_bad_link_costs_one_end": [
-        lambda s: (
-            s.kill.update(what="bad_link", nodes=["b", "e"], id=2),
-            s.event(20.7, "lost", node="e"),
-        )
+        lose_both_ends,
+        lambda s: (lose_both_ends(s), sicken(s, "e", "failing_reads", since=20.1)),
+        lambda s: (lose_both_ends(s), s.event(20.6, "sick", node="e", why="its link")),
     ],
     "fallback_is_the_furthest_checkpoint": [
         lambda s: (

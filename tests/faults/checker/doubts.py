@@ -201,6 +201,10 @@ def a_short_silence_is_no_death(record):
                 yield f"{node} was lost {record.when(t)} for {seconds:.1f} s: {lost.get('why')}"
 
 
+def _was_retired_for_cause(record, node, t):
+    return record.was_lately_sick(node, t) and record.events("sick", node=node, before=t)
+
+
 def a_bad_link_costs_one_end(record):
     for link in record.faults("bad_link"):
         evicted = {
@@ -208,6 +212,7 @@ def a_bad_link_costs_one_end(record):
             for node in link.nodes
             for lost in record.events("lost", node=node, after=link.began)
             if _faults_of(record, node, lost["t"]) == [link]
+            and not _was_retired_for_cause(record, node, lost["t"])
         }
         if len(evicted) > 1:
             yield f"both of {sorted(evicted)} were lost for their link {record.when(link.began)}"

@@ -22,10 +22,20 @@ def snapshots_are_exact(record):
                 yield f"the snapshot of superstep {step} differs"
 
 
+def _reports(record, kind):
+    """An amended program writes anew what follows its checkpoint."""
+    steps = []
+    for event in record.history:
+        if event["event"] == kind:
+            steps.append(event["step"])
+        elif event["event"] == "amended":
+            steps = [step for step in steps if step <= event["step"]]
+    return Counter(map(str, steps))
+
+
 def each_snapshot_is_reported_once(record):
     """As written if its file is there, and otherwise as lost."""
-    written = Counter(str(event["step"]) for event in record.events("snapshot"))
-    lost = Counter(str(event["step"]) for event in record.events("snapshot_lost"))
+    written, lost = _reports(record, "snapshot"), _reports(record, "snapshot_lost")
     for found, wanted in _found_and_wanted(record):
         for step in sorted({*wanted, *written, *lost}, key=int):
             if (written[step], lost[step]) != ((1, 0) if step in found else (0, 1)):
