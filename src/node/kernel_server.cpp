@@ -39,6 +39,13 @@ void KernelServer::with_lock(const std::function<void()>& change) {
   unlock(held, nullptr);
 }
 
+bool KernelServer::watch_backlog() {
+  is_backlog_watched_ = true;
+  if (has_ready_) return true;
+  is_backlog_watched_ = false;
+  return false;
+}
+
 KernelServer::Lock KernelServer::lock() {
   Lock held(mutex_, std::defer_lock);
   for (int tries = 0; tries < kTriesToLock && threads_ > 1; ++tries) {
@@ -54,12 +61,15 @@ KernelServer::Lock KernelServer::lock() {
 /// Then does what `source`, and the tiles that are ready, call for.
 void KernelServer::unlock(Lock& held, protocol::KernelSource* source) {
   const std::size_t ready = source_ ? source_->ready() : 0;
-  if (has_ready_.load(std::memory_order_relaxed) != (ready > 0)) has_ready_ = ready > 0;
+  bool rings = source != nullptr && source->take_alarm();
+  if (has_ready_.load(std::memory_order_relaxed) != (ready > 0)) {
+    has_ready_ = ready > 0;
+    rings |= ready == 0 && is_backlog_watched_.exchange(false);
+  }
   auto wanted = static_cast<std::uint32_t>(
       std::min<std::size_t>(threads_ - serving_, ready - std::min<std::size_t>(ready, looking_)));
   serving_ += wanted;
   looking_ += wanted;
-  const bool rings = source != nullptr && source->take_alarm();
   is_locked_.store(false, std::memory_order_relaxed);
   held.unlock();
   if (rings) alarm_();

@@ -26,6 +26,9 @@ class KernelServer {
   void serve(std::shared_ptr<protocol::KernelSource> source);
   void with_lock(const std::function<void()>& change);
 
+  /// Whether tiles are waiting for a thread. If so, the alarm rings when the last of them is taken.
+  bool watch_backlog();
+
  private:
   using Lock = std::unique_lock<std::mutex>;
 
@@ -50,6 +53,7 @@ class KernelServer {
   std::uint32_t looking_ = 0;  ///< Those of them that have no tiles.
   // Hints, for threads that are waiting.
   alignas(64) std::atomic<bool> has_ready_ = false;
+  std::atomic<bool> is_backlog_watched_ = false;
   alignas(64) std::atomic<bool> is_locked_ = false;
 };
 

@@ -21,8 +21,8 @@ constexpr Seconds kDrainTimeout = 1;
 // would send each face in a packet of its own. So their results are gathered for this long.
 constexpr Seconds kGathering = 0.002;
 
-// With no core to spare, each message that wakes the protocol's thread interrupts a kernel, and in
-// a save that costs more than the cipher. So a node of one thread looks for more only after this
+// With no core to spare, each message that wakes the protocol's thread interrupts a kernel, and
+// that costs more than the cipher. So a node of one thread looks for more only after this
 // long, which is within the delay that windows allow. More threads can afford more wake-ups.
 constexpr Seconds kDoze = 0.004;
 
@@ -50,8 +50,7 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
 // ---- The loop
 
 void ProcessWorld::deliver(protocol::Node& node, Seconds deadline) {
-  const Seconds doze = pool(protocol::Pool::kCompute).has_backlog() ? heard_at_ + doze_ - now() : 0;
-  std::vector<net::Event> events = transport_->poll(deadline - now(), doze);
+  std::vector<net::Event> events = transport_->poll(deadline - now(), time_to_doze());
   if (!events.empty()) heard_at_ = now();
   for (net::Event& event : events) {
     if (!outcome_) tell(node, event);
@@ -65,6 +64,13 @@ void ProcessWorld::deliver(protocol::Node& node, Seconds deadline) {
   for (std::function<void()>& completion : completions) {
     if (!outcome_) std::exchange(completion, nullptr)();
   }
+}
+
+/// Only while the threads have other kernels to go on with.
+Seconds ProcessWorld::time_to_doze() {
+  const Seconds left = heard_at_ + doze_ - now();
+  if (left <= 0) return 0;
+  return pool(protocol::Pool::kCompute).has_backlog() || server_.watch_backlog() ? left : 0;
 }
 
 void ProcessWorld::tell(protocol::Node& node, net::Event& event) {

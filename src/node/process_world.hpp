@@ -69,6 +69,7 @@ class ProcessWorld final : public protocol::World {
 
  private:
   ThreadPool& pool(protocol::Pool which) { return pools_[static_cast<std::size_t>(which)]; }
+  Seconds time_to_doze();
   void tell(protocol::Node& node, net::Event& event);
   void call_ledger(std::function<std::optional<ledger::Entry>()> call,
                    protocol::LedgerCallback callback);
