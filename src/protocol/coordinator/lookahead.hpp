@@ -17,10 +17,10 @@ namespace bellows::protocol {
 /// it can be lent to the thread that decides.
 class Lookahead {
  public:
-  /// A barrier takes a few tenths of a millisecond, so more than these would gain little. And if
-  /// supersteps suddenly grow long, this many are run before the coordinator has a say.
-  static constexpr std::size_t kMostSteps = 16;
-  static constexpr Seconds kLongest = 0.05;
+  /// A stretch cannot be cut short, as some tiles may be at its end already. So if supersteps
+  /// suddenly grow long, a release waits for this many. More would gain 4% at most.
+  static constexpr std::size_t kMostSteps = 4;
+  static constexpr Seconds kLongest = 0.1;
 
   /// A superstep of that phase has just taken so long.
   void timed(std::uint32_t phase, Seconds took) { phase_s_[phase] = took; }
