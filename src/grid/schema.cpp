@@ -70,7 +70,15 @@ CountLimits count_limits(const Definition& definition) {
   return limits;
 }
 
-/// Cuts once more across whichever dimension has the longest tiles, until there are enough. Rows
+/// The next of 1, 2, 3, 4, 6, 8, 12, 16 and the multiples of 8. Such counts divide evenly among the
+/// usual numbers of nodes and threads, by flat cuts. With 7 x 7 tiles, one node of 8 has a seventh
+/// more to do than the mean, and the rest wait for it.
+Index next_round_count(Index count) {
+  const Index step = count < 4 ? 1 : count < 8 ? 2 : count < 16 ? 4 : 8;
+  return (count / step + 1) * step;
+}
+
+/// Cuts more finely across whichever dimension has the longest tiles, until there are enough. Rows
 /// are left several times as long as the other edges: each one starts the processor's prefetching
 /// afresh, ends in a part of a vector, and has a halo that lies in cache lines of its own
 /// (journal/tiles.md).
@@ -87,15 +95,18 @@ Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
   const auto length = [&](std::size_t d) {
     return extent[d] / counts[d] * (d == 0 ? 1 : row_ratio);
   };
+  const auto finer = [&](std::size_t d) {
+    const Index least_grains = (least_edge - 1) / limits.grain[d] + 1;
+    return std::min(next_round_count(counts[d]), extent[d] / limits.grain[d] / least_grains);
+  };
   while (counts[0] * counts[1] * counts[2] < wanted) {
     std::optional<std::size_t> longest;
     for (std::size_t d = 0; d < extent.size(); ++d) {
-      const Index thinnest = extent[d] / limits.grain[d] / (counts[d] + 1) * limits.grain[d];
-      if (thinnest < least_edge || counts[d] >= limits.most[d]) continue;
+      if (finer(d) <= counts[d] || finer(d) > limits.most[d]) continue;
       if (!longest || length(d) >= length(*longest)) longest = d;
     }
     if (!longest) break;
-    ++counts[*longest];
+    counts[*longest] = finer(*longest);
   }
   return counts;
 }

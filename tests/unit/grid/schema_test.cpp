@@ -21,11 +21,18 @@ auto describing(std::shared_ptr<const Definition> definition,
 
 // A change here changes the digest of every job that does not give --tile.
 TEST(Schema, AutomaticTilingIsFixed) {
-  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{3, 13, 14}));
-  EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{19, 91, 91}));
-  EXPECT_EQ(counts({{2048, 128}}), (Triple{12, 11, 1}));
+  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{3, 12, 16}));
+  EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{24, 80, 80}));
+  EXPECT_EQ(counts({{2048, 128}}), (Triple{12, 12, 1}));
   EXPECT_EQ(counts({{100'000}}), (Triple{128, 1, 1}));
   EXPECT_EQ(counts({{50, 33, 5}}, 4), (Triple{3, 2, 1}));
+}
+
+TEST(Schema, AutomaticTilesDivideEvenlyAmongEightNodes) {
+  for (Index side = 200; side < 2000; side += 37) {
+    for (const Triple& cut : {counts({{side, side, side}}), counts({{8 * side, 8 * side}})})
+      EXPECT_EQ(cut[0] * cut[1] * cut[2] % 8, 0) << side;
+  }
 }
 
 TEST(Schema, TheMostNodesChangeTheTilingOnlyIfTheyNeedMoreTiles) {
