@@ -9,10 +9,10 @@ import time
 from dataclasses import asdict, replace
 from pathlib import Path
 
+import run_limits
 from harness import plots, results, rivals, scenario, tables
 from harness.runner import Run, Runner
 from harness.series import Series, worst_series
-from limits import compute
 
 ROOT = Path(__file__).resolve().parent.parent
 
@@ -132,16 +132,16 @@ def main():
     if arguments.list:
         for each in choose(arguments.names):
             print(f"{each.suite:7} {each.name:14} {each.about}")
-        for name, measure in compute.SCENARIOS.items():
+        for name, measure in run_limits.SCENARIOS.items():
             print(f"{'limits':7} {name:14} {measure.__doc__}")
         return 0
     wants_all = not arguments.names and not (arguments.report or arguments.redraw)
     limits = [
         name
-        for name in compute.SCENARIOS
+        for name in run_limits.SCENARIOS
         if wants_all or {name, "limits"}.intersection(arguments.names)
     ]
-    compute.run(limits * arguments.repeats, arguments.bin)
+    run_limits.run(limits * arguments.repeats, arguments.bin)
     arguments.names = [name for name in arguments.names if name not in (*limits, "limits")]
     if limits and not wants_all and not arguments.names:
         return 0
