@@ -18,9 +18,8 @@ constexpr Index kMaxCells = Index{1} << 46;
 constexpr int kMaxHaloDepth = 1 << 10;
 constexpr std::size_t kMaxWidth = 1 << 16;
 
-// The globals and the partials cross the tree in every superstep.
+// The globals cross the tree in every superstep.
 constexpr std::size_t kMaxGlobalsBytes = std::size_t{64} << 10;
-constexpr std::size_t kMaxReducedElements = std::size_t{1} << 17;
 
 // A field's name becomes that of a dataset in an export.
 bool is_plain_name(std::string_view name) {

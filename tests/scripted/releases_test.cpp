@@ -205,5 +205,26 @@ TEST_P(Releases, ACommitNeverWaitsBehindAnotherWrite) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+// The nodes are running ahead of the barrier when supersteps go from milliseconds to 12 s.
+TEST_P(Releases, ADeadlineIsKeptThoughSuperstepsSuddenlyGrowLong) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload::without_reductions(16);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.settings.clear_save_every();
+    scenario.kernel_s.assign(scenario.workload.engine().tiling().tile_count(), 4e-4);
+    scenario.fabric.latency = 1e-4;
+    scenario.fabric.chunk_scale = 1;
+  };
+  begin(4);
+  run_for(1 + 0.003 * GetParam());
+  std::ranges::fill(cluster().scenario().kernel_s, 2.4);
+  const Seconds began = cluster().now();
+  node(3).demand_release(120);
+  run_until([&] { return is_gone(3); });
+  EXPECT_LT(cluster().now() - began, 120);
+  EXPECT_THAT(events("released"), ElementsAre("n3"));
+  EXPECT_THAT(events("exposed"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -242,6 +242,16 @@ Workload::Workload(TileId tiles) : name_("dense") {
   engine_ = grid::make_engine(definition, schema_);
 }
 
+Workload Workload::without_reductions(TileId tiles) {
+  Workload made(tiles);
+  const Shape ring{.grid = {.extent = {tiles * kTileSide}, .periodic = {true}},
+                   .seldom_reduces = true};
+  const auto definition = define(ring, made.plot_);
+  made.schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
+  made.engine_ = grid::make_engine(definition, made.schema_);
+  return made;
+}
+
 bool Workload::Plot::ends_with(Step decided) {
   furthest = std::max(furthest, decided);
   if (on_superstep) on_superstep(decided);

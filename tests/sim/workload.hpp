@@ -46,6 +46,8 @@ class Workload {
   Workload(Random& random, int nodes, bool seldom_reduces = false);
   /// A periodic cube of about so many tiles, in which every byte changes in every superstep.
   explicit Workload(TileId tiles);
+  /// A ring of tiles, through which nodes can run ahead of the barrier.
+  static Workload without_reductions(TileId tiles);
 
   const std::string& name() const { return name_; }
   const wire::Schema& schema() const { return schema_; }

@@ -44,12 +44,12 @@ TEST(Frames, SmallOnesLeaveTogether) {
 
 TEST(Frames, AnOversizedOneIsRefusedAndAPromisedOneCostsNothing) {
   const auto accept = [](std::string_view) { return true; };
-  EXPECT_FALSE(FrameReader().feed({"\x01\x00\x00\x04", 4}, kMaxFrameBytes, accept));
+  EXPECT_FALSE(FrameReader().feed({"\x01\x00\x00\x09", 4}, kMaxFrameBytes, accept));
   FrameReader in_pieces;
   EXPECT_TRUE(in_pieces.feed("\xff\xff", kMaxFrameBytes, accept));
   EXPECT_FALSE(in_pieces.feed("\xff\xff", kMaxFrameBytes, accept));
   FrameReader promised;
-  EXPECT_TRUE(promised.feed({"\x00\x00\x00\x04xyz", 7}, kMaxFrameBytes, accept));
+  EXPECT_TRUE(promised.feed({"\x00\x00\x00\x09xyz", 7}, kMaxFrameBytes, accept));
   EXPECT_LT(promised.held_bytes(), 64U);
 }
 

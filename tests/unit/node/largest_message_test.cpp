@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include <limits>
+
+#include "grid/reduce/partial.hpp"
+#include "grid/user_code.hpp"
+#include "grid/validate.hpp"
+#include "protocol/coordinator/lookahead.hpp"
+#include "net/frames.hpp"
+#include "wire/message.pb.h"
+
+namespace bellows {
+namespace {
+
+TEST(LargestMessage, AFrameHoldsTheLargestTallyThatAProgramCanCause) {
+  const std::string line(grid::kMaxOutputBytes - grid::kLineOverheadBytes, 'x');
+  const grid::ReductionSpec sums{.size = grid::kMaxReducedElements};
+  const auto all = [&](double value) {
+    const std::vector values(sums.size, value);
+    const auto bytes = std::as_bytes(std::span(values));
+    return grid::Column(sums, {bytes.begin(), bytes.end()});
+  };
+  grid::Partial last(0, {all(std::numeric_limits<double>::max())}, {line});
+  last.merge({1, {all(std::numeric_limits<double>::denorm_min())}, {}});
+
+  wire::Message message;
+  auto& tally = *message.mutable_tally()->mutable_step();
+  tally.set_partial(last.encode());
+  for (std::size_t step = 1; step < protocol::Lookahead::kMostSteps; ++step)
+    tally.add_earlier()->set_partial(grid::Partial(0, {}, {line}).encode());
+  EXPECT_GT(tally.partial().size(), 2 * line.size());
+  EXPECT_LT(message.ByteSizeLong() + (1 << 20), net::kMaxFrameBytes);
+}
+
+}  // namespace
+}  // namespace bellows
