@@ -14,8 +14,8 @@ namespace bellows::net {
 
 // A frame is a message's length in four bytes, least significant first, and then the message.
 
-/// The longest message is a tally: the output of every superstep in a stretch, and the reductions of
-/// the last.
+/// The longest message is a tally: the output of every superstep in a stretch, and the reductions
+/// of the last.
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{144} << 20;
 
 /// The most that one system call reads or writes: enough to hide its cost, and small enough to stay

@@ -5,8 +5,8 @@
 #include "grid/reduce/partial.hpp"
 #include "grid/user_code.hpp"
 #include "grid/validate.hpp"
-#include "protocol/coordinator/lookahead.hpp"
 #include "net/frames.hpp"
+#include "protocol/coordinator/lookahead.hpp"
 #include "wire/message.pb.h"
 
 namespace bellows {
