@@ -73,9 +73,7 @@ class ProgramEngine final : public Engine {
   }
 
   Decision take_over(Step step, std::string_view globals, std::string_view trail) const override {
-    Decision decision = loop_.take_over(step, globals, trail);
-    decision.output.clear();  // The history has what the other program said at this point.
-    return decision;
+    return loop_.take_over(step, globals, trail);
   }
 
  private:
@@ -101,6 +99,7 @@ std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> defi
     throw Error(
         "the program's grid or fields differ from the job's: run it as the job was created");
   }
+  check_limits(*definition, tiling);
   check_halos(*definition, tiling);
   return std::make_shared<ProgramEngine>(
       std::make_shared<Blueprint>(with_cell_reading(std::move(definition)), tiling));

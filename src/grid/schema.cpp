@@ -175,6 +175,18 @@ wire::Schema describe(const Definition& definition, std::optional<Triple> tile_s
   return schema;
 }
 
+void check_limits(const Definition& definition, const Tiling& tiling) {
+  const CountLimits limits = count_limits(definition);
+  for (int d = 0; d < 3; ++d) {
+    const Index count = tiling.counts()[d];
+    if (count >= limits.fewest[d] && count <= limits.most[d]) continue;
+    throw Error(
+        "the job's tiles are {} cells along {}, which this program's limits on tiles forbid; "
+        "export the job, and start a new one",
+        count < limits.fewest[d] ? tiling.thickest(d) : tiling.thinnest(d), "xyz"[d]);
+  }
+}
+
 Box box_of(const Tiling& tiling, const wire::FieldSchema& field, TileId tile) {
   Box box{tiling.lower(tile), tiling.upper(tile)};
   for (int d = 0; d < std::min(3, field.staggered_size()); ++d)

@@ -21,6 +21,9 @@ wire::Schema describe(const Definition& definition, std::optional<Triple> tile_s
 /// The schema of a valid definition that is cut into `counts` tiles.
 wire::Schema schema_of(const Definition& definition, const Triple& counts);
 
+/// A program that takes over a job finds the tiles cut already, perhaps as its kernels cannot use.
+void check_limits(const Definition& definition, const Tiling& tiling);
+
 /// The points that a field has on a tile, and so in its packed bytes. Along a staggered dimension
 /// the last is also the first of the next tile.
 Box box_of(const Tiling& tiling, const wire::FieldSchema& field, TileId tile);

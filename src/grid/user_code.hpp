@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "grid/call.hpp"
+#include "grid/float_mode.hpp"
 
 // The runtime's guards against what a program's own functions throw and say.
 
@@ -24,6 +25,7 @@ auto run_user_code(const Call& call, const Code& code, const char* failed = "fai
   constexpr std::size_t kMaxMessageBytes = 1024;
   const auto where = [&] { return describe(call, failed); };
   const InCall in_call(call);
+  const FloatModeGuard float_mode;
   try {
     return code();
   } catch (const std::exception& error) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/float_mode.hpp"
 #include "grid/reduce/column.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
@@ -192,6 +193,7 @@ Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) const {
 }
 
 Rehearsal::Outcome Rehearsal::run() {
+  const FloatModeGuard float_mode;
   fill_edges(definition_, halos_, *this);
   phase_.kernel(*this);
   Outcome outcome{{"its output", output_}};

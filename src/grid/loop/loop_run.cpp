@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "grid/float_mode.hpp"
 #include "grid/loop/cell_reading.hpp"
 
 namespace bellows::grid {
@@ -117,7 +118,7 @@ void LoopRun::conclude() {
 
 void LoopRun::iterate() {
   take_results();
-  for (std::uint64_t idle = 0; definition_.loop && definition_.loop(*this);) {
+  for (std::uint64_t idle = 0; definition_.loop && run_body();) {
     if (is_replaying()) break;
     idle = step == trail_.first_step() ? idle + 1 : 0;
     if (idle > kMaxIdleIterations) throw Error("it goes on and on without running a phase");
@@ -126,6 +127,14 @@ void LoopRun::iterate() {
   has_strayed_ = is_replaying();
   trail_.set_has_returned(true);
   decision_.phase.reset();
+}
+
+bool LoopRun::run_body() {
+  const FloatModeGuard float_mode;
+  const bool goes_on = definition_.loop(*this);
+  // It had returned before the job was amended, so the history has all that it had to say.
+  if (trail_.has_returned()) output_ = {};
+  return goes_on;
 }
 
 void LoopRun::begin_iteration() {

@@ -35,7 +35,8 @@ class LoopRun final : private LoopContext {
   /// Leaves it without its output.
   Decision take_decision();
 
-  /// Before the first superstep: puts the output so far into the trail, after the start's `lines`.
+  /// Before a program's first superstep: puts the output so far into the trail, after the start's
+  /// `lines`.
   void hold_opening(std::vector<std::string> lines);
 
  private:
@@ -49,6 +50,7 @@ class LoopRun final : private LoopContext {
   void allow_export() override { may_export_ = true; }
 
   void iterate();
+  bool run_body();
   void begin_iteration();
   void run_superstep(std::uint32_t phase, std::string_view after_globals);
   void take_results();

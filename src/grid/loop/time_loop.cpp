@@ -79,18 +79,25 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
     // The last iteration is run again, to hear whether it is still the last. But it may have been
     // special, with a shorter time step say. Then it is left as it was, and the next one begins.
     auto run = std::make_unique<LoopRun>(definition_, globals, trail);
-    if (run->replay(step, had_returned)) return keep(std::move(run));
     if (!had_returned) {
+      if (run->replay(step, false)) {
+        Decision decision = keep(std::move(run));
+        decision.output.clear();  // The history has what the other program said at this point.
+        return decision;
+      }
       throw Error(
           "the job stopped {} supersteps into an iteration, which this program begins with other "
           "phases; resume the job and stop it elsewhere, or change only the later part",
           step - trail.first_step());
     }
-    wire::Trail next;
-    next.set_iteration(trail.iteration() + 1);
-    next.set_first_step(step);
-    run = std::make_unique<LoopRun>(definition_, globals, std::move(next));
-    run->replay(step, true);
+    if (!run->replay(step, true)) {
+      wire::Trail next;
+      next.set_iteration(trail.iteration() + 1);
+      next.set_first_step(step);
+      run = std::make_unique<LoopRun>(definition_, globals, std::move(next));
+      run->replay(step, true);
+    }
+    run->hold_opening({});
     return keep(std::move(run));
   });
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cfenv>
 #include <memory>
 
 #include "support/programs.hpp"
@@ -248,6 +249,46 @@ TEST(Between, CanBeAmendedToGoOn) {
   const Decision next = lasting(5)->take_over(3, last.globals, last.trail);
   EXPECT_EQ(next.phase, second.id);
   EXPECT_EQ(next.globals, last.globals);
+}
+
+TEST_F(TimeLoop, AJobThatIsExtendedLosesNoLineAndRepeatsNone) {
+  const auto lasting = [this](std::uint64_t steps) {
+    return engine([=, this](Loop<Globals>& loop) {
+      loop.emit(fmt::format("before {}", loop.iteration()));
+      loop.run(add).emit(fmt::format("after {}", loop.iteration()));
+      return loop.step() < steps;
+    });
+  };
+  Job job(lasting(1));
+  job.finish();
+  job.amend(lasting(1));
+  EXPECT_THAT(job.decision.output, ElementsAre());
+  job.amend(lasting(2));
+  job.finish();
+  EXPECT_THAT(job.output, ElementsAre("before 0", "after 0", "before 1", "after 1"));
+}
+
+TEST_F(TimeLoop, AProgramIsRefusedTilesThatItsLimitsForbid) {
+  program.loop(intricate(1));
+  const wire::Schema schema = describe(*program.definition(), Triple{3, 2, 1});
+  program.tiles({.least = {0, 3, 0}});
+  EXPECT_THROW(make_engine(program.definition(), schema), Error);
+  program.tiles({.most = {2, 0, 0}});
+  EXPECT_THROW(make_engine(program.definition(), schema), Error);
+  program.tiles({.least = {0, 2, 0}, .most = {3, 0, 0}});
+  EXPECT_NO_THROW(make_engine(program.definition(), schema));
+}
+
+TEST_F(TimeLoop, AFloatingPointModeLastsOnlyForTheCallThatSetsIt) {
+  program.start([](auto&) { std::fesetround(FE_UPWARD); });
+  Job job(engine([this](Loop<Globals>& loop) {
+    EXPECT_EQ(std::fegetround(), FE_TONEAREST);
+    std::fesetround(FE_DOWNWARD);
+    return loop.run(add).step() < 3;
+  }));
+  job.finish();
+  EXPECT_EQ(std::fegetround(), FE_TONEAREST);
+  std::fesetround(FE_TONEAREST);
 }
 
 }  // namespace
