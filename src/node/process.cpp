@@ -21,6 +21,7 @@
 #include "node/crash.hpp"
 #include "node/door.hpp"
 #include "node/housekeeper.hpp"
+#include "node/job_folder.hpp"
 #include "node/machine.hpp"
 #include "node/process_world.hpp"
 #include "node/scratch.hpp"
@@ -66,8 +67,8 @@ class Process {
       : doorbell_(catch_signals()),
         options_(with_defaults(options)),
         credentials_(net::load_credentials(options.job)),
-        job_disk_(store::posix_disk(options.job)),
         settings_(pass_the_door(*definition, options_)),
+        folder_(options.job, settings_),
         engine_(grid::make_engine(
             with_input_checks(*with_spot_checks(std::move(definition), steady_seconds)),
             settings_.schema())),
@@ -95,7 +96,7 @@ class Process {
   }
 
   bool has_run() const try {
-    return store::read_head(*job_disk_).has_value();
+    return store::read_head(*folder_.disk()).has_value();
   } catch (const Error&) {
     return true;
   }
@@ -113,7 +114,7 @@ class Process {
         store::posix_disk(scratch_.path()), tile_budget(options_.memory_bytes), scratch_.calls());
     housekeeper_.look_after(shelf);
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
-                                engine_,   job_disk_,
+                                engine_,   folder_.disk(),
                                 shelf,     transport->carrier()};
     config.snapshot_format = hdf5::lay_out;
     config.may_resume = options_.may_resume;
@@ -139,7 +140,7 @@ class Process {
   /// The last coordinator does it. If it cannot, the keys expire by themselves.
   void vacate_site_etcd() const try {
     if (settings_.etcd().empty()) return;
-    const auto last = store::read_final_status(*job_disk_);
+    const auto last = store::read_final_status(*folder_.disk());
     if (!last || !wire::is_over(*last) || last->coordinator() != options_.name) return;
     ledger::Etcd(options_.job, settings_).erase();
   } catch (const Error& error) {
@@ -169,6 +170,7 @@ class Process {
     Seconds metrics_due = 0;
     bool demanded = false;
     while (!world.outcome()) {
+      folder_.check_not_replaced();
       if (interrupted_twice()) return {Outcome::Kind::kFailed, kInterrupted};
       if (const auto at = release_demanded_at(); at && !std::exchange(demanded, true)) {
         node.demand_release(
@@ -208,7 +210,7 @@ class Process {
   }
 
   bool has_job_ended() const try {
-    return store::read_final_status(*job_disk_).has_value();
+    return store::read_final_status(*folder_.disk()).has_value();
   } catch (const Error&) {
     return false;
   }
@@ -232,8 +234,8 @@ class Process {
   const net::Doorbell& doorbell_;
   const Options options_;
   const net::Credentials credentials_;
-  const std::shared_ptr<store::Disk> job_disk_;
   const wire::Settings settings_;
+  const JobFolder folder_;
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;
   const ScratchFolder scratch_;

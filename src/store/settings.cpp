@@ -15,13 +15,13 @@ namespace {
 
 namespace json = google::protobuf::util;
 
-constexpr const char* kFile = "settings.json";
-
 void require(bool holds, std::string_view what) {
   if (!holds) throw Error("{}", what);
 }
 
-wire::Settings parse(const std::string& text) {
+}  // namespace
+
+wire::Settings parse_settings(const std::string& text) try {
   wire::Settings settings;
   const auto status = json::JsonStringToMessage(text, &settings);
   if (!status.ok()) {
@@ -30,9 +30,9 @@ wire::Settings parse(const std::string& text) {
   }
   check_settings(settings);
   return settings;
+} catch (const Error& error) {
+  throw Error("the job's {} is not valid: {}", kSettingsFile, error.what());
 }
-
-}  // namespace
 
 void check_settings(const wire::Settings& settings) {
   require(!settings.job_id().empty(), "job_id is missing");
@@ -55,13 +55,9 @@ void check_settings(const wire::Settings& settings) {
 }
 
 std::optional<wire::Settings> read_settings(Disk& job) {
-  const auto text = read_file(job, kFile);
+  const auto text = read_file(job, kSettingsFile);
   if (!text) return std::nullopt;
-  try {
-    return parse(*text);
-  } catch (const Error& error) {
-    throw Error("the job's {} is not valid: {}", kFile, error.what());
-  }
+  return parse_settings(*text);
 }
 
 void write_settings(Disk& job, const wire::Settings& settings) {
@@ -73,9 +69,9 @@ void write_settings(Disk& job, const wire::Settings& settings) {
   std::string text;
   // The printer drops bytes that are not UTF-8, and the job would then run another command.
   require(json::MessageToJsonString(settings, &text, options).ok() &&
-              std::ranges::equal(parse(text).command(), settings.command()),
+              std::ranges::equal(parse_settings(text).command(), settings.command()),
           "the program's path and arguments must be valid UTF-8");
-  replace_file(job, kFile, std::to_string(hash_bytes(settings.job_id())), text);
+  replace_file(job, kSettingsFile, std::to_string(hash_bytes(settings.job_id())), text);
 }
 
 }  // namespace bellows::store

@@ -9,6 +9,10 @@
 // sense.
 namespace bellows::store {
 
+inline constexpr const char* kSettingsFile = "settings.json";
+
+wire::Settings parse_settings(const std::string& text);
+
 /// Gives nothing if the folder holds no job.
 std::optional<wire::Settings> read_settings(Disk& job);
 

@@ -1,6 +1,7 @@
 """Day two: a job goes on from its checkpoint with another program."""
 
 import json
+import signal
 import subprocess
 
 import pytest
@@ -71,6 +72,35 @@ def test_the_new_programs_output_is_not_taken_for_a_repeat(job):
     assert events[amended]["step"] == step
     again = [event["step"] for event in events[amended:] if event["event"] == "output"]
     assert again == [last - 100, last]
+
+
+def test_nodes_that_amend_could_not_reach_do_not_finish_the_old_program(job):
+    job.start(["a", "b"], program("recipe", 10**9), failure_timeout=2)
+    job.events.wait("step")
+    step = int(job.command("checkpoint").split()[-1])
+    for node in job.nodes.values():
+        node.signal(signal.SIGSTOP)
+    job.command("amend", "--", *program("recipe", step + 5))
+    for node in job.nodes.values():
+        node.signal(signal.SIGCONT)
+    for node in job.nodes.values():
+        assert node.wait() == 1 and "amended" in node.stderr
+    assert go_on(job, 1) == solo(program("recipe", step + 5))[1]
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_program_takes_over_only_where_amend_said(job, nodes):
+    job.run(nodes, program("recipe", 10))
+    job.digest()
+    job.command("amend", "--", *program("recipe", 20))
+    go_on(job, nodes)
+    assert "from step 20 " in job.command("amend", "--", *program("recipe", 30))
+    for part in max(job.path.glob("checkpoints/*")).glob("part-*"):
+        part.write_bytes(b"x" * part.stat().st_size)
+    assert job.run(nodes).wait() == 1 and "amend it again" in job.runner.stderr
+    assert "from step 10 " in job.command("amend", "--", *program("recipe", 30))
+    assert go_on(job, nodes) == solo(program("recipe", 30))[1]
+    assert '"lost"' not in job.command("events")  # Nodes that had finished are not missed.
 
 
 def test_what_cannot_be_amended_is_left_as_it_was(running):

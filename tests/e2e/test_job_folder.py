@@ -1,12 +1,16 @@
 """Who can use a job's folder, and what a copy of it is."""
 
+import json
 import os
 import shutil
+import signal
 import stat
+import struct
 import subprocess
+import sys
 
 import pytest
-from harness import GAUNTLET, HEAT
+from harness import GAUNTLET, HEAT, program, wait_until
 
 NOBODY = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -22,7 +26,21 @@ def test_an_existing_folder_is_made_private(job):
         os.umask(umask)
     job.digest()
     assert stat.S_IMODE(job.path.stat().st_mode) == 0o2700
-    assert not (job.path / "settings.json").stat().st_mode & 0o022
+    # Or letting a colleague read it would let them choose what its owner runs.
+    assert not [path for path in job.path.rglob("*") if path.stat().st_mode & 0o022]
+
+
+def test_permissions_are_not_handed_down_from_above(job):
+    """As after `setfacl -d -m g::rwx`, which project folders often have."""
+    entries = [(0x01, 7), (0x04, 7), (0x10, 7), (0x20, 0)]  # Owner, group, mask and others.
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry, -1) for entry in entries)
+    try:
+        os.setxattr(job.folder, "system.posix_acl_default", acl)
+    except OSError:
+        pytest.skip("needs a file system with access control lists")
+    job.run(1, HEAT.command(5))
+    job.digest()
+    assert not [path for path in job.path.rglob("*") if path.stat().st_mode & 0o022]
 
 
 @needs_root
@@ -34,17 +52,77 @@ def test_another_users_folder_is_refused(job):
 
 
 @needs_root
-@pytest.mark.parametrize("part", [".", "settings.json", "program"])
+@pytest.mark.parametrize("part", ["", "settings.json", "program", "program/*/bin/heat"])
 def test_nothing_is_run_that_another_user_could_have_chosen(job, part):
     """One who can write in the folder above can put a folder of their own in the job's place."""
     job.create(1, HEAT.command())
-    path = job.path / part
+    (path,) = job.path.glob(part) if part else [job.path]
     path.chmod(0o770)
     assert "others can write" in job.refused("node")
     path.chmod(0o700)
     os.chown(path, NOBODY, NOBODY)
     assert "another user" in job.refused("node")
     assert "another user" in job.refused("run", nodes=1)
+
+
+@needs_root
+@pytest.mark.parametrize("words", [("ledger",), ("slurm", "core")], ids=["ledger", "slurm"])
+def test_nor_is_anything_else_started_from_another_users_folder(job, words):
+    job.create(1, HEAT.command())
+    os.chown(job.path, NOBODY, NOBODY)
+    assert "another user" in job.refused(*words)
+
+
+@needs_root
+def test_a_folder_that_keeps_taking_the_jobs_place_gets_nothing_run(job, new_job):
+    job.create(1, HEAT.command())
+    fake, proof = copy_of(job, new_job), job.folder / "proof"
+    settings = json.loads((fake.path / "settings.json").read_text())
+    settings["command"] = ["/usr/bin/touch", str(proof)]
+    settings["computation"]["runs_in_place"] = True
+    (fake.path / "settings.json").write_text(json.dumps(settings))
+    subprocess.run(["chown", "-R", str(NOBODY), fake.path], check=True)
+    exchange = f"renameat2(-100, {bytes(job.path)}, -100, {bytes(fake.path)}, 2)"
+    script = f"import ctypes; c = ctypes.CDLL(None)\nwhile True: c.{exchange}"
+    complaints = set()
+    with subprocess.Popen([sys.executable, "-c", script]) as thief:
+        try:
+            for _ in range(150):
+                node = ["timeout", "--signal=KILL", "0.2", *program("bellows", "node", job.path)]
+                complaints.add(subprocess.run(node, capture_output=True, text=True).stderr)
+        finally:
+            thief.kill()
+    assert any("another user" in line for line in complaints)
+    assert not proof.exists()
+
+
+def test_the_nodes_of_a_deleted_job_leave_its_namesake_alone(job):
+    job.start(["a", "b"], GAUNTLET.command(pace=0.05), checkpoint_every=0.5)
+    job.events.wait("checkpoint")
+    for node in job.nodes.values():
+        node.signal(signal.SIGSTOP)
+    job.path.rename(job.folder / "deleted")
+    job.create(1, GAUNTLET.command(7))
+    before = set(job.path.rglob("*"))
+    for node in job.nodes.values():
+        node.signal(signal.SIGCONT)
+    for node in job.nodes.values():
+        assert node.wait() == 1 and "made again" in node.stderr
+    assert set(job.path.rglob("*")) == before
+
+
+def test_a_job_that_is_moved_as_it_runs_waits_for_its_folder(job, assert_exact):
+    job.start(["a", "b"], GAUNTLET.command(pace=0.05), checkpoint_every=0.5)
+    job.events.wait("checkpoint")
+    elsewhere = job.path.rename(job.folder / "elsewhere")
+    wait_until(
+        lambda: job.path.exists() or any("no longer at" in n.stderr for n in job.nodes.values()),
+        "the nodes to miss it",
+    )
+    assert not job.path.exists()
+    elsewhere.rename(job.path)
+    job.command("checkpoint")
+    assert_exact(job)
 
 
 def copy_of(job, new_job):

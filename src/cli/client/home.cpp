@@ -12,6 +12,7 @@
 #include "base/check.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
+#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -48,9 +49,9 @@ void make_own(Job& copy) {
   event.set_text(original);
   copy.note_in_history(event);
   copy.settings.set_bygone_term(copy.last_term());
-  copy.settings.set_job_id(new_job_id());
+  copy.settings.set_job_id(unique_name());
   *copy.settings.mutable_home() = home_of(copy.path);
-  save_settings(*copy.disk, copy.settings);
+  store::write_settings(*copy.disk, copy.settings);
   copy.is_copy = false;
 }
 
@@ -77,16 +78,16 @@ bool is_copy(const fs::path& folder, const wire::Settings& settings) {
          originals != home_of(folder / file).inode();
 }
 
-std::string new_job_id() {
+std::string unique_name() {
   std::random_device source;
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", source(), source(), source(), source());
 }
 
 Job open_as_own(const std::string& folder) {
-  Job job = Job::open(folder);
+  Job job = Job::open_to_run(folder);
   if (!job.is_copy) return job;
   const auto locked = lock(job.path);
-  job = Job::open(folder);
+  job = Job::open_to_run(folder);
   if (job.is_copy) make_own(job);
   return job;
 }

@@ -14,9 +14,10 @@ wire::Home home_of(const std::filesystem::path& folder);
 /// False for the original, also if it has been moved, or is seen through another mount.
 bool is_copy(const std::filesystem::path& folder, const wire::Settings& settings);
 
-std::string new_job_id();
+/// 128 random bits.
+std::string unique_name();
 
-/// Job::open() for a command that starts something. A copy first becomes a job of its own, with
+/// As Job::open_to_run(). A copy first becomes a job of its own, with
 /// another id and other credentials, which goes on from the checkpoints that were copied.
 Job open_as_own(const std::string& folder);
 

@@ -1,11 +1,11 @@
 #include "cli/client/job.hpp"
 
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/ownership.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
 #include "store/settings.hpp"
@@ -29,6 +29,14 @@ Job Job::open(const std::string& folder) {
   }
   job.settings = std::move(*settings);
   job.is_copy = cli::is_copy(job.path, job.settings);
+  return job;
+}
+
+Job Job::open_to_run(const std::string& folder) {
+  forbid_others_to_write();
+  Job job = open(folder);
+  check_only_we_can_write(job.path);
+  job.settings = store::parse_settings(read_own_file(job.path / store::kSettingsFile));
   return job;
 }
 
@@ -76,13 +84,6 @@ std::uint64_t Job::tile_count() const {
   std::uint64_t count = 1;
   for (const std::uint32_t tiles : settings.schema().tiles()) count *= tiles;
   return count;
-}
-
-void save_settings(store::Disk& job, const wire::Settings& settings) {
-  const mode_t users = umask(S_IWGRP | S_IWOTH);
-  umask(users | S_IWGRP | S_IWOTH);
-  store::write_settings(job, settings);
-  umask(users);
 }
 
 bool has_ended(const wire::JobStatus& status) {

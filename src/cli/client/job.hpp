@@ -20,6 +20,8 @@ inline constexpr const char* kSubmissionFile = "slurm.json";
 struct Job {
   /// Throws Error if there is no job there, or the caller may not read it.
   static Job open(const std::string& folder);
+  /// For a command that starts processes. Throws Error too if the job is not the caller's alone.
+  static Job open_to_run(const std::string& folder);
 
   /// The status that the job left, if it has ended or is suspended.
   std::optional<wire::JobStatus> final_status() const;
@@ -45,9 +47,6 @@ struct Job {
   /// Of another job's folder, and not yet a job of its own. It must reach no node or ledger.
   bool is_copy = false;
 };
-
-/// Whatever the umask, only the owner can write the file, since it says what nodes run.
-void save_settings(store::Disk& job, const wire::Settings& settings);
 
 using wire::is_over;
 

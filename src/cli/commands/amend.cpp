@@ -12,6 +12,7 @@
 #include "cli/show/text.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history.hpp"
+#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -80,10 +81,15 @@ std::string changes(const wire::Settings& before, const wire::Settings& after) {
 /// Gives the step that it will go on from.
 Step keep_and_try(const Job& job, wire::Settings& amended) try {
   keep_program(job.path, amended);
-  const auto manifests = store::Checkpoints(job.disk).list().manifests;
-  if (manifests.empty()) return 0;
-  check_program(job.path, amended, &manifests.front().cursor());
-  return manifests.front().cursor().step();
+  const store::Checkpoints checkpoints(job.disk);
+  const auto [manifests, damage, failures] = checkpoints.list();
+  if (!failures.empty()) throw Error("{}", failures.begin()->second);
+  for (const wire::Manifest& manifest : manifests) {
+    if (!checkpoints.is_whole(manifest.name())) continue;
+    check_program(job.path, amended, &manifest.cursor());
+    return manifest.cursor().step();
+  }
+  return 0;
 } catch (const Error&) {
   drop_other_programs(job.path, job.settings);
   throw;
@@ -117,15 +123,17 @@ void amend_job(const Job& job, const JobOptions& options) {
   check_state_fits(job.settings, amended);
   *amended.mutable_schema() = job.settings.schema();
 
+  amended.set_amended_step(keep_and_try(job, amended));
+
   wire::Event event;
   event.set_event("amended");
-  event.set_step(keep_and_try(job, amended));
+  event.set_step(amended.amended_step());
   event.set_text(fmt::format("{}", fmt::join(amended.command(), " ")));
   event.set_why(changes(job.settings, amended));
   // The history comes first: it must never be silent about a change that has taken effect.
   job.note_in_history(event);
   amended.set_bygone_term(job.last_term());
-  save_settings(*job.disk, amended);
+  store::write_settings(*job.disk, amended);
   if (has_ended(last)) reopen(job, last, event.step());
   drop_other_programs(job.path, amended);
   print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, event.why(),

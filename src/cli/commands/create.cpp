@@ -1,11 +1,13 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstring>
 
 #include "base/check.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/ownership.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/nodes.hpp"
 #include "cli/local/program.hpp"
@@ -32,6 +34,8 @@ void make_private(const fs::path& path, const std::string& folder) {
       stat(path.c_str(), &status) != 0 || (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     throw Error("{} cannot be made private; give the job a folder on another file system", folder);
   }
+  // Permissions that the folder above hands down would take the place of the umask.
+  removexattr(path.c_str(), "system.posix_acl_default");
   // Until now, others could have put something there.
   if (!fs::is_empty(path)) throw Error("{} already holds another job, or other files", folder);
 }
@@ -50,6 +54,7 @@ class Draft {
       throw Error("cannot make {}: {}", folder, std::strerror(errno));
     }
     make_private(path_, folder);
+    forbid_others_to_write();
     // Of two commands that create the same job at once, only one can make this.
     if (mkdir((path_ / kLogFolder).c_str(), 0777) != 0) {
       if (errno == EEXIST) throw Error("{} already holds another job", folder);
@@ -104,7 +109,7 @@ Job create_job(const std::string& folder, JobOptions options) {
     throw Error("--max-nodes is {}, but the job starts on {}", options.max_nodes, settings.nodes());
   }
   adopt_program(settings, options.tile, options.max_nodes);
-  settings.set_job_id(new_job_id());
+  settings.set_job_id(unique_name());
 
   catch_stop_signals();  // So that no half-made folder is left.
   Draft draft(folder);
@@ -113,10 +118,10 @@ Job create_job(const std::string& folder, JobOptions options) {
   keep_program(draft.path(), settings);
   *settings.mutable_home() = home_of(draft.path());
   if (stop_signal() != 0) throw Error("interrupted before the job was created");
-  save_settings(*store::posix_disk(draft.path()), settings);
+  store::write_settings(*store::posix_disk(draft.path()), settings);
   draft.keep();
 
-  Job job = Job::open(folder);
+  Job job = Job::open_to_run(folder);
   print_line(fmt::format("created {}: a grid of {} in {}", folder,
                          fmt::join(settings.schema().extent(), " x "),
                          counted(job.tile_count(), "tile")));

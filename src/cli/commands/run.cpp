@@ -13,6 +13,7 @@
 #include "cli/show/text.hpp"
 #include "node/machine.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/settings.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::cli {
@@ -149,7 +150,7 @@ void wait_for_earlier_run(const Job& job) {
 void prepare_resume(Job& job, std::uint32_t nodes) {
   job.settings.set_nodes(nodes);
   *job.settings.mutable_home() = home_of(job.path);
-  save_settings(*job.disk, job.settings);
+  store::write_settings(*job.disk, job.settings);
   store::clear_final_status(*job.disk);
   print_line(fmt::format("resuming {} on {}", job.name, counted(nodes, "node")));
   if (const auto note = spares_note(job, nodes)) print_line(*note);

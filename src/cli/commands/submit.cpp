@@ -13,6 +13,7 @@
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -49,7 +50,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   if (options.max_nodes == 0) options.max_nodes = submission.core + submission.extras;
   Job job = resuming ? open_for_resuming(folder) : create_job(folder, options);
   job.settings.set_nodes(submission.core);
-  save_settings(*job.disk, job.settings);
+  store::write_settings(*job.disk, job.settings);
   submission.resumed_from = store::summarise(*job.disk).checkpoint;
   slurm::write_submission(job, submission);
   slurm::close_gate(job);

@@ -8,6 +8,8 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "cli/client/home.hpp"
+#include "cli/client/ownership.hpp"
 #include "cli/local/describe.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
@@ -50,30 +52,14 @@ void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
   std::error_code error;
   fs::create_directories((job / to).parent_path(), error);
   fs::copy_file(from, job / to, fs::copy_options::skip_existing, error);
+  const fs::perms others_write = fs::perms::group_write | fs::perms::others_write;
+  if (!error) fs::permissions(job / to, others_write, fs::perm_options::remove, error);
   if (error) {
     throw Error("cannot keep a copy of {} in {}: {}", from.string(), job.string(), error.message());
   }
   const auto disk = store::posix_disk(job);
   disk->sync_file(to);
   store::sync_path(*disk, to);
-}
-
-/// Whoever could write these could have their own command run in the job's owner's name.
-void check_only_we_can_write(const fs::path& path) {
-  struct stat file{};
-  if (stat(path.c_str(), &file) != 0) return;
-  if (file.st_uid != geteuid() && file.st_uid != 0) {
-    throw Error(
-        "{} belongs to another user, who could choose what you run; only a job's owner can "
-        "start its nodes",
-        path.string());
-  }
-  if ((file.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
-    throw Error(
-        "others can write to {0}, and so choose what you run; check it, and `chmod go-w "
-        "{0}`",
-        path.string());
-  }
 }
 
 }  // namespace
@@ -106,9 +92,9 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
 
 void keep_program(const fs::path& job, wire::Settings& settings) {
   wire::Computation& computation = *settings.mutable_computation();
-  computation.set_folder(fmt::format("{}/{}", kFolder, settings.amendments()));
+  // Nodes know the job's folder by this name: see node::JobFolder. Nobody else can guess it.
+  computation.set_folder(fmt::format("{}/{}-{}", kFolder, settings.amendments(), unique_name()));
   const fs::path folder = computation.folder();
-  fs::remove_all(job / folder);
   mkdir((job / kFolder).c_str(), 0700);
   copy_into(job, settings.command(0), binary_in(settings));
   for (const Ingredient& ingredient : computation.ingredients()) {
@@ -134,17 +120,30 @@ void keep_program(const fs::path& job, wire::Settings& settings) {
 
 void drop_other_programs(const fs::path& job, const wire::Settings& settings) {
   std::error_code ignored;
-  for (const fs::path& folder : fs::directory_iterator(job / kFolder, ignored)) {
-    if (folder != job / settings.computation().folder()) fs::remove_all(folder, ignored);
+  const std::vector<fs::path> folders(fs::directory_iterator(job / kFolder, ignored), {});
+  for (const fs::path& folder : folders) {
+    if (folder == job / settings.computation().folder()) continue;
+    // Nodes that still run it must find it gone, though over NFS its binary cannot go before they
+    // do.
+    const fs::path old = job / kFolder / ("old-" + unique_name());
+    fs::rename(folder, old, ignored);
+    fs::remove_all(old, ignored);
   }
 }
 
 Launch program_launch(const fs::path& job, const wire::Settings& settings, const std::string& name,
                       const std::string& value) {
-  for (const char* part : {".", "settings.json", kFolder})
-    check_only_we_can_write((job / part).lexically_normal());
+  check_only_we_can_write(job);
+  check_only_we_can_write(job / kFolder);
   const wire::Computation& computation = settings.computation();
   const fs::path folder = job / computation.folder();
+  check_only_we_can_write(folder);
+  for (const char* part : {"bin", "lib"}) {
+    check_only_we_can_write(folder / part);
+    std::error_code absent;
+    for (const fs::path& file : fs::directory_iterator(folder / part, absent))
+      check_only_we_can_write(file);
+  }
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(name, value),
                 settings.directory()};

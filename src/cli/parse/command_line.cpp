@@ -65,7 +65,8 @@ Example:
   add_node_count(add, args, "How many nodes to start");
   add_json_flag(add, args.json);
   add_node_options(add, args.node);
-  add.callback([&args] { add_nodes(Job::open(args.folder), args.nodes, args.node, args.json); });
+  add.callback(
+      [&args] { add_nodes(Job::open_to_run(args.folder), args.nodes, args.node, args.json); });
 }
 
 void add_cluster_commands(CLI::App& app, Arguments& args) {
@@ -150,7 +151,10 @@ Example:
   amend.callback([&args] { amend_job(open_as_own(args.folder), args.job); });
   add_command(app, args, "cancel", "End the job for good",
               "Its history and checkpoints stay, for `events` and `export`.")
-      .callback([&args] { cancel_job(open_as_own(args.folder)); });
+      .callback([&args] {
+        const Job job = Job::open(args.folder);
+        cancel_job(job.is_copy ? open_as_own(args.folder) : job);
+      });
 }
 
 void add_looking_commands(CLI::App& app, Arguments& args) {

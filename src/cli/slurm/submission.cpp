@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
+#include "cli/client/ownership.hpp"
 #include "store/disk/files.hpp"
 
 namespace bellows::cli::slurm {
@@ -20,14 +21,12 @@ void write_submission(const Job& job, const Submission& submission) {
 }
 
 Submission read_submission(const Job& job) try {
-  const auto json =
-      nlohmann::json::parse(store::read_file(*job.disk, kSubmissionFile).value_or(""));
+  const auto json = nlohmann::json::parse(read_own_file(job.path / kSubmissionFile));
   auto submission = json.get<Submission>();
   submission.node = node::decode_options(json.at("node").dump());
   return submission;
 } catch (const nlohmann::json::exception&) {
-  throw Error("{0}/{1} is missing or damaged; run `bellows submit {0}` again", job.name,
-              kSubmissionFile);
+  throw Error("{0}/{1} is damaged; run `bellows submit {0}` again", job.name, kSubmissionFile);
 }
 
 }  // namespace bellows::cli::slurm

@@ -63,11 +63,13 @@ class Checkpoints {
   Listing list_warily(NodeId reader) const;
   std::unique_ptr<CheckpointReader> open(const std::string& name) const;
 
+  /// It has all its files, and nobody has found one damaged.
+  bool is_whole(const std::string& name) const;
+
   /// A checkpoint is not deleted for as long as the result is kept.
   std::shared_ptr<void> hold(const std::string& name) const;
 
  private:
-  bool is_whole(const std::string& name) const;
   std::vector<Step> prune(const std::string& published) const;
 
   std::shared_ptr<Disk> job_;

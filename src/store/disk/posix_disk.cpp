@@ -122,10 +122,11 @@ class File final : public Disk::Writer, public Disk::Patcher {
 
 class PosixDisk final : public Disk {
  public:
-  explicit PosixDisk(const fs::path& root) : root_(fs::absolute(root)) {}
+  PosixDisk(const fs::path& root, std::function<void()> check)
+      : root_(fs::absolute(root)), check_(std::move(check)) {}
 
   std::unique_ptr<Writer> create(const std::string& path) override {
-    const fs::path file = root_ / path;
+    const fs::path file = reach(path);
     const auto open = [&] {
       return ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
     };
@@ -143,25 +144,25 @@ class PosixDisk final : public Disk {
 
   // Never for reading too: an NFS client writes back the whole of a page that it has read.
   std::unique_ptr<Patcher> patch(const std::string& path) override {
-    const int descriptor = ::open((root_ / path).c_str(), O_WRONLY | O_CLOEXEC);
+    const int descriptor = ::open(reach(path).c_str(), O_WRONLY | O_CLOEXEC);
     if (descriptor < 0) fail("open", root_ / path);
     return std::make_unique<File>(descriptor, root_ / path);
   }
 
   Bytes read_patch(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
-    const File file = File::open(root_ / path);
+    const File file = File::open(reach(path));
     if (!file.is_remote()) return file.read(offset, size);
     auto bytes = file.read_uncached(offset, size);
     return bytes ? std::move(*bytes) : read(path, offset, size);
   }
 
   Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
-    return File::open(root_ / path).read(offset, size);
+    return File::open(reach(path)).read(offset, size);
   }
 
   // Opening the file, unlike a bare stat, makes NFS ask the server instead of its cache.
   std::optional<std::uint64_t> size(const std::string& path) override {
-    const fs::path file = root_ / path;
+    const fs::path file = reach(path);
     const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0 && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
     if (descriptor < 0) fail("open", file);
@@ -174,7 +175,7 @@ class PosixDisk final : public Disk {
   std::vector<std::string> list(const std::string& folder) override {
     std::vector<std::string> names;
     std::error_code why;
-    for (fs::directory_iterator entry(root_ / folder, why), end; !why && entry != end;
+    for (fs::directory_iterator entry(reach(folder), why), end; !why && entry != end;
          entry.increment(why)) {
       names.push_back(entry->path().filename());
     }
@@ -185,22 +186,22 @@ class PosixDisk final : public Disk {
 
   void rename(const std::string& from, const std::string& to) override {
     std::error_code why;
-    fs::rename(root_ / from, root_ / to, why);
+    fs::rename(reach(from), root_ / to, why);
     if (why) fail("rename", root_ / from, why);
   }
 
   void remove(const std::string& path) override {
     std::error_code why;
-    fs::remove_all(root_ / path, why);
+    fs::remove_all(reach(path), why);
     if (why && why != std::errc::no_such_file_or_directory) fail("remove", root_ / path, why);
   }
 
-  void sync_file(const std::string& path) override { File::open(root_ / path).sync(); }
-  void sync_folder(const std::string& folder) override { File::open(root_ / folder).sync(); }
+  void sync_file(const std::string& path) override { File::open(reach(path)).sync(); }
+  void sync_folder(const std::string& folder) override { File::open(reach(folder)).sync(); }
 
   // A lock needs no room on the disk, and cannot outlive a process that is killed.
   std::shared_ptr<void> hold(const std::string& path) override {
-    const int descriptor = ::open((root_ / path).c_str(), O_RDONLY | O_CLOEXEC);
+    const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) fail("open", root_ / path);
     auto file = std::make_shared<File>(descriptor, root_ / path);
     struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
@@ -208,7 +209,7 @@ class PosixDisk final : public Disk {
   }
 
   bool is_held(const std::string& path) override {
-    const int descriptor = ::open((root_ / path).c_str(), O_RDONLY | O_CLOEXEC);
+    const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return false;
     const File closer(descriptor, root_ / path);
     struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
@@ -216,13 +217,19 @@ class PosixDisk final : public Disk {
   }
 
  private:
+  fs::path reach(const std::string& path) const {
+    if (check_) check_();
+    return root_ / path;
+  }
+
   fs::path root_;
+  std::function<void()> check_;
 };
 
 }  // namespace
 
-std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root) {
-  return std::make_shared<PosixDisk>(root);
+std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root, std::function<void()> check) {
+  return std::make_shared<PosixDisk>(root, std::move(check));
 }
 
 }  // namespace bellows::store

@@ -124,6 +124,7 @@ LooseEnds loose_ends(Disk& job) {
     if (name == "released") ends.released.insert(event->node());
     if (name == "released" || name == "lost" || name == "set_aside")
       ends.nodes.erase(event->node());
+    if (name == "finished") ends.nodes.clear();
     if (name == "receipt") ends.receipts.push_back(*event);
   });
   return ends;

@@ -96,7 +96,11 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     return std::nullopt;
   }
   for (const auto& damage : listing.damage) office_.chronicle.warn(damage);
+  // An amended program that took over anywhere else would give another answer.
+  const auto& settings = office_.context.settings();
   for (const auto& manifest : listing.manifests) {
+    const bool is_earlier_programs = manifest.cursor().amendments() != settings.amendments();
+    if (is_earlier_programs && manifest.cursor().step() != settings.amended_step()) continue;
     if (is_passed_over(manifest.name())) continue;
     wire::Restore restore;
     restore.set_source(wire::Restore::CHECKPOINT);
@@ -104,9 +108,12 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     *restore.mutable_cursor() = manifest.cursor();
     return Choice{std::move(restore)};
   }
-  if (given_up_.empty()) return Choice{};
-  office_.halt(wire::SUSPENDED,
-               "no node can read its checkpoints, so mend the disk: " + given_up_.rbegin()->second);
+  if (given_up_.empty() && settings.amended_step() == 0) return Choice{};
+  office_.halt(wire::SUSPENDED, given_up_.empty()
+                                    ? "the checkpoint that it was amended at is lost; amend it "
+                                      "again to go on from an earlier one"
+                                    : "no node can read its checkpoints, so mend the disk: " +
+                                          given_up_.rbegin()->second);
   return std::nullopt;
 }
 

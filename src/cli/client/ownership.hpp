@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/types.hpp"
+
+// Whoever can write a job's settings, its program or its requests to Slurm can have a command of
+// their own run in the owner's name. So only the owner may, and that is checked before anything is
+// run.
+namespace bellows::cli {
+
+/// From now on, whatever the umask, nobody else can write what this process and its children make.
+void forbid_others_to_write();
+
+/// Throws Error if the path exists, and another user than root could change it.
+void check_only_we_can_write(const std::filesystem::path& path);
+
+/// Checks the very file that it reads, since someone who can write in the folder above JOB can make
+/// a path mean one file now and another a moment later.
+Bytes read_own_file(const std::filesystem::path& path);
+
+}  // namespace bellows::cli
