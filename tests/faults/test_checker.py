@@ -224,6 +224,7 @@ def amend(story):
     """Returns a line that lay beyond the checkpoint, and so is said again."""
     story.entries[-1]["output"].append("goodbye")
     story.event(250, "amended", step=2)
+    story.event(255, "snapshot", step=5)
     story.event(260, "output", step=40, text="goodbye")
     return story.event(45, "output", step=40, text="goodbye")
 
