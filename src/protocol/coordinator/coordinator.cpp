@@ -38,7 +38,6 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
                [this](auto written) { publish(std::move(written)); }}),
       survey_(office_),
       stepper_(office_),
-      checkpointer_(office_),
       saver_(office_, checkpointer_),
       ending_(office_, checkpointer_, saver_),
       resizer_(office_, survey_),
@@ -241,10 +240,9 @@ void Coordinator::review() {
   trials_.review();
   detector_.review();
   recovery_.review();
-  if (may_change_record()) checkpointer_.triage().review();
+  if (may_change_record()) triage_.review();
   if (may_change_record() && office_.is_running()) review_disk_work();
   if (may_change_record()) {
-    triage_.review();
     demands_.review();
     releaser_.review();
     deadline_.review(!resizer_.planning().has_settled());

@@ -6,7 +6,6 @@
 #include "protocol/coordinator/ending.hpp"
 #include "protocol/coordinator/failure/detector.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
-#include "protocol/coordinator/failure/triage.hpp"
 #include "protocol/coordinator/failure/trials.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
@@ -17,6 +16,7 @@
 #include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/coordinator/save/lateness.hpp"
 #include "protocol/coordinator/save/saver.hpp"
+#include "protocol/coordinator/sickness/triage.hpp"
 #include "protocol/coordinator/stepper.hpp"
 #include "protocol/core/contacts.hpp"
 #include "protocol/member/broadcast.hpp"
@@ -71,8 +71,9 @@ class Coordinator {
   Office office_;
   Survey survey_;
   Stepper stepper_;
-  Checkpointer checkpointer_;
-  Snapshotter snapshotter_{office_, checkpointer_.triage()};
+  Triage triage_{office_, survey_};
+  Checkpointer checkpointer_{office_, triage_};
+  Snapshotter snapshotter_{office_, triage_};
   Lateness lateness_{office_, checkpointer_, snapshotter_};
   Saver saver_;
   Ending ending_;
@@ -80,7 +81,6 @@ class Coordinator {
   Deadline deadline_;
   Demands demands_;
   Releaser releaser_;
-  Triage triage_{office_, survey_};
   Recovery recovery_;
   Trials trials_{office_, recovery_};
   Detector detector_;

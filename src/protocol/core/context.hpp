@@ -9,6 +9,7 @@
 #include "protocol/core/config.hpp"
 #include "protocol/core/places.hpp"
 #include "protocol/core/post.hpp"
+#include "protocol/core/shared_disk.hpp"
 #include "protocol/core/streaks.hpp"
 #include "protocol/core/view.hpp"
 #include "protocol/world.hpp"
@@ -98,8 +99,7 @@ class Context {
   /// How a chore went: `error` is empty if it went well. One that keeps failing is reported.
   void tried_to(Chore chore, const std::string& error);
 
-  /// When a task of Pool::kCheckpoint last ended. One that waits behind others does not hang.
-  Seconds& disk_answered_at() { return disk_answered_at_; }
+  SharedDisk& shared_disk() { return shared_disk_; }
 
   wire::Traffic& sent() { return sent_; }
   std::uint64_t unique_number() { return ++last_number_; }
@@ -124,7 +124,7 @@ class Context {
   wire::Report report_;
   Streaks streaks_;
   wire::Traffic sent_;
-  Seconds disk_answered_at_ = -kNever;
+  SharedDisk shared_disk_{world_, failure_timeout()};
   std::uint64_t last_number_ = 0;
   bool stopped_ = false;
 };

@@ -10,6 +10,7 @@
 
 #include "base/check.hpp"
 #include "protocol/world.hpp"
+#include "store/disk/disk.hpp"
 
 namespace bellows::protocol {
 
@@ -20,6 +21,7 @@ struct Result {
   std::string error;
   Seconds took = 0;
   bool is_damage = false;
+  bool is_out_of_room = false;
 };
 
 /// Starts tasks on behalf of one object. Once that is gone its tasks are skipped and their
@@ -33,6 +35,11 @@ class Tasks {
   /// `done` is given a Result of what `work` returns; of std::monostate if that is nothing.
   template <class Work, class Done>
   void run(Pool pool, const char* name, std::optional<TileId> tile, Work work, Done done) {
+    world_.run(make(pool, name, tile, std::move(work), std::move(done)));
+  }
+
+  template <class Work, class Done>
+  Task make(Pool pool, const char* name, std::optional<TileId> tile, Work work, Done done) {
     using Returned = std::invoke_result_t<Work&>;
     using Value = std::conditional_t<std::is_void_v<Returned>, std::monostate, Returned>;
     auto result = std::make_shared<Result<Value>>();
@@ -48,13 +55,14 @@ class Tasks {
       } catch (const std::exception& error) {
         result->error = error.what();
         result->is_damage = dynamic_cast<const Damage*>(&error) != nullptr;
+        result->is_out_of_room = dynamic_cast<const store::NoRoom*>(&error) != nullptr;
       }
     };
     auto finish = [result, done = std::move(done)](Seconds took) mutable {
       result->took = took;
       done(std::move(*result));
     };
-    world_.run({pool, name, tile, std::move(guarded_work), guard(std::move(finish))});
+    return {pool, name, tile, std::move(guarded_work), guard(std::move(finish))};
   }
 
   /// Makes any callback harmless once this object is gone.

@@ -6,8 +6,6 @@
 
 #include "protocol/core/memory.hpp"
 
-#include "protocol/work/save/restore.hpp"
-
 namespace bellows::protocol {
 
 Work::Work(Context& context, Copies& copies)
@@ -41,7 +39,7 @@ std::optional<wire::Tally> Work::advance() {
   saves_.advance({sender_.transfers() > 0, receiver_.meter().bytes_per_s()});
   scrubber_.advance();
   witness_.advance();
-  read_watch_.advance(owned_, replicas_);
+  restore_.advance();
   sender_.advance();
   receiver_.advance();
   replicas_.advance(saves_.has_tiles_to_pin());
@@ -140,7 +138,7 @@ void Work::restore() {
   }
   // Saved copies make way first, or the tiles and they together might not fit.
   reserve_memory([this] {
-    restore_tiles(context_, tasks_, copies_, owned_, [this](Restored restored) {
+    restore_.begin(owned_, [this](Restore::Restored restored) {
       const grid::Partial start = restored.tile->take_start();
       const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
       share_.add(replica.step, start, 0);

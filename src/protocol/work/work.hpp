@@ -13,7 +13,7 @@
 #include "protocol/work/move/shadows.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/disk_witness.hpp"
-#include "protocol/work/save/read_watch.hpp"
+#include "protocol/work/save/restore.hpp"
 #include "protocol/work/save/saves.hpp"
 #include "protocol/work/save/scrubber.hpp"
 #include "protocol/work/tiles/agenda.hpp"
@@ -89,7 +89,7 @@ class Work : private Replicas::Rules {
   Saves saves_;
   Scrubber scrubber_;
   DiskWitness witness_{context_};
-  ReadWatch read_watch_{context_};
+  Restore restore_{context_, copies_};
   Sender sender_;
   Share share_;
   Tasks tasks_;

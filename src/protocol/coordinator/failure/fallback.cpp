@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "protocol/coordinator/office/retirement.hpp"
-#include "protocol/core/disk_patience.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -44,7 +43,7 @@ std::optional<Fallback::Choice> Fallback::choose() {
 
 void Fallback::look() {
   auto& look = look_.emplace(office_.context.world(), office_.draft().era());
-  look.hangs_at = office_.context.after(hang_time(office_.context));
+  look.hangs_at = office_.context.after(office_.context.shared_disk().hang_time());
   const auto work = [disk = office_.context.config().job_disk, self = office_.context.self()] {
     return store::Checkpoints(disk).list_warily(self);
   };

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/disk_trial.hpp"
+#include "protocol/coordinator/sickness/disk_trial.hpp"
 #include "protocol/core/tasks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 

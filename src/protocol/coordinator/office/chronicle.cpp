@@ -6,7 +6,6 @@
 #include <tuple>
 #include <utility>
 
-#include "protocol/core/disk_patience.hpp"
 #include "store/history/history_reader.hpp"
 
 namespace bellows::protocol {
@@ -153,7 +152,7 @@ bool Chronicle::is_in_trouble() const {
 
 void Chronicle::advance() {
   // A disk that hangs is waited for no more than one that fails.
-  const bool hangs = busy_ && context_.due(busy_since_ + hang_time(context_));
+  const bool hangs = busy_ && context_.due(busy_since_ + context_.shared_disk().hang_time());
   if (hangs && !std::exchange(tried_, true)) context_.again();
   if (!busy_ && !deposed_ && context_.due(next_try_)) {
     if (!writer_) {

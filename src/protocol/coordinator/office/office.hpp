@@ -68,9 +68,6 @@ class Office {
   std::set<NodeId> cut_off;
   /// The nodes that have said that they would compute something else, by name.
   std::set<std::string> unfit;
-  /// Nodes that have failed at the shared disk, and await their trial. A coordinator needs the
-  /// disk.
-  std::set<NodeId> failed_at_disk;
   /// No later step may become the one to go back to, or that snapshot could never be made again.
   Step first_unsafe_snapshot = kNoStep;
   bool has_snapshots_to_finish = false;  ///< Before the job ends.

@@ -11,10 +11,7 @@ namespace bellows::protocol {
 const wire::Member* choose_successor(const Office& office) {
   // The oldest is the most likely to know every layout that a save still rests on.
   const auto merit = [&](const wire::Member& member) {
-    const auto& parts = office.report_of(member.info().id()).parts();
-    const bool disk_works =
-        !office.failed_at_disk.contains(member.info().id()) &&
-        std::ranges::all_of(parts, [](const auto& part) { return part.trouble().empty(); });
+    const bool disk_works = office.report_of(member.info().id()).disk_trouble().empty();
     return std::tuple(member.has_deadline() ? member.deadline() : kNever, disk_works,
                       member.working(), !member.info().preemptible(), -member.joined_at());
   };

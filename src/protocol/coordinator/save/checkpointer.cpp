@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/core/disk_patience.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 
-Checkpointer::Attempt::Attempt(Office& office, const wire::CheckpointOrder& order)
+Checkpointer::Attempt::Attempt(Office& office, Triage& triage, const wire::CheckpointOrder& order)
     : manifest(manifest_of(office.context, order)),
-      parts(office, order.name()),
+      parts(office, triage, order.name()),
       began_at(order.began_at()) {}
 
 // ---- Beginning one.
@@ -76,7 +75,7 @@ void Checkpointer::ride_on(wire::SaveOrder& save) {
   order.set_began_at(context.job_time());
   order.set_within_s(time_allowed());
   *office_.edit_order().mutable_checkpoint() = order;
-  auto& waiting = attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
+  auto& waiting = attempt_.emplace(office_, triage_, order).waiting = std::exchange(waiting_, {});
   if (is_between_iterations()) {
     for (auto& done : std::exchange(exports_, {})) waiting.push_back(std::move(done));
   }
@@ -99,7 +98,7 @@ void Checkpointer::save_dropped(const wire::SaveOrder& save) {
 void Checkpointer::inherit() {
   const auto& order = office_.order().checkpoint();
   if (order.has_cursor() && office_.context.layout(order.layout())) {
-    attempt_.emplace(office_, order);
+    attempt_.emplace(office_, triage_, order);
   } else {
     office_.edit_order().clear_checkpoint();
   }
@@ -115,7 +114,6 @@ bool Checkpointer::is_written_by(NodeId node) const {
 
 void Checkpointer::clear_attempt() {
   attempt_.reset();
-  publishing_error_.clear();
   office_.edit_order().clear_checkpoint();
   office_.needs_review = true;
 }
@@ -177,15 +175,11 @@ void Checkpointer::review() {
   }
   due_since_ = is_due() ? std::min(due_since_, office_.context.now()) : kNever;
   if (is_publishing()) {
-    const bool hangs = disk_hangs(office_.context, attempt_->publishing_since);
-    if (hangs && attempt_->trouble.empty()) {
-      attempt_->trouble = "the write of its manifest has not returned";
-      triage_.suspect(office_.context.self(), attempt_->trouble);
-    }
-  } else if (!publishing_error_.empty()) {
+    attempt_->trouble =
+        office_.context.shared_disk().hangs() ? office_.context.shared_disk().trouble() : "";
+  } else if (attempt_ && !attempt_->error.empty()) {
     // If the fault is this node's, its successor publishes the checkpoint.
-    const bool is_sick = retirement_of(office_.draft(), office_.context.self()) != nullptr;
-    if (!triage_.is_busy() && !is_sick) fail(std::string(publishing_error_));
+    if (!triage_.doubts_own_disk()) fail(std::string(attempt_->error));
   } else if (attempt_ && attempt_->manifest.has_cursor()) {
     follow_parts();
   }
@@ -198,18 +192,13 @@ void Checkpointer::follow_parts() {
   if (kind == Parts::Progress::kLost) return abandon();
   if (kind == Parts::Progress::kFailed || kind == Parts::Progress::kSpoilt) return fail(trouble);
   if (kind == Parts::Progress::kOutOfRoom) return run_out_of_room(trouble);
-  const bool is_last = office_.order().cursor().finished() || office_.draft().suspending() ||
-                       office_.draft().restore().packed();
-  // On a slow disk its deputy is minutes away, and a rollback may come first.
-  if (!is_last && office_.context.job_time() > attempt_->began_at + hang_time(office_.context)) {
-    for (const auto& [node, why] : attempt_->parts.newly_failed()) triage_.suspect(node, why);
-  }
   if (kind == Parts::Progress::kUnderWay) return;
   // A job that goes on from here will not come by the earlier snapshots again.
   if (attempt_->manifest.cursor().step() > office_.first_unsafe_snapshot) return;
+  const bool is_last = office_.order().cursor().finished() || office_.draft().suspending() ||
+                       office_.draft().restore().packed();
   if (is_last && office_.has_snapshots_to_finish) return;
-  triage_.written(attempt_->parts.outdone(), attempt_->began_at);
-  attempt_->publishing_since = office_.context.now();
+  attempt_->is_publishing = true;
   // A job that resumes from it will not emit the output up to its step again. The ledger will not
   // do for that, as a checkpoint is to outlast it.
   office_.chronicle.after_writing(true, [this] {
@@ -218,33 +207,24 @@ void Checkpointer::follow_parts() {
   });
 }
 
-/// Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
-void Checkpointer::name_damage() {
-  const auto work = [disk = office_.context.config().job_disk] {
-    return store::Checkpoints(disk).list().damage;
-  };
-  use_disk(office_.context, tasks_, "list checkpoints", work, [this](auto damage) {
-    for (const auto& what : damage.value.value_or(std::vector<std::string>{}))
-      office_.chronicle.warn(what);
-  });
-}
-
 void Checkpointer::publish() {
-  name_damage();
-  const auto work = [disk = office_.context.config().job_disk, manifest = attempt_->manifest,
-                     self = office_.context.self()] {
-    return store::Checkpoints(disk).publish(manifest, self);
+  // Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
+  const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk),
+                     manifest = attempt_->manifest, self = office_.context.self()] {
+    auto damage = checkpoints.list().damage;
+    return std::pair(std::move(damage), checkpoints.publish(manifest, self));
   };
-  use_disk(office_.context, tasks_, "publish checkpoint", work, [this](auto published) {
-    published.value ? finish(*published.value) : could_not_publish(published.error);
+  office_.context.shared_disk().use(tasks_, "publish checkpoint", work, [this](auto published) {
+    if (!published.value) return could_not_publish(published.error);
+    for (const auto& what : published.value->first) office_.chronicle.warn(what);
+    finish(published.value->second);
   });
 }
 
 void Checkpointer::could_not_publish(const std::string& error) {
-  attempt_->publishing_since = kNever;
+  attempt_->is_publishing = false;
   if (office_.order().checkpoint().name() != attempt_->manifest.name()) return fail(error);
-  publishing_error_ = error;
-  triage_.suspect(office_.context.self(), error);
+  attempt_->error = error;
 }
 
 void Checkpointer::report(Step step, std::optional<Seconds> took) {

@@ -7,7 +7,7 @@
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/parts.hpp"
-#include "protocol/coordinator/save/writer_triage.hpp"
+#include "protocol/coordinator/sickness/triage.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -19,7 +19,8 @@ class Checkpointer {
  public:
   using Done = std::function<void(Step step, const std::string& error)>;
 
-  explicit Checkpointer(Office& office) : office_(office), tasks_(office.context.world()) {}
+  Checkpointer(Office& office, Triage& triage)
+      : office_(office), triage_(triage), tasks_(office.context.world()) {}
 
   /// `done` hears of a checkpoint that begins after this call.
   void request(Done done, bool between_iterations = false);
@@ -47,31 +48,29 @@ class Checkpointer {
 
   void review();
 
-  WriterTriage& triage() { return triage_; }
-
   /// What the checkpoint under way is held up by, if it is.
   std::string trouble() const { return attempt_ ? attempt_->trouble : ""; }
 
  private:
   struct Attempt {
-    Attempt(Office& office, const wire::CheckpointOrder& order);
+    Attempt(Office& office, Triage& triage, const wire::CheckpointOrder& order);
 
     wire::Manifest manifest;
     Parts parts;
     Seconds began_at;  ///< Job time.
     std::vector<Done> waiting;
     std::string trouble;
-    Seconds publishing_since = kNever;
+    bool is_publishing = false;
+    std::string error;  ///< Of that, until it is known whose fault it was.
   };
 
   bool is_due() const;
   bool is_between_iterations() const;
-  bool is_publishing() const { return attempt_ && attempt_->publishing_since != kNever; }
+  bool is_publishing() const { return attempt_ && attempt_->is_publishing; }
   Seconds time_allowed() const;
   void follow_parts();
   void run_out_of_room(const std::string& error);
   void make_room();
-  void name_damage();
   void publish();
   void could_not_publish(const std::string& error);
   void finish(const std::vector<Step>& others_kept);
@@ -79,15 +78,14 @@ class Checkpointer {
   void clear_attempt();
 
   Office& office_;
+  Triage& triage_;
   Tasks tasks_;
-  WriterTriage triage_{office_};
   std::vector<Done> waiting_;
   std::vector<Done> exports_;    ///< Wait for one between iterations.
   bool has_iterations_ = false;  ///< Of more than one superstep.
   Seconds due_since_ = kNever;
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
-  std::string publishing_error_;  ///< Until it is known whose fault that was.
 
   /// With room for three, the older of two checkpoints goes once a third is durable. Without, it
   /// has to go first.

@@ -16,7 +16,8 @@ constexpr Seconds kLongestFetch = 300;
 }  // namespace
 
 /// For a successor, a part is written if its node has been released without a deputy.
-Parts::Parts(Office& office, std::string name) : office_(office), name_(std::move(name)) {
+Parts::Parts(Office& office, Triage& triage, std::string name)
+    : office_(office), triage_(triage), name_(std::move(name)) {
   for (const NodeId owner : owners_of_parts(office.context, order())) {
     ++count_;
     if (find_member(office.draft(), owner) != nullptr) unwritten_.insert(owner);
@@ -57,23 +58,16 @@ bool Parts::depend_on(NodeId node) const {
                              [&](NodeId part) { return carriers(part).back() == node; });
 }
 
-std::map<NodeId, std::string> Parts::newly_failed() {
-  std::map<NodeId, std::string> failed;
-  for (const NodeId owner : unwritten_) {
-    const auto& report = report_of(owner, owner);
-    if (report.state() == Report::FAILED && !report.is_out_of_room() &&
-        failed_.insert(owner).second)
-      failed.emplace(owner, report.trouble());
-  }
-  return failed;
-}
-
 Parts::Progress Parts::review() {
+  if (unwritten_.empty()) return {Progress::kWritten};
   for (const NodeId part : std::set(unwritten_)) {
     follow_fetch(part);
     note_if_written(part);
   }
-  if (unwritten_.empty()) return {Progress::kWritten};
+  if (unwritten_.empty()) {
+    triage_.written(outdone_, order().began_at());
+    return {Progress::kWritten};
+  }
   if (2 * unwritten_.size() <= count_)
     half_written_at_ = std::min(half_written_at_, office_.context.job_time());
   // Two nodes that find no room are opinions enough, and no tiles need be fetched for a third.

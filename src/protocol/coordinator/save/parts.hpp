@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/sickness/triage.hpp"
 #include "protocol/core/writings.hpp"
 
 namespace bellows::protocol {
@@ -21,20 +21,15 @@ class Parts {
   };
 
   /// The order must have one of that name.
-  Parts(Office& office, std::string name);
+  Parts(Office& office, Triage& triage, std::string name);
 
   /// Only once the manifest is on disk: until then a successor must know who wrote each part.
   static void dismiss_deputies(wire::CheckpointOrder& order) { order.clear_deputies(); }
 
   Progress review();
-  /// The owners whose writes have failed since the last call, and why.
-  std::map<NodeId, std::string> newly_failed();
 
   /// Whether some part would be lost with that node.
   bool depend_on(NodeId node) const;
-
-  /// The nodes that failed at a part which a deputy then wrote, each with its trouble.
-  const std::map<NodeId, std::string>& outdone() const { return outdone_; }
 
  private:
   using Deputy = wire::CheckpointOrder::Deputy;
@@ -52,13 +47,13 @@ class Parts {
   bool is_fit(const wire::Member& member) const;
 
   Office& office_;
+  Triage& triage_;
   std::string name_;
   std::size_t count_ = 0;
   std::set<NodeId> unwritten_;
-  std::set<NodeId> failed_;
-  std::set<NodeId> unfit_;  ///< To be deputies.
-  std::map<NodeId, std::string> outdone_;
-  Seconds half_written_at_ = kNever;  ///< Job time.
+  std::set<NodeId> unfit_;                 ///< To be deputies.
+  std::map<NodeId, std::string> outdone_;  ///< Failed at a part that a deputy then wrote.
+  Seconds half_written_at_ = kNever;       ///< Job time.
 };
 
 }  // namespace bellows::protocol

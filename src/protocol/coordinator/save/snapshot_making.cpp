@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/core/disk_patience.hpp"
 #include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
@@ -20,13 +19,14 @@ constexpr int kTriesAtDamage = 3;
 
 }  // namespace
 
-SnapshotMaking::SnapshotMaking(Office& office, WriterTriage& triage, std::string name)
-    : office_(office), triage_(triage), name_(std::move(name)), tasks_(office.context.world()) {
-  if (!order().has_manifest()) parts_.emplace(office, name_);
+SnapshotMaking::SnapshotMaking(Office& office, Triage& triage, std::string name)
+    : office_(office), name_(std::move(name)) {
+  if (!order().has_manifest()) parts_.emplace(office, triage, name_);
 }
 
 SnapshotMaking::Progress SnapshotMaking::review() {
-  if (found_damaged_ >= kTriesAtDamage) return {Progress::kDamaged, error_};
+  if (found_damaged_ + task_.times_damaged() >= kTriesAtDamage)
+    return {Progress::kDamaged, progress().trouble};
   if (!order().has_manifest()) return follow_parts();
   if (order().has_assembly()) return follow_shares();
   const auto& context = office_.context;
@@ -38,8 +38,8 @@ SnapshotMaking::Progress SnapshotMaking::review() {
     store::write_skeleton(*disk, store::Snapshots(disk).draft(name, self), skeleton);
     return skeleton.offsets;
   };
-  return do_here("lay out snapshot", lay_out,
-                 [this](auto offsets) { share_out(std::move(offsets)); });
+  task_.run("lay out snapshot", lay_out, [this](auto offsets) { share_out(std::move(offsets)); });
+  return progress();
 }
 
 SnapshotMaking::Progress SnapshotMaking::follow_parts() {
@@ -49,44 +49,23 @@ SnapshotMaking::Progress SnapshotMaking::follow_parts() {
     if (kind == Parts::Progress::kSpoilt) return {Progress::kUntaken, trouble};
     if (kind == Parts::Progress::kUnderWay) return {Progress::kUnderWay, trouble};
     if (kind != Parts::Progress::kWritten) return {Progress::kFailing, trouble};
-    triage_.written(parts_->outdone(), order().began_at());
     parts_.reset();
   }
   const auto& context = office_.context;
-  const auto write = [&] {
-    return [parts = parts_of(context, order()), manifest = manifest_of(context, order()),
-            self = context.self()] { parts.write_manifest(manifest, self); };
-  };
-  return do_here("snapshot's manifest", write(), [this](auto) {
+  const auto write = [parts = parts_of(context, order()), manifest = manifest_of(context, order()),
+                      self = context.self()] { parts.write_manifest(manifest, self); };
+  task_.run("snapshot's manifest", write, [this](auto) {
     edit_order().set_has_manifest(true);
     Parts::dismiss_deputies(edit_order());
     edit_order().clear_layout();
     edit_order().mutable_cursor()->clear_globals();
   });
+  return progress();
 }
 
-/// Runs the task until it succeeds.
-template <class Work, class Done>
-SnapshotMaking::Progress SnapshotMaking::do_here(const char* name, Work work, Done done) {
-  auto& context = office_.context;
-  if (context.due(hangs_at_) && disk_hangs(context, -kNever)) {
-    hangs_at_ = context.after(3 * hang_time(context));
-    triage_.suspect(context.self(), "its write of a snapshot has not returned");
-  }
-  if (hangs_at_ == kNever && context.due(next_try_)) {
-    hangs_at_ = context.after(hang_time(context));
-    use_disk(context, tasks_, name, std::move(work), [this, done](auto result) {
-      hangs_at_ = kNever;
-      office_.needs_review = true;
-      if (result.error != error_ && !result.value)
-        triage_.suspect(office_.context.self(), result.error);
-      error_ = result.error;
-      if (result.is_damage) ++found_damaged_;
-      if (!result.value) next_try_ = office_.context.after(kBetweenTries);
-      if (result.value && !order().name().empty()) done(std::move(*result.value));
-    });
-  }
-  return {error_.empty() ? Progress::kUnderWay : Progress::kFailing, error_};
+SnapshotMaking::Progress SnapshotMaking::progress() const {
+  const auto& error = error_.empty() ? task_.error() : error_;
+  return {error.empty() ? Progress::kUnderWay : Progress::kFailing, error};
 }
 
 // ---- Shares.
@@ -136,10 +115,9 @@ SnapshotMaking::Progress SnapshotMaking::follow_share(int index) {
   }
   const auto& reports = office_.report_of(node).parts();
   const auto report = std::ranges::find_if(reports, [&](const Report& one) {
-    return one.checkpoint() == assembly.file() && one.part() == share_id(assembly, index);
+    return one.checkpoint() == name_ && one.part() == share_id(assembly, index);
   });
-  if (report == reports.end() || report->state() == Report::BUSY)
-    return {error_.empty() ? Progress::kUnderWay : Progress::kFailing, error_};
+  if (report == reports.end() || report->state() == Report::BUSY) return progress();
   if (report->state() == Report::WRITTEN) {
     edit_order().mutable_assembly()->mutable_shares(index)->clear_node();
     error_.clear();
@@ -149,11 +127,11 @@ SnapshotMaking::Progress SnapshotMaking::follow_share(int index) {
   const bool hangs = report->state() == Report::SLOW;
   // On a disk that is slow for all, some try must be given long enough.
   const int tries = static_cast<int>(assembly.shares(index).tries());
-  const Seconds patience = hangs ? std::ldexp(hang_time(office_.context), tries) : kBetweenTries;
+  const Seconds patience =
+      hangs ? std::ldexp(office_.context.shared_disk().hang_time(), tries) : kBetweenTries;
   if (!hangs) error_ = trouble;
   if (office_.context.due(shared_at_[index] + patience)) {
     if (report->state() == Report::SPOILT) ++found_damaged_;
-    if (tries == 0) triage_.suspect(node, report->trouble());
     pass_on(index);
   }
   return {hangs ? Progress::kUnderWay : Progress::kFailing, trouble};

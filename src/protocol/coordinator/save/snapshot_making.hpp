@@ -5,8 +5,9 @@
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/disk_task.hpp"
 #include "protocol/coordinator/save/parts.hpp"
-#include "protocol/coordinator/save/writer_triage.hpp"
+#include "protocol/coordinator/sickness/triage.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -28,7 +29,7 @@ class SnapshotMaking {
     std::string trouble;
   };
 
-  SnapshotMaking(Office& office, WriterTriage& triage, std::string name);
+  SnapshotMaking(Office& office, Triage& triage, std::string name);
 
   Progress review();
 
@@ -38,8 +39,7 @@ class SnapshotMaking {
  private:
   wire::CheckpointOrder& edit_order() { return writing_named(&office_.edit_order(), name_); }
   Progress follow_parts();
-  template <class Work, class Done>
-  Progress do_here(const char* name, Work work, Done done);
+  Progress progress() const;
   void share_out(std::vector<std::uint64_t> offsets);
   std::vector<NodeId> assemblers() const;
   Progress follow_shares();
@@ -47,13 +47,10 @@ class SnapshotMaking {
   void pass_on(int index);
 
   Office& office_;
-  WriterTriage& triage_;
   const std::string name_;
-  Tasks tasks_;
+  DiskTask task_{office_};
   std::optional<Parts> parts_;
-  Seconds hangs_at_ = kNever;  ///< For what this node is doing itself.
-  Seconds next_try_ = 0;
-  std::string error_;  ///< The last, until something has gone well.
+  std::string error_;  ///< The last with a share, until one has gone well.
   std::vector<Seconds> shared_at_;
   int found_damaged_ = 0;
 };

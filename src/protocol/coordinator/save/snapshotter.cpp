@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/core/disk_patience.hpp"
 #include "protocol/core/tuning.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -31,10 +30,8 @@ void Snapshotter::inherit() {
 void Snapshotter::new_era() {
   makings_.clear();
   spares_.clear();
-  tasks_.emplace(office_.context.world());
+  task_.emplace(office_);
   has_looked_ = false;
-  hangs_at_ = kNever;
-  error_.clear();
   trouble_.clear();
   office_.first_unsafe_snapshot = kNoStep;
   office_.has_snapshots_to_finish = false;
@@ -116,8 +113,7 @@ Snapshotter::Needs Snapshotter::review() {
   if (!cursor.follows_snapshot() && cursor.snapshots().empty()) return {};
   if (!has_looked_) look_for_unfinished();
   Needs needs;
-  std::string failure = error_;
-  trouble_ = error_;
+  std::string failure = trouble_ = task_->error();
   Step first_unassembled = kNoStep;
   for (auto next = makings_.begin(); next != makings_.end();) {
     auto& making = *next++;
@@ -185,25 +181,6 @@ void Snapshotter::tell_office() {
   office_.has_snapshots_to_finish = may_have_some && can_wait;
 }
 
-template <class Work, class Done>
-void Snapshotter::run(const char* name, Work work, Done done) {
-  auto& context = office_.context;
-  if (context.due(hangs_at_) && disk_hangs(context, -kNever)) {
-    hangs_at_ = context.after(3 * hang_time(context));
-    triage_.suspect(context.self(), "its use of the snapshots' folder has not returned");
-  }
-  if (hangs_at_ != kNever || !context.due(next_try_)) return;
-  hangs_at_ = context.after(hang_time(context));
-  use_disk(context, *tasks_, name, std::move(work), [this, done](auto result) {
-    hangs_at_ = kNever;
-    office_.needs_review = true;
-    if (!result.value && result.error != error_)
-      triage_.suspect(office_.context.self(), result.error);
-    error_ = result.error;
-    result.value ? done(*result.value) : void(next_try_ = office_.context.after(kBetweenTries));
-  });
-}
-
 // ---- Those of an earlier era.
 
 /// One with a manifest that this era will not come by is finished from its parts. One that it
@@ -236,7 +213,8 @@ void Snapshotter::look_for_unfinished() {
     }
     return found;
   };
-  run("find snapshots", work, [this, until](const auto& manifests) { take_up(manifests, until); });
+  task_->run("find snapshots", work,
+             [this, until](const auto& manifests) { take_up(manifests, until); });
 }
 
 void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step until) {
@@ -273,7 +251,7 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
 
 /// All those of one superstep go together, so that one number says how far the job has come.
 void Snapshotter::publish(Step step) {
-  if (hangs_at_ != kNever && !office_.context.due(hangs_at_)) return;
+  if (!task_->is_ready()) return;
   std::vector<std::pair<wire::Manifest, std::string>> files;
   for (const auto& making : makings_) {
     const auto& order = making.order();
@@ -284,7 +262,7 @@ void Snapshotter::publish(Step step) {
                      self = office_.context.self()] {
     for (const auto& [manifest, draft] : files) snapshots.publish(manifest, draft, self);
   };
-  run("publish snapshot", work, [this, step](auto) { published(step); });
+  task_->run("publish snapshot", work, [this, step](auto) { published(step); });
 }
 
 void Snapshotter::published(Step step) {

@@ -26,7 +26,7 @@ class Snapshotter {
     std::string suspension;
   };
 
-  Snapshotter(Office& office, WriterTriage& triage) : office_(office), triage_(triage) {}
+  Snapshotter(Office& office, Triage& triage) : office_(office), triage_(triage) {}
 
   /// Takes up those that a predecessor left in the order.
   void inherit();
@@ -47,8 +47,6 @@ class Snapshotter {
   bool has_room_for(const wire::Cursor& cursor) const;
   bool is_pressed() const;
   bool keeps_leaver_too_long(const SnapshotMaking& making) const;
-  template <class Work, class Done>
-  void run(const char* name, Work work, Done done);
   void look_for_unfinished();
   void take_up(const std::vector<wire::Manifest>& manifests, Step until);
   void publish(Step step);
@@ -59,17 +57,14 @@ class Snapshotter {
   std::string judge_failure(const std::string& failure);
 
   Office& office_;
-  WriterTriage& triage_;
-  std::optional<Tasks> tasks_{std::in_place, office_.context.world()};  ///< Of this era.
-  std::list<SnapshotMaking> makings_;                                   ///< As in the order.
+  Triage& triage_;
+  std::optional<DiskTask> task_{std::in_place, office_};  ///< Of this era.
+  std::list<SnapshotMaking> makings_;                     ///< As in the order.
   bool has_looked_ = false;                  ///< For those that an earlier era left on the disk.
   std::multimap<Step, std::string> spares_;  ///< Of those, the ones being made afresh.
   Tasks clean_ups_{office_.context.world()};
   int lost_in_a_row_ = 0;
   int clearing_up_ = 0;
-  Seconds hangs_at_ = kNever;  ///< For the one task that runs at a time.
-  Seconds next_try_ = 0;
-  std::string error_;  ///< Of that.
   std::string trouble_;
   Seconds failing_since_ = kNever;
   Step warned_of_ = kNoStep;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/core/disk_patience.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
@@ -31,19 +30,22 @@ void attempt(const wire::DiskTrial& trial, const store::Checkpoints& checkpoints
 }  // namespace
 
 void DiskWitness::advance() {
+  auto& disk = context_.shared_disk();
+  if (auto trouble = disk.trouble(); trouble != context_.report().disk_trouble())
+    context_.edit_report().set_disk_trouble(std::move(trouble));
   if (context_.order().era() != context_.record().era()) return;
   const auto& trial = context_.order().trial();
   if (std::exchange(id_, trial.id()) != trial.id()) {
     if (context_.report().has_trial()) context_.edit_report().clear_trial();
     // If the last round's try has still not returned, there is no need to wait as long again.
-    const Seconds patience = hang_time(context_) / (is_busy_ && has_hung_ ? 8 : 1);
+    const Seconds patience = disk.hang_time() / (is_busy_ && has_hung_ ? 8 : 1);
     hangs_at_ = id_ == 0 ? kNever : context_.after(patience);
     has_begun_ = id_ == 0;
   }
   if (!has_begun_ && !is_busy_) begin(trial);
-  if (!context_.due(hangs_at_) || !disk_hangs(context_, -kNever)) return;
+  if (!context_.due(hangs_at_) || !disk.hangs()) return;
   wire::TrialReport report;
-  report.set_error(fmt::format("the disk has not answered for {:.0f} s", hang_time(context_)));
+  report.set_error(disk.trouble());
   report.set_hangs(has_hung_ = true);
   answer(std::move(report));
 }
@@ -53,7 +55,7 @@ void DiskWitness::begin(const wire::DiskTrial& trial) {
   const auto work = [trial, disk = context_.config().job_disk, self = context_.self()] {
     attempt(trial, store::Checkpoints(disk), self);
   };
-  tasks_.run(Pool::kCheckpoint, "try the disk", {}, work, [this, id = id_](auto result) {
+  context_.shared_disk().use(tasks_, "try the disk", work, [this, id = id_](auto result) {
     is_busy_ = has_hung_ = false;
     if (id != id_) return;
     wire::TrialReport report;

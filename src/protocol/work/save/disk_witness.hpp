@@ -5,7 +5,8 @@
 
 namespace bellows::protocol {
 
-/// Tries what the order's trial asks of the shared disk, and reports how that went.
+/// Tells the coordinator how the shared disk serves this node: in its own use, and when it tries
+/// what the order's trial asks.
 class DiskWitness {
  public:
   explicit DiskWitness(Context& context) : context_(context), tasks_(context.world()) {}

@@ -11,7 +11,6 @@ void DiskWork::order_changed() {
   for (auto next = writings_.begin(); next != writings_.end();) {
     const auto& wanted = writing_named(order, next->first);
     next->second.parts.order_changed();
-    next->second.shares.follow(wanted);
     next = wanted.name().empty() ? writings_.erase(next) : std::next(next);
   }
 }
@@ -37,7 +36,6 @@ void DiskWork::advance(const LinkUse& link) {
       writing.taking.reset();
     }
     writing.parts.advance(link);
-    writing.shares.advance();
   }
 }
 

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "protocol/work/save/part_writing.hpp"
-#include "protocol/work/save/share_writing.hpp"
 #include "protocol/work/save/snapshot_taking.hpp"
 
 namespace bellows::protocol {
@@ -40,11 +39,9 @@ class DiskWork : public Supply {
  private:
   struct Writing {
     Writing(DiskWork& work, const std::string& name)
-        : parts(work.context_, work.copies_, work.receiver_, work.tasks_, name),
-          shares(work.context_) {}
+        : parts(work.context_, work.copies_, work.receiver_, work.tasks_, name) {}
     std::optional<SnapshotTaking> taking;
     PartWriting parts;
-    ShareWriting shares;
   };
 
   void add(const wire::CheckpointOrder& order);

@@ -1,10 +1,11 @@
 #include "protocol/work/save/part_writing.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
-#include "protocol/core/disk_patience.hpp"
 #include "protocol/work/save/shelving.hpp"
+#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -19,14 +20,6 @@ constexpr Seconds kBetweenTries = 2;
 
 }  // namespace
 
-void report_parts(Context& context, const std::string& name, std::vector<Report> parts) {
-  for (auto& part : parts) part.set_checkpoint(name);
-  for (const auto& other : context.report().parts()) {
-    if (other.checkpoint() != name) parts.push_back(other);
-  }
-  context.edit_report().mutable_parts()->Assign(parts.begin(), parts.end());
-}
-
 // ---- Which parts are in hand.
 
 void PartWriting::begin(Result<std::vector<store::Copy>> copies) {
@@ -40,21 +33,24 @@ void PartWriting::begin(Result<std::vector<store::Copy>> copies) {
 
 void PartWriting::order_changed() {
   const auto& order = this->order();
-  const bool is_over = order.name().empty() || order.has_manifest();
-  const auto is_wanted = [&](NodeId owner) {
-    bool is_mine = owner == context_.self();
-    for (const auto& deputy : order.deputies()) {
-      if (deputy.part() != owner) continue;
-      if (deputy.stage() == Deputy::DONE) return false;
-      is_mine = is_mine || deputy.to() == context_.self();
-    }
-    return is_mine && !is_over;
-  };
-  for (auto part = parts_.begin(); part != parts_.end();)
-    part = is_wanted(part->first) ? std::next(part) : drop(part);
+  std::set<NodeId> wanted;
+  if (!order.name().empty() && !order.has_manifest()) wanted.insert(context_.self());
   for (const auto& deputy : order.deputies()) {
-    const bool is_mine = deputy.to() == context_.self() && deputy.stage() != Deputy::DONE;
-    if (is_mine && !is_over && !parts_.contains(deputy.part())) fetch(deputy);
+    if (deputy.stage() == Deputy::DONE) wanted.erase(deputy.part());
+    if (deputy.stage() != Deputy::DONE && deputy.to() == context_.self())
+      wanted.insert(deputy.part());
+  }
+  const auto& assembly = order.assembly();
+  for (int share = 0; share < assembly.shares_size(); ++share) {
+    if (assembly.shares(share).node() != context_.self()) continue;
+    wanted.insert(share_id(assembly, share));
+    if (!parts_.contains(share_id(assembly, share))) start_assembling(share);
+  }
+  for (auto part = parts_.begin(); part != parts_.end();)
+    part = wanted.contains(part->first) ? std::next(part) : drop(part);
+  for (const auto& deputy : order.deputies()) {
+    const bool is_mine = deputy.to() == context_.self() && wanted.contains(deputy.part());
+    if (is_mine && !parts_.contains(deputy.part())) fetch(deputy);
   }
 }
 
@@ -72,6 +68,7 @@ PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
 }
 
 bool PartWriting::is_needed() const {
+  if (order().has_manifest()) return false;
   const auto& deputies = order().deputies();
   return std::ranges::any_of(parts_, [&](const auto& entry) {
     const auto has_it = [&](const Deputy& deputy) {
@@ -152,16 +149,38 @@ void PartWriting::start_writing(Part& part) {
   part.retry_at = kNever;
   part.writer = std::make_shared<store::PartWriter>(
       parts_of(context_, order()).part_writer(part.report.part(), context_.self(), part.copies));
+  part.write = [writer = part.writer](auto most) {
+    writer->write(most);
+    return writer->is_done();
+  };
   part.piece_size.emplace(part.writer->size(), order().within_s());
   part.report.set_holds(true);
   // Until an owner has something to say, the coordinator takes it to be busy.
   if (part.report.part() != context_.self()) report();
 }
 
+void PartWriting::start_assembling(int share) {
+  const auto& assembly = order().assembly();
+  const auto id = share_id(assembly, share);
+  const auto assembler = std::make_shared<store::Assembler>(
+      context_.config().job_disk, assembly.file(),
+      grid::Selection(context_.settings().schema(), order().snapshot()),
+      std::vector<std::uint64_t>(assembly.offsets().begin(), assembly.offsets().end()),
+      store::Assembler::Share{static_cast<std::uint64_t>(share),
+                              static_cast<std::uint64_t>(assembly.shares_size())});
+  parts_.try_emplace(id, context_.world(), id).first->second.write =
+      [assembler, parts = parts_of(context_, order()),
+       cells = std::make_shared<store::Cells>()](auto) {
+        if (!*cells) *cells = store::cells_in(parts.open());
+        assembler->write(*cells);
+        return assembler->is_done();
+      };
+}
+
 void PartWriting::advance(const LinkUse& link) {
   for (auto& [owner, part] : parts_) {
     if (context_.due(part.retry_at)) start_writing(part);
-    if (part.writer && part.retry_at == kNever && !part.has_ended) advance(part, link);
+    if (part.write && part.retry_at == kNever && !part.has_ended) advance(part, link);
   }
 }
 
@@ -169,59 +188,54 @@ void PartWriting::advance(Part& part, const LinkUse& link) {
   const auto layout = context_.layout_in_force();
   const bool is_drained = context_.view().member(context_.self())->has_deadline() && layout &&
                           !takes_part(*layout, context_.self());
-  if (is_drained) part.hurried_since = std::min(part.hurried_since, context_.now());
+  if (is_drained && part.writer) part.hurried_since = std::min(part.hurried_since, context_.now());
   if (part.report.state() == Report::FAILED) {
     // It stays so until another try has succeeded.
-  } else if (disk_hangs(context_, part.busy_since)) {
-    set_state(part, Report::SLOW,
-              fmt::format("a write has not returned for {:.0f} s", hang_time(context_)));
+  } else if (part.is_busy && context_.shared_disk().hangs()) {
+    set_state(part, Report::SLOW, context_.shared_disk().trouble());
   } else {
     set_state(part, context_.due(part.hurried_since + kLeaversTry) ? Report::SLOW : Report::BUSY);
   }
-  if (part.busy_since != kNever) return;
+  if (part.is_busy) return;
   // A job that has stopped for this has no halos to protect, and nor has a leaver.
   const bool has_stopped = context_.order().cursor().finished() || context_.record().suspending() ||
                            context_.record().state() != wire::RUNNING;
   // The job may soon be waiting for a snapshot, so that gives way only to a resize.
   const bool is_urgent = order().has_snapshot() && context_.record().resizes().empty();
-  const bool is_paced = !has_stopped && !is_urgent && (!is_drained || link.is_sending_tiles);
+  const bool is_paced =
+      part.writer && !has_stopped && !is_urgent && (!is_drained || link.is_sending_tiles);
   if (is_paced && link.is_sending_tiles && !context_.due(part.yields_until)) return;
   const double hint = context_.config().info.link_bytes_per_s();
-  write_piece(part, part.piece_size->next(link.bytes_per_s > 0 ? link.bytes_per_s : hint),
-              is_paced);
+  const double rate = link.bytes_per_s > 0 ? link.bytes_per_s : hint;
+  write_piece(part, part.writer ? part.piece_size->next(rate) : 0, is_paced);
 }
 
 void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
-  const auto work = [writer = part.writer, most = is_paced ? std::optional(bytes) : std::nullopt] {
-    try {
-      writer->write(most);
-      return std::string();
-    } catch (const store::NoRoom& error) {
-      return std::string(error.what());
-    }
-  };
-  const auto done = [this, &part, bytes](Result<std::string> out_of_room) {
-    part.busy_since = kNever;
-    if (!out_of_room.value || !out_of_room.value->empty()) {
-      if (out_of_room.is_damage) forget_damaged_copy(part, out_of_room.error);
-      // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
-      if (order().has_snapshot() && !out_of_room.is_damage)
-        part.retry_at = context_.after(kBetweenTries);
-      part.report.set_is_out_of_room(out_of_room.value.has_value());
-      return set_state(part, out_of_room.is_damage ? Report::SPOILT : Report::FAILED,
-                       out_of_room.value.value_or(out_of_room.error));
-    }
-    if (part.writer->is_done()) {
+  const auto done = [this, &part, bytes](Result<bool> is_done) {
+    part.is_busy = false;
+    if (!is_done.value) return failed(part, is_done);
+    if (*is_done.value) {
       part.copies.clear();
       return set_state(part, Report::WRITTEN);
     }
-    if (!part.writer->is_remote()) return;
-    part.piece_size->arrived(bytes, out_of_room.took, !context_.record().resizes().empty());
-    part.yields_until = context_.now() - out_of_room.took + part.piece_size->longest_gap(bytes);
+    if (!part.writer || !part.writer->is_remote()) return;
+    part.piece_size->arrived(bytes, is_done.took, !context_.record().resizes().empty());
+    part.yields_until = context_.now() - is_done.took + part.piece_size->longest_gap(bytes);
   };
-  part.busy_since = context_.now();
-  context_.due(part.busy_since + hang_time(context_));
-  use_disk(context_, part.tasks, "checkpoint", work, done);
+  part.is_busy = true;
+  const auto most = is_paced ? std::optional(bytes) : std::nullopt;
+  context_.shared_disk().use(
+      part.tasks, part.writer ? "checkpoint" : "assemble",
+      [write = part.write, most] { return write(most); }, done);
+}
+
+void PartWriting::failed(Part& part, const Result<bool>& result) {
+  if (part.writer && result.is_damage) forget_damaged_copy(part, result.error);
+  // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
+  if (part.writer && order().has_snapshot() && !result.is_damage)
+    part.retry_at = context_.after(kBetweenTries);
+  part.report.set_is_out_of_room(result.is_out_of_room);
+  set_state(part, result.is_damage ? Report::SPOILT : Report::FAILED, result.error);
 }
 
 /// Or else every recovery would count on it again.
@@ -244,10 +258,9 @@ void PartWriting::set_state(Part& part, Report::State state, const std::string& 
 }
 
 void PartWriting::report() {
-  std::vector<Report> reports;
-  reports.reserve(parts_.size());
-  for (const auto& [owner, part] : parts_) reports.push_back(part.report);
-  report_parts(context_, name_, std::move(reports));
+  auto& reports = *context_.edit_report().mutable_parts();
+  erase_if(reports, [&](const Report& other) { return other.checkpoint() == name_; });
+  for (const auto& [owner, part] : parts_) (*reports.Add() = part.report).set_checkpoint(name_);
 }
 
 }  // namespace bellows::protocol

@@ -23,12 +23,10 @@ struct LinkUse {
   double bytes_per_s = 0;  ///< Zero if it has not been measured.
 };
 
-/// Puts these in place of what the node's report said of that name.
-void report_parts(Context& context, const std::string& name, std::vector<wire::PartReport> parts);
-
-/// The parts of one checkpoint or snapshot that this node has in hand: its own, and any that it is
-/// the deputy for. If the shared disk is across the network they go in small pieces, after all else
-/// that the node has to send. A part's tiles are kept until it is written, for a deputy to fetch.
+/// What this node has in hand of one checkpoint or snapshot: its own part, any that it is the
+/// deputy for, and any share in putting a snapshot's parts together. If the shared disk is across
+/// the network they go in pieces, after all else that the node has to send. A part's tiles are kept
+/// until it is written, for a deputy to fetch. A share goes from the disk to the disk.
 class PartWriting : public Supply {
  public:
   /// `tasks` outlives this, and clears up after it.
@@ -61,13 +59,15 @@ class PartWriting : public Supply {
     Tasks tasks;
     wire::PartReport report;
     std::vector<store::Copy> copies;
-    std::size_t awaited = 0;  ///< Tiles that a deputy has yet to fetch.
-    std::shared_ptr<store::PartWriter> writer;
+    std::size_t awaited = 0;                    ///< Tiles that a deputy has yet to fetch.
+    std::shared_ptr<store::PartWriter> writer;  ///< Null for a share.
+    /// Writes at most so much more, off the protocol's thread. Returns whether that was all.
+    std::function<bool(std::optional<std::uint64_t>)> write;
     std::optional<PieceSize> piece_size;
-    Seconds busy_since = kNever;
     Seconds hurried_since = kNever;
     Seconds yields_until = 0;
     Seconds retry_at = kNever;
+    bool is_busy = false;
     bool has_ended = false;
   };
   using Parts = std::map<NodeId, Part>;
@@ -76,9 +76,11 @@ class PartWriting : public Supply {
   void fetch(const wire::CheckpointOrder::Deputy& deputy);
   void fetched(NodeId owner, Result<store::Copy> copy);
   void start_writing(Part& part);
+  void start_assembling(int share);
   Parts::iterator drop(Parts::iterator part);
   void advance(Part& part, const LinkUse& link);
   void write_piece(Part& part, std::uint64_t bytes, bool is_paced);
+  void failed(Part& part, const Result<bool>& result);
   void forget_damaged_copy(const Part& part, const std::string& damage);
   void set_state(Part& part, wire::PartReport::State state, const std::string& trouble = "");
   void report();
@@ -91,7 +93,7 @@ class PartWriting : public Supply {
   Tasks tasks_;
   const std::string name_;
   bool has_begun_ = false;
-  Parts parts_;  ///< By owner.
+  Parts parts_;  ///< By owner, or by share_id().
 };
 
 }  // namespace bellows::protocol

@@ -1,5 +1,7 @@
 #include "protocol/work/save/restore.hpp"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 #include "base/check.hpp"
@@ -7,14 +9,23 @@
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
-namespace {
 
-using Make = std::function<std::unique_ptr<grid::Tile>()>;
+void Restore::begin(const std::vector<TileId>& tiles, std::function<void(Restored)> each) {
+  BELLOWS_CHECK(!each_);
+  each_ = std::move(each);
+  awaited_.insert(tiles.begin(), tiles.end());
+  const auto source = context_.record().restore().source();
+  if (source == wire::Restore::CHECKPOINT && !tiles.empty()) return from_checkpoint();
+  for (const TileId tile : tiles) {
+    const Make start = [engine = context_.config().engine, tile] { return engine->start(tile); };
+    run(tile, source == wire::Restore::MEMORY ? from_memory(tile) : start);
+  }
+}
 
-Make from_memory(const Context& context, const Copies& copies, TileId tile) {
-  const Step step = context.record().restore().cursor().step();
-  const auto* held = copies.find(step, tile);
-  return [engine = context.config().engine, tile, step, copy = held ? *held : store::Copy{}] {
+Restore::Make Restore::from_memory(TileId tile) const {
+  const Step step = context_.record().restore().cursor().step();
+  const auto* held = copies_.find(step, tile);
+  return [engine = context_.config().engine, tile, step, copy = held ? *held : store::Copy{}] {
     if (copy.fields.empty()) throw Damage("the saved copy of tile {} is gone", tile);
     // The tile gets memory of its own, so that the save stays good whatever befalls that.
     std::vector<grid::FieldBuffer> fields;
@@ -25,70 +36,65 @@ Make from_memory(const Context& context, const Copies& copies, TileId tile) {
   };
 }
 
-template <class T>
-void report_failure(Context& context, const Result<T>& result, std::optional<TileId> tile = {}) {
-  if (context.report().found_damage()) return;
-  context.edit_report().clear_read_hangs();
-  tile ? context.edit_report().set_unread_tile(*tile) : context.edit_report().clear_unread_tile();
-  context.edit_report().set_cannot_restore(result.error);
-  context.edit_report().set_found_damage(result.is_damage);
+void Restore::from_checkpoint() {
+  using Reader = std::shared_ptr<store::CheckpointReader>;
+  hangs_at_ = context_.after(context_.shared_disk().hang_time());
+  const auto open = [disk = context_.config().job_disk,
+                     name = context_.record().restore().checkpoint()]() -> Reader {
+    return store::Checkpoints(disk).open(name);
+  };
+  tasks_.run(Pool::kCheckpoint, "open checkpoint", {}, open, [this](Result<Reader> reader) {
+    if (!reader.value) return fail(reader.error, reader.is_damage, {});
+    for (const TileId tile : awaited_) {
+      run(tile, [engine = context_.config().engine, reader = *reader.value, tile] {
+        return engine->unpack(tile, reader->manifest().cursor().step(), reader->read(tile), {});
+      });
+    }
+  });
 }
 
-void run(Context& context, Tasks& tasks, Copies& copies, TileId tile, Make make,
-         const std::function<void(Restored)>& each) {
+void Restore::run(TileId tile, Make make) {
   const auto work = [tile, make = std::move(make)] {
     const std::shared_ptr<grid::Tile> made = make();
     return Restored{tile, made, made->faces()};
   };
-  const auto done = [&context, &copies, tile, each,
-                     restore = context.record().restore()](Result<Restored> result) {
-    if (result.value) return each(std::move(*result.value));
-    if (restore.source() == wire::Restore::START) {
-      return context.report_fault(result.error, 0);
-    }
-    if (restore.source() == wire::Restore::MEMORY) {
+  tasks_.run(Pool::kCompute, "restore", tile, work, [this, tile](Result<Restored> result) {
+    const auto& restore = context_.record().restore();
+    const bool is_read = restore.source() == wire::Restore::CHECKPOINT;
+    if (!result.value) {
       // A failed allocation, say, is this node's fault and not the copy's.
-      if (!result.is_damage) return context.report_fault(result.error, restore.cursor().step());
-      copies.remove(restore.cursor().step(), tile);
+      if (restore.source() == wire::Restore::START || (!is_read && !result.is_damage))
+        return context_.report_fault(result.error, restore.cursor().step());
+      if (!is_read) copies_.remove(restore.cursor().step(), tile);
+      return fail(result.error, result.is_damage, tile);
     }
-    report_failure(context, result, tile);
-  };
-  tasks.run(Pool::kCompute, "restore", tile, work, done);
+    awaited_.erase(tile);
+    if (is_read) hangs_at_ = context_.after(context_.shared_disk().hang_time());
+    if (context_.report().read_hangs()) {
+      context_.edit_report().clear_read_hangs();
+      context_.edit_report().clear_cannot_restore();
+    }
+    each_(std::move(*result.value));
+  });
 }
 
-void from_checkpoint(Context& context, Tasks& tasks, Copies& copies,
-                     const std::vector<TileId>& tiles, const std::function<void(Restored)>& each) {
-  using Reader = std::shared_ptr<store::CheckpointReader>;
-  const auto open = [disk = context.config().job_disk,
-                     name = context.record().restore().checkpoint()]() -> Reader {
-    return store::Checkpoints(disk).open(name);
-  };
-  const auto opened = [&context, &tasks, &copies, tiles, each](Result<Reader> reader) {
-    if (!reader.value) return report_failure(context, reader);
-    for (const TileId tile : tiles) {
-      const auto make = [engine = context.config().engine, reader = *reader.value, tile] {
-        return engine->unpack(tile, reader->manifest().cursor().step(), reader->read(tile), {});
-      };
-      run(context, tasks, copies, tile, make, each);
-    }
-  };
-  tasks.run(Pool::kCheckpoint, "open checkpoint", {}, open, opened);
+void Restore::advance() {
+  if (awaited_.empty() || !context_.report().cannot_restore().empty() || !context_.due(hangs_at_))
+    return;
+  fail(fmt::format("a read of checkpoint {} has not returned for {:.0f} s",
+                   context_.record().restore().checkpoint(), context_.shared_disk().hang_time()),
+       false, *awaited_.begin());
+  context_.edit_report().set_read_hangs(true);
 }
 
-}  // namespace
-
-void restore_tiles(Context& context, Tasks& tasks, Copies& copies, const std::vector<TileId>& tiles,
-                   const std::function<void(Restored)>& each) {
-  if (tiles.empty()) return;
-  const auto source = context.record().restore().source();
-  if (source == wire::Restore::CHECKPOINT) {
-    return from_checkpoint(context, tasks, copies, tiles, each);
-  }
-  for (const TileId tile : tiles) {
-    const Make start = [engine = context.config().engine, tile] { return engine->start(tile); };
-    run(context, tasks, copies, tile,
-        source == wire::Restore::MEMORY ? from_memory(context, copies, tile) : start, each);
-  }
+/// Damage says more than any other failure, since trying again will not help.
+void Restore::fail(const std::string& error, bool is_damage, std::optional<TileId> tile) {
+  if (has_found_damage_) return;
+  has_found_damage_ = is_damage;
+  auto& report = context_.edit_report();
+  report.clear_read_hangs();
+  tile ? report.set_unread_tile(*tile) : report.clear_unread_tile();
+  report.set_cannot_restore(error);
 }
 
 }  // namespace bellows::protocol

@@ -2,23 +2,45 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "protocol/core/context.hpp"
-#include "protocol/core/tasks.hpp"
 #include "protocol/work/save/copies.hpp"
 
 namespace bellows::protocol {
 
-struct Restored {
-  TileId id = 0;
-  std::shared_ptr<grid::Tile> tile;
-  std::vector<grid::Face> faces;
-};
+/// Brings this node's tiles to life at the start of an era, from where the record says. What goes
+/// wrong goes into the node's report.
+class Restore {
+ public:
+  struct Restored {
+    TileId id = 0;
+    std::shared_ptr<grid::Tile> tile;
+    std::vector<grid::Face> faces;
+  };
 
-/// Brings this node's tiles to life at the start of an era, from where the record says, and calls
-/// `each` for every one. What goes wrong goes into the node's report.
-void restore_tiles(Context& context, Tasks& tasks, Copies& copies, const std::vector<TileId>& tiles,
-                   const std::function<void(Restored)>& each);
+  Restore(Context& context, Copies& copies) : context_(context), copies_(copies) {}
+
+  void begin(const std::vector<TileId>& tiles, std::function<void(Restored)> each);
+  /// Says so if tiles are being read from a checkpoint, and none has come for long.
+  void advance();
+
+ private:
+  using Make = std::function<std::unique_ptr<grid::Tile>()>;
+
+  Make from_memory(TileId tile) const;
+  void from_checkpoint();
+  void run(TileId tile, Make make);
+  void fail(const std::string& error, bool is_damage, std::optional<TileId> tile);
+
+  Context& context_;
+  Copies& copies_;
+  Tasks tasks_{context_.world()};
+  std::function<void(Restored)> each_;
+  std::set<TileId> awaited_;
+  Seconds hangs_at_ = kNever;
+  bool has_found_damage_ = false;
+};
 
 }  // namespace bellows::protocol

@@ -1,10 +1,8 @@
-#include "protocol/coordinator/save/disk_trial.hpp"
+#include "protocol/coordinator/sickness/disk_trial.hpp"
 
 #include <fmt/core.h>
 
 #include <utility>
-
-#include "protocol/core/disk_patience.hpp"
 
 namespace bellows::protocol {
 
@@ -20,7 +18,7 @@ void DiskTrial::begin_round() {
   id_ = office_.next_id();
   office_.edit_order().mutable_trial()->set_id(id_);
   // A node whose disk hangs says so in good time. One that says nothing is the detector's business.
-  round_ends_ = office_.context.after(1.5 * hang_time(office_.context));
+  round_ends_ = office_.context.after(1.5 * office_.context.shared_disk().hang_time());
 }
 
 DiskTrial::Round DiskTrial::count() const {
@@ -51,8 +49,9 @@ std::optional<DiskTrial::Verdict> DiskTrial::review() {
 
   Verdict verdict{.accused = accused_, .found_damage = round.found_damage};
   // On a disk that is slow for all, some are just in time and some just too late.
-  const bool is_alone = has_failed && round.succeeded != nullptr &&
-                        (!round.accused->hangs() || round.took < hang_time(office_.context) / 4);
+  const bool is_alone =
+      has_failed && round.succeeded != nullptr &&
+      (!round.accused->hangs() || round.took < office_.context.shared_disk().hang_time() / 4);
   // A disk that fills, or gets room, in the middle of a round can make anyone seem alone.
   if (is_alone && ++times_alone_ < (round.accused->hangs() ? 2 : 5)) {
     begin_round();

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "protocol/coordinator/office/office.hpp"
+
+namespace bellows::protocol {
+
+/// What the coordinator does on the shared disk itself, one thing at a time. Its owner asks again
+/// at every review, until it has succeeded.
+class DiskTask {
+ public:
+  static constexpr Seconds kBetweenTries = 2;
+
+  explicit DiskTask(Office& office) : office_(office) {}
+
+  bool is_ready() { return !is_busy_ && office_.context.due(next_try_); }
+  /// Of the last try.
+  const std::string& error() const { return error_; }
+  int times_damaged() const { return times_damaged_; }
+
+  /// Does nothing unless it is ready. `done` is given what `work` returns.
+  template <class Work, class Done>
+  void run(const char* name, Work work, Done done) {
+    if (!is_ready()) return;
+    is_busy_ = true;
+    office_.context.shared_disk().use(tasks_, name, std::move(work), [this, done](auto result) {
+      is_busy_ = false;
+      office_.needs_review = true;
+      error_ = result.error;
+      if (result.is_damage) ++times_damaged_;
+      if (result.value) return done(std::move(*result.value));
+      next_try_ = office_.context.after(kBetweenTries);
+    });
+  }
+
+ private:
+  Office& office_;
+  Tasks tasks_{office_.context.world()};
+  bool is_busy_ = false;
+  Seconds next_try_ = 0;
+  std::string error_;
+  int times_damaged_ = 0;
+};
+
+}  // namespace bellows::protocol

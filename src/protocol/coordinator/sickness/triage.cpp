@@ -1,0 +1,137 @@
+#include "protocol/coordinator/sickness/triage.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/core/tuning.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+/// For the others to try once more, and to say so if they fail too.
+constexpr Seconds kSecondOpinion = 3;
+constexpr Seconds kBetweenWarnings = 300;
+
+}  // namespace
+
+void Triage::review() {
+  review_disk();
+  review_chores();
+}
+
+/// No tile moves in a job that is ending, so a node that is in its way is counted as lost.
+bool Triage::is_ending() const {
+  return office_.order().cursor().finished() || office_.draft().suspending();
+}
+
+void Triage::keep(NodeId node, const std::string& evidence) {
+  if (!office_.context.has_passed(next_warning_)) return;
+  next_warning_ = office_.context.now() + kBetweenWarnings;
+  office_.chronicle.warn(fmt::format(
+      "node {} is not retired, as the job cannot spare it or other nodes fail too, but {}",
+      find_member(office_.draft(), node)->info().name(), evidence));
+}
+
+// ---- Saving and moving tiles.
+
+void Triage::review_chores() {
+  const auto& record = office_.draft();
+  std::vector<NodeId> failing;
+  std::size_t witnesses = 0;
+  for (const auto& member : record.members()) {
+    if (!office_.report_of(member.info().id()).keeps_failing().empty()) {
+      failing.push_back(member.info().id());
+    } else if (member.working() && !member.has_deadline()) {
+      ++witnesses;
+    }
+  }
+  std::ranges::sort(failing);
+  // Reports come one by one, both when a fault of the site begins and when it ends.
+  if (std::exchange(failing_, failing) != failing) failing_since_ = office_.context.now();
+  if (failing.empty() || !office_.context.due(failing_since_ + kSecondOpinion)) return;
+  const bool are_few = failing.size() <= witnesses && survey_.has_room_for_saves();
+  for (const NodeId node : failing) {
+    const auto& report = office_.report_of(node);
+    const auto how = is_ending() || report.cannot_be_drained() ? wire::Retirement::LOSE
+                                                               : wire::Retirement::DRAIN;
+    const bool is_sick = are_few || retirement_of(record, node) != nullptr;
+    if (!is_sick || !retire(office_, node, report.keeps_failing(), how))
+      keep(node, report.keeps_failing());
+  }
+}
+
+// ---- The shared disk.
+
+void Triage::review_disk() {
+  auto& context = office_.context;
+  if (const auto verdict = trial_.review()) {
+    if (verdict->finding == DiskTrial::Finding::kNodeIsSick)
+      retire_writer(verdict->accused, verdict->evidence);
+    // If it fails for all, none of them need be tried.
+    const Seconds next = context.now() + context.shared_disk().hang_time();
+    std::erase_if(next_trial_, [&](const auto& entry) { return context.has_passed(entry.second); });
+    for (const auto& member : office_.draft().members()) {
+      const NodeId node = member.info().id();
+      if (node == verdict->accused || verdict->finding == DiskTrial::Finding::kFailsEverywhere)
+        next_trial_[node] = next;
+    }
+  }
+  if (!office_.chronicle.is_in_trouble()) history_was_well_at_ = context.now();
+  if (office_.order().has_trial()) return;
+  for (const auto& member : office_.draft().members()) {
+    const NodeId node = member.info().id();
+    auto trouble = office_.report_of(node).disk_trouble();
+    if (node == context.self() &&
+        context.has_passed(history_was_well_at_ + context.failure_timeout() / 2))
+      trouble = "it cannot write the job's history";
+    if (!trouble.empty() && is_to_be_tried(node)) return trial_.open({}, node, std::move(trouble));
+  }
+}
+
+/// A job that is ending has deputies for its parts. Only a coordinator that is to write a manifest
+/// can be in its way.
+bool Triage::is_to_be_tried(NodeId node) const {
+  const auto& record = office_.draft();
+  const auto is_failing = [](const auto& part) { return !part.trouble().empty(); };
+  const bool matters = !(is_ending() || record.restore().packed()) ||
+                       (node == office_.context.self() &&
+                        std::ranges::none_of(office_.context.report().parts(), is_failing));
+  return matters && record.members_size() > 1 && retirement_of(record, node) == nullptr &&
+         (!next_trial_.contains(node) || office_.context.has_passed(next_trial_.at(node)));
+}
+
+bool Triage::doubts_own_disk() const {
+  const NodeId self = office_.context.self();
+  const bool has_trouble =
+      office_.chronicle.is_in_trouble() || !office_.context.shared_disk().trouble().empty();
+  return retirement_of(office_.draft(), self) != nullptr || (has_trouble && is_to_be_tried(self));
+}
+
+/// Some faults spare a write as small as a trial's. Several writings that were under way together
+/// have met one fault, and count as one.
+void Triage::written(const std::map<NodeId, std::string>& outdone, Seconds began_at) {
+  if (began_at < counted_at_) return;
+  std::erase_if(times_outdone_, [&](const auto& entry) { return !outdone.contains(entry.first); });
+  for (const auto& [node, trouble] : outdone) {
+    counted_at_ = office_.context.job_time();
+    const auto* member = find_member(office_.draft(), node);
+    if (member == nullptr) continue;
+    office_.chronicle.warn(
+        fmt::format("another node has written node {}'s part of a checkpoint or a snapshot: {}",
+                    member->info().name(), trouble));
+    if (++times_outdone_[node] >= tuning::kTrials)
+      retire_writer(node, trouble + "; others have had to write its part time after time");
+  }
+}
+
+void Triage::retire_writer(NodeId node, const std::string& evidence) {
+  const bool must_go =
+      node == office_.context.self() && (is_ending() || office_.draft().state() != wire::RUNNING);
+  if (!retire(office_, node, evidence, must_go ? wire::Retirement::LOSE : wire::Retirement::DRAIN))
+    keep(node, evidence);
+}
+
+}  // namespace bellows::protocol

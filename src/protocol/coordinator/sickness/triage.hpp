@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/sickness/disk_trial.hpp"
+
+namespace bellows::protocol {
+
+/// Retires a node that keeps failing at what the others can do. If they fail too, the job lacks
+/// room or the site has a fault, and to take nodes away would make that worse.
+///
+/// Each node reports its own trouble. All save and move tiles anyway, so for those the second
+/// opinion is that the others report none. For the shared disk it takes a trial.
+class Triage {
+ public:
+  Triage(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
+
+  void review();
+
+  /// All the parts of something begun at that job time are written: those of the `outdone` nodes,
+  /// each with its trouble, by deputies.
+  void written(const std::map<NodeId, std::string>& outdone, Seconds began_at);
+  /// The shared disk fails this node, the coordinator, and that may be its own fault.
+  bool doubts_own_disk() const;
+
+ private:
+  void review_chores();
+  void review_disk();
+  bool is_to_be_tried(NodeId node) const;
+  bool is_ending() const;
+  void retire_writer(NodeId node, const std::string& evidence);
+  void keep(NodeId node, const std::string& evidence);
+
+  Office& office_;
+  const Survey& survey_;
+  std::vector<NodeId> failing_;  ///< At chores.
+  Seconds failing_since_ = kNever;
+  DiskTrial trial_{office_};
+  std::map<NodeId, Seconds> next_trial_;
+  Seconds history_was_well_at_ = office_.context.now();
+  std::map<NodeId, int> times_outdone_;
+  Seconds counted_at_ = -kNever;  ///< Job time.
+  Seconds next_warning_ = 0;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+#include <utility>
+
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// This node's calls to the job's shared disk, but for the history's. They run one at a time, and
+/// all pass through here, so this is the one place that knows whether the disk fails or hangs.
+class SharedDisk {
+ public:
+  SharedDisk(World& world, Seconds failure_timeout)
+      : world_(world), hang_time_(2 * failure_timeout) {}
+
+  /// As Tasks::run().
+  template <class Work, class Done>
+  void use(Tasks& tasks, const char* name, Work work, Done done) {
+    if (calls_++ == 0) silent_since_ = world_.now();
+    Task task = tasks.make(Pool::kCheckpoint, name, {}, std::move(work), [this, done](auto result) {
+      error_ = result.error;
+      done(std::move(result));
+    });
+    task.done = [this, finish = std::move(task.done)](Seconds took) {
+      --calls_;
+      silent_since_ = world_.now();
+      finish(took);
+    };
+    world_.run(std::move(task));
+  }
+
+  /// To be said to hang costs a node only a second opinion, so this need not outlast a busy server.
+  Seconds hang_time() const { return hang_time_; }
+  /// A call that waits behind others, while those do return, does not hang.
+  bool hangs() const { return calls_ > 0 && world_.now() >= silent_since_ + hang_time_; }
+  /// Empty if the last call went well, and none hangs.
+  std::string trouble() const {
+    return hangs() ? fmt::format("the shared disk has not answered for {:.0f} s", hang_time_)
+                   : error_;
+  }
+
+ private:
+  World& world_;
+  const Seconds hang_time_;
+  int calls_ = 0;
+  Seconds silent_since_ = 0;
+  std::string error_;
+};
+
+}  // namespace bellows::protocol
