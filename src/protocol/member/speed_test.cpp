@@ -29,8 +29,8 @@ constexpr int kLongestTest = 4;
 
 // ---- Answering.
 
+/// Even a node that has yet to hear of its admission answers, or the sample would pass for slow.
 void SpeedTest::receive(const wire::Peer& from, wire::Echo echo) {
-  if (!context_.has_view()) return;
   wire::Message message;
   if (!echo.is_returning()) {
     echo.set_is_returning(true);
@@ -39,6 +39,7 @@ void SpeedTest::receive(const wire::Peer& from, wire::Echo echo) {
     if (is_sample) return context_.send(from, wire::Lane::kHalo, std::move(message));
     return context_.send_once(from, message, wire::Lane::kHalo);
   }
+  if (!context_.has_view()) return;
   if (echo.padding().empty()) {
     if (echo.sent_at() == echo_sent_at_) echo_sent_at_ = kNever;
   } else if (echo.timed_for() != context_.self()) {

@@ -161,8 +161,9 @@ std::vector<NodeId> Recovery::overdue() const {
 void Recovery::review() {
   const auto& record = office_.draft();
   if (record.restore().packed() && office_.is_running()) {
-    if (salvage_.review()) begin("the save has been written");
-    return;
+    if (!salvage_.review()) return;
+    has_read_failed_ = has_read_failed_ && salvage_.is_failing();
+    return begin("the save has been written");
   }
   if (record.has_restore()) return check_restore();
   if (busy_ || !office_.scribe.is_settled()) return;
@@ -183,7 +184,7 @@ void Recovery::review() {
 }
 
 bool Recovery::is_on_disk(const wire::Cursor& cursor) const {
-  return office_.order().checkpoint_step() >= cursor.step();
+  return office_.order().checkpoint_step() >= cursor.step() && !has_read_failed_;
 }
 
 void Recovery::salvage_or_halt(Situation situation, std::optional<Save> save) {
@@ -377,7 +378,9 @@ void Recovery::check_restore() {
   const auto& record = office_.draft();
   if (office_.is_running()) return;
   if (record.restore().source() == wire::Restore::CHECKPOINT) {
-    if (const auto why = fallback_.review_reading()) begin(*why);
+    const auto why = fallback_.review_reading();
+    if (why) begin(*why);
+    has_read_failed_ = has_read_failed_ || why;
     return;
   }
   for (const NodeId node : record.layout().nodes()) {
@@ -396,6 +399,7 @@ void Recovery::restored() {
   office_.next_cursor = restore.cursor();
   if (restore.packed()) return;
   overflowed_at_.reset();
+  has_read_failed_ = false;
   const Step step = restore.cursor().step();
   const auto& history = office_.chronicle.inherited();
   const bool has_run = office_.order().step_s() > 0 || history.last_step || step > 0 ||

@@ -21,6 +21,7 @@ class Salvage {
 
   /// Whether the disk has refused the save for as long as a job that is to stop should wait.
   bool has_given_up() const;
+  bool is_failing() const { return failing_since_ != kNever; }
 
  private:
   Office& office_;
