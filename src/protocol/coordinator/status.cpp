@@ -74,9 +74,14 @@ std::set<NodeId> holders_of(const Office& office, const View& view, TileId tile)
 
 /// The nodes hear of a loss only once the history has it, which a slow disk can put off.
 bool has_lost_a_holder(const Office& office) {
-  const auto layout = office.context.layout(office.order().kept().layout());
-  const auto is_lost = [&](NodeId node) { return office.scribe.is_lost(node); };
-  return layout && std::ranges::any_of(layout->nodes(), is_lost);
+  const auto& kept = office.order().kept();
+  const auto has_lost_one = [&](std::uint64_t number) {
+    const auto layout = office.context.layout(number);
+    const auto is_lost = [&](NodeId node) { return office.scribe.is_lost(node); };
+    return layout && std::ranges::any_of(layout->nodes(), is_lost);
+  };
+  return has_lost_one(kept.layout()) ||
+         (kept.level() < wire::SAVE_WHOLE && has_lost_one(kept.source_layout()));
 }
 
 void describe_holders(const Office& office, const View& view, wire::JobStatus& status) {
