@@ -15,15 +15,14 @@ class DiskTask {
 
   explicit DiskTask(Office& office) : office_(office) {}
 
-  bool is_ready() { return !is_busy_ && office_.context.due(next_try_); }
   /// Of the last try.
   const std::string& error() const { return error_; }
   int times_damaged() const { return times_damaged_; }
 
-  /// Does nothing unless it is ready. `done` is given what `work` returns.
+  /// Does nothing during a try, or soon after one that failed. `done` is given what `work` returns.
   template <class Work, class Done>
   void run(const char* name, Work work, Done done) {
-    if (!is_ready()) return;
+    if (is_busy_ || !office_.context.due(next_try_)) return;
     is_busy_ = true;
     office_.context.shared_disk().use(tasks_, name, std::move(work), [this, done](auto result) {
       is_busy_ = false;

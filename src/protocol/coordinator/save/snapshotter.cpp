@@ -251,7 +251,6 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
 
 /// All those of one superstep go together, so that one number says how far the job has come.
 void Snapshotter::publish(Step step) {
-  if (!task_->is_ready()) return;
   std::vector<std::pair<wire::Manifest, std::string>> files;
   for (const auto& making : makings_) {
     const auto& order = making.order();
