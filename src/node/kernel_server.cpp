@@ -1,17 +1,16 @@
 #include "node/kernel_server.hpp"
 
 #include <algorithm>
+#include <ctime>
 #include <thread>
 #include <utility>
 
 #include "base/clock.hpp"
+#include "node/machine.hpp"
+#include "node/vigil.hpp"
 
 namespace bellows::node {
 namespace {
-
-// To wake a sleeping core takes tens of microseconds. So a thread that has run out of tiles stays
-// awake for about as long as a face or a barrier takes, while it lets any other thread go first.
-constexpr Seconds kLinger = 300e-6;
 
 // The lock is held for a microsecond or so, which is far less than it takes to fall asleep.
 constexpr int kTriesToLock = 3000;
@@ -22,11 +21,21 @@ void relax() {
 #endif
 }
 
+Seconds processor_time_of_this_thread() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return static_cast<Seconds>(used.tv_sec) + 1e-9 * static_cast<Seconds>(used.tv_nsec);
+}
+
 }  // namespace
 
 KernelServer::KernelServer(ThreadPool& pool, std::uint32_t threads, Trace* trace,
                            std::function<void()> alarm)
-    : pool_(pool), threads_(threads), trace_(trace), alarm_(std::move(alarm)) {}
+    : pool_(pool),
+      threads_(threads),
+      owns_cores_(threads == usable_cores()),
+      trace_(trace),
+      alarm_(std::move(alarm)) {}
 
 void KernelServer::serve(std::shared_ptr<protocol::KernelSource> source) {
   // The old one may take long to free, which happens after the lock is let go.
@@ -80,22 +89,22 @@ void KernelServer::go_round(const std::string& name) {
   const std::uint32_t thread = ThreadPool::own_number();
   std::shared_ptr<protocol::KernelSource> source;
   std::vector<Seconds> took;
-  bool has_lingered = false;
+  bool may_linger = true;
   Lock held = lock();
   --looking_;
   source = source_;
   while (source && source == source_) {
     const auto tiles = source->take(thread);
     if (tiles.empty()) {
-      if (std::exchange(has_lingered, true)) break;
+      if (!may_linger) break;
       ++looking_;
       unlock(held, source.get());
-      linger();
+      may_linger = linger() && owns_cores_;
       held = lock();
       --looking_;
       continue;
     }
-    has_lingered = false;
+    may_linger = true;
     unlock(held, source.get());
     compute(*source, tiles, name, took);
     const Seconds now = steady_seconds();
@@ -133,10 +142,18 @@ void KernelServer::bring_near(protocol::KernelSource& source, std::size_t count)
   }
 }
 
-void KernelServer::linger() const {
-  const Seconds until = steady_seconds() + kLinger;
-  while (!has_ready_.load(std::memory_order_relaxed) && steady_seconds() < until)
+/// Lets any other thread go first meanwhile. Says whether tiles came.
+bool KernelServer::linger() const {
+  thread_local Vigil vigil;
+  const Seconds until =
+      steady_seconds() +
+      (owns_cores_ ? vigil.begin(processor_time_of_this_thread()) : Vigil::kLeast);
+  bool have_come = false;
+  while (!(have_come = has_ready_.load(std::memory_order_relaxed)) && !pool_.has_queued() &&
+         steady_seconds() < until)
     std::this_thread::yield();
+  if (owns_cores_) vigil.end(processor_time_of_this_thread());
+  return have_come;
 }
 
 }  // namespace bellows::node

@@ -38,10 +38,11 @@ class KernelServer {
   void compute(protocol::KernelSource& source, std::span<const TileId> tiles,
                const std::string& name, std::vector<Seconds>& took) const;
   void bring_near(protocol::KernelSource& source, std::size_t count) const;
-  void linger() const;
+  bool linger() const;
 
   ThreadPool& pool_;
   const std::uint32_t threads_;
+  const bool owns_cores_;  ///< It has a thread for each that it may use.
   Trace* const trace_;
   const std::function<void()> alarm_;
   const Sockets sockets_ = Sockets::of_this_process();

@@ -28,6 +28,7 @@ void ThreadPool::post(Job job) {
     const std::lock_guard lock(mutex_);
     if (cancelled_) return;
     jobs_.push_back(std::move(job));
+    queued_ = jobs_.size();
     if (running_ + jobs_.size() > threads_.size() && threads_.size() < max_threads_) {
       threads_.emplace_back(&ThreadPool::work, this, threads_.size());
     }
@@ -35,16 +36,12 @@ void ThreadPool::post(Job job) {
   posted_.notify_one();
 }
 
-bool ThreadPool::has_backlog() {
-  const std::lock_guard lock(mutex_);
-  return jobs_.size() > max_threads_;
-}
-
 void ThreadPool::cancel() {
   std::deque<Job> dropped;
   const std::lock_guard lock(mutex_);
   cancelled_ = true;
   dropped.swap(jobs_);
+  queued_ = 0;
   posted_.notify_all();
 }
 
@@ -77,6 +74,7 @@ void ThreadPool::work(std::uint32_t number) {
     if (cancelled_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    queued_ = jobs_.size();
     ++running_;
     lock.unlock();
     std::exchange(job, nullptr)(thread);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -33,7 +34,8 @@ class ThreadPool {
   static std::uint32_t own_number();
 
   /// Whether more jobs are waiting than there are threads.
-  bool has_backlog();
+  bool has_backlog() const { return queued_ > max_threads_; }
+  bool has_queued() const { return queued_ > 0; }
 
   /// Drops the jobs that have not begun, and any that are posted later.
   void cancel();
@@ -52,6 +54,7 @@ class ThreadPool {
   std::condition_variable posted_;
   std::condition_variable finished_;
   std::deque<Job> jobs_;
+  std::atomic<std::size_t> queued_ = 0;  ///< Their number, for those who do not hold the lock.
   std::size_t running_ = 0;
   bool cancelled_ = false;
   std::vector<std::jthread> threads_;
