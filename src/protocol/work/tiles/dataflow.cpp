@@ -15,8 +15,10 @@ namespace {
 /// taken.
 constexpr Seconds kTurn = 40e-6;
 
-/// Faces are gathered into few messages, but none waits for more computing than this.
-constexpr Seconds kGathering = 0.002;
+/// Faces are gathered into few messages, since each costs both ends a tenth of a millisecond. They
+/// wait for the rest of the border, unless there are so many that the link had better begin.
+constexpr Seconds kGathering = 0.02;
+constexpr std::size_t kGatheredBytes = 1 << 20;
 
 /// A tile that costs this many times the mean goes first, on any thread. Begun late, it would keep
 /// one thread busy while the others had nothing to do.
@@ -121,6 +123,7 @@ std::vector<Replica> Dataflow::stop(Seconds now) {
 Dataflow::News Dataflow::take_news() {
   if (running_ == 0 && (is_stopped_ || at_horizon_ == tiles_.size())) collect_sums();
   unreported_s_ = 0;
+  unreported_bytes_ = 0;
   return std::exchange(news_, {});
 }
 
@@ -242,7 +245,8 @@ void Dataflow::computed(std::uint32_t thread, std::span<const Seconds> took, Sec
     for (const Seconds seconds : took) unreported_s_ += seconds;
     const bool are_faces_complete =
         !news_.faces.empty() && stage_at(turn.cursor->step()).borders == 0;
-    alarm_ |= are_faces_complete || ready_ == 0 || unreported_s_ >= kGathering;
+    alarm_ |= are_faces_complete || ready_ == 0 || unreported_s_ >= kGathering ||
+              unreported_bytes_ >= kGatheredBytes;
   }
   alarm_ |= at_horizon_ == tiles_.size() || is_stopped_;
 }
@@ -260,6 +264,7 @@ void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
   tile.is_running = false;
   tile.replica.advance(took, now);
   stage.sums.count(took, now);
+  for (const grid::Face& face : item.faces) unreported_bytes_ += face.cells->size();
   std::ranges::move(item.faces, std::back_inserter(news_.faces));
   if (tile.replica.step == horizon_ && !is_stopped_) {
     ++at_horizon_;

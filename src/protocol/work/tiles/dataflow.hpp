@@ -173,6 +173,7 @@ class Dataflow final : public KernelSource {
   std::size_t at_horizon_;
   Seconds mean_cost_ = 0;
   Seconds unreported_s_ = 0;  ///< Computed since the oldest news that the protocol should hear.
+  std::size_t unreported_bytes_ = 0;
   News news_;
   bool is_watched_ = false;
   bool is_stopped_ = false;
