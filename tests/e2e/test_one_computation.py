@@ -139,11 +139,14 @@ def test_edited_decks_and_a_new_build_disturb_nothing(job, tmp_path, monkeypatch
     command += ["glance", "/proc/self/stat"]
     for way in ways:
         command += [way, write(tmp_path / way, "0.5").name]
+    (tmp_path / "site/bin").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("site/bin")
+    command += ["stream", "link/../" + write(tmp_path / "site/table", "0.5").name]
     expected = solo(command)
     suspend_midway(job, command)
 
-    for way in ways:
-        write(tmp_path / way, "0.625")
+    for name in (*ways, "site/table"):
+        write(tmp_path / name, "0.625")
     shutil.copy(BIN / "libsalt.so", "libseasoning.so")
     assert solo(command) != expected
     shutil.copy(BIN / "heat", "recipe")

@@ -52,13 +52,25 @@ class Inside {
 };
 
 /// Links are not followed, so that one which is pointed elsewhere is like a file that is edited.
+/// But ".." after a link leads out of the link's target, which only the file system knows.
+std::string normal(const fs::path& path) {
+  fs::path name;
+  for (const fs::path& part : path) {
+    std::error_code unknown;
+    if (part == ".." && fs::is_symlink(name, unknown)) name = fs::weakly_canonical(name, unknown);
+    name = (name / part).lexically_normal();
+    if (!name.has_filename()) name = name.parent_path();
+  }
+  return name;
+}
+
 std::string name_of(int folder, const char* path) {
-  if (path[0] == '/') return fs::path(path).lexically_normal();
+  if (path[0] == '/') return normal(path);
   std::error_code ignored;
   const fs::path base = folder == AT_FDCWD
                             ? fs::current_path(ignored)
                             : fs::read_symlink(fmt::format("/proc/self/fd/{}", folder), ignored);
-  return (base / path).lexically_normal();
+  return normal(base / path);
 }
 
 /// Compares last parts only, since the runtime's own calls come this way too, and must stay cheap.
