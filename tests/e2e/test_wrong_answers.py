@@ -26,6 +26,22 @@ def test_a_shadow_that_differs_in_any_result_aborts_the_resize(job, kind):
     assert not job.events.all("resize_commit")
 
 
+def test_results_of_a_node_that_is_outvoted_are_neither_resumed_nor_exported_in_silence(job):
+    """The newcomers both differ from it before either has the standing to outvote it."""
+    job.create(2, program("survey", "--steps", 10**6, "--nap", 500), no_balancing=True)
+    job.ledger()
+    job.node("a"), job.node("odd", env={"SURVEY_ODD": "list"})
+    job.events.wait("step")
+    job.command("checkpoint")
+    job.node("b"), job.node("c")
+    job.events.wait("resize_commit")
+    if len(job.events.all("resize_abort")) < 2:  # On a busy machine only one was tried against it.
+        job.node("d")
+    assert "node odd " in job.events.wait("failed")["why"]
+    assert "in doubt" in job.refused("run", nodes=1)
+    assert "in doubt" in job.attempt("export", job.folder / "out.h5").stderr
+
+
 def test_no_line_is_dropped_from_14400_receivers_when_the_coordinator_leaves(job):
     command = program("survey", "--size", 120, "--steps", 12, "--receivers", "--nap", 8000)
     job.run(3, command)

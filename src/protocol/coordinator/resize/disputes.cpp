@@ -103,6 +103,16 @@ void note_agreement(Office& office, const wire::Resize& resize, const wire::Layo
   }
 }
 
+bool stop_if_outvoted(Office& office) {
+  for (const auto& dispute : office.draft().disputes()) {
+    const auto opponents = opponents_of(office.draft(), dispute.owner());
+    if (opponents.size() < 2) continue;
+    stop_for(office, dispute.owner(), fmt::format("{} differ from it", fmt::join(opponents, ", ")));
+    return true;
+  }
+  return false;
+}
+
 std::set<NodeId> owners_to_avoid(const wire::Record& record, const std::set<NodeId>& newcomers) {
   std::set<NodeId> owners;
   for (const auto& dispute : record.disputes()) {

@@ -18,6 +18,9 @@ void note_dispute(Office& office, NodeId shadow, NodeId owner, const std::string
 /// Every shadow of this resize has matched. `before` is the layout that its tiles come from.
 void note_agreement(Office& office, const wire::Resize& resize, const wire::Layout& before);
 
+/// A newcomer's word counts only once it works, so a verdict can come long after the difference.
+bool stop_if_outvoted(Office& office);
+
 /// Owners that these newcomers have differed from, and should be compared with no more for now.
 std::set<NodeId> owners_to_avoid(const wire::Record& record, const std::set<NodeId>& newcomers);
 

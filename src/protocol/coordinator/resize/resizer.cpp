@@ -19,7 +19,8 @@ void Resizer::review() {
   if (office_.order().cursor().finished() || office_.draft().suspending()) return;
   uplinks_.review();
   // From here on the view can stand for the draft.
-  if (is_busy() || !office_.scribe.is_settled() || abort_on_mismatch()) return;
+  if (is_busy() || !office_.scribe.is_settled()) return;
+  if (abort_on_mismatch() || stop_if_outvoted(office_)) return;
   laggards_.forget_old();
   if (!planning_.is_replacing()) planning_.replace_resizes_for(find_flaw());
   if (!planning_.is_replacing()) commit_if_ready();
