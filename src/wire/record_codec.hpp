@@ -34,6 +34,11 @@ bool is_resumable(const Job& job) {
   return (job.state() == SUSPENDED || job.state() == FAILED) && !is_over(job);
 }
 
+/// A line of the program's output, or the `step` event without which such lines do not count.
+inline bool is_for_output(const Event& event) {
+  return event.event() == "output" || event.event() == "step";
+}
+
 /// The record as the ledger stores it.
 Bytes pack_record(const Record& record);
 

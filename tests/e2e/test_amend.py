@@ -74,6 +74,37 @@ def test_the_new_programs_output_is_not_taken_for_a_repeat(job):
     assert again == [last - 100, last]
 
 
+def test_the_old_programs_output_in_the_ledger_displaces_none_of_the_new(job, new_job):
+    """It is put there while the history cannot be written."""
+    job.start(["a", "b"], program("survey", "--steps", 10**9, "--nap", 500), save_every=2)
+    job.events.wait("step")
+    step = int(job.command("checkpoint").split()[-1])
+    away = new_job()
+    job.path.rename(away.path)
+    last = away.status()["step"] + 6
+    away.wait_status(lambda status: status["saved_step"] >= last, "a save")
+    for node in job.nodes.values():
+        node.kill()
+    away.path.rename(job.path)
+    command = program("survey", "--steps", last, "--receivers")
+    job.command("amend", "--", *command)
+    before = len(output_of(job))
+    go_on(job, 1)
+    lines = solo(command)[0]
+    assert output_of(job)[before:] == lines[len(lines) // last * step :]
+
+
+def test_export_takes_no_checkpoint_that_amend_passed_over(job):
+    job.run(1, program("recipe", 10))
+    job.digest()
+    job.command("amend", "--", *program("recipe", 20))
+    go_on(job, 1)
+    (max(job.path.glob("checkpoints/*")) / "doubted").touch()
+    assert "from step 10 " in job.command("amend", "--", *program("recipe", 15))
+    go_on(job, 1)
+    assert "wrote step 15 " in job.command("export", job.folder / "out.h5")
+
+
 def test_nodes_that_amend_could_not_reach_do_not_finish_the_old_program(job):
     job.start(["a", "b"], program("recipe", 10**9), failure_timeout=2)
     job.events.wait("step")

@@ -105,6 +105,11 @@ void export_job(const Job& job, const std::string& out, const std::vector<std::s
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();
   for (const auto& [name, why] : failures) damage.push_back(why);
+  // What an earlier program computed beyond an amendment is no longer the job's.
+  std::erase_if(manifests, [&](const wire::Manifest& manifest) {
+    return manifest.cursor().amendments() < job.settings.amendments() &&
+           manifest.cursor().step() > job.settings.amended_step();
+  });
   const Step newest = manifests.empty() ? 0 : manifests.front().cursor().step();
   if (!anywhere && std::erase_if(manifests, is_inside_iteration) > 0) {
     if (manifests.empty()) {
@@ -128,6 +133,8 @@ void export_job(const Job& job, const std::string& out, const std::vector<std::s
     const auto end = store::read_final_status(*job.disk);
     if (end && end->state() == wire::FINISHED && !manifest.cursor().finished())
       fmt::print(stderr, "bellows: warning: this is not the final state, which is not on disk\n");
+    if (end && end->outcome().ends_with(wire::kInDoubt))
+      fmt::print(stderr, "bellows: warning: {}\n", end->outcome());
     print_line(fmt::format("wrote step {} to {}", manifest.cursor().step(), out));
     return;
   }

@@ -78,6 +78,8 @@ wire::Record Hearsay::claim() const {
   // Members from before an amendment run another program, should any be left.
   const bool is_amended = record.amendments() < context_.settings().amendments();
   record.set_amendments(context_.settings().amendments());
+  // Output that the old program left here would be taken for the new one's.
+  if (is_amended) erase_if(*record.mutable_events(), wire::is_for_output);
   if (is_amended && !has_ended(record)) note_members_lost(record, context_.world().unix_time());
   if (is_amended || (wire::is_resumable(record) && !context_.has_view())) {
     record.clear_members();

@@ -7,9 +7,12 @@
 #include <utility>
 
 #include "store/history/history_reader.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
+
+using wire::is_for_output;
 
 constexpr std::size_t kMaxPending = 100'000;
 constexpr std::size_t kSyncEvery = 1000;  // Events.
@@ -21,10 +24,6 @@ constexpr Seconds kWriteEvery = 0.05;
 constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
 
 constexpr std::ptrdiff_t kMaxEntrustedNotes = 100;
-
-bool is_for_output(const wire::Event& event) {
-  return event.event() == "output" || event.event() == "step";
-}
 
 /// Such as `rollback` or `warning`. It is no decision, but no later event makes up for it.
 bool is_note(const wire::Event& event) {
