@@ -83,5 +83,6 @@ and the machine that the entry names; the current ones are on [the page of bench
 - [Checking the promises from outside](promise-check.md): what a recorder and a checker found, and where they were wrong.
 - [Stalls and deadlines](stalls.md): why drains stalled, and how the exemptions for it were closed.
 - [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
+- [Reading for lost work](reading-for-lost-work.md): the bugs that readers found where no campaign looks, and the suspicions that proved false.
 - [Fuzzing the decoders](fuzzing.md): the long run, and what it found.
 - [The test suite](test-suite.md): where its time went, and runs in a bare root and on two cores.

@@ -1,0 +1,46 @@
+# Reading for lost work
+
+The simulator and the fault campaigns strike a job while it runs, and have become good at that. They do not rename its folder, amend it at a bad moment or
+give it an odd path. So two people who had not written the code read it for ways to lose work or get a wrong answer, and tried each suspicion on real processes.
+They confirmed fourteen bugs, and none was in the moving, saving or restoring of tiles. All are mended, and each has a test that fails without the mend.
+
+## What was found
+
+| What a user does | What happened | The rule now |
+|---|---|---|
+| Deletes JOB and makes it again while old nodes live | Their checkpoints went into the new job, which resumed from them | Before each use of JOB, a node looks for its program's folder, whose name is random |
+| Moves JOB while it runs | The nodes made a second folder, and the checkpoints went there | The same: they wait for it |
+| Amends a job whose nodes are paused or out of reach | They finished the old program, in the new one's name | The same: they exit |
+| Amends, and the checkpoint then proves damaged | The new program took over from an earlier one, and gave another answer | It takes over at the step that `amend` printed, or the job suspends |
+| Amends past a checkpoint that is in doubt, and exports | The old program's later state was exported | `export` goes by that step too |
+| Amends a finished job | The new program's first lines were dropped as repeats | They go out with its first superstep |
+| Amends after the history could not be written | The old program's lines came back from the ledger, and the new one's for those supersteps were dropped | An amendment discards them |
+| Amends to a program with limits on tiles | It was given tiles that it forbids | It is refused |
+| Sets the rounding mode in a kernel | The mode reached whichever tiles that thread ran next, so the answer depended on the layout | A mode lasts for one call |
+| Names a deck as `bin/../table`, where `bin` is a link | The path was shortened to a file that does not exist, so the deck was neither kept nor checked. An edit changed the answer | `..` after a link is resolved |
+| Has a umask of 002, and lets a colleague watch | The colleague could replace the program | Nobody else can write anything in JOB |
+| Keeps JOB in a folder that others can write | Another user could swap it between the check and the read | The file that is checked is the one that was opened |
+| Grows a job that has a faulty node, by two nodes | Both differed from it, agreed with another node and began to work. The job went on, with the faulty node | The owner is judged again when a newcomer gains its vote |
+| Exports a job whose results are in doubt | No word of that | A warning |
+
+The last but one was not found by reading. It turned up when we wrote the first test on real processes of a working node that is outvoted, in order to try the last.
+The rule had been tested with newcomers that come one after the other.
+
+Six of the fourteen involve `amend`. It changes the computation from outside while nothing runs, and every place that remembers the past (checkpoints, the history, the ledger,
+sleeping nodes) has to be told. The simulator does not amend.
+
+## Suspicions that proved false
+
+- *Decisions made ahead skip the comparison of staggered points.* It is made when the partials' lines are taken, which happens for every superstep.
+- *A pin's memory is written while it is packed.* Only margins are, which the packing does not read. A kernel that changes cells in place is given a copy.
+- *A chunk lands in a buffer that has been used again.* The connection holds the buffer until the chunk has ended, and the tile is checked against its hash.
+- *A rejoining node overwrites the files that its earlier self spilled.* They are created exclusively, and checked when they are read.
+- *An amended job's movie keeps the old program's later frames.* The first new frame cuts them off. Their files stay.
+- *Fortran's large local arrays are shared between threads.* Programs are built with `-frecursive`.
+
+## What is left
+
+- One difference between a working node and a newcomer that then agrees with another node is only a warning. It could be a passing fault of the newcomer's,
+  and to stop the job for that would lose more than it saves. Nothing orders the second comparison that would settle it.
+- Reductions have no names. An amended program that declares two of one phase in the other order, and takes over inside an iteration, gets each one's result for the other.
+- Two commands that rewrite `settings.json` at the same moment, such as two of `amend`, can leave it naming a program that is gone. Nodes then refuse to start until `amend` is given again.
