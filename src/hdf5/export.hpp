@@ -2,16 +2,32 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <memory>
 #include <vector>
 
 #include "store/checkpoint/part_set.hpp"
 
 namespace bellows::hdf5 {
 
-/// Writes those fields of a checkpoint to `path`, or all of them if none is given, as skeleton.hpp
-/// describes. An index for ParaView goes beside it, with the extension .xdmf. Each file is replaced
-/// atomically. Throws Error if the checkpoint is damaged or the disk fails.
-void export_checkpoint(store::CheckpointReader& checkpoint, const std::filesystem::path& path,
-                       const std::vector<std::uint32_t>& fields = {}, unsigned threads = 1);
+struct ExportOptions {
+  std::vector<std::uint32_t> fields;  ///< None: all.
+  unsigned threads = 1;
+  std::uint64_t share_bytes = 32 << 20;  ///< The least, where the file has several.
+  /// Asks other processes to join in, by naming a store::ExportFolder. The result is kept for as
+  /// long as they are of use.
+  std::function<std::shared_ptr<void>(const std::filesystem::path& folder)> invite;
+  std::function<bool()> is_interrupted = [] { return false; };
+};
+
+/// Writes a checkpoint to `path`, as skeleton.hpp describes. An index for ParaView goes beside it,
+/// with the extension .xdmf. Each file is replaced atomically. Gives the fraction that others
+/// wrote. Throws Error if the checkpoint is damaged or the disk fails.
+double export_checkpoint(store::CheckpointReader& checkpoint, const std::filesystem::path& path,
+                         const ExportOptions& options = {});
+
+/// Writes shares of an export that another process has begun, until none is free. Throws Error.
+void join_export(const std::shared_ptr<store::Disk>& job, const std::filesystem::path& folder,
+                 unsigned threads);
 
 }  // namespace bellows::hdf5

@@ -119,7 +119,7 @@ class Process {
     config.snapshot_format = hdf5::lay_out;
     config.may_resume = options_.may_resume;
     config.age_s = process_age();
-    ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads},
+    ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_},
                        std::move(transport),
                        std::make_unique<ledger::Etcd>(options_.job, settings_));
     protocol::Node node(world, std::move(config));
@@ -182,6 +182,8 @@ class Process {
         metrics->update(node.gauges(), shelf);
         metrics_due = world.now() + kMetricsEvery;
       }
+      // The shared disk may be behind the same link as a move or a save, and those come first.
+      if (exports_.can_write_share() && node.gauges().transfers == 0) exports_.write_share();
       if (!world.outcome()) world.deliver(node, deadline);
     }
     return *world.outcome();
@@ -218,7 +220,7 @@ class Process {
   int leave(ProcessWorld& world, const Outcome& outcome) {
     const bool done = outcome.kind == Outcome::Kind::kDone;
     const int code = done ? EXIT_SUCCESS : EXIT_FAILURE;
-    const bool idle = world.wait_for_tasks(kWaitForTasksAtExit);
+    const bool idle = world.wait_for_tasks(kWaitForTasksAtExit) && !exports_.is_writing();
     if (done) {
       log_->info(outcome.why);
     } else {
@@ -240,6 +242,7 @@ class Process {
   const std::shared_ptr<spdlog::logger> log_;
   const ScratchFolder scratch_;
   Housekeeper housekeeper_;
+  ExportWriter exports_{folder_.disk(), doorbell_, *log_};
 };
 
 }  // namespace

@@ -10,9 +10,6 @@
 namespace bellows::node {
 namespace {
 
-// Kernels fill every core. A face that arrives must still be read, and a heartbeat sent, at once.
-constexpr int kBackgroundNiceness = 5;
-
 constexpr std::uint32_t kThreadsPerCopier = 2;
 constexpr std::uint32_t kMaxCopiers = 8;
 constexpr Seconds kDrainTimeout = 1;
@@ -80,6 +77,7 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
                               arrival->message.ByteSizeLong() + arrival->message.chunk().size(),
                               now());
     }
+    if (arrival->message.request().has_join_export()) return accept_invitation(*arrival);
     return node.receive(arrival->from, std::move(arrival->message));
   }
   const auto& failure = std::get<net::LinkFailure>(event);
@@ -90,6 +88,13 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
   }
   if (failure.of_chunks) return node.chunks_lost(failure.node);
   node.link_failed(failure.node, failure.lane, failure.sign);
+}
+
+void ProcessWorld::accept_invitation(const net::Arrival& arrival) {
+  process_.exports.invite(arrival.message.request().join_export());
+  wire::Message answer;
+  answer.mutable_reply()->set_id(arrival.message.request().id());
+  send(arrival.from, wire::Lane::kControl, answer);
 }
 
 void ProcessWorld::complete(std::function<void()> completion, Seconds wake_by, ThreadPool& pool) {

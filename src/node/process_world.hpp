@@ -14,6 +14,7 @@
 #include "net/doorbell.hpp"
 #include "net/transport.hpp"
 #include "node/call_timer.hpp"
+#include "node/export_writer.hpp"
 #include "node/kernel_server.hpp"
 #include "node/thread_pool.hpp"
 #include "node/trace.hpp"
@@ -31,6 +32,7 @@ class ProcessWorld final : public protocol::World {
     spdlog::logger& log;
     Trace* trace;  ///< May be null.
     std::uint32_t threads;
+    ExportWriter& exports;
   };
 
   ProcessWorld(const Process& process, std::unique_ptr<net::Transport> transport,
@@ -71,6 +73,7 @@ class ProcessWorld final : public protocol::World {
   ThreadPool& pool(protocol::Pool which) { return pools_[static_cast<std::size_t>(which)]; }
   Seconds time_to_doze();
   void tell(protocol::Node& node, net::Event& event);
+  void accept_invitation(const net::Arrival& arrival);
   void call_ledger(std::function<std::optional<ledger::Entry>()> call,
                    protocol::LedgerCallback callback);
 

@@ -15,6 +15,9 @@
 
 namespace bellows::node {
 
+/// Kernels fill every core. A face that arrives must still be read, and a heartbeat sent, at once.
+inline constexpr int kBackgroundNiceness = 5;
+
 /// Starts jobs in the order given, on threads that are made only when needed. The queue is as long
 /// as the protocol makes it, which is at most a few tasks for each tile.
 class ThreadPool {

@@ -22,6 +22,12 @@ struct JobOptions {
   std::uint32_t max_nodes = 0;  ///< That tiles are cut for. Zero if it is not known.
 };
 
+struct ExportOptions {
+  std::vector<std::string> fields;
+  bool anywhere = false;
+  std::string launcher;
+};
+
 struct ReleaseOptions {
   std::uint32_t any = 0;
   std::vector<std::string> names;
@@ -67,8 +73,9 @@ void cancel_job(const Job& job);
 void show_status(const Job& job, bool json, bool watch);
 void show_layout(const Job& job, bool json);
 void show_events(const Job& job, bool follow);
-void export_job(const Job& job, const std::string& out, const std::vector<std::string>& names,
-                bool anywhere);
+void export_job(const Job& job, const std::string& out, const ExportOptions& options);
+/// What ExportOptions::launcher starts.
+void join_export(const Job& job, const std::string& folder);
 void write_report(const Job& job, const std::string& out);
 void print_estimate(const EstimateOptions& options);
 

@@ -4,11 +4,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <variant>
 
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/commands/export_writers.hpp"
+#include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 #include "node/machine.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -47,16 +50,20 @@ class WatchedReader : public store::CheckpointReader {
   std::atomic<bool> failed_ = false;
 };
 
-std::optional<Damage> try_export(const store::Checkpoints& checkpoints, const std::string& name,
-                                 const std::string& out, const std::vector<std::uint32_t>& fields) {
-  // More would only queue at the disk, and each holds a row of tiles.
-  constexpr unsigned kMostThreads = 16;
+/// More would only queue at the disk, and each holds a row of tiles.
+unsigned writing_threads() {
+  constexpr unsigned kMost = 16;
+  return std::min(node::usable_cores(), kMost);
+}
+
+/// Gives the fraction that other processes wrote.
+std::variant<double, Damage> try_export(const store::Checkpoints& checkpoints,
+                                        const std::string& name, const std::string& out,
+                                        const hdf5::ExportOptions& options) {
   std::optional<WatchedReader> reader;
   try {
     const auto held = checkpoints.hold(name);
-    hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out, fields,
-                            std::min(node::usable_cores(), kMostThreads));
-    return std::nullopt;
+    return hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out, options);
   } catch (const Error& error) {
     if (reader && !reader->failed()) throw;
     return Damage{error.what()};
@@ -98,10 +105,15 @@ void checkpoint_if_running(const Job& job, bool anywhere) {
 
 }  // namespace
 
-void export_job(const Job& job, const std::string& out, const std::vector<std::string>& names,
-                bool anywhere) {
-  const auto fields = fields_named(job, names);
+void export_job(const Job& job, const std::string& out, const ExportOptions& options) {
+  const bool anywhere = options.anywhere;
+  const hdf5::ExportOptions how{
+      .fields = fields_named(job, options.fields),
+      .threads = writing_threads(),
+      .invite = [&](const auto& folder) { return invite_writers(job, folder, options.launcher); },
+      .is_interrupted = [] { return stop_signal() != 0; }};
   checkpoint_if_running(job, anywhere);
+  catch_stop_signals();  // Writers go on until the export's folder is removed.
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();
   for (const auto& [name, why] : failures) damage.push_back(why);
@@ -123,7 +135,8 @@ void export_job(const Job& job, const std::string& out, const std::vector<std::s
                  newest);
   }
   for (const wire::Manifest& manifest : manifests) {
-    if (const auto found = try_export(checkpoints, manifest.name(), out, fields)) {
+    const auto outcome = try_export(checkpoints, manifest.name(), out, how);
+    if (const auto* found = std::get_if<Damage>(&outcome)) {
       damage.push_back(found->what);
       continue;
     }
@@ -136,10 +149,16 @@ void export_job(const Job& job, const std::string& out, const std::vector<std::s
     if (end && end->outcome().ends_with(wire::kInDoubt))
       fmt::print(stderr, "bellows: warning: {}\n", end->outcome());
     print_line(fmt::format("wrote step {} to {}", manifest.cursor().step(), out));
+    if (const double by_others = std::get<double>(outcome); by_others > 0)
+      print_line(fmt::format("other processes wrote {:.0f}% of it", 100 * by_others));
     return;
   }
   if (damage.empty()) throw Error("{} has no checkpoint to export, and is not running", job.name);
   throw Error("no checkpoint verifies: {}", damage.front());
+}
+
+void join_export(const Job& job, const std::string& folder) {
+  hdf5::join_export(job.disk, folder, writing_threads());
 }
 
 }  // namespace bellows::cli

@@ -16,8 +16,7 @@ struct Arguments {
   ledger::MemberOptions member;
   ReleaseOptions release;
   std::string out;
-  std::vector<std::string> fields;
-  bool anywhere = false;
+  ExportOptions exporting;
   bool json = false;
   bool keep_watching = false;
 };

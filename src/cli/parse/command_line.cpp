@@ -175,19 +175,28 @@ void add_looking_commands(CLI::App& app, Arguments& args) {
   events.add_flag("--follow", args.keep_watching, "Keep printing until the job ends");
   events.callback([&args] { show_events(Job::open(args.folder), args.keep_watching); });
 
-  CLI::App& out = add_command(app, args, "export", "Write the fields as HDF5, with an XDMF index",
-                              R"(A running job is asked for a checkpoint first.
+  CLI::App& out = add_command(
+      app, args, "export", "Write the fields as HDF5, with an XDMF index",
+      R"(A running job is asked for a checkpoint first, and its nodes write shares of the file.
 
-Example:
-  bellows export quake fields.h5 && paraview fields.xdmf)");
+Examples:
+  bellows export quake fields.h5 && paraview fields.xdmf
+  bellows export quake fields.h5 --with 'srun -N 32'      for a large job that is not running)");
   out.add_option("OUT.h5", args.out, "The file to write")->required()->option_text(" ");
-  out.add_option("--fields", args.fields, "Only these fields and lists [all]")
+  out.add_option("--fields", args.exporting.fields, "Only these fields and lists [all]")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("A,B");
-  out.add_flag("--anywhere", args.anywhere, "Even from inside one of the program's iterations");
-  out.callback(
-      [&args] { export_job(Job::open(args.folder), args.out, args.fields, args.anywhere); });
+  out.add_flag("--anywhere", args.exporting.anywhere,
+               "Even from inside one of the program's iterations");
+  out.add_option("--with", args.exporting.launcher, "A command that starts writers elsewhere")
+      ->type_name("LAUNCHER");
+  out.callback([&args] { export_job(Job::open(args.folder), args.out, args.exporting); });
+
+  CLI::App& join =
+      *add_command(app, args, "join-export", "What `export --with` starts", "").group("");
+  join.add_option("FOLDER", args.out)->required();
+  join.callback([&args] { join_export(Job::open(args.folder), args.out); });
 
   CLI::App& report = add_command(app, args, "report", "Draw the job's story as one HTML page",
                                  "The job may be running or over. The page needs no other file.");

@@ -10,6 +10,7 @@
 #include "hdf5/handle.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/snapshot/export_folder.hpp"
 #include "support/temp_folder.hpp"
 
 namespace bellows::hdf5 {
@@ -149,6 +150,43 @@ TEST_F(Export, LeavesTheOldFileIfTheCheckpointIsDamaged) {
   EXPECT_THAT([&] { export_checkpoint(bad, path_); }, ThrowsMessage<Error>(HasSubstr("part-1")));
   EXPECT_EQ(read("index").values, up_to(9));
   EXPECT_THAT(disk_->list(""), ElementsAre("out.h5", "out.xdmf"));
+}
+
+TEST_F(Export, IsWholeWhateverItsWritersDo) {
+  Numbered checkpoint({7, 4, 3});
+  const auto invite = [&](const std::filesystem::path& path) {
+    const auto disk = store::posix_disk(path);
+    const auto folder = store::ExportFolder::open(disk);
+    EXPECT_EQ(folder.plan().shares(), 8);
+    disk->rename("0.free", "0.taken");  // By one that dies.
+    Numbered misread({7, 4, 3});
+    misread.damaged = 1;
+    EXPECT_THROW(folder.write_any(misread, 0), Error);
+    EXPECT_EQ(folder.write_any(checkpoint, 3), 4);
+    EXPECT_EQ(folder.write_any(checkpoint, 3), 5);
+    return nullptr;
+  };
+  EXPECT_EQ(
+      export_checkpoint(checkpoint, path_, {.threads = 2, .share_bytes = 1, .invite = invite}),
+      0.25);
+  EXPECT_EQ(read("index").values, up_to(84));
+  EXPECT_EQ(read("rgb").values, up_to(252));
+  EXPECT_THAT(disk_->list(""), ElementsAre("out.h5", "out.xdmf"));
+}
+
+TEST_F(Export, LeavesNothingForWritersOnceItIsInterrupted) {
+  Numbered checkpoint({7, 4, 3});
+  std::optional<store::ExportFolder> writer;
+  const auto invite = [&](const std::filesystem::path& path) {
+    writer = store::ExportFolder::open(store::posix_disk(path));
+    return nullptr;
+  };
+  const ExportOptions options{
+      .share_bytes = 1, .invite = invite, .is_interrupted = [] { return true; }};
+  EXPECT_THAT([&] { export_checkpoint(checkpoint, path_, options); },
+              ThrowsMessage<Error>(HasSubstr("interrupted")));
+  EXPECT_FALSE(writer.value().write_any(checkpoint, 0));
+  EXPECT_THAT(disk_->list(""), ElementsAre());
 }
 
 TEST_F(Export, SaysSoIfTheFileCannotGrow) {

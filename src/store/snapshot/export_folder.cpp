@@ -1,0 +1,120 @@
+#include "store/snapshot/export_folder.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "store/disk/files.hpp"
+
+namespace bellows::store {
+namespace {
+
+constexpr const char* kPlan = "plan";
+constexpr std::string_view kFree = ".free";
+constexpr std::string_view kTaken = ".taken";
+constexpr std::string_view kDone = ".done";
+
+/// Each writer lists the folder once for each share that it takes.
+constexpr std::uint64_t kMostShares = 4096;
+
+std::string mark_of(std::uint32_t share, std::string_view mark) {
+  return fmt::format("{}{}", share, mark);
+}
+
+/// A share that is less than a row of tiles is written in short pieces, so that is a last resort.
+std::uint32_t count_shares(const grid::Selection& selection, std::uint64_t share_bytes) {
+  constexpr std::uint64_t kEnoughRows = 16;
+  const grid::Tiling& tiling = selection.tiling();
+  const std::uint64_t rows = tiling.tile_count() / tiling.counts()[0];
+  const std::uint64_t most = rows >= kEnoughRows ? rows : tiling.tile_count();
+  return std::clamp<std::uint64_t>(selection.bytes() / share_bytes, 1, std::min(most, kMostShares));
+}
+
+}  // namespace
+
+Cells cells_of(CheckpointReader& checkpoint, const wire::Snapshot& snapshot) {
+  return [&checkpoint, fields = snapshot.fields(),
+          selection = grid::Selection(checkpoint.manifest().schema(), snapshot)](int nth,
+                                                                                 TileId tile) {
+    return selection.cut(nth, tile, checkpoint.read_field(tile, static_cast<int>(fields[nth])));
+  };
+}
+
+ExportFolder ExportFolder::create(std::shared_ptr<Disk> disk, const wire::Manifest& manifest,
+                                  const Skeleton& skeleton, std::uint64_t share_bytes) {
+  wire::ExportPlan plan;
+  plan.set_job_id(manifest.job_id());
+  plan.set_checkpoint(manifest.name());
+  *plan.mutable_snapshot() = manifest.snapshot();
+  plan.mutable_offsets()->Assign(skeleton.offsets.begin(), skeleton.offsets.end());
+  plan.set_shares(count_shares({manifest.schema(), manifest.snapshot()}, share_bytes));
+  write_skeleton(*disk, kDraft, skeleton);
+  for (std::uint32_t share = 0; share < plan.shares(); ++share) disk->create(mark_of(share, kFree));
+  write_verified(*disk, kPlan, "new", with_checksum(plan.SerializeAsString(), kPlan));
+  return {std::move(disk), std::move(plan)};
+}
+
+ExportFolder ExportFolder::open(std::shared_ptr<Disk> disk) {
+  auto bytes = read_file(*disk, kPlan);
+  if (!bytes) throw Error("the export is over, or its folder cannot be seen from this machine");
+  wire::ExportPlan plan;
+  if (!plan.ParseFromString(without_checksum(std::move(*bytes), kPlan)) ||
+      plan.offsets_size() != plan.snapshot().fields_size() || plan.shares() > kMostShares) {
+    throw Damage("the export's plan is damaged");
+  }
+  return {std::move(disk), std::move(plan)};
+}
+
+std::optional<std::uint32_t> ExportFolder::write_any(CheckpointReader& checkpoint,
+                                                     std::uint64_t random) const {
+  const std::set<std::uint32_t> listed = marked(kFree);
+  const std::vector<std::uint32_t> free(listed.begin(), listed.end());
+  for (std::size_t tried = 0; tried < free.size(); ++tried) {
+    const std::uint32_t share = free[(random + tried) % free.size()];
+    if (!try_mark(share, kFree, kTaken)) continue;
+    try {
+      write(checkpoint, share);
+    } catch (const Error&) {
+      try_mark(share, kTaken, kFree);
+      throw;
+    }
+    try_mark(share, kTaken, kDone);
+    return share;
+  }
+  return std::nullopt;
+}
+
+void ExportFolder::write(CheckpointReader& checkpoint, std::uint32_t share) const {
+  const wire::Manifest& manifest = checkpoint.manifest();
+  if (manifest.job_id() != plan_.job_id()) throw Error("the export is of another job");
+  const Cells cells = cells_of(checkpoint, plan_.snapshot());
+  Assembler assembler(disk_, kDraft, {manifest.schema(), plan_.snapshot()},
+                      {plan_.offsets().begin(), plan_.offsets().end()}, {share, plan_.shares()});
+  while (!assembler.is_done()) assembler.write(cells);
+}
+
+std::set<std::uint32_t> ExportFolder::done() const {
+  return marked(kDone);
+}
+
+std::set<std::uint32_t> ExportFolder::marked(std::string_view mark) const {
+  std::set<std::uint32_t> shares;
+  for (const std::string& name : disk_->list("")) {
+    if (!name.ends_with(mark)) continue;
+    const auto numbers = numbers_in(name.substr(0, name.size() - mark.size()));
+    if (numbers.size() == 1 && numbers[0] < plan_.shares()) shares.insert(numbers[0]);
+  }
+  return shares;
+}
+
+/// It fails if another writer was quicker, or the folder is gone.
+bool ExportFolder::try_mark(std::uint32_t share, std::string_view from, std::string_view to) const {
+  try {
+    disk_->rename(mark_of(share, from), mark_of(share, to));
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace bellows::store

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "store/checkpoint/part_set.hpp"
+#include "store/snapshot/assembler.hpp"
+#include "wire/export.pb.h"
+
+namespace bellows::store {
+
+/// An export in the making, which any number of processes on any machines can fill in. The folder
+/// has a plan, the draft of the file, and an empty file for each share of the tiles. A writer
+/// renames that from N.free to N.taken, and to N.done once the share is durable.
+///
+/// A share is the same bytes whoever writes it, so it does no harm if two do. That is why no writer
+/// needs watching: whoever began the export writes in the end what is not done, and removes the
+/// folder, which stops the others. Calls may block, throw Error if the disk fails, and are
+/// thread-safe.
+class ExportFolder {
+ public:
+  /// `disk` is the folder, which need not exist. `manifest` is a checkpoint's, with the fields that
+  /// are wanted as its snapshot.
+  static ExportFolder create(std::shared_ptr<Disk> disk, const wire::Manifest& manifest,
+                             const Skeleton& skeleton, std::uint64_t share_bytes);
+  static ExportFolder open(std::shared_ptr<Disk> disk);
+
+  static constexpr const char* kDraft = "draft";
+  const wire::ExportPlan& plan() const { return plan_; }
+
+  /// Takes a share that is free, and writes it. Gives nothing if there was none. `random` spreads
+  /// the writers over the shares.
+  std::optional<std::uint32_t> write_any(CheckpointReader& checkpoint, std::uint64_t random) const;
+  /// Writes a share whoever has taken it, and leaves no mark.
+  void write(CheckpointReader& checkpoint, std::uint32_t share) const;
+
+  std::set<std::uint32_t> done() const;
+
+ private:
+  ExportFolder(std::shared_ptr<Disk> disk, wire::ExportPlan plan)
+      : disk_(std::move(disk)), plan_(std::move(plan)) {}
+
+  std::set<std::uint32_t> marked(std::string_view mark) const;
+  bool try_mark(std::uint32_t share, std::string_view from, std::string_view to) const;
+
+  std::shared_ptr<Disk> disk_;
+  wire::ExportPlan plan_;
+};
+
+/// What a share takes from a checkpoint's tiles. `checkpoint` must outlive the result.
+Cells cells_of(CheckpointReader& checkpoint, const wire::Snapshot& snapshot);
+
+}  // namespace bellows::store

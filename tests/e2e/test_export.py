@@ -1,0 +1,75 @@
+"""Exports that several processes write."""
+
+import filecmp
+import os
+import re
+import subprocess
+
+import h5py
+import pytest
+from harness import program, wait_until
+
+KESTREL = program("kestrel", "--state-mib", 250, "--noise", 1, "--steps", 10**6, "--pace", 1)
+
+# Launchers. Those that hold the command still meanwhile have the shares to themselves.
+EAGER = "sh -c 'kill -STOP $PPID; \"$@\"; kill -CONT $PPID' sh"
+KILLED = """sh -c 'kill -STOP $PPID; before=$(ls $4); "$@" &
+                  while [ "$(ls $4)" = "$before" ]; do :; done
+                  kill -KILL $!; kill -CONT $PPID' sh"""
+# One that takes whatever is free, and is never heard of again.
+DOOMED = """sh -c 'for mark in $4/*.free; do mv $mark ${mark%free}taken; done
+                  echo no machines; exit 1' sh"""
+
+
+def export(job, out, *options):
+    """On one core, so with one thread. Gives the percentage that others wrote, and the warnings."""
+    core = str(min(os.sched_getaffinity(0)))
+    command = ["taskset", "-c", core, *program("bellows", "export", job.path, out, *options)]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert sorted(os.listdir(out.parent)) == ["out.h5", "out.xdmf"]
+    share = re.search(r"other processes wrote (\d+)%", result.stdout)
+    return int(share[1]) if share else 0, result.stderr
+
+
+@pytest.mark.sanitize
+def test_nodes_and_launched_writers_write_what_one_process_would(job, tmp_path):
+    shared, alone = tmp_path / "shared/out.h5", tmp_path / "alone/out.h5"
+    job.run(3, KESTREL)
+    job.events.wait("step")
+    # Nodes that are busy with a save leave it all to the command.
+    wait_until(lambda: export(job, shared)[0] > 0, "an export that the nodes take part in")
+    job.command("suspend")
+    assert job.runner.wait() == 0
+
+    # With the suspension's checkpoint out of the way, the newest is the one that was exported.
+    with h5py.File(shared) as file:
+        step = file.attrs["step"]
+    for checkpoint in (job.path / "checkpoints").glob("*-*-*"):
+        if int(checkpoint.name.split("-")[0]) > step:
+            (checkpoint / "manifest").unlink()
+    assert export(job, alone) == (0, "")
+    assert filecmp.cmp(shared, alone, shallow=False)
+
+    def export_with(launcher):
+        shared.unlink()
+        outcome = export(job, shared, "--with", launcher)
+        assert shared.read_bytes() == alone.read_bytes()
+        return outcome
+
+    assert export_with(EAGER)[0] > 0
+    export_with(KILLED)
+    assert "--with failed: no machines" in export_with(DOOMED)[1]
+
+
+def test_a_disk_that_fills_keeps_the_older_export_and_nothing_else(small_disk, job):
+    folder, set_size = small_disk
+    out = folder / "out.h5"
+    job.run(2, KESTREL)
+    job.events.wait("step")
+    job.command("export", out, fields="pressure")
+    older = out.read_bytes()
+    set_size(len(older) + 100_000_000)
+    assert "No space left" in job.refused("export", out)
+    assert sorted(os.listdir(folder)) == ["out.h5", "out.xdmf"] and out.read_bytes() == older
+    job.command("suspend")
+    assert job.runner.wait() == 0 and not job.events.all("lost")
