@@ -91,6 +91,18 @@ TEST_P(Trial, TwoNodesThatHangTogetherAreBothFound) {
   EXPECT_THAT(events("sick"), ::testing::UnorderedElementsAre(machine(2).name, machine(4).name));
 }
 
+TEST_P(Trial, AHangIsFoundThoughAllTheOthersWereLongForAWhile) {
+  begin(4);
+  const Step step = lengthen(15, [](TileId) { return true; });
+  machine(2).poison = [=](TileId, Step at) {
+    return at == step ? std::optional(Ailment::kHang) : std::nullopt;
+  };
+  run_until_event("set_aside");
+  for (Machine& machine : cluster().machines()) machine.poison = nullptr;
+  run_until_event("sick");
+  EXPECT_THAT(events("sick"), ElementsAre(machine(2).name));
+}
+
 TEST_P(Trial, AKernelThatIsLongOnEveryNodeIsWaitedFor) {
   begin(4);
   lengthen(100, [](TileId) { return true; });

@@ -121,10 +121,7 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
                                        some.fault.what(), some.fault.running_s(), some.node.name(),
                                        office_.order().step_s()));
   }
-  // Many at once are each other's second opinion.
-  const auto working = std::ranges::count_if(suspects, &Suspect::is_working);
-  if (working > 1 && (working > retirements_left(office_) || 2 * working > record.members_size()))
-    known_long_ = std::ranges::find_if(suspects, &Suspect::is_working)->fault.step();
+  compare_long_calls(suspects);
   for (const Suspect& suspect : suspects) {
     const auto* known = retirement_of(record, suspect.node.id());
     if (known != nullptr && known->has_on_trial()) continue;
@@ -135,7 +132,9 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
       return recovery_.stop(wire::SUSPENDED, record.outcome());
     // Two nodes may both be sick, so a third is asked too, but each is given twice as long.
     const bool is_overdue = suspect.fault.running_s() > std::ldexp(timeout(suspect), earlier);
-    if (!is_overdue || known_long_ == suspect.fault.step()) continue;
+    const bool is_known_long =
+        known_long_.step == suspect.fault.step() && suspect.fault.running_s() <= known_long_.up_to;
+    if (!is_overdue || is_known_long) continue;
     if (put_on_trial(office_, suspect.node, suspect.fault)) {
       seconded_.reset();
     } else if (std::exchange(left_waiting_, suspect.fault.step()) != suspect.fault.step()) {
@@ -145,6 +144,20 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
           suspect.fault.what(), suspect.node.name()));
     }
   }
+}
+
+/// Many at once are each other's second opinion, but not for a call that far outlasts the others.
+void Trials::compare_long_calls(std::vector<Suspect> suspects) {
+  std::erase_if(suspects, [](const Suspect& suspect) { return !suspect.is_working; });
+  const auto count = std::ssize(suspects);
+  if (count < 2) return;
+  std::ranges::sort(suspects, std::greater(), [](const auto& s) { return s.fault.running_s(); });
+  const wire::Fault& second = suspects[1].fault;
+  const bool are_many =
+      count > retirements_left(office_) || 2 * count > office_.draft().members_size();
+  if (are_many && known_long_.step != second.step()) known_long_ = {second.step(), 0};
+  if (known_long_.step == second.step())
+    known_long_.up_to = std::max(known_long_.up_to, second.running_s() / kShareThatAcquits);
 }
 
 /// Returns how many nodes have been set aside for the same call.
@@ -187,7 +200,8 @@ void Trials::give_verdicts() {
     const Step step = retirement.on_trial().step();
     const bool was_slow = retirement.on_trial().running_s() > 0;
     // A node joins again only once its call has returned, which shows that the call does.
-    if (was_slow && member_named(office_.draft(), retirement.name()) != nullptr) known_long_ = step;
+    if (was_slow && member_named(office_.draft(), retirement.name()) != nullptr)
+      known_long_ = {step, kNever};
     if (cursor.step() <= step && !cursor.finished()) continue;
     // If the job did not have to go back before the call, it did return, and nobody has repeated
     // it.

@@ -32,9 +32,16 @@ class Trials {
     bool is_working = true;
   };
 
+  /// A superstep in which no node is set aside for a call that is no longer than this.
+  struct KnownLong {
+    std::optional<Step> step;
+    Seconds up_to = 0;
+  };
+
   void read_last_words();
   void hear_failure(const Suspect& suspect);
   void hear_long_calls(const std::vector<Suspect>& suspects);
+  void compare_long_calls(std::vector<Suspect> suspects);
   int hear_second_opinion(const Suspect& suspect);
   Seconds timeout(const Suspect& suspect) const;
   void give_verdicts();
@@ -47,9 +54,9 @@ class Trials {
   std::uint64_t read_in_era_ = 0;
   std::optional<Step> warned_of_;
   std::optional<Step> left_waiting_;  ///< Warned of again, since nobody could be set aside.
-  std::optional<Step> known_long_;    ///< A superstep for which no more nodes are set aside.
-  std::optional<Step> seconded_;      ///< One that the node now trying it has found long too.
-  Seconds busy_s_ = 0;                ///< The most work that a node had in the last superstep.
+  KnownLong known_long_;
+  std::optional<Step> seconded_;  ///< One that the node now trying it has found long too.
+  Seconds busy_s_ = 0;            ///< The most work that a node had in the last superstep.
   Seconds busy_before_s_ = 0;
   Seconds longest_busy_s_ = 0;
 };
