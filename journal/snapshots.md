@@ -52,3 +52,10 @@ readers. Only the plain "XDMF Reader" shows a field whose width comes last.
 - `export` writes on the threads of one machine, and not on the nodes.
 - Shares are not paced, so on a network filesystem they compete with faces.
 - `.every` picks cells and does not average them.
+
+## A wrong file, from a manifest that was misread
+
+After a loss, the coordinator looks for snapshots that were left half made. If it found one's manifest damaged, it put a blank in its place, expecting that whoever went on
+would find the same damage. But the fault could be in its own reading. A healthy successor then laid out the file by the real manifest, and the nodes filled it by the blank. Two
+of the simulator's first 50,000 seeds with snapshots and sick nodes published a wrong file in this way. Now a blank is never finished, and the coordinator believes in damage only
+after three tries, each with a small file that does read back.

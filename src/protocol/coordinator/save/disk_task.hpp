@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/coordinator/office/office.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
 
@@ -12,6 +13,8 @@ namespace bellows::protocol {
 class DiskTask {
  public:
   static constexpr Seconds kBetweenTries = 2;
+  /// A file is believed to be damaged once it has been found so this often.
+  static constexpr int kTriesAtDamage = 3;
 
   explicit DiskTask(Office& office) : office_(office) {}
 
@@ -24,7 +27,16 @@ class DiskTask {
   void run(const char* name, Work work, Done done) {
     if (is_busy_ || !office_.context.due(next_try_)) return;
     is_busy_ = true;
-    office_.context.shared_disk().use(tasks_, name, std::move(work), [this, done](auto result) {
+    const auto warily = [work = std::move(work), self = office_.context.self(),
+                         disk = office_.context.config().job_disk] {
+      try {
+        return work();
+      } catch (const Damage&) {
+        store::Checkpoints(disk).check_own_reading(self);
+        throw;
+      }
+    };
+    office_.context.shared_disk().use(tasks_, name, warily, [this, done](auto result) {
       is_busy_ = false;
       office_.needs_review = true;
       error_ = result.error;

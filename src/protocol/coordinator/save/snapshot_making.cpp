@@ -14,8 +14,6 @@ using Report = wire::PartReport;
 constexpr Seconds kBetweenTries = 2;
 /// Less is not worth another node's opening the files for.
 constexpr std::uint64_t kLeastShareBytes = 1 << 20;
-/// Each try is on another node, if there is one.
-constexpr int kTriesAtDamage = 3;
 
 }  // namespace
 
@@ -25,7 +23,7 @@ SnapshotMaking::SnapshotMaking(Office& office, Triage& triage, std::string name)
 }
 
 SnapshotMaking::Progress SnapshotMaking::review() {
-  if (found_damaged_ + task_.times_damaged() >= kTriesAtDamage)
+  if (found_damaged_ + task_.times_damaged() >= DiskTask::kTriesAtDamage)
     return {Progress::kDamaged, progress().trouble};
   if (!order().has_manifest()) return follow_parts();
   if (order().has_assembly()) return follow_shares();

@@ -192,10 +192,11 @@ void Snapshotter::look_for_unfinished() {
   const Step until = office_.order().cursor().step();
   const auto next =
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
-  const auto work = [disk = office_.context.config().job_disk, own, until, next] {
+  const bool believes_damage = task_->times_damaged() >= DiskTask::kTriesAtDamage;
+  const auto work = [disk = office_.context.config().job_disk, own, until, next, believes_damage] {
     const store::Snapshots snapshots(disk);
     const auto checkpoints = store::Checkpoints(disk).list();
-    Step furthest = checkpoints.failures.empty() ? until : kNoStep;
+    Step furthest = checkpoints.failures.empty() && checkpoints.damage.empty() ? until : kNoStep;
     for (const auto& manifest : checkpoints.manifests)
       furthest = std::max(furthest, manifest.cursor().step());
     std::vector<wire::Manifest> found;
@@ -206,7 +207,7 @@ void Snapshotter::look_for_unfinished() {
             std::stoull(name) > furthest ? std::nullopt : snapshots.parts(name).read_manifest();
         manifest ? found.push_back(std::move(*manifest)) : snapshots.clean_up(name);
       } catch (const Damage&) {
-        // Whoever lays it out will find the same, and say that it is lost.
+        if (!believes_damage) throw;
         found.emplace_back().set_name(name);
         found.back().mutable_cursor()->set_step(std::stoull(name));
       }
@@ -225,7 +226,11 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
     const auto is_the_same = [&](const wire::CheckpointOrder& other) {
       return other.step() == step && other.snapshot().series() == manifest.snapshot().series();
     };
-    if (is_done_already(step)) {
+    // Only its manifest said which fields and cells it has, so it cannot be finished.
+    const bool is_damaged = !manifest.has_schema();
+    if (is_damaged && step <= until && !is_done_already(step))
+      give_up({}, step, "its manifest is damaged");
+    if (is_damaged || is_done_already(step)) {
       remove(manifest.name());
       continue;
     }
