@@ -346,6 +346,7 @@ BREACHES = {
     "the_sick_are_named": [
         lambda s: s.history.remove(retire(s).naming),
         lambda s: sicken(s, "e", "failing_writes", since=40),
+        lambda s: sicken(s, "stranger", "hung_mount", since=40),
     ],
     "the_sick_leave_with_an_error": [
         lambda s: retire(s).retired.update(code=0),
@@ -384,6 +385,8 @@ BREACHES = {
     "deadline_never_moves": [
         lambda s: s.leaver.update(deadline_in_s=20),
         lambda s: s.leaver.update(state="active"),
+        lambda s: s.leaver.update(state="sick", deadline_in_s=20),
+        lambda s: s.leaver.update(state="sick", deadline_in_s=None),
         lambda s: (s.leaver.update(state="active"), s.status.update(began=30.3, t=30.4)),
         lambda s: (s.leaver.update(state="active"), s.release.update(t=34)),
     ],

@@ -111,7 +111,7 @@ def deadline_never_moves(record):
 
 
 def _moved(demand, node, poll):
-    if node["state"] != "leaving":
+    if node["state"] not in ("leaving", "sick") or node["deadline_in_s"] is None:
         return "is no longer leaving"
     late = poll["began"] + node["deadline_in_s"] - demand.deadline
     if node["deadline_in_s"] > 0 and late > SLACK_S:

@@ -61,6 +61,8 @@ def the_sick_are_named(record):
             _was_asked_for(record, node, gone) or _was_struck(record, node, 0, gone)
         ):
             continue
+        if gone < due and ended["code"] > 0 and not record.events("joined", node=node):
+            continue  # It failed as it started, and the job never heard of it.
         yield f"{node} had {sickness.details['ailment']} {record.when(met)}, and was not named"
 
 
