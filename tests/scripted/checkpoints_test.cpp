@@ -153,6 +153,22 @@ TEST_P(Checkpoints, ALoneBadReaderNeverStartsTheJobAgain) {
   EXPECT_EQ(cluster().record().restore().cursor().step(), written.at(0));
 }
 
+TEST_P(Checkpoints, ABadWriterIsNotReleasedAsHealthyIfTheJobIsSuspendedFirst) {
+  adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 20; };
+  begin(4);
+  sicken(victim(), MountHealth::kFailsWrites);
+  ask_for_checkpoint();
+  run_until_event("sick");
+  machine(victim()).mount = {};
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until_event("suspended");
+  EXPECT_THAT(events("lost"), ElementsAre(victims_name()));
+  run_until([&] { return cluster().alive().empty(); });
+  start(1);
+}
+
 TEST_P(Checkpoints, NobodyIsBlamedForADiskThatFailsOrHangsForAll) {
   begin(4);
   for (int number = 0; number < 4; ++number) sicken(number, bad_writing());

@@ -253,11 +253,14 @@ void Draft::end(wire::JobState state, const std::string& outcome, Step step, boo
   record_.clear_halt();
   for (const auto& member : record_.members()) {
     // What the nodes hold may be newer than the checkpoint, if a fault has stopped the job.
-    const bool is_released = (state == wire::SUSPENDED && !needs_mending) ||
-                             (state == wire::FINISHED && is_wanted_back(record_, member));
-    if (!is_released) continue;
-    announce("released", member);
-    note_departure(record_, member.info(), wire::Departure::RELEASED);
+    if (state == wire::FAILED || needs_mending) break;
+    // A sick node that nobody asked for must not exit as if all were well.
+    const auto* retirement = retirement_of(record_, member.info().id());
+    const bool is_sick = retirement && !retirement->has_on_trial() && !retirement->is_wanted_back();
+    if (state == wire::FINISHED && !is_sick && !is_wanted_back(record_, member)) continue;
+    announce(is_sick ? "lost" : "released", member);
+    note_departure(record_, member.info(),
+                   is_sick ? wire::Departure::REFUSED : wire::Departure::RELEASED);
   }
   auto& event = announce(state == wire::FINISHED ? "finished"
                          : state == wire::FAILED ? "failed"
