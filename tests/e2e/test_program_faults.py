@@ -173,6 +173,18 @@ def test_a_newcomer_that_computes_wrongly_is_retired(job):
     assert not job.events.all("rollback")
 
 
+def test_wrong_newcomers_one_after_another_are_no_impure_kernel(job):
+    start_endless(job)
+    job.node("odd", env={"FICKLE": "odd"})
+    job.events.wait("sick", node="odd")
+    mark = job.events.mark()
+    job.node("odder", env={"FICKLE": "odd"})
+    job.events.wait("joined", node="odder")
+    job.release("b")
+    assert job.events.wait("sick", after=mark)["node"] == "odder"
+    assert job.status()["state"] == "running"
+
+
 def test_a_slow_receivers_opinion_of_a_wrong_node_is_heard(job):
     job.create(3, program("fickle", "--steps", 10**6), tile="16,16", save_every=5)
     job.ledger()

@@ -64,6 +64,13 @@ bool is_in_dispute(const wire::Record& record, NodeId shadow, NodeId owner) {
   });
 }
 
+bool is_a_newcomer_in_dispute(const wire::Record& record) {
+  return std::ranges::any_of(record.disputes(), [&](const wire::Dispute& dispute) {
+    const auto* shadow = member_named(record, dispute.shadow());
+    return shadow != nullptr && !shadow->working();
+  });
+}
+
 void note_dispute(Office& office, NodeId shadow, NodeId owner, const std::string& what) {
   const auto& record = office.draft();
   if (find_member(record, shadow) == nullptr || find_member(record, owner) == nullptr) return;
@@ -88,6 +95,8 @@ void note_agreement(Office& office, const wire::Resize& resize, const wire::Layo
   if (office.draft().disputes().empty()) return;
   const auto& record = office.draft();
   auto& disputes = office.changes.edit_disputes();
+  // Tiles can be moved, so those that were outvoted and have gone are no sign of an impure kernel.
+  erase_if(disputes, [&](const auto& one) { return !member_named(record, one.shadow()); });
   std::set<std::pair<NodeId, NodeId>> pairs;
   for_each_move(resize, [&](TileId tile, NodeId to) { pairs.emplace(to, owner_of(before, tile)); });
   for (const auto& [to, from] : pairs) {

@@ -24,6 +24,9 @@ bool stop_if_outvoted(Office& office);
 /// Owners that these newcomers have differed from, and should be compared with no more for now.
 std::set<NodeId> owners_to_avoid(const wire::Record& record, const std::set<NodeId>& newcomers);
 
+/// While a newcomer's results are in doubt, leavers cannot wait for it to be tried again.
+bool is_a_newcomer_in_dispute(const wire::Record& record);
+
 /// Whether that shadow is known to have differed from that owner.
 bool is_in_dispute(const wire::Record& record, NodeId shadow, NodeId owner);
 

@@ -58,6 +58,7 @@ bool Planning::should_take_on_newcomers(const wire::Resize& resize) const {
   const auto is_sender = [&](NodeId node) { return is_draining(*view.member(node)); };
   const auto senders = std::ranges::count_if(view.record().layout().nodes(), is_sender);
   if (senders == 0) return true;
+  if (is_a_newcomer_in_dispute(office_.draft())) return false;
   // A stream of them must leave each plan some time to get on.
   const Seconds age = office_.context.job_time() - resize.began_at();
   return resize.nodes_size() < senders && 2 * office_.bytes_done(resize) <= resize.bytes() &&
@@ -115,10 +116,11 @@ std::optional<Aim> Planning::choose_aim() {
 // ---- From an aim to a resize.
 
 Situation Planning::situation_for(Aim aim) const {
+  const bool takes_newcomers =
+      aim == Aim::kWave || (aim == Aim::kDrain && !is_a_newcomer_in_dispute(office_.draft()));
   auto situation = survey_.situation([&](const wire::Member& member) {
     if (member.working()) return true;
-    return aim != Aim::kBalance && !is_draining(member) &&
-           !laggards_.is_set_aside(member.info().id());
+    return takes_newcomers && !is_draining(member) && !laggards_.is_set_aside(member.info().id());
   });
   // A slow node is better than suspending the job.
   if (aim == Aim::kDrain && !plan::fits(situation.problem)) {

@@ -65,7 +65,11 @@ void Resizer::abort_for(NodeId node, const wire::Seeding& seeding) {
   office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
   office_.changes.abort_resizes(seeding.mismatch());
   planning_.replace_resizes_for(std::nullopt);
-  if (!office_.context.view().is_working(node)) laggards_.set_aside(node);
+  const bool is_newcomer = !office_.context.view().is_working(node);
+  if (is_newcomer) laggards_.set_aside(node);
+  // From now on a drain will do without newcomers, and that may be all that it needs.
+  const bool can_be_avoided =
+      is_newcomer && seeding.has_differing_tile() && !is_a_newcomer_in_dispute(office_.draft());
   if (seeding.has_differing_tile()) {
     const NodeId owner = owner_of(office_.draft().layout(), seeding.differing_tile());
     note_dispute(office_, node, owner, seeding.mismatch());
@@ -73,7 +77,8 @@ void Resizer::abort_for(NodeId node, const wire::Seeding& seeding) {
   }
   planning_.pause(std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
   // Leavers cannot wait for ever, and a checkpoint needs no replay.
-  if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles()) {
+  if (++mismatches_ >= tuning::kTrials && !can_be_avoided &&
+      planning_.are_leavers_left_with_tiles()) {
     office_.suspend("its tiles cannot be moved, as the kernel is impure");
   }
 }
