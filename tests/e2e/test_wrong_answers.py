@@ -53,3 +53,11 @@ def test_no_line_is_dropped_from_14400_receivers_when_the_coordinator_leaves(job
     alone = subprocess.run(command[:-2], capture_output=True, text=True, check=True)
     lines = [event["text"] for event in job.events.all("output")]
     assert len(lines) == 12 * 14401 and lines == alone.stdout.splitlines()[:-1]
+
+
+def test_programs_of_every_shape_compute_what_whole_arrays_do():
+    """medleys.py does the same on real nodes, under faults."""
+    for seed in range(20):
+        command = program("medley", seed, 2)
+        tiled = subprocess.check_output(command, text=True).splitlines()[:-1]
+        assert tiled == subprocess.check_output([*command, "plain"], text=True).splitlines(), seed
