@@ -29,6 +29,17 @@ The rule had been tested with newcomers that come one after the other.
 Six of the fourteen involve `amend`. It changes the computation from outside while nothing runs, and every place that remembers the past (checkpoints, the history, the ledger,
 sleeping nodes) has to be told. The simulator does not amend.
 
+## Reading each change as it lands
+
+- **Exports written by the nodes** let whoever may steer a job name a folder for them to write in. With a link in the draft's place, a colleague who could only read
+  JOB overwrote a file of the owner's with 400 MB of cells. A node now writes only in a folder of its owner's, which it keeps open.
+
+## A different program for each seed
+
+The other test programs were written by people who knew what the runtime does. `tests/programs/medley.cpp` draws one from a seed: one to three dimensions, periodic or not, staggered
+and wide fields, a different halo on each side in each phase, edge rules, swaps, scratch in the margins, and a time loop that follows its own reductions. It also computes the same on
+whole arrays, without the runtime. `tests/e2e/medleys.py` runs it on real nodes of up to four threads, which join, leave or are killed about twice a second, and then suspends, amends and resumes it.
+
 ## Suspicions that proved false
 
 - *Decisions made ahead skip the comparison of staggered points.* It is made when the partials' lines are taken, which happens for every superstep.

@@ -1,5 +1,7 @@
 #include "hdf5/export.hpp"
 
+#include <sys/stat.h>
+
 #include <atomic>
 #include <future>
 #include <mutex>
@@ -112,6 +114,11 @@ class Leader {
 double write_draft(store::CheckpointReader& checkpoint, const wire::Manifest& manifest,
                    const fs::path& path, const ExportOptions& options) {
   const auto skeleton = lay_out(manifest, store::cells_of(checkpoint, manifest.snapshot()));
+  // Whatever the umask, or other writers would not trust it. Any error is for the first write to
+  // meet.
+  std::error_code ignored;
+  fs::create_directories(path.parent_path(), ignored);
+  ::mkdir(path.c_str(), S_IRWXU);
   const auto folder =
       store::ExportFolder::create(store::posix_disk(path), manifest, skeleton, options.share_bytes);
   const bool needs_others = options.invite && folder.plan().shares() > 1;
@@ -159,7 +166,7 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
 }
 
 void join_export(const std::shared_ptr<store::Disk>& job, const fs::path& path, unsigned threads) {
-  const auto folder = store::ExportFolder::open(store::posix_disk(path));
+  const auto folder = store::ExportFolder::open(store::own_folder(path));
   const auto checkpoint = store::Checkpoints(job).open(folder.plan().checkpoint());
   repeat_on_threads(threads,
                     [&] { return folder.write_any(*checkpoint, random_number()).has_value(); });

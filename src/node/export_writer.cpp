@@ -26,7 +26,7 @@ void ExportWriter::write_share() {
 
 void ExportWriter::write_share_of(Export& one) try {
   if (!one.folder) {
-    one.folder = store::ExportFolder::open(store::posix_disk(one.path));
+    one.folder = store::ExportFolder::open(store::own_folder(one.path));
     one.checkpoint = store::Checkpoints(job_).open(one.folder->plan().checkpoint());
   }
   one.is_over = !one.folder->write_any(*one.checkpoint, std::random_device()());

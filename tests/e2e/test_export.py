@@ -61,6 +61,21 @@ def test_nodes_and_launched_writers_write_what_one_process_would(job, tmp_path):
     assert "--with failed: no machines" in export_with(DOOMED)[1]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
+def test_nodes_write_nothing_for_another_user(job, tmp_path):
+    """Who could put a link to any of the owner's files in the draft's place."""
+    job.start(["a"], program("kestrel", "--state-mib", 100, "--steps", 10**6, "--pace", 1))
+    job.events.wait("step")
+    colleague = "setpriv --euid 65534 --inh-caps +dac_override --ambient-caps +dac_override".split()
+    command = [*colleague, *program("bellows", "export", job.path, tmp_path / "out.h5")]
+
+    def is_refused():
+        assert "other processes" not in subprocess.check_output(command, text=True)
+        return "another user can write" in job.nodes["a"].stderr
+
+    wait_until(is_refused, "the node to be invited in time")
+
+
 def test_a_disk_that_fills_keeps_the_older_export_and_nothing_else(small_disk, job):
     folder, set_size = small_disk
     out = folder / "out.h5"

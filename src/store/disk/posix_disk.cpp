@@ -232,4 +232,15 @@ std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root, std::functio
   return std::make_shared<PosixDisk>(root, std::move(check));
 }
 
+std::shared_ptr<Disk> own_folder(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) fail("open", path);
+  const auto keep_open = [folder = std::make_shared<File>(descriptor, path)] {};
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0) fail("examine", path);
+  if (status.st_uid != geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
+    throw Error("another user can write in {}", path.string());
+  return posix_disk("/proc/self/fd/" + std::to_string(descriptor), keep_open);
+}
+
 }  // namespace bellows::store

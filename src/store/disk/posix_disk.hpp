@@ -13,4 +13,8 @@ namespace bellows::store {
 std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root,
                                  std::function<void()> check = {});
 
+/// A folder that someone else has named, who might put links in it. Throws Error unless it is ours,
+/// and nobody else can write there. The result stays that folder, whatever becomes of its path.
+std::shared_ptr<Disk> own_folder(const std::filesystem::path& path);
+
 }  // namespace bellows::store
