@@ -123,7 +123,7 @@ class ReleaseCheck : public Watcher {
     const auto was_asked_later = [&](const wire::Member& member) {
       return std::ranges::any_of(written.events(), [&](const wire::Event& event) {
         return event.event() == "release_requested" && event.node() == member.info().name() &&
-               event.t() > at;
+               event.version() == written.version() && event.t() > at;
       });
     };
     Seconds earliest = std::numeric_limits<Seconds>::infinity();
