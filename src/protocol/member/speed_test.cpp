@@ -87,9 +87,11 @@ void SpeedTest::advance() {
                         context_.due(test_->began_at + kLongestTest * context_.failure_timeout());
   const bool was_paused = contacts_.running_since() > test_->began_at;
   if (is_stuck || was_paused || std::ranges::any_of(test_->witnesses, has_left)) return end();
-  // A silence is no crawl, though no sample comes back in it either. It is for the detector.
+  // A silence either way is no crawl, though no sample comes back in it. It is for the detector.
   const Seconds since_last_look = context_.now() - std::exchange(test_->looked_at, context_.now());
-  if (contacts_.is_overdue(contacts_.heard_at(test_->witnesses[0].id)))
+  const NodeId first = test_->witnesses[0].id;
+  const Seconds reached_at = context_.post().counted_at(first).value_or(kNever);
+  if (contacts_.is_overdue(std::min(contacts_.heard_at(first), reached_at)))
     test_->slow_since += since_last_look;
   if (context_.due(test_->slow_since + context_.failure_timeout())) confess();
   if (!context_.due(test_->next_timing)) return;
