@@ -82,7 +82,9 @@ bool Work::has_room_for(const Replica& replica, const Run& run) const {
   Load all(context_.config().info.threads());
   if (context_.order().release_by() > 0)
     replicas_.for_each([&](const Replica& other) { all.add(other.cost); });
-  const Seconds step_s = std::max(context_.order().steering().longest_step_s(), all.seconds());
+  // The same costs, added in another order, may come to a little more.
+  const Seconds step_s =
+      std::max(context_.order().steering().longest_step_s(), all.seconds() + Agenda::kShort);
   return agenda_.has_room_for(replica, owned_, cursor_step_, step_s, share_.tally().has_value());
 }
 
