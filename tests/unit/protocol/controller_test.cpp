@@ -139,7 +139,8 @@ TEST(Controller, ACrawlerThatIsNeededSetsThePaceAndWorksOnlyWhenTimeIsShort) {
 }
 
 TEST(Controller, SeedsAreThrownAwayOnlyWhileThereIsTimeToSendThemAgain) {
-  const std::vector<Follower> followers = {survivor(4, 30), newcomer(8, 0, 2)};
+  std::vector<Follower> followers = {survivor(4, 30), newcomer(8, 0, 2)};
+  followers[0].seeding_s = 20;
   Conditions job = drain(80);
   job.planned_step_s = 4;
   job.age_s = 40;
@@ -156,11 +157,39 @@ TEST(Controller, TheJobStandsStillOnlyForADeepDebtAtTheLastMoment) {
   const auto stands_still = [](Seconds time_left_s, Seconds debt_s) {
     Conditions job = drain(time_left_s);
     job.seeding_left_s = 0;
-    return rule_on(job, {survivor(4, debt_s)}).stands_still;
+    Follower follower = survivor(4, debt_s);
+    follower.seeding_s = 20;
+    return rule_on(job, {follower}).stands_still;
   };
   EXPECT_TRUE(stands_still(27, 20));
   EXPECT_FALSE(stands_still(40, 20));
   EXPECT_FALSE(stands_still(1, 2));
+}
+
+TEST(Controller, TheJobDoesNotStandStillForADebtThatFreshSeedsWouldUndo) {
+  Conditions job = drain(10);
+  job.age_s = 100;
+  job.seeding_left_s = 0;
+  Follower follower = survivor(4, 70);
+  follower.seeding_s = 3;
+  EXPECT_TRUE(rule_on(job, {follower}).followers[0].starts_afresh);
+  EXPECT_FALSE(rule_on(job, {follower}).stands_still);
+  follower.seeding_s = 60;
+  EXPECT_FALSE(rule_on(job, {follower}).followers[0].starts_afresh);
+  EXPECT_TRUE(rule_on(job, {follower}).stands_still);
+}
+
+// Nothing replays while the job stands, so no check could ever clear it.
+TEST(Controller, AJobThatStandsStillMakesDoWithASlowerMachine) {
+  Conditions job = drain(-5);
+  job.planned_step_s = 4;
+  job.stands_still = true;
+  Follower follower = newcomer(7, 0, 1.7);
+  follower.is_checked = false;
+  follower.is_caught_up = true;
+  EXPECT_TRUE(rule_on(job, {follower}).commits);
+  follower.slowdown = 5;
+  EXPECT_FALSE(rule_on(job, {follower}).commits);
 }
 
 TEST(Controller, LeaversSeedFirstOnlyInTheSuperstepInWhichTheSeedingEnds) {

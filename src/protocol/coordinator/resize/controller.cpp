@@ -26,8 +26,8 @@ bool may_seed_again(const Conditions& job) {
 /// to make it faster, and so is never a reason for that.
 bool sets_the_pace(const Conditions& job, const Follower& follower) {
   if (!follower.is_newcomer) return true;
-  const bool will_have_to_do =
-      !may_seed_again(job) && follower.is_checked && follower.slowdown <= kCrawlingSlowdown;
+  const bool is_settled = job.stands_still || (!may_seed_again(job) && follower.is_checked);
+  const bool will_have_to_do = is_settled && follower.slowdown <= kCrawlingSlowdown;
   return !job.is_wave && (!is_suspect(follower) || follower.is_needed || will_have_to_do);
 }
 
@@ -119,16 +119,20 @@ void time_the_seeds(const Conditions& job, const Baseline& baseline, Ruling& rul
 }
 
 /// One that the budget cannot absorb in the supersteps on either side of a switch.
-bool is_deep(const Conditions& job, Seconds debt) {
-  return debt > (kMostWait + kMostLeftOver) * job.stall_budget_s;
+bool is_deep(const Conditions& job, const Baseline& baseline, Seconds debt) {
+  const Seconds room = ceiling_of(job, baseline) - baseline.settled_s;
+  return debt > room + kMostLeftOver * job.stall_budget_s;
 }
 
 /// Admission keeps seeds young, but a node that was paused is behind however young they were.
 /// `debt` is what this superstep will leave, so one that is told this is far from being ready.
 bool should_start_afresh(const Conditions& job, const Baseline& baseline, const Follower& follower,
                          Seconds debt) {
-  const Seconds to_pay = debt / (kMostWait * job.stall_budget_s) * ceiling_of(job, baseline);
-  return !job.stands_still && may_seed_again(job) && is_deep(job, debt - 2 * follower.one_seed_s) &&
+  // Short of time, the job would stand still for it.
+  const Seconds to_pay = job.stands_still || !may_seed_again(job)
+                             ? debt
+                             : debt / (kMostWait * job.stall_budget_s) * ceiling_of(job, baseline);
+  return is_deep(job, baseline, debt - 2 * follower.one_seed_s) &&
          to_pay > 2 * follower.seeding_s + baseline.now_s;
 }
 
@@ -141,7 +145,7 @@ bool must_stand_still(const Conditions& job, const Baseline& baseline, const Rul
   const Seconds paid_by_then = job.seeding_left_s > 0 ? 0 : 2 * (step_s - baseline.now_s);
   const Seconds needed =
       std::max(to_boundary_after_next, job.seeding_left_s) + std::max(0.0, debt - paid_by_then);
-  return is_deep(job, debt) && job.seeding_left_s <= 2 * debt &&
+  return is_deep(job, baseline, debt) && job.seeding_left_s <= 2 * debt &&
          needed + job.stall_budget_s > job.time_left_s;
 }
 
@@ -217,12 +221,14 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
     ruling.followers.push_back({verdict, debt, starts_afresh});
     ruling.commits &= verdict == Verdict::kReady && may_commit_to(job, ruling, follower);
     ruling.stall_s = std::max(ruling.stall_s, stall);
-    deepest = std::max(deepest, debt);
+    if (!starts_afresh) deepest = std::max(deepest, debt);
   }
   ruling.waits |= ruling.commits;
   // Seeds that are taken meanwhile go unchecked, so each newcomer must have been timed on others.
   const auto is_known = [&](const Follower& it) {
-    return is_waited_for(it) && (!it.is_newcomer || it.slowdown > 0 || it.missed_s > 0);
+    const bool is_in_doubt = is_suspect(it) && it.is_seeded && !it.is_checked;
+    return is_waited_for(it) && !is_in_doubt &&
+           (!it.is_newcomer || it.slowdown > 0 || it.missed_s > 0);
   };
   ruling.stands_still =
       std::ranges::all_of(followers, is_known) && must_stand_still(job, baseline, ruling, deepest);
