@@ -16,23 +16,24 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
   BELLOWS_CHECK(std::ssize(ruling.followers) == resize.nodes_size());
   const auto& view = office_.context.view();
   const Seconds now = office_.context.job_time();
-  const bool is_time_up = is_time_up_for_seeds(resize, ruling);
+  const double due_bytes = bytes_due(resize, ruling);
   const auto stuck = find_stuck(resize, ruling);
   std::optional<std::string> why;
   for (int i = 0; i < resize.nodes_size(); ++i) {
     const NodeId node = resize.nodes(i);
     const auto& name = view.member(node)->info().name();
     const auto& ruled = ruling.followers[i];
+    const auto& seeding = office_.seeding_of(resize, node);
     if (stays_too_slow(resize, node, ruled) || node == stuck) {
       if (!view.is_working(node)) give_less_to(node, resize, ruling);
       why = fmt::format("node {} cannot keep up with its share", name);
-    } else if (is_time_up && (ruling.may_seed_again || ruled.verdict == Verdict::kSilent) &&
-               !view.is_working(node) && !office_.seeding_of(resize, node).seeded()) {
+    } else if (!view.is_working(node) && !seeding.seeded() && seeding.bytes_done() < due_bytes &&
+               (ruling.may_seed_again || ruled.verdict == Verdict::kSilent)) {
       set_aside(node);
       why = fmt::format("node {} is far behind the others", name);
-      // Its share may just be the larger. The next to get it has longer, or a drain might never
-      // end.
-      if (!resize.wave()) seeding_s_ = now - resize.began_at();
+      // The fault may be its owner's. The next in its place has longer, or none might ever be
+      // ready.
+      if (ruled.verdict != Verdict::kSilent) seeding_s_ = now - resize.began_at();
     }
   }
   return why;
@@ -72,18 +73,23 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   return now > best.at + patience ? std::optional(node) : std::nullopt;
 }
 
-/// Links differ, so once half are ready the rest are given twice as long again as those took.
-bool Laggards::is_time_up_for_seeds(const wire::Resize& resize, const Ruling& ruling) {
-  const auto ready = std::ranges::count(ruling.followers, Verdict::kReady, &Ruling::Each::verdict);
-  if (2 * ready < resize.nodes_size()) return false;
-  const Seconds now = office_.context.job_time();
-  auto& half_ready_at = races_[resize.id()].half_ready_at;
-  if (!half_ready_at) {
-    half_ready_at = now;
-    seeding_s_ = std::max(seeding_s_, now - resize.began_at());
+/// What a newcomer should have received by now. Links differ, so once half are ready the rest are
+/// given twice as long again as those took, and more if they have more to receive.
+double Laggards::bytes_due(const wire::Resize& resize, const Ruling& ruling) {
+  double ready = 0;
+  double bytes = 0;
+  for (int i = 0; i < resize.nodes_size(); ++i) {
+    if (ruling.followers[i].verdict != Verdict::kReady) continue;
+    ++ready;
+    bytes += static_cast<double>(office_.seeding_of(resize, resize.nodes(i)).bytes_done());
   }
+  if (2 * ready < resize.nodes_size()) return 0;
+  const Seconds age = office_.context.job_time() - resize.began_at();
+  auto& half_ready_after = races_[resize.id()].half_ready_after;
+  if (!half_ready_after) seeding_s_ = std::max(seeding_s_, half_ready_after.emplace(age));
   const Seconds a_step = office_.order().step_s() + stall_budget(office_.context.settings());
-  return now > *half_ready_at + 2 * seeding_s_ + a_step;
+  const Seconds allowed = *half_ready_after + 2 * seeding_s_ + a_step;
+  return age > allowed ? bytes / ready * age / allowed : 0;
 }
 
 // ---- Dealing with them.

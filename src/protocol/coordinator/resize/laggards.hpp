@@ -42,7 +42,7 @@ class Laggards {
   struct Race {
     Best best;
     std::map<NodeId, Doubt> doubts;
-    std::optional<Seconds> half_ready_at;
+    std::optional<Seconds> half_ready_after;
   };
   struct Aside {
     Seconds until = 0;
@@ -51,7 +51,7 @@ class Laggards {
 
   bool stays_too_slow(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled);
   std::optional<NodeId> find_stuck(const wire::Resize& resize, const Ruling& ruling);
-  bool is_time_up_for_seeds(const wire::Resize& resize, const Ruling& ruling);
+  double bytes_due(const wire::Resize& resize, const Ruling& ruling);
   void give_less_to(NodeId node, const wire::Resize& resize, const Ruling& ruling);
 
   Office& office_;
