@@ -346,7 +346,9 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   save.set_layout(layout);
   save.set_source_layout(cursor.layout());
   save.set_replicate(replicate);
-  save.set_urgent(replicate && (layout != cursor.layout() || is_urgent()));
+  // Leavers that still have tiles would be killed with them, so only their own save is their equal.
+  save.set_urgent(replicate &&
+                  (has_leavers(cursor.layout()) ? layout != cursor.layout() : is_urgent()));
   if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
   *office_.edit_order().mutable_save() = std::move(save);
 
