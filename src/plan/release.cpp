@@ -13,10 +13,6 @@ namespace {
 /// For planning, writes to the ledger, and messages up and down the tree.
 constexpr Seconds kAllowance = 0.5;
 
-/// Of a bare save's time. A save that is slower still is held up by uplinks, or by nodes that send
-/// and receive at once, and a drain has less of both.
-constexpr double kMostHindrance = 0.5;
-
 std::vector<double> owned_bytes(const Problem& problem) {
   std::vector<double> bytes(problem.nodes.size());
   for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
@@ -150,8 +146,12 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
   const double link = pulse.link_bytes_per_s;
   // What a save loses to its start, its stragglers and the faces, so do both halves of a drain.
   const Seconds bare_save_s = burden.total / std::max(burden.owners, 1) / link;
+  // But not what it loses to uplinks, of which a drain needs less. Where there are racks the two
+  // cannot be told apart, and a loss beyond the save's own time points to an uplink in any case.
+  const bool has_racks = std::ranges::any_of(
+      problem.nodes, [&](const Node& node) { return node.rack != problem.nodes[0].rack; });
   const Seconds hindrance =
-      std::clamp(pulse.save_s - bare_save_s, 0.0, kMostHindrance * bare_save_s);
+      std::clamp(pulse.save_s - bare_save_s, 0.0, (has_racks ? kUneven - 1 : 1) * bare_save_s);
 
   Drain drain{.step_s = pulse.step_s,
               .new_step_s = pulse.step_s * burden.slowdown,

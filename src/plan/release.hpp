@@ -4,6 +4,9 @@
 
 namespace bellows::plan {
 
+/// A node that sends all its state has a few receivers, which are busy with others in turn.
+inline constexpr double kUneven = 1.25;
+
 /// The few figures on which the time of a release depends.
 struct Drain {
   Seconds seeding_s = 0;  ///< For the seeds to cross the busiest link.

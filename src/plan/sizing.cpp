@@ -12,9 +12,6 @@ namespace {
 /// The part of a link that carries tiles. Headers, halos and the pacing's headroom take the rest.
 constexpr double kUsable = 0.85;
 
-/// A node that sends all its state has a few receivers, which are busy with others in turn.
-constexpr double kUneven = 1.25;
-
 // In shares of the state.
 constexpr double kLeastMemory = 2;  ///< Live tiles, with their halos and working copies.
 constexpr double kAmpleMemory = 5;  ///< Also two saves, each with its second copies.
