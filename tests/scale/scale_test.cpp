@@ -124,6 +124,36 @@ TEST(Scale, ARequestDuringADrainGetsNoFalseWarning) {
   EXPECT_EQ(figures["acts"][0]["warnings"], 0);
 }
 
+// Sixteen come and eight go, each at a moment of its own.
+TEST(Scale, NewcomersAmongLeaversAreSoonInUse) {
+  for (const bool skew : {false, true}) {
+    const auto figures = play({.nodes = 32,
+                               .tiles = 1024,
+                               .state_bytes = 32.0 * (64 << 20),
+                               .link_mbit = 72,
+                               .skew = skew,
+                               .plan_s = 0.03,
+                               .rest_steps = 12,
+                               .acts = {{.grant = 16, .sigterm = 8, .over_s = 90}}});
+    ASSERT_EQ(figures["failure"], "");
+    EXPECT_LT(figures["acts"][0]["in_use_s"], 25);
+    EXPECT_LT(figures["acts"][0]["release_s"], 120);
+  }
+}
+
+TEST(Scale, TheEstimateForARequestThatIsQueuedCountsItsWait) {
+  const auto figures = play({.nodes = 32,
+                             .tiles = 1024,
+                             .state_bytes = 32.0 * (64 << 20),
+                             .link_mbit = 72,
+                             .plan_s = 0.03,
+                             .rest_steps = 12,
+                             .acts = {{.release = 8, .sigterm = 4, .wait_s = 17}}});
+  ASSERT_EQ(figures["failure"], "");
+  const Seconds took = figures["acts"][0]["release_s"];
+  EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, took / 4);
+}
+
 // The slowest newcomer's wait depends on where the boundaries and the saves happen to fall, so the
 // grant comes at each superstep of the saves' cycle.
 TEST(Scale, NewcomersWithNoTimeToSpareAreInUseSoonAfterTheirSeeds) {

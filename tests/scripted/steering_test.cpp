@@ -62,6 +62,32 @@ TEST_P(Steering, ALongDrainTakesOnANewcomer) {
   EXPECT_TRUE(cluster().member(node(8).id())->working());
 }
 
+// The drain has receivers enough, and takes a quarter of a minute.
+TEST_P(Steering, ANewcomerIsSeededBesideADrainAndCommittedAfterIt) {
+  begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 1);
+  reclaim(3, 4);
+  run_until_event("resize_begin");
+  join(4);
+  run_until_event("resize_begin");
+  EXPECT_EQ(cluster().record().resizes_size(), 2);
+  run_until_event("resize_commit");
+  EXPECT_FALSE(protocol::takes_part(cluster().record().layout(), node(3).id()));
+  time_until_working(4);
+  EXPECT_THAT(events("resize_abort"), IsEmpty());
+}
+
+TEST_P(Steering, AWaveThatLosesItsNewcomerDoesNotDisturbTheDrain) {
+  begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 1);
+  reclaim(3, 4);
+  run_until_event("resize_begin");
+  join(4);
+  run_until_event("resize_begin");
+  node(4).crash();
+  run_until_event("resize_commit");
+  EXPECT_THAT(events("resize_abort"), IsEmpty());
+  time_until_gone(3, 4);
+}
+
 TEST_P(Steering, OneSlowKernelDoesNotSetANewcomerAside) {
   begin_at({.kernel_s = 0.05}, 4, 1);
   machine(4).next_kernel_delay = 0.2 * GetParam();

@@ -27,10 +27,10 @@ void check(const wire::Record& record, const wire::Record& previous) {
   BELLOWS_CHECK(layout.number() >= previous.layout().number());
   BELLOWS_CHECK(layout.number() <= record.last_number());
   BELLOWS_CHECK(layout.keepers_size() == layout.owners_size());
-  // Only waves run beside each other, and no tile is in two of them.
+  // Only waves follow another resize, and no tile is in two.
   std::vector<bool> moves(layout.owners().size());
   for (const auto& resize : record.resizes()) {
-    BELLOWS_CHECK(resize.wave() || record.resizes_size() == 1);
+    BELLOWS_CHECK(resize.wave() || &resize == &record.resizes(0));
     for (const TileId tile : resize.tiles()) {
       BELLOWS_CHECK(!moves.at(tile));
       moves[tile] = true;

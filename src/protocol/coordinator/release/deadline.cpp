@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/coordinator/resize/proposal.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -31,13 +32,28 @@ std::optional<Seconds> Deadline::time_to_drain() const {
   return plan::estimate_release(problem, survey_.pulse()).released;
 }
 
-void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new) {
+/// For the queue, which begins from where the drain under way will leave the job.
+Seconds Deadline::time_in_its_turn() const {
+  auto situation = survey_.situation();
+  auto pulse = survey_.pulse();
+  add_to_waves(situation, office_.draft().resizes());
+  if (std::ranges::count(situation.problem.owners, plan::kNobody) > 0) return 0;
+  for (const auto& resize : office_.draft().resizes())
+    pulse.step_s = std::max<Seconds>(pulse.step_s, resize.step_s());
+  pulse.step_left_s = pulse.step_s / 2;
+  const Seconds wait =
+      expected_at_ ? *expected_at_ - office_.context.job_time() : time_to_drain().value_or(0);
+  return std::max(0.0, wait) + plan::estimate_release(situation.problem, pulse).released;
+}
+
+void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new, bool is_queued) {
   const auto is_working = [&](NodeId node) {
     const auto* member = find_member(office_.draft(), node);
     return member != nullptr && member->working();
   };
   if (std::ranges::none_of(reply.ids(), is_working)) return;
-  const auto drain = time_to_drain();
+  auto drain = time_to_drain();
+  if (drain && is_queued) drain = std::max(*drain, time_in_its_turn());
   reply.set_estimate_s(drain.value_or(2 * office_.order().step_s()));
   if (!drain) {
     reply.set_warning("the job does not fit on what remains, so it will checkpoint and suspend");

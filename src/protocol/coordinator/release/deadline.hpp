@@ -18,7 +18,7 @@ class Deadline {
   std::optional<Seconds> time_to_drain() const;
 
   /// Adds the estimate to a reply that names leavers, and a warning if there is cause.
-  void estimate(wire::Reply& reply, Seconds within, bool is_new);
+  void estimate(wire::Reply& reply, Seconds within, bool is_new, bool is_queued);
 
   void leavers_changed() { expected_at_.reset(); }
 
@@ -26,6 +26,7 @@ class Deadline {
   void review(bool are_more_coming);
 
  private:
+  Seconds time_in_its_turn() const;
   bool is_at_risk(Seconds deadline) const;
   void warn(const wire::Member& leaver);
 

@@ -13,17 +13,6 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// Whether it is worth queueing behind. One that has left a job on one node may be waiting for the
-/// next resize itself.
-bool is_ahead(const wire::Record& record, const wire::Member& member) {
-  const auto& layout = record.layout();
-  return member.working() && is_draining(member) &&
-         (layout.nodes_size() > 1 || takes_part(layout, member.info().id()));
-}
-
-}  // namespace
 
 // ---- Requests.
 
@@ -58,7 +47,13 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
       reply.add_released(receipt.names(i));
     }
   }
-  deadline_.estimate(reply, within, is_new);
+  const auto is_queued = [&](NodeId node) {
+    const auto* member = find_member(office_.draft(), node);
+    return member != nullptr && member->queued();
+  };
+  const bool waits =
+      std::ranges::any_of(receipt.ids(), is_queued) && can_wait_until(receipt.at() + within);
+  deadline_.estimate(reply, within, is_new, waits);
   return reply;
 }
 
@@ -166,9 +161,16 @@ void Demands::set_deadline(NodeId node, Seconds deadline) {
 /// trickle of them none would ever end.
 bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
   const Seconds within = release_within(office_.context.settings());
+  // To join the drain is quickest for the leavers, but puts off the newcomers that it is to employ.
+  const auto is_newcomer = [&](const wire::Member& member) {
+    return !member.working() && !member.has_deadline();
+  };
+  const Seconds lead =
+      leaver.working() && std::ranges::any_of(office_.draft().members(), is_newcomer)
+          ? stall_budget(office_.context.settings())
+          : tuning::kTimeToTell * within;
   const auto is_well_ahead = [&](const wire::Member& member) {
-    return is_ahead(office_.draft(), member) &&
-           member.deadline() < deadline - tuning::kTimeToTell * within;
+    return is_ahead(office_.draft(), member) && member.deadline() < deadline - lead;
   };
   // A sick node may be the very reason that those before it cannot go.
   if (retirement_of(office_.draft(), leaver.info().id()) != nullptr) return false;
@@ -215,7 +217,8 @@ bool Demands::can_wait_until(Seconds deadline) {
   return free_at + std::max(least, 2 * expected) < deadline;
 }
 
-/// The whole queue is called up when those before it have gone, or when it can wait no longer.
+/// The whole queue is called up when the leavers and waves before it are done, or when it can wait
+/// no longer.
 void Demands::review_queue() {
   Seconds earliest = kNever;
   bool is_anyone_ahead = false;
@@ -224,6 +227,8 @@ void Demands::review_queue() {
     is_anyone_ahead = is_anyone_ahead || is_ahead(office_.draft(), member);
   }
   if (earliest == kNever) return;
+  is_anyone_ahead =
+      is_anyone_ahead || std::ranges::any_of(office_.draft().resizes(), &wire::Resize::wave);
   if (is_anyone_ahead && office_.is_running()) {
     // A job that stands still for a drain would go on standing for all that were added to it.
     if (pace_.holds_the_job()) return;

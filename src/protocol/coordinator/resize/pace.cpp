@@ -25,6 +25,7 @@ void Pace::review() {
   bool wants_stop = false;
   for (const auto& resize : resizes) {
     const Ruling& ruling = rule_on(resize);
+    if (is_behind_a_drain(office_.context.record(), resize)) continue;
     if (ruling.waits) waited = std::max(waited, ruling.longest_step_s);
     wants_stop |= ruling.stands_still && office_.has_switched();
   }
@@ -41,7 +42,8 @@ void Pace::tell_the_nodes() {
   next.set_longest_step_s(promise_.longest_work_s);
   for (const auto& resize : office_.context.record().resizes()) {
     const Ruling& ruling = ruling_on(resize);
-    next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_work_s));
+    if (!is_behind_a_drain(office_.context.record(), resize))
+      next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_work_s));
     next.set_seed_age_s(std::max(next.seed_age_s(), ruling.seed_age_s));
     next.set_seeds_first_s(std::max(next.seeds_first_s(), ruling.seeds_first_s));
     if (ruling.seeding_outlasts_step) next.add_still_seeding(resize.id());

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/resize/disputes.hpp"
 #include "protocol/core/tuning.hpp"
 
@@ -47,22 +48,26 @@ std::set<NodeId> Planning::waiting_newcomers() const {
   return waiting;
 }
 
-/// Only waves run beside each other, so a newcomer would have to wait for any other resize to end.
-/// Balancing gives way to it. A drain takes it on, if it is short of receivers and has far to go.
 bool Planning::should_take_on_newcomers(const wire::Resize& resize) const {
   const auto is_new = [&](NodeId node) {
     return find_member(office_.draft(), node)->joined_at() > resize.began_at();
   };
-  if (resize.wave() || std::ranges::none_of(waiting_newcomers(), is_new)) return false;
+  if (!wants_newcomers(resize) || std::ranges::none_of(waiting_newcomers(), is_new)) return false;
+  // A stream of them must leave each drain some time to get on.
+  return !has_tiles_on_leavers(office_.context.view(), office_.draft().layout()) ||
+         office_.context.job_time() > resize.began_at() + stall_budget(office_.context.settings());
+}
+
+/// Balancing gives way to them. A drain takes them on, if it is short of receivers and has far to
+/// go.
+bool Planning::wants_newcomers(const wire::Resize& resize) const {
+  if (resize.wave()) return false;
   const auto& view = office_.context.view();
   const auto is_sender = [&](NodeId node) { return is_draining(*view.member(node)); };
   const auto senders = std::ranges::count_if(view.record().layout().nodes(), is_sender);
   if (senders == 0) return true;
-  if (is_a_newcomer_in_dispute(office_.draft())) return false;
-  // A stream of them must leave each plan some time to get on.
-  const Seconds age = office_.context.job_time() - resize.began_at();
-  return resize.nodes_size() < senders && 2 * office_.bytes_done(resize) <= resize.bytes() &&
-         age > stall_budget(office_.context.settings());
+  return !is_a_newcomer_in_dispute(office_.draft()) && resize.nodes_size() < senders &&
+         2 * office_.bytes_done(resize) <= resize.bytes();
 }
 
 /// A new coordinator learns the costs only after a superstep, and a drain cannot wait for that.
@@ -85,13 +90,23 @@ bool Planning::has_settled() const {
       std::min(last_change_ + tuning::kQuiet, first_change_ + tuning::kLongestBurst));
 }
 
+/// A wave's seeds take from any link that they share with a drain's, so that must have shown by its
+/// rate that it needs little of its time.
+bool Planning::has_room_beside(const wire::Resize& drain) const {
+  const Seconds age = office_.context.job_time() - drain.began_at();
+  const Seconds quick = tuning::kTimeInHand * (office_.order().release_by() - drain.began_at());
+  const double done = static_cast<double>(office_.bytes_done(drain)) / drain.bytes();
+  return !wants_newcomers(drain) && age < done * quick;
+}
+
 /// The more waves are under way, the longer the next one gathers. A steady trickle of newcomers so
 /// waits a little each, where a bare limit would have some wait for a whole wave to end.
 bool Planning::has_room_for_wave() const {
   const auto& resizes = office_.draft().resizes();
   if (resizes.empty()) return true;
   const int max_waves = static_cast<int>(office_.context.settings().max_waves());
-  return resizes[0].wave() && resizes.size() < (max_waves > 0 ? max_waves : tuning::kWaves) &&
+  const bool may_join = resizes[0].wave() || has_room_beside(resizes[0]);
+  return may_join && resizes.size() < (max_waves > 0 ? max_waves : tuning::kWaves) &&
          office_.context.job_time() >
              resizes.rbegin()->began_at() + tuning::kGatheringForEach * resizes.size();
 }
@@ -100,12 +115,16 @@ std::optional<Aim> Planning::choose_aim() {
   if (!office_.context.has_passed(not_before_) || !has_settled() || !survey_.is_informed())
     return {};
   const auto& record = office_.draft();
-  if (has_tiles_on_leavers(office_.context.view(), record.layout())) {
-    if (!flaw_ && !are_leavers_left_with_tiles()) return {};
+  if (has_tiles_on_leavers(office_.context.view(), record.layout()) &&
+      (flaw_ || are_leavers_left_with_tiles()))
     return office_.has_switched() ? std::optional(Aim::kDrain) : std::nullopt;
-  }
   if (flaw_) return Aim::kWave;
 
+  // Leavers that have had their wait let the waves under way end, but no more begin.
+  const auto holds_up_queue = [&](const wire::Member& it) { return is_ahead(record, it); };
+  if (std::ranges::any_of(record.members(), &wire::Member::queued) &&
+      std::ranges::none_of(record.members(), holds_up_queue))
+    return {};
   if (has_room_for_wave() && !waiting_newcomers().empty()) {
     return uplinks_.may_have_room() ? std::optional(Aim::kWave) : std::nullopt;
   }
@@ -120,6 +139,7 @@ Situation Planning::situation_for(Aim aim) const {
       aim == Aim::kWave || (aim == Aim::kDrain && !is_a_newcomer_in_dispute(office_.draft()));
   auto situation = survey_.situation([&](const wire::Member& member) {
     if (member.working()) return true;
+    if (aim == Aim::kWave && receives_in_drain(office_.draft(), member.info().id())) return true;
     return takes_newcomers && !is_draining(member) && !laggards_.is_set_aside(member.info().id());
   });
   // A slow node is better than suspending the job.

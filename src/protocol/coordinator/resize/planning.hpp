@@ -62,6 +62,8 @@ class Planning {
   Standing standing() const {
     return {Premise(office_.draft()), office_.order().cursor().layout(), survey_.censuses()};
   }
+  bool wants_newcomers(const wire::Resize& resize) const;
+  bool has_room_beside(const wire::Resize& drain) const;
   bool has_room_for_wave() const;
   std::set<NodeId> waiting_newcomers() const;
   Situation situation_for(Aim aim) const;

@@ -17,6 +17,16 @@ bool are_receivers_staying(const wire::Record& record, const wire::Resize& resiz
   });
 }
 
+bool is_behind_a_drain(const wire::Record& record, const wire::Resize& resize) {
+  return resize.wave() && !record.resizes(0).wave();
+}
+
+bool is_ahead(const wire::Record& record, const wire::Member& member) {
+  const auto& layout = record.layout();
+  return member.working() && is_draining(member) &&
+         (layout.nodes_size() > 1 || takes_part(layout, member.info().id()));
+}
+
 bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
   return std::isfinite(first_deadline(view, layout));
 }

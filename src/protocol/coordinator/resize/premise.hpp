@@ -21,6 +21,14 @@ struct Premise {
 /// None of those who are to receive tiles has gone, or is being drained.
 bool are_receivers_staying(const wire::Record& record, const wire::Resize& resize);
 
+/// A wave may be seeded beside a drain, but nothing waits for it and it does not commit. The
+/// drain's target would not have its moves.
+bool is_behind_a_drain(const wire::Record& record, const wire::Resize& resize);
+
+/// A leaver that is worth queueing behind. One that has left a job on one node may be waiting for
+/// the next resize itself.
+bool is_ahead(const wire::Record& record, const wire::Member& member);
+
 /// Whether the layout has tiles on a member that is being drained.
 bool has_tiles_on_leavers(const View& view, const wire::Layout& layout);
 

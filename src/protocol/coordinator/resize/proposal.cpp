@@ -77,6 +77,10 @@ std::optional<plan::Assignment> drain_beside_overfull(plan::Problem problem) {
 
 std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim aim,
                                               Seconds stall_budget_s) {
+  // Idle nodes come first. For that no node both gives and takes, which may prove too much for it.
+  if (aim == Aim::kBalance) {
+    if (auto employed = only_employ(problem); employed != problem.owners) return employed;
+  }
   auto owners = plan::choose_owners(problem);
   if (!owners && aim == Aim::kDrain) return drain_beside_overfull(problem);
   if (!owners && aim == Aim::kWave) {
@@ -100,9 +104,8 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
                                                                             : only_employ(problem);
   if (aim == Aim::kDrain) return owners;
   limit_overlap(problem, std::max(before, after) + tuning::kMostOverlap * stall_budget_s, *owners);
-  return plan::step_time(problem, *owners) < (1 - tuning::kWorthwhile) * before
-             ? *owners
-             : only_employ(problem);
+  return plan::step_time(problem, *owners) < (1 - tuning::kWorthwhile) * before ? *owners
+                                                                                : problem.owners;
 }
 
 }  // namespace
@@ -129,8 +132,9 @@ void add_to_waves(Situation& situation,
   problem.frozen.resize(problem.owners.size());
   for (const auto& wave : waves) {
     for_each_move(wave, [&](TileId tile, NodeId to) {
-      problem.owners[tile] = situation.index_of(to);
       problem.frozen[tile] = true;
+      if (situation.index_of(to) == plan::kNobody) return;
+      problem.owners[tile] = situation.index_of(to);
       problem.nodes[problem.owners[tile]].may_receive = false;
     });
   }

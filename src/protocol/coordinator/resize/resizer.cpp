@@ -86,6 +86,7 @@ void Resizer::abort_for(NodeId node, const wire::Seeding& seeding) {
 std::optional<std::string> Resizer::find_flaw() {
   const auto& view = office_.context.view();
   for (const auto& resize : view.record().resizes()) {
+    if (is_behind_a_drain(view.record(), resize)) break;
     for (const NodeId node : resize.nodes()) {
       const auto* member = view.member(node);
       if (member == nullptr) return "a node that was to receive tiles has gone";
@@ -110,7 +111,7 @@ void Resizer::commit_if_ready() {
   if (pace_.awaits_its_switch()) return;
   if (prepared_) return commit_prepared_wave();
   for (const auto& resize : office_.context.record().resizes()) {
-    if (!pace_.ruling_on(resize).commits) continue;
+    if (!pace_.ruling_on(resize).commits || is_behind_a_drain(office_.draft(), resize)) continue;
     if (!resize.wave()) return commit(resize, resize.target());
     busy_ = true;
     const auto work = [situation = survey_.situation(), resize] {
