@@ -15,8 +15,13 @@ double link_rate(const Context& context, const Receiver& receiver) {
   return measured > 0 ? measured : context.config().info.link_bytes_per_s();
 }
 
+bool Pulls::may_start_afresh() const {
+  return fresh_starts_ < tuning::kTrials;
+}
+
 /// The link's rate says nothing of an owner that is busy, or of an uplink. The last seeds do.
 Seconds Pulls::time_for(std::size_t seeds) const {
+  if (!may_start_afresh()) return kNever;
   const double rate = link_rate(context_, receiver_);
   const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
   const Seconds as_seen = quickest_s_ / static_cast<double>(admission_.window());

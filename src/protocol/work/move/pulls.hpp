@@ -33,7 +33,11 @@ class Pulls {
   void advance();
 
   bool has_asked_for_all() const { return waiting_.empty(); }
-  /// What so many would take, at best.
+  /// Not for ever, or a node that cannot keep up might never be done with seeds.
+  bool may_start_afresh() const;
+  void started_afresh() { ++fresh_starts_; }
+  void forget_fresh_starts() { fresh_starts_ = 0; }
+  /// What so many would take at best, if they may be pulled again.
   Seconds time_for(std::size_t seeds) const;
   double recent_bytes_per_s() const { return receiver_.meter().recent_bytes_per_s(); }
 
@@ -56,6 +60,7 @@ class Pulls {
   Admission admission_;
   std::map<NodeId, std::set<TileId>> waiting_;  ///< In order, so that neighbours come together.
   std::map<TileId, Asked> asked_;
+  int fresh_starts_ = 0;
   Seconds quickest_s_ = kNever;  ///< From asking to arrival, since a tile was last added.
 };
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/core/tuning.hpp"
-
 namespace bellows::protocol {
 
 Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Receiver& receiver,
@@ -80,7 +78,7 @@ std::map<TileId, NodeId> Shadows::wanted() const {
 void Shadows::follow_record() {
   if (shadows_.size() == switched_.size()) resize_ = 0;
   if (shadows_.empty()) has_time_to_spare_ = false;
-  if (shadows_.empty()) fresh_starts_ = 0;
+  if (shadows_.empty()) pulls_.forget_fresh_starts();
   for (const auto& resize : context_.record().resizes()) {
     if (std::ranges::find(resize.nodes(), context_.self()) == resize.nodes().end()) continue;
     resize_ = resize.id();
@@ -139,12 +137,10 @@ void Shadows::feed_closed(NodeId source, std::uint64_t transfer) {
   if (!has_run) seed_again({tile});
 }
 
-/// Not while a kernel is stuck, as the new seeds would only grow old behind it. And not for ever,
-/// or a node that cannot keep up might never be done with seeds.
+/// Not while a kernel is stuck, as the new seeds would only grow old behind it.
 void Shadows::start_afresh_if_told() {
   const auto& told = context_.order().steering().start_afresh();
-  if (std::ranges::find(told, context_.self()) == told.end() || fresh_starts_ >= tuning::kTrials)
-    return;
+  if (std::ranges::find(told, context_.self()) == told.end() || !pulls_.may_start_afresh()) return;
   if (replicas_.has_orphans()) return;
   std::set<TileId> behind;
   for (const auto& [tile, shadow] : shadows_) {
@@ -155,7 +151,7 @@ void Shadows::start_afresh_if_told() {
   }
   if (behind.empty() || Workload(context_, shadows_, comparisons_, replicas_).is_overrunning())
     return;
-  ++fresh_starts_;
+  pulls_.started_afresh();
   seed_again(behind);
 }
 

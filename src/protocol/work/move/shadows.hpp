@@ -70,7 +70,6 @@ class Shadows {
   std::vector<TileId> old_tiles_;  ///< Given away, and to come back, but not yet let go.
   std::uint64_t resize_ = 0;       ///< From its plan until its switch.
   bool has_time_to_spare_ = false;
-  int fresh_starts_ = 0;
 };
 
 }  // namespace bellows::protocol
