@@ -82,7 +82,7 @@ BUGS = {
         ),
     ],
     "a commit that leaves any debt": [
-        ("protocol/coordinator/resize/controller.cpp", "&& stall <= left_over", "&& left_over > 0")
+        ("protocol/coordinator/resize/controller.cpp", "stall <= left_over", "left_over > 0")
     ],
     "a checkpoint published before fsync": [("store/disk/files.cpp", "file_->sync();", "")],
 }

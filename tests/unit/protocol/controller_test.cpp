@@ -158,7 +158,7 @@ TEST(Controller, TheJobStandsStillOnlyForADeepDebtAtTheLastMoment) {
     Conditions job = drain(time_left_s);
     job.seeding_left_s = 0;
     Follower follower = survivor(4, debt_s);
-    follower.seeding_s = 20;
+    follower.seeding_s = 40;
     return rule_on(job, {follower}).stands_still;
   };
   EXPECT_TRUE(stands_still(27, 20));

@@ -156,30 +156,20 @@ bool may_commit_to(const Conditions& job, const Ruling& ruling, const Follower& 
   return !crawls(job, follower) || job.time_left_s < needed;
 }
 
-}  // namespace
-
-bool is_suspect(const Follower& follower) {
-  return follower.is_newcomer && follower.slowdown > kSuspectSlowdown;
+bool is_waited_for(const Conditions& job, const Baseline& baseline, const Follower& follower) {
+  return follower.is_heard && !is_too_slow(job, baseline, follower);
 }
 
-Ruling rule(const Conditions& job, std::span<const Follower> followers) {
-  BELLOWS_CHECK(job.stall_budget_s > 0 && !followers.empty());
-  BELLOWS_CHECK(!job.is_wave || job.time_left_s == job.kNone);
+/// Says how long the superstep may take. Gives the debt that may be left for the one after a
+/// switch.
+Seconds time_the_step(const Conditions& job, const Baseline& baseline,
+                      std::span<const Follower> followers, Ruling& ruling) {
   const Seconds budget = job.stall_budget_s;
-  const Baseline baseline = baseline_of(job, followers);
   const double steps = steps_to_pay(job, baseline);
   const bool is_seeded = std::ranges::all_of(followers, &Follower::is_seeded);
-  const auto is_waited_for = [&](const Follower& it) {
-    return it.is_heard && !is_too_slow(job, baseline, it);
-  };
-
-  Ruling ruling{.may_seed_again = may_seed_again(job), .affordable_load_s = baseline.affordable_s};
-  ruling.seed_age_s = budget * (job.has_time_to_spare ? kSeedAgeWithTimeToSpare : kSeedAge);
-
-  // How long the superstep may take.
   Seconds wait = 0;
   for (const auto& follower : followers) {
-    if (!is_waited_for(follower)) continue;
+    if (!is_waited_for(job, baseline, follower)) continue;
     const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, steps);
     const Seconds most =
         job.is_wave && !follower.is_seeded ? kMostWaitForSeeds * budget : job.kNone;
@@ -194,44 +184,65 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
   ruling.waits |= for_faces > baseline.now_s;
   ruling.longest_step_s =
       std::min(std::max(baseline.now_s + wait, for_faces), ceiling_of(job, baseline));
-
   ruling.longest_work_s =
       std::min(ruling.longest_step_s, baseline.settled_s + kMostHoldUp * budget);
+  return std::clamp(std::max(wait, for_faces > baseline.now_s ? lag_s : 0), kLeastLeftOver * budget,
+                    kMostLeftOver * budget);
+}
+
+Verdict verdict_on(const Conditions& job, const Baseline& baseline, const Follower& follower,
+                   bool is_debt_small) {
+  if (!follower.is_heard) return Verdict::kSilent;
+  if (is_too_slow(job, baseline, follower)) return Verdict::kTooSlow;
+  if (!follower.is_seeded) return Verdict::kSeeding;
+  // A seed that is taken while the job stands has nothing to replay, and so nothing to check.
+  const bool is_ready = job.stands_still ? follower.is_caught_up && follower.is_current
+                                         : follower.is_checked && is_debt_small;
+  return is_ready ? Verdict::kReady : Verdict::kBehind;
+}
+
+/// Seeds that are taken meanwhile go unchecked, so a newcomer must have been timed on others.
+bool may_stand_still_for(const Conditions& job, const Baseline& baseline,
+                         const Follower& follower) {
+  const bool is_timed = !follower.is_newcomer || follower.slowdown > 0 || follower.missed_s > 0;
+  const bool is_in_doubt = is_suspect(follower) && follower.is_seeded && !follower.is_checked;
+  return is_waited_for(job, baseline, follower) && is_timed && !is_in_doubt;
+}
+
+}  // namespace
+
+bool is_suspect(const Follower& follower) {
+  return follower.is_newcomer && follower.slowdown > kSuspectSlowdown;
+}
+
+Ruling rule(const Conditions& job, std::span<const Follower> followers) {
+  BELLOWS_CHECK(job.stall_budget_s > 0 && !followers.empty());
+  BELLOWS_CHECK(!job.is_wave || job.time_left_s == job.kNone);
+  const Seconds budget = job.stall_budget_s;
+  const Baseline baseline = baseline_of(job, followers);
+  Ruling ruling{.may_seed_again = may_seed_again(job), .affordable_load_s = baseline.affordable_s};
+  ruling.seed_age_s = budget * (job.has_time_to_spare ? kSeedAgeWithTimeToSpare : kSeedAge);
+  const Seconds left_over = time_the_step(job, baseline, followers, ruling);
   time_the_seeds(job, baseline, ruling);
 
-  // Who is ready, given that.
   const Seconds boundary = std::max({ruling.longest_step_s, job.step_s, job.elapsed_s});
-  const Seconds left_over = std::clamp(std::max(wait, for_faces > baseline.now_s ? lag_s : 0),
-                                       kLeastLeftOver * budget, kMostLeftOver * budget);
   Seconds deepest = 0;
+  bool may_stand_still = true;
   ruling.commits = true;
   for (const auto& follower : followers) {
     const Seconds stall = debt_after(job, baseline, follower, boundary, 1);
-    // A seed that is taken while the job stands has nothing to replay, and so nothing to check.
-    const bool is_ready = job.stands_still ? follower.is_caught_up && follower.is_current
-                                           : follower.is_checked && stall <= left_over;
-    const Verdict verdict = !follower.is_heard         ? Verdict::kSilent
-                            : !is_waited_for(follower) ? Verdict::kTooSlow
-                            : !follower.is_seeded      ? Verdict::kSeeding
-                            : is_ready                 ? Verdict::kReady
-                                                       : Verdict::kBehind;
     const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, 1);
+    const Verdict verdict = verdict_on(job, baseline, follower, stall <= left_over);
     const bool starts_afresh =
         verdict == Verdict::kBehind && should_start_afresh(job, baseline, follower, stall);
     ruling.followers.push_back({verdict, debt, starts_afresh});
     ruling.commits &= verdict == Verdict::kReady && may_commit_to(job, ruling, follower);
     ruling.stall_s = std::max(ruling.stall_s, stall);
+    may_stand_still &= may_stand_still_for(job, baseline, follower);
     if (!starts_afresh) deepest = std::max(deepest, debt);
   }
   ruling.waits |= ruling.commits;
-  // Seeds that are taken meanwhile go unchecked, so each newcomer must have been timed on others.
-  const auto is_known = [&](const Follower& it) {
-    const bool is_in_doubt = is_suspect(it) && it.is_seeded && !it.is_checked;
-    return is_waited_for(it) && !is_in_doubt &&
-           (!it.is_newcomer || it.slowdown > 0 || it.missed_s > 0);
-  };
-  ruling.stands_still =
-      std::ranges::all_of(followers, is_known) && must_stand_still(job, baseline, ruling, deepest);
+  ruling.stands_still = may_stand_still && must_stand_still(job, baseline, ruling, deepest);
   BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);
   return ruling;
 }
