@@ -16,14 +16,14 @@ constexpr Index kMaxTiles = Index{1} << 24;
 
 /// Many tiles spread evenly over many nodes and cross a link quickly; large ones compute faster.
 /// A small grid shares growth between the two, until it has 512 tiles. Then tiles grow to the size
-/// that is fast, and stay there until the job is very large: 4 GiB gives 683 tiles of 6 MiB, and
+/// that is fast, and stay there until the job is very large: 4 GiB gives 512 tiles of 8 MiB, and
 /// 6 TB gives 153,000 of 37 MiB.
 ///
 /// A job that knows its most nodes gives each enough tiles to even out a load in which some cells
 /// cost dozens of times more than others, unless that makes tiles so small that they are slow. Then
 /// a node gets just a few. With fast tiles to spare, it gets plenty for its threads.
 Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
-  constexpr double kFastMib = 6;
+  constexpr double kFastMib = 8;
   constexpr double kSlowMib = 1;
   constexpr double kFewForANode = 16;
   constexpr double kEnoughForANode = 64;
@@ -78,12 +78,17 @@ Index next_round_count(Index count) {
   return (count / step + 1) * step;
 }
 
-/// Cuts more finely across whichever dimension has the longest tiles, until there are enough. Rows
-/// are left several times as long as the other edges: each one starts the processor's prefetching
-/// afresh, ends in a part of a vector, and has a halo that lies in cache lines of its own
+/// Rows are left so many times as long as the other edges: each one starts the processor's
+/// prefetching afresh, ends in a part of a vector, and has a halo that lies in cache lines of its
+/// own. Once they are long, that matters less than the faces that a thin tile has
 /// (journal/tiles.md).
+Index row_ratio(std::size_t dimensions, Index row) {
+  constexpr Index kLongRow = 256;
+  return dimensions < 3 ? 16 : row < kLongRow ? 7 : 5;
+}
+
+/// Cuts more finely across whichever dimension has the longest tiles, until there are enough.
 Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
-  const Index row_ratio = definition.grid.extent.size() == 3 ? 5 : 16;
   Index least_edge = 8;
   for (const Halo& halo : halos_of(definition, definition.phases)) {
     least_edge = std::max(least_edge, Index{4} * halo.depth);
@@ -93,7 +98,7 @@ Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
   const CountLimits limits = count_limits(definition);
   Triple counts = limits.fewest;
   const auto length = [&](std::size_t d) {
-    return extent[d] / counts[d] * (d == 0 ? 1 : row_ratio);
+    return extent[d] / counts[d] * (d == 0 ? 1 : row_ratio(extent.size(), extent[0] / counts[0]));
   };
   const auto finer = [&](std::size_t d) {
     const Index least_grains = (least_edge - 1) / limits.grain[d] + 1;

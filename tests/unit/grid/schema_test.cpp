@@ -21,6 +21,7 @@ auto describing(std::shared_ptr<const Definition> definition,
 
 // A change here changes the digest of every job that does not give --tile.
 TEST(Schema, AutomaticTilingIsFixed) {
+  EXPECT_EQ(counts({{464, 458, 459}}), (Triple{2, 16, 16}));
   EXPECT_EQ(counts({{512, 512, 512}}), (Triple{3, 12, 16}));
   EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{24, 80, 80}));
   EXPECT_EQ(counts({{2048, 128}}), (Triple{12, 12, 1}));
