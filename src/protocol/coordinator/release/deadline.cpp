@@ -14,8 +14,10 @@ namespace {
 const wire::Member* first_due(const wire::Record& record, const std::set<NodeId>& except = {}) {
   const wire::Member* first = nullptr;
   for (const auto& member : record.members()) {
-    if (!member.working() || !member.has_deadline() || except.contains(member.info().id()))
-      continue;
+    // Any other leaver goes at once.
+    const NodeId node = member.info().id();
+    const bool must_wait = member.working() || member.queued() || node == record.coordinator();
+    if (!must_wait || !member.has_deadline() || except.contains(node)) continue;
     if (first == nullptr || member.deadline() < first->deadline()) first = &member;
   }
   return first;
