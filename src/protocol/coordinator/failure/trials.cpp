@@ -184,8 +184,9 @@ Seconds Trials::timeout(const Suspect& suspect) const {
   Seconds timeout = chosen > 0 ? chosen : kDefaultKernelTimeout;
   if (std::ranges::any_of(office_.draft().members(), &wire::Member::has_deadline))
     timeout *= kShareWhileLeaversWait;
-  // One long superstep says little about the next.
-  const Seconds usual = busy_before_s_ > 0 ? std::min(busy_s_, busy_before_s_) : busy_s_;
+  // One long superstep says little about the next. A new coordinator has seen none.
+  const Seconds last = busy_s_ > 0 ? busy_s_ : office_.order().step_s();
+  const Seconds usual = busy_before_s_ > 0 ? std::min(last, busy_before_s_) : last;
   const Seconds longest =
       std::max(longest_busy_s_, suspect.fault.has_tile() ? 0 : office_.tempo.longest_decision_s());
   return std::max({timeout, (suspect.is_working ? 1 : 2) * kTimesUsualWork * usual, 2 * longest});
