@@ -68,6 +68,8 @@ void Saves::begin(const wire::SaveOrder& order) {
     ++duty.missing_count[*level];
     if (const auto* copy = copies_.find(order.step(), tile)) {
       count_as_held(*copy);
+    } else if (context_.record().restore().packed()) {
+      duty.error = fmt::format("its copy of tile {} was damaged, and no tile is live", tile);
     } else if (is_owner || computes_it) {
       duty.to_pin.insert(tile);
     } else {
@@ -123,10 +125,14 @@ void Saves::limit_waiting() {
                           copies_.has_cursor(duty.order.step()) &&
                           context_.record().resizes().empty();
   if (!is_waiting) duty.progressed_at = context_.now();
-  // Long enough for a source that has died, or a link that has broken, to be dealt with as such.
-  // It doubles each time that it runs out, in case the wait is only for a very slow link.
-  const Seconds patience =
-      std::ldexp(2 * context_.failure_timeout() + 10 + context_.order().step_s(), waits_in_vain_);
+  // Long enough for a source that has died, or a link that has broken, to be dealt with as such,
+  // and for the copies to cross. It doubles each time that it runs out, in case the wait is only
+  // for a very slow link.
+  const double rate = receiver_.meter().bytes_per_s();
+  const auto left = static_cast<double>(duty.missing.size() * context_.engine().packed_bytes(0));
+  const Seconds to_cross = rate > 0 ? left / rate : 0;
+  const Seconds patience = std::ldexp(
+      2 * (context_.failure_timeout() + to_cross) + 10 + context_.order().step_s(), waits_in_vain_);
   if (!context_.due(duty.progressed_at + patience)) return;
   ++waits_in_vain_;
   duty.error =
