@@ -61,10 +61,11 @@ void Recovery::count_setback() {
   const auto& draft = office_.draft();
   const bool was_stepping = order.has_cursor() && order.era() == draft.era();
   if (!was_stepping || draft.restore().packed() || draft.has_halt()) return;
-  // Nodes may have run ahead, or have heard an order that this one has not.
+  // Nodes may have run ahead, or have heard an order of the last coordinator's that this one has
+  // not.
   wire::Setbacks now;
   now.set_first_step(order.cursor().step() + 1);
-  now.set_last_step(horizon_of(order) + 1);
+  now.set_last_step(horizon_of(order) + (order.term() < draft.term() ? 1 : 0));
   now.set_count(1);
   const auto& before = draft.setbacks();
   if (now.first_step() <= before.last_step() && now.last_step() >= before.first_step()) {
@@ -179,7 +180,7 @@ void Recovery::review() {
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
     restore_from_memory(std::move(situation), std::move(*save));
   } else if (!enlist_everyone()) {
-    restore_from_disk();
+    restore_from_disk(save ? save->cursor.step() : 0);
   }
 }
 
@@ -354,9 +355,15 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
   commit_when_planned(restore, std::move(work));
 }
 
-void Recovery::restore_from_disk() {
-  if (const auto choice = fallback_.choose())
-    lay_out_afresh(choice->restore.value_or(wire::Restore()));
+/// A save that is still in memory is given up only for a checkpoint that has come as far. The one
+/// that the history names may have been found damaged since.
+void Recovery::restore_from_disk(Step in_memory) {
+  const auto choice = fallback_.choose();
+  if (!choice) return;
+  const auto restore = choice->restore.value_or(wire::Restore());
+  if (restore.cursor().step() >= in_memory) return lay_out_afresh(restore);
+  office_.edit_order().set_checkpoint_step(restore.cursor().step());
+  office_.needs_review = true;
 }
 
 void Recovery::lay_out_afresh(wire::Restore restore) {

@@ -60,7 +60,7 @@ class Recovery {
   void discharge_the_empty_handed();
   void restore_from_memory(Situation situation, Save save);
   void salvage_or_halt(Situation situation, std::optional<Save> save);
-  void restore_from_disk();
+  void restore_from_disk(Step in_memory);
   void lay_out_afresh(wire::Restore restore);
   template <class Work>
   void commit_when_planned(wire::Restore restore, Work work);
