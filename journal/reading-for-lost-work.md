@@ -32,7 +32,8 @@ sleeping nodes) has to be told. The simulator does not amend.
 ## Reading each change as it lands
 
 - **Exports written by the nodes** let whoever may steer a job name a folder for them to write in. With a link in the draft's place, a colleague who could only read
-  JOB overwrote a file of the owner's with 400 MB of cells. A node now writes only in a folder of its owner's, which it keeps open.
+  JOB overwrote a file of the owner's with 400 MB of cells. A node now writes only in a folder of its owner's, which it keeps open. A colleague who ran a node of their own could
+  have done the like through the names of checkpoints, drafts and machines. So no path leaves its disk's folder any more, and only a file named as a draft is written in place.
 
 ## A different program for each seed
 

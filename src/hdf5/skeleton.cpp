@@ -157,12 +157,13 @@ class SparseFile {
   /// `holes` has the end of each by its beginning.
   std::vector<std::pair<std::uint64_t, Bytes>> read_around(std::map<haddr_t, haddr_t> holes) const {
     const auto disk = store::posix_disk("/");
-    const std::uint64_t size = disk->size(path_).value_or(0);
+    const std::string file = path_.substr(1);
+    const std::uint64_t size = disk->size(file).value_or(0);
     holes[size] = size;
     std::vector<std::pair<std::uint64_t, Bytes>> pieces;
     std::uint64_t from = 0;
     for (const auto& [begin, end] : holes) {
-      if (begin > from) pieces.emplace_back(from, disk->read(path_, from, begin - from));
+      if (begin > from) pieces.emplace_back(from, disk->read(file, from, begin - from));
       from = end;
     }
     return pieces;

@@ -186,7 +186,7 @@ class PosixDisk final : public Disk {
 
   void rename(const std::string& from, const std::string& to) override {
     std::error_code why;
-    fs::rename(reach(from), root_ / to, why);
+    fs::rename(reach(from), reach(to), why);
     if (why) fail("rename", root_ / from, why);
   }
 
@@ -217,7 +217,10 @@ class PosixDisk final : public Disk {
   }
 
  private:
-  fs::path reach(const std::string& path) const {
+  // Parts of some paths come from other processes, which may be a colleague's.
+  fs::path reach(const fs::path& path) const {
+    if (path.is_absolute() || std::count(path.begin(), path.end(), "..") > 0)
+      throw Error("{} is not within {}", path.string(), root_.string());
     if (check_) check_();
     return root_ / path;
   }

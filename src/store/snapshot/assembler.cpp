@@ -50,6 +50,9 @@ Assembler::Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selecti
 }
 
 void Assembler::write(const Cells& cells) {
+  // Another process has named the file, and must not have us write over a job's program.
+  if (!path_.substr(path_.rfind('/') + 1).starts_with("draft"))
+    throw Error("{} is no draft", path_);
   if (!file_) file_ = disk_->patch(path_);
   for (std::uint64_t written = 0; next_ < end_ && written < kPieceBytes;) {
     const TileId end = end_of_run();

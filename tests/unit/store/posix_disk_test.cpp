@@ -25,6 +25,16 @@ TEST(PosixDisk, CreatesExclusivelyAndReadsToTheEnd) {
   EXPECT_EQ(disk->read("a/b/file", 9, 1), "");
 }
 
+TEST(PosixDisk, NeverLeavesItsFolder) {
+  const testing::TempFolder folder;
+  const auto disk = posix_disk(folder.path() / "job");
+  disk->create("sick/a..b");
+  posix_disk(folder.path())->create("outside");
+  EXPECT_THROW(disk->remove("sick/../../outside"), Error);
+  EXPECT_THROW(disk->patch(folder.path() / "outside"), Error);
+  EXPECT_THROW(disk->rename("sick/a..b", "../outside"), Error);
+}
+
 TEST(PosixDisk, ReplacesListsAndRemoves) {
   const testing::TempFolder folder;
   const auto disk = posix_disk(folder.path());
