@@ -12,8 +12,8 @@ namespace bellows {
 /// Memory for the cells of one field of one tile, be that live, saved, or on its way between nodes.
 /// It is aligned to a cache line, and comes from the BufferPool.
 ///
-/// A copy of a Buffer shares its memory. That is how a tile is saved or sent without being copied.
-/// The rule for all holders is that what another may be reading is not written: see is_shared().
+/// A copy of a Buffer shares its memory. That is how a saved tile is sent without being copied.
+/// The rule for all holders is that what another may be reading is not written.
 class Buffer {
  public:
   Buffer() = default;

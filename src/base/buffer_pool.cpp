@@ -74,20 +74,59 @@ std::byte* BufferPool::take(std::size_t size) {
   if (size < kLeastPooled) {
     return static_cast<std::byte*>(::operator new(size, std::align_val_t{kCacheLine}));
   }
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
+  auto& spares = bins_[size].spares;
+  if (spares.empty()) return take_unbacked(size);
+  std::byte* block = spares.back().block;
+  spares.pop_back();
+  spare_bytes_ -= size;
+  used_bytes_ += size;
+  return block;
+}
+
+std::byte* BufferPool::take_unbacked(std::size_t size) {
   Bin& bin = bins_[size];
-  if (!bin.spares.empty()) {
-    std::byte* block = bin.spares.back().block;
-    bin.spares.pop_back();
-    spare_bytes_ -= size;
-    return block;
-  }
   if (bin.roomy.empty()) add_slab(bin, size);
   auto& unbacked = slabs_.at(bin.roomy.back()).unbacked;
   std::byte* block = unbacked.back();
   unbacked.pop_back();
   if (unbacked.empty()) bin.roomy.pop_back();
+  used_bytes_ += size;
   return block;
+}
+
+std::size_t BufferPool::missing(std::size_t size, std::size_t wanted) const {
+  if (size < kLeastPooled) return 0;
+  const auto bin = bins_.find(size);
+  return wanted - (bin == bins_.end() ? 0 : std::min(wanted, bin->second.spares.size()));
+}
+
+std::uint64_t BufferPool::shortfall(const BlockCounts& wanted) const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t bytes = 0;
+  for (const auto& [size, count] : wanted) bytes += size * missing(size, count);
+  return bytes;
+}
+
+std::size_t BufferPool::add_spare(const BlockCounts& wanted) {
+  std::unique_lock lock(mutex_);
+  const auto is_short = [&](const auto& entry) { return missing(entry.first, entry.second) > 0; };
+  const auto found = std::ranges::find_if(wanted, is_short);
+  if (found == wanted.end()) return 0;
+  const std::size_t size = found->first;
+  std::byte* block = take_unbacked(size);
+  lock.unlock();
+  for (std::size_t at = 0; at < size; at += page_bytes()) block[at] = {};
+  give_back(block, size);
+  return size;
+}
+
+void BufferPool::keep(BlockCounts spares) {
+  const std::lock_guard lock(mutex_);
+  kept_ = std::move(spares);
+  for (auto& [size, bin] : bins_) {
+    for (Spare& spare : bin.spares) spare.since = calls_;
+  }
 }
 
 /// Slabs grow with the bin, so that a small job's memory is not rounded up to huge pages.
@@ -107,6 +146,7 @@ void BufferPool::add_slab(Bin& bin, std::size_t size) {
 void BufferPool::give_back(std::byte* block, std::size_t size) noexcept {
   if (size < kLeastPooled) return ::operator delete(block, std::align_val_t{kCacheLine});
   const std::lock_guard lock(mutex_);
+  used_bytes_ -= size;
   try {
     bins_.at(size).spares.push_back({block, calls_});
     spare_bytes_ += size;
@@ -120,11 +160,15 @@ void BufferPool::free_idle(std::uint64_t calls) {
     const std::lock_guard lock(mutex_);
     ++calls_;
   }
-  free_while([&](const Spare& spare) { return calls_ - spare.since > calls; });
+  free_while([&](std::size_t size, const Bin& bin) {
+    const auto kept = kept_.find(size);
+    return calls_ - bin.spares.front().since > calls &&
+           (kept == kept_.end() || bin.spares.size() > kept->second);
+  });
 }
 
 void BufferPool::free_beyond(std::uint64_t bytes) {
-  free_while([&](const Spare&) { return spare_bytes_ > bytes; });
+  free_while([&](std::size_t, const Bin&) { return spare_bytes_ > bytes; });
 }
 
 /// The system calls are made without the lock, and one for each run of neighbours.
@@ -133,7 +177,7 @@ void BufferPool::free_while(Wanted wanted) {
   std::vector<Block> blocks;
   std::unique_lock lock(mutex_);
   for (auto& [size, bin] : bins_) {
-    for (; !bin.spares.empty() && wanted(bin.spares.front()); bin.spares.pop_front()) {
+    for (; !bin.spares.empty() && wanted(size, bin); bin.spares.pop_front()) {
       blocks.push_back({bin.spares.front().block, size});
       spare_bytes_ -= size;
     }
@@ -173,6 +217,11 @@ void BufferPool::note_unbacked(const Block& block, std::vector<Block>& empty_sla
 std::uint64_t BufferPool::spare_bytes() const {
   const std::lock_guard lock(mutex_);
   return spare_bytes_;
+}
+
+std::uint64_t BufferPool::used_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return used_bytes_;
 }
 
 /// Never destroyed, since threads that are left behind at exit may still hold buffers.

@@ -9,6 +9,9 @@
 
 namespace bellows {
 
+/// How many blocks of each size.
+using BlockCounts = std::map<std::size_t, std::size_t>;
+
 /// Where the memory of Buffers comes from. To touch a fresh page costs more than all else that a
 /// save does with it. So blocks are cut from slabs of huge pages, of which far fewer are needed,
 /// and a block that is given back is kept as a *spare* for a few seconds, since a save that follows
@@ -25,12 +28,21 @@ class BufferPool {
   /// Makes no system call, so a whole save may be dropped on any thread.
   void give_back(std::byte* block, std::size_t size) noexcept;
 
+  /// The bytes by which the spares fall short of these.
+  std::uint64_t shortfall(const BlockCounts& wanted) const;
+  /// Makes one of those that are missing, touching all its pages. Gives its size, or zero if none
+  /// is. Throws std::bad_alloc.
+  std::size_t add_spare(const BlockCounts& wanted);
+  /// These spares are soon to be used, and so count as idle only from the next call on.
+  void keep(BlockCounts spares);
+
   /// Returns to the system the spares that have lain unused through this many calls.
   void free_idle(std::uint64_t calls);
   /// Returns spares to the system until no more than this is left.
   void free_beyond(std::uint64_t bytes);
 
   std::uint64_t spare_bytes() const;
+  std::uint64_t used_bytes() const;
 
  private:
   struct Slab {
@@ -53,6 +65,8 @@ class BufferPool {
     std::size_t size = 0;
   };
 
+  std::size_t missing(std::size_t size, std::size_t wanted) const;
+  std::byte* take_unbacked(std::size_t size);
   void add_slab(Bin& bin, std::size_t size);
   template <class Wanted>
   void free_while(Wanted wanted);
@@ -61,6 +75,8 @@ class BufferPool {
   mutable std::mutex mutex_;
   std::map<std::size_t, Bin> bins_;
   std::map<std::byte*, Slab> slabs_;
+  BlockCounts kept_;
+  std::uint64_t used_bytes_ = 0;
   std::uint64_t spare_bytes_ = 0;
   std::uint64_t calls_ = 0;
 };

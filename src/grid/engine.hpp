@@ -46,10 +46,7 @@ struct FieldBuffer {
 /// One field as it was when it was pinned, whatever the tile has computed since.
 struct PinnedField {
   Step version = 0;
-
-  /// Whether pack() gives the tile's own memory, and so copies nothing.
-  bool is_by_reference = false;
-  std::function<Buffer()> pack;  ///< May be called on any thread.
+  std::function<Buffer()> pack;  ///< Gives a copy. May be called on any thread.
 };
 
 /// What is to happen next, as the program decides between two supersteps.
@@ -95,8 +92,8 @@ class Tile {
   /// The one for the neighbour on that side.
   virtual Face face(Side side) const = 0;
 
-  /// A field's own cells, or its list. It takes no time, since the cells are shared and not copied.
-  /// If they are still pinned when a kernel is to change them in place, compute() copies them.
+  /// A field's own cells, or its list. It takes no time, since the copy is made later: by whoever
+  /// first asks for it, or else by compute(), just before it changes the field.
   virtual PinnedField pin(std::uint32_t field) const = 0;
   Bytes pack(std::uint32_t field) const;
 
@@ -126,6 +123,8 @@ class Engine {
   /// A tile's size when packed, and in memory with its halos. Neither counts per-tile lists.
   virtual std::uint64_t packed_bytes(TileId tile) const = 0;
   virtual std::uint64_t live_bytes(TileId tile) const = 0;
+  /// Of one field when packed; zero for a list.
+  virtual std::uint64_t field_bytes(TileId tile, std::uint32_t field) const = 0;
 
   /// The tile at step zero. Throws Error if the program's start kernel throws.
   virtual std::unique_ptr<Tile> start(TileId tile) const = 0;
@@ -133,7 +132,8 @@ class Engine {
   /// Rebuilds a tile. `rim` may be empty. Throws Error if the sizes do not fit.
   std::unique_ptr<Tile> unpack(TileId tile, Step step, std::span<const PackedField> fields,
                                std::string_view rim) const;
-  /// The same, but a field that has no halo is not copied: the tile goes on in that very buffer.
+  /// The same, but a field that has no halo is not copied: the tile goes on in that very buffer,
+  /// which nobody else may use from then on.
   virtual std::unique_ptr<Tile> adopt(TileId tile, Step step, std::span<const FieldBuffer> fields,
                                       std::string_view rim) const = 0;
 

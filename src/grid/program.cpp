@@ -31,14 +31,17 @@ class ProgramEngine final : public Engine {
   }
 
   std::uint64_t packed_bytes(TileId tile) const override {
-    const Box box{tiling().lower(tile), tiling().upper(tile)};
     std::uint64_t bytes = 0;
-    for (const FieldSpec& field : definition_.fields) {
-      if (!field.per_tile) bytes += points_of(field, box).cells() * field.element_bytes;
-    }
+    for (std::uint32_t field = 0; field < field_count(); ++field) bytes += field_bytes(tile, field);
     return bytes;
   }
   std::uint64_t live_bytes(TileId) const override { return live_bytes_; }
+
+  std::uint64_t field_bytes(TileId tile, std::uint32_t field) const override {
+    const FieldSpec& spec = definition_.fields.at(field);
+    const Box box{tiling().lower(tile), tiling().upper(tile)};
+    return spec.per_tile ? 0 : points_of(spec, box).cells() * spec.element_bytes;
+  }
 
   std::unique_ptr<Tile> start(TileId id) const override {
     auto tile = blank(id);

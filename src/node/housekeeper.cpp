@@ -53,10 +53,7 @@ void Housekeeper::work(const std::stop_token& stop) {
   while (!alarm.wait_for(lock, stop, kChoresEvery, [&] { return stop.stop_requested(); })) {
     buffer_pool().free_idle(kRoundsToKeepSpares);
     memory_.check();
-    if (const auto current = shelf()) {
-      current->sweep(kFilesInARound);
-      current->spill_ahead(kFilesInARound);
-    }
+    if (const auto current = shelf()) current->sweep(kFilesInARound);
     write_files();
   }
 }

@@ -37,6 +37,7 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
       server_(pools_.front(), process.threads, process.trace, [this] { process_.doorbell.ring(); }),
       pools_{{{"compute", process.threads, kBackgroundNiceness},
               {"copy", std::min(1 + process.threads / kThreadsPerCopier, kMaxCopiers), 0},
+              {"pin", std::min(process.threads, kMaxCopiers), 0},
               {"decide", 1, 0},
               {"plan", 1, 0},
               {"checkpoint", 1, kBackgroundNiceness},

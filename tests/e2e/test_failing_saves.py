@@ -1,5 +1,7 @@
 """One node's memory or scratch disk fails in a save, or the survivors of a loss have no room."""
 
+import re
+
 import pytest
 from harness import Workload, bring_to_an_end, put_end_near
 
@@ -68,17 +70,21 @@ def test_a_node_that_has_no_memory_for_copies_is_retired(job, switches, referenc
     assert_saves_go_on_exactly(job, reference)
 
 
-def test_a_flip_in_memory_that_the_tile_shares_is_never_saved(job, tmp_path, reference):
+def test_a_flip_in_the_copy_of_a_field_that_never_changes_is_never_saved(job, tmp_path, reference):
     rocky = Workload(FRAIL.line + " --rock")
     # The first to hash a field, in the first save, is always its owner.
-    (tmp_path / "flip-live").touch()
+    (tmp_path / "flip-rock").touch()
     job.create(3, rocky.command(pace=0.2), tile=TILE, checkpoint_every=0)
     job.ledger()
     for name in "abc":
         job.node(name, env={"FRAIL_SWITCHES": str(tmp_path)})
-    assert "damaged in this node's memory" in job.events.wait("sick")["why"]
-    assert job.events.all("rollback")
+    warned = job.events.wait("warning", why=lambda why: "damaged" in why)
+    assert not (tmp_path / "flip-rock").exists()
     job.events.wait("saved")
+    assert not job.events.all("sick") and not job.events.all("rollback")
+    # Every later save shares that field with the first. A loss brings the copies to life.
+    job.nodes[re.search(r"node (\w+):", warned["why"])[1]].kill()
+    assert job.events.wait("rollback")["source"] == "memory"
     command = bring_to_an_end(job, rocky)
     assert job.digest() == reference(command, tile=TILE)
 

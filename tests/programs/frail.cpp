@@ -2,7 +2,7 @@
 // for these files. None of them changes any result.
 //
 // - flip: once, a bit flips in a copy of a tile, just after that was hashed. The file then goes.
-// - flip-live: the same, in a field that is large enough for a save to share it with the tile.
+// - flip-rock: the same, in the copy of a field that never changes, which later saves share.
 // - no-memory: there is no memory for a copy of a tile.
 // - disk-full: writing a spilled copy fails.
 // - disk-hangs: writing a spilled copy never returns.
@@ -29,7 +29,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kCopyBytes = sizeof(double) * 64 * 64;
 
 using Rock = std::array<double, 4>;
-constexpr std::size_t kSharedBytes = sizeof(Rock) * 64 * 64;
+constexpr std::size_t kRockBytes = sizeof(Rock) * 64 * 64;
 
 fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
@@ -54,7 +54,7 @@ extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::s
   static const auto real = reinterpret_cast<decltype(&XXH3_64bits_withSeed_dispatch)>(
       dlsym(RTLD_NEXT, "XXH3_64bits_withSeed_dispatch"));
   const std::uint64_t hash = real(bytes, size, seed);
-  if (size == kSharedBytes && unlink(switch_file("flip-live").c_str()) == 0) flip_a_bit(bytes);
+  if (size == kRockBytes && unlink(switch_file("flip-rock").c_str()) == 0) flip_a_bit(bytes);
   if (size != kCopyBytes) return hash;
   if (exists(switch_file("no-memory"))) throw std::bad_alloc();
   if (unlink(switch_file("flip").c_str()) == 0) flip_a_bit(bytes);

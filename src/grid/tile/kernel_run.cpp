@@ -21,14 +21,7 @@ KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& pla
                      std::span<const ArrayShape> shapes)
     : blueprint_(blueprint), plan_(plan), phase_(phase), fields_(fields), shapes_(shapes) {
   for (const std::uint32_t field : plan.changed) {
-    if (!needs_copy(plan.access[field])) {
-      // A field that only trades places is not written, unless it has padding to clear.
-      const bool is_written = plan.access[field] == Access::kUpdate ||
-                              blueprint.definition->fields[field].clear_padding != nullptr;
-      Buffer& cells = fields[field].cells;
-      if (is_written && cells.is_shared()) cells = Buffer::copy_of(cells.text());
-      continue;
-    }
+    if (!needs_copy(plan.access[field])) continue;
     copies_.resize(fields.size());
     if (blueprint.definition->fields[field].per_tile) continue;
     const std::size_t bytes = blueprint.buffer_bytes(field, shapes[field]);

@@ -60,6 +60,7 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
     throw Error("tile {} began superstep {} with a halo missing", id_, step_ + 1);
   }
   const PhaseSpec& spec = definition.phases[phase];
+  pins_.copy_out(blueprint_->phases[phase].changed);
   KernelRun run(*blueprint_, blueprint_->phases[phase], &spec, fields_, shapes_);
   run.box = box_;
   run.tile = id_;
@@ -254,30 +255,13 @@ Bytes LiveTile::pack_rim() const {
   return rim;
 }
 
-/// With no margin, a field's buffer is its packed form. To share a small one would save little.
-bool LiveTile::is_packed_already(std::uint32_t field) const {
-  constexpr std::size_t kWorthSharing = 64 << 10;
-  const ArrayShape& shape = shapes_[field];
-  return shape.bytes() >= kWorthSharing && !shape.has_margin();
-}
-
 PinnedField LiveTile::pin(std::uint32_t field) const {
   BELLOWS_CHECK(field < fields_.size());
-  const auto as_it_is = [&](const Buffer& packed, bool is_by_reference) {
-    return PinnedField{version(field), is_by_reference, [packed] { return packed; }};
-  };
   if (blueprint_->definition->fields[field].per_tile) {
-    return as_it_is(Buffer::copy_of(as_text(fields_[field].list)), false);
+    const Buffer list = Buffer::copy_of(as_text(fields_[field].list));
+    return {version(field), [list] { return list; }};
   }
-  if (is_packed_already(field)) return as_it_is(fields_[field].cells, true);
-  // The margins may go on being written meanwhile. They are not read.
-  const ArrayShape& shape = shapes_[field];
-  const auto gather = [shape, own = shape.own(), cells = fields_[field].cells] {
-    Buffer packed = Buffer::dirty(shape.bytes(own));
-    shape.gather(cells.data(), own, packed.chars());
-    return packed;
-  };
-  return {version(field), false, gather};
+  return {version(field), pins_.add(field, shapes_[field], fields_[field].cells)};
 }
 
 void LiveTile::unpack_field(std::uint32_t field, const Buffer& packed) {
@@ -289,7 +273,7 @@ void LiveTile::unpack_field(std::uint32_t field, const Buffer& packed) {
   }
   if (spec.per_tile) {
     fields_[field].list.assign(packed.data(), packed.data() + packed.size());
-  } else if (is_packed_already(field)) {
+  } else if (!shape.has_margin()) {
     fields_[field].cells = packed;
   } else {
     fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shape));

@@ -11,6 +11,7 @@
 #include "grid/engine.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/kernel_run.hpp"
+#include "grid/tile/pins.hpp"
 
 namespace bellows::grid {
 
@@ -65,7 +66,6 @@ class LiveTile final : public Tile {
   SharedBytes pack_face(FieldSet set, Side side) const;
   void add_seams(Partial& partial) const;
   void fill_outside(std::uint32_t field);
-  bool is_packed_already(std::uint32_t field) const;
   void unpack_field(std::uint32_t field, const Buffer& packed);
   std::uint64_t hash_field(std::uint32_t field) const;
 
@@ -80,6 +80,7 @@ class LiveTile final : public Tile {
   std::vector<FieldData> fields_;
   std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;
+  mutable Pins pins_;
 };
 
 }  // namespace bellows::grid

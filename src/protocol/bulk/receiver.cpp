@@ -155,7 +155,7 @@ bool Receiver::has_room_at(const Queued& next) const {
 }
 
 std::size_t Receiver::more_for_speed() const {
-  return pacer_.load().tiles_in_a_moment(context_.engine().packed_bytes(0));
+  return pacer_.load().tiles_in_a_moment(tile_bytes_);
 }
 
 // ---- One transfer.

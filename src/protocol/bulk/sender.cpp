@@ -75,7 +75,7 @@ Seconds Sender::next_slot_for(wire::Purpose purpose) const {
     ++busy;
     first_idle = std::min(first_idle, idle_at);
   }
-  const auto slots = kSlots + load_.tiles_in_a_moment(context_.engine().packed_bytes(0));
+  const auto slots = kSlots + load_.tiles_in_a_moment(tile_bytes_);
   const bool has_slot = busy < slots && transfers_.size() < 2 * slots;
   return std::max(right_of_way_.waits_until(purpose), has_slot ? 0 : first_idle);
 }

@@ -63,6 +63,7 @@ class Sender {
   std::uint32_t receivers() const;
 
   Context& context_;
+  const std::uint64_t tile_bytes_ = context_.engine().packed_bytes(0);
   Supply& seeds_;
   Supply& saves_;
   std::list<std::pair<NodeId, wire::Pull>> waiting_;  ///< By urgency. Receivers bound their share.

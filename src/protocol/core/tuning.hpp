@@ -37,6 +37,9 @@ inline constexpr double kMostOverlap = 0.35;
 inline constexpr double kOverhead = 0.25;
 /// Loads that differ by less than this, beside kNoise, count as equal.
 inline constexpr double kUnnoticed = 0.1;
+/// What each superstep may give to making room for a save: as a rule, and when leavers wait for it.
+inline constexpr double kMakingRoom = 0.15;
+inline constexpr double kMakingRoomInDrain = 0.35;
 
 // ---- In release deadlines.
 
@@ -47,6 +50,8 @@ inline constexpr double kTimeInHand = 1.0 / 3;
 inline constexpr double kTimeToTell = 1.0 / 8;
 /// However little a leaver holds, its drain is not put off with less left: a fault may yet come.
 inline constexpr double kLeastTimeToDrain = 0.6;
+/// The longest that a save waits for room. With leavers, it is a share of the time that is left.
+inline constexpr double kTimeToMakeRoom = 0.5;
 
 // ---- Ratios.
 
@@ -84,6 +89,9 @@ inline constexpr int kTrials = 3;
 
 /// Waves at once, unless the job says otherwise. Each is in the record, and in every review.
 inline constexpr int kWaves = 16;
+
+/// The bytes of fresh memory that a thread can take without notice: 0.1 s on the slowest machines.
+inline constexpr std::uint64_t kRoomAtOnceBytes = 32 << 20;
 
 // ---- In supersteps.
 

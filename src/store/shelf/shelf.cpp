@@ -5,7 +5,6 @@
 #include <map>
 #include <mutex>
 
-#include "base/buffer_pool.hpp"
 #include "base/check.hpp"
 #include "base/hash.hpp"
 
@@ -60,9 +59,40 @@ class Shelf::Store {
     live_bytes_ = bytes;
   }
 
-  void expect(std::uint64_t bytes) {
+  void expect(BlockCounts copies) {
     const std::lock_guard lock(mutex_);
-    expected_bytes_ = bytes;
+    next_save_ = std::move(copies);
+    next_save_bytes_ = 0;
+    for (const auto& [size, count] : next_save_) next_save_bytes_ += size * count;
+    if (is_room_kept_) keep(next_save_, next_save_bytes_);
+  }
+
+  void keep_room(bool is_kept) {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(is_room_kept_, is_kept) == is_kept) return;
+    is_kept ? keep(next_save_, next_save_bytes_) : keep({}, 0);
+  }
+
+  std::uint64_t lacking_bytes() const {
+    const std::uint64_t room = excess(room_for_spares(), buffer_pool().spare_bytes());
+    const std::lock_guard lock(mutex_);
+    const std::uint64_t wanted = memory_bytes_ + live_bytes_ + claimed_bytes_ + next_save_bytes_;
+    return std::min(memory_bytes_, excess(wanted, budget_bytes_)) +
+           std::min(room, buffer_pool().shortfall(next_save_));
+  }
+
+  /// What is spilled leaves memory that needs no touching, so that comes first.
+  void make_some_room() {
+    constexpr std::uint64_t kSomeBytes = 4 << 20;
+    std::unique_lock lock(mutex_);
+    const BlockCounts copies = next_save_;
+    expected_bytes_ = next_save_bytes_;
+    lock.unlock();
+    for (std::uint64_t made = 0, more = 1; made < kSomeBytes && more > 0; made += more) {
+      more = spill_oldest(true);
+      if (more == 0 && buffer_pool().spare_bytes() < room_for_spares())
+        more = buffer_pool().add_spare(copies);
+    }
   }
 
   bool claim(std::uint64_t bytes) {
@@ -81,17 +111,15 @@ class Shelf::Store {
   void make_room() {
     do {
       buffer_pool().free_beyond(room_for_spares());
-    } while (spill_oldest(false));
+    } while (spill_oldest(false) > 0);
   }
 
   /// If the disk will not take them, the pins find that out in their turn.
   void spill_ahead(std::size_t most) try {
-    for (; most > 0 && spill_oldest(true); --most) buffer_pool().free_beyond(room_for_spares());
+    for (; most > 0 && spill_oldest(true) > 0; --most) buffer_pool().free_beyond(room_for_spares());
   } catch (const Error&) {
     return;
   }
-
-  std::atomic<bool> has_found_live_damage = false;
 
   void sweep(std::size_t most) {
     std::unique_lock lock(mutex_);
@@ -132,19 +160,31 @@ class Shelf::Store {
     return bytes;
   }
 
-  /// A few may stay even when the budget is spent, so that what comes in can take the place of what
-  /// has just been spilled.
-  std::uint64_t room_for_spares() const {
-    const std::lock_guard lock(mutex_);
-    const std::uint64_t used = memory_bytes_ + live_bytes_ + claimed_bytes_;
-    return std::max(budget_bytes_ - std::min(budget_bytes_, used), budget_bytes_ / 256);
+  void keep(const BlockCounts& spares, std::uint64_t bytes) {
+    buffer_pool().keep(spares);
+    expected_bytes_ = bytes;
   }
 
-  /// False if all that nobody else is spilling fits in the budget.
-  bool spill_oldest(bool is_ahead) {
+  static std::uint64_t excess(std::uint64_t of, std::uint64_t over) {
+    return of - std::min(of, over);
+  }
+
+  /// A few may stay even when the budget is spent, so that what comes in can take the place of what
+  /// has just been spilled. A claim takes nothing from them until its copy has been made, which
+  /// only the pool can tell. A fifth of what is set aside for live tiles is not from the pool.
+  std::uint64_t room_for_spares() const {
+    const std::lock_guard lock(mutex_);
+    const std::uint64_t used =
+        std::max(memory_bytes_ + live_bytes_, buffer_pool().used_bytes() + live_bytes_ / 5);
+    return std::max(excess(budget_bytes_, used), budget_bytes_ / 256);
+  }
+
+  /// Gives the bytes, counting an empty blob as one; or zero if all that nobody else is spilling
+  /// fits in the budget.
+  std::uint64_t spill_oldest(bool is_ahead) {
     std::unique_lock lock(mutex_);
     const std::uint64_t others = live_bytes_ + claimed_bytes_ + (is_ahead ? expected_bytes_ : 0);
-    if (resident_.empty() || staying_bytes() + others <= budget_bytes_) return false;
+    if (resident_.empty() || staying_bytes() + others <= budget_bytes_) return 0;
     const auto [key, bytes] = *resident_.begin();
     spilling_.insert(resident_.extract(key));
     lock.unlock();
@@ -155,7 +195,7 @@ class Shelf::Store {
       resident_.insert(spilling_.extract(key));
       throw;
     }
-    return true;
+    return std::max<std::uint64_t>(bytes.size(), 1);
   }
 
   bool remove(const File& file) const try {
@@ -216,16 +256,18 @@ class Shelf::Store {
   std::vector<File> garbage_;
   std::uint64_t live_bytes_ = 0;
   std::uint64_t claimed_bytes_ = 0;
-  std::uint64_t expected_bytes_ = 0;
+  BlockCounts copies_;
+  std::uint64_t next_save_bytes_ = 0;
+  bool is_room_kept_ = false;
+  std::uint64_t expected_bytes_ = 0;  ///< Of the room that is kept: not yet claimed.
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
 };
 
 class Shelf::Item final : public Blob {
  public:
-  Item(std::shared_ptr<Store> store, Buffer bytes, std::uint64_t hash, Origin origin)
+  Item(std::shared_ptr<Store> store, Buffer bytes, std::uint64_t hash)
       : store_(std::move(store)),
-        origin_(origin),
         size_(bytes.size()),
         hash_(hash),
         key_(store_->add(std::move(bytes))) {}
@@ -237,15 +279,8 @@ class Shelf::Item final : public Blob {
   std::uint64_t hash() const override { return hash_; }
   Buffer fetch() const override { return store_->fetch(key_, hash_); }
 
-  bool is_intact(const Buffer& fetched) const override {
-    if (hash_bytes(fetched.text()) == hash_) return true;
-    if (origin_ == Origin::kLiveTile) store_->has_found_live_damage = true;
-    return false;
-  }
-
  private:
   std::shared_ptr<Store> store_;
-  Origin origin_;
   std::uint64_t size_;
   std::uint64_t hash_;
   Store::Key key_;
@@ -254,15 +289,15 @@ class Shelf::Item final : public Blob {
 Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller caller)
     : store_(std::make_shared<Store>(std::move(scratch), budget_bytes, std::move(caller))) {}
 
-std::shared_ptr<const Blob> Shelf::put(Buffer bytes, std::uint64_t hash, Origin origin) {
-  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash, origin);
+std::shared_ptr<const Blob> Shelf::put(Buffer bytes, std::uint64_t hash) {
+  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
   store_->make_room();
   store_->spill_ahead(2);  // More goes than comes, so copies from others leave the pins their room.
   return blob;
 }
 
 std::shared_ptr<const Blob> Shelf::put_anyway(Buffer bytes, std::uint64_t hash) {
-  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash, Origin::kCopy);
+  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
   try {
     store_->make_room();
   } catch (const Error&) {
@@ -271,21 +306,25 @@ std::shared_ptr<const Blob> Shelf::put_anyway(Buffer bytes, std::uint64_t hash) 
   return blob;
 }
 
-void Shelf::expect(std::uint64_t pinned_bytes) {
-  store_->expect(pinned_bytes);
+void Shelf::expect(BlockCounts copies) {
+  store_->expect(std::move(copies));
+}
+
+std::uint64_t Shelf::lacking_bytes() const {
+  return store_->lacking_bytes();
+}
+
+void Shelf::make_some_room() {
+  store_->make_some_room();
+}
+
+void Shelf::keep_room(bool is_kept) {
+  store_->keep_room(is_kept);
 }
 
 std::shared_ptr<void> Shelf::claim(std::uint64_t bytes) {
   if (!store_->claim(bytes)) return nullptr;
   return {store_.get(), [store = store_, bytes](void*) { store->drop_claim(bytes); }};
-}
-
-void Shelf::spill_ahead(std::size_t most) {
-  store_->spill_ahead(most);
-}
-
-bool Shelf::has_found_live_damage() const {
-  return store_->has_found_live_damage;
 }
 
 void Shelf::reserve(std::uint64_t live_bytes) {

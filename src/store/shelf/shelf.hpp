@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/buffer.hpp"
+#include "base/buffer_pool.hpp"
+#include "base/hash.hpp"
 #include "base/types.hpp"
 #include "store/disk/disk.hpp"
 
@@ -22,7 +24,7 @@ class Blob {
   virtual Buffer fetch() const = 0;
 
   /// Whether what fetch() gave still has the hash, though it may never have left memory.
-  virtual bool is_intact(const Buffer& fetched) const = 0;
+  bool is_intact(const Buffer& fetched) const { return hash_bytes(fetched.text()) == hash(); }
 };
 
 /// One tile as of one superstep. Copies share the blobs of the fields that did not change.
@@ -48,12 +50,9 @@ class Shelf {
       std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes,
       Caller caller = [](const auto& call) { call(); });
 
-  /// Whether a live tile has, or has had, that very memory.
-  enum class Origin : bool { kCopy, kLiveTile };
-
   /// May block. `hash` is hash_bytes() of the bytes. Throws Error if they fit neither in the budget
   /// nor on the disk.
-  std::shared_ptr<const Blob> put(Buffer bytes, std::uint64_t hash, Origin origin = Origin::kCopy);
+  std::shared_ptr<const Blob> put(Buffer bytes, std::uint64_t hash);
 
   /// The same, but if the disk will not have them they stay in memory, beyond the budget.
   std::shared_ptr<const Blob> put_anyway(Buffer bytes, std::uint64_t hash);
@@ -63,15 +62,17 @@ class Shelf {
   void reserve(std::uint64_t live_bytes);
 
   /// A tile that is pinned for a save must have room at once, or its superstep would wait for the
-  /// disk. So the next save's pins are announced, and room is made for them ahead of time.
-  void expect(std::uint64_t pinned_bytes);
+  /// disk, or for fresh pages. So the next save's copies are announced, and room is made
+  /// beforehand.
+  void expect(BlockCounts copies);
+  /// How much has yet to be spilled or touched for them, as far as the budget allows.
+  std::uint64_t lacking_bytes() const;
+  /// Does a few megabytes of that. May block, and throws if the disk or the memory fails.
+  void make_some_room();
+  /// While this is set, memory that is ready for them does not go back to the system.
+  void keep_room(bool is_kept);
   /// Holds room for a pin, for as long as the claim is kept. Null if there is none. Never blocks.
   std::shared_ptr<void> claim(std::uint64_t bytes);
-  /// Spills up to so many blobs for the sake of the pins that are expected. May block.
-  void spill_ahead(std::size_t most);
-
-  /// Whether a blob that was not intact is a live tile's memory, which is then damaged too.
-  bool has_found_live_damage() const;
 
   /// Frees the disk space of blobs that have gone, or of so many. May block. Each spill frees a
   /// little too.

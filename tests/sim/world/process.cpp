@@ -52,6 +52,7 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id)
       job_disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), id, &machine.mount)) {
   pools_[static_cast<int>(protocol::Pool::kCompute)].threads = machine.spec.threads;
   pools_[static_cast<int>(protocol::Pool::kCopy)].threads = 2;
+  pools_[static_cast<int>(protocol::Pool::kPin)].threads = 2;
   cluster.network().attach({id, machine.name}, machine.port, *this);
   carrier_ = std::make_shared<Carrier>([this](NodeId to, wire::Message header, Bytes bytes) {
     if (!alive_) return;

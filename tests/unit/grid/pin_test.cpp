@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <bellows/bellows.hpp>
+#include <future>
 
 #include "support/programs.hpp"
 
@@ -57,23 +58,29 @@ TEST_F(Pins, KeepTheirValuesWhileTheTileComputesOn) {
   }
 }
 
-TEST_F(Pins, AFieldIsCopiedOnlyIfItIsStillPinnedWhenItChanges) {
-  const auto memory = [&](Field field) { return tile_->pin(field).pack().data(); };
-  const auto* const first = memory(kUpdated);
+TEST_F(Pins, LeaveTheTileInItsOwnMemory) {
+  const auto* const memory = tile_->memory()[kUpdated].data();
+  const auto pin = tile_->pin(kUpdated);
   compute(*tile_);
-  EXPECT_EQ(memory(kUpdated), first);
-  const std::array pins{tile_->pin(kUpdated), tile_->pin(kStill)};
-  compute(*tile_);
-  EXPECT_NE(memory(kUpdated), first);
-  EXPECT_EQ(memory(kStill), pins[1].pack().data());
+  EXPECT_EQ(tile_->memory()[kUpdated].data(), memory);
+  EXPECT_NE(pin.pack().data(), memory);
 }
 
-TEST_F(Pins, ATileThatAdoptsThemComputesTheSameAndLeavesThemAlone) {
+TEST_F(Pins, CanBePackedWhileTheTileComputes) {
+  for (int round = 0; round < 100; ++round) {
+    const Bytes before = tile_->pack(kUpdated);
+    auto packed = std::async(std::launch::async, tile_->pin(kUpdated).pack);
+    compute(*tile_);
+    ASSERT_TRUE(packed.get().text() == before);
+  }
+}
+
+TEST_F(Pins, ATileThatAdoptsThemComputesTheSame) {
   std::vector<FieldBuffer> fields;
   for (std::uint32_t field = 0; field < kCount; ++field)
     fields.push_back({tile_->version(field), tile_->pin(field).pack()});
   const auto twin = engine_->adopt(0, tile_->step(), fields, {});
-  EXPECT_EQ(twin->pin(kStill).pack().data(), fields[kStill].bytes.data());
+  EXPECT_EQ(twin->memory()[kStill].data(), fields[kStill].bytes.data());
   compute(*twin);
   compute(*tile_);
   EXPECT_EQ(twin->hash(), tile_->hash());

@@ -49,6 +49,20 @@ TEST_F(Pool, FreeingABlockLeavesItsNeighboursAsTheyWere) {
   }
 }
 
+TEST_F(Pool, MakesSparesAheadOfTimeAndKeepsThemWhileTheyAreWanted) {
+  const BlockCounts wanted{{kBlock, 3}, {100, 5}};
+  EXPECT_EQ(pool_.shortfall(wanted), 3 * kBlock);
+  while (pool_.add_spare(wanted) > 0) {
+  }
+  EXPECT_EQ(pool_.spare_bytes(), 3 * kBlock);
+  pool_.keep({{kBlock, 2}});
+  pool_.free_idle(0);
+  EXPECT_EQ(pool_.shortfall(wanted), kBlock);
+  pool_.keep({});
+  pool_.free_idle(0);
+  EXPECT_EQ(pool_.spare_bytes() + pool_.used_bytes(), 0);
+}
+
 TEST(Buffer, IsNotRecycledWhileAnotherHoldsIt) {
   Buffer live = Buffer::copy_of("cells");
   const Buffer pinned = live;

@@ -48,26 +48,16 @@ TEST(Shelf, MakesRoomAheadOfTimeForThePinsOfTheNextSave) {
   Shelf shelf(std::make_shared<FakeDisk>(), 350);
   const std::array blobs{put(shelf, 'a'), put(shelf, 'b'), put(shelf, 'c')};
   EXPECT_EQ(shelf.claim(100), nullptr);
-  shelf.expect(200);
-  shelf.spill_ahead(10);
+  shelf.expect({{100, 2}});
+  EXPECT_EQ(shelf.lacking_bytes(), 150);
+  shelf.make_some_room();
+  EXPECT_EQ(shelf.lacking_bytes(), 0);
   EXPECT_EQ(shelf.bytes_in_memory(), 100);
   auto claims = std::vector{shelf.claim(100), shelf.claim(100)};
   EXPECT_THAT(claims, ::testing::Each(::testing::NotNull()));
   EXPECT_EQ(shelf.claim(100), nullptr);
   claims.pop_back();
   EXPECT_NE(shelf.claim(100), nullptr);
-}
-
-TEST(Shelf, KnowsWhenDamageIsInALiveTilesMemory) {
-  for (const auto origin : {Shelf::Origin::kCopy, Shelf::Origin::kLiveTile}) {
-    Shelf shelf(std::make_shared<FakeDisk>(), 1000);
-    const Buffer cells = Buffer::copy_of("cells");
-    const auto blob = shelf.put(cells, hash_bytes("cells"), origin);
-    EXPECT_TRUE(blob->is_intact(blob->fetch()));
-    cells.chars()[0] ^= 1;
-    EXPECT_FALSE(blob->is_intact(blob->fetch()));
-    EXPECT_EQ(shelf.has_found_live_damage(), origin == Shelf::Origin::kLiveTile);
-  }
 }
 
 TEST(Shelf, ASpillRemovesSomeOfADroppedSavesFilesButNotAll) {

@@ -22,7 +22,7 @@ void SaveBudget::watch() {
     cursor_.set_issued_at(cursor.issued_at());
     is_saving_ = is_moving_ = false;
   }
-  is_saving_ = is_saving_ || order.has_save();
+  is_saving_ = is_saving_ || order.has_save() || order.save_is_near();
   is_moving_ = is_moving_ || !office_.context.record().resizes().empty();
 }
 
@@ -38,8 +38,8 @@ void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double super
   }
 }
 
-void SaveBudget::began() {
-  began_at_ = office_.context.now();
+void SaveBudget::began(Seconds waited) {
+  began_at_ = office_.context.now() - waited;
   sent_bytes_ = 0;
   lost_ = {0, lost_[0], lost_[1]};
 }

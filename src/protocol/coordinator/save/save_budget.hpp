@@ -20,8 +20,8 @@ class SaveBudget {
 
   /// To be called whenever the order may have changed.
   void watch();
-  /// A save has been ordered, or could be kept.
-  void began();
+  /// A save has been ordered, after waiting so long for room; or it could be kept.
+  void began(Seconds waited);
   void succeeded();
 
   /// From the order of one save to that of the next.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 
 void Saver::reset() {
@@ -39,6 +41,9 @@ void Saver::note_flaw(const wire::Flaw& flaw) {
 
 void Saver::follow() {
   budget_.watch();
+  const bool lacks_room = office_.total != nullptr && office_.total->lacks_room();
+  if (std::exchange(lacks_room_, lacks_room) && !lacks_room && is_near_)
+    office_.needs_review = true;
   if (office_.total != nullptr && office_.total->has_flaw()) note_flaw(office_.total->flaw());
   const auto& order = office_.order();
   if (!order.has_save() || keeping_) return;
@@ -256,6 +261,7 @@ bool Saver::is_due() const {
   if (!is_on_two_nodes(kept.layout()) && is_on_two_nodes(order.cursor().layout())) return true;
   const auto& settings = office_.context.settings();
   if (settings.has_save_every()) return horizon_of(order) - kept.step() >= settings.save_every();
+  if (order.save_is_near()) return true;
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
@@ -265,6 +271,28 @@ bool Saver::is_due() const {
 }
 
 void Saver::review() {
+  is_near_ = false;
+  order_if_called_for(true);
+  if (is_near_ == office_.order().save_is_near()) return;
+  office_.edit_order().set_save_is_near(is_near_);
+  near_since_ = office_.context.now();
+}
+
+Seconds Saver::waited_for_room() const {
+  return office_.order().save_is_near() ? office_.context.now() - near_since_ : 0;
+}
+
+/// Tells the nodes that a save is near, if some lack the room for it. True while it should wait.
+bool Saver::wait_for_room() {
+  const auto& order = office_.order();
+  if (!lacks_room_ || order.hurry()) return false;
+  const Seconds left = order.release_by() > 0 ? order.release_by() - office_.context.job_time()
+                                              : release_within(office_.context.settings());
+  is_near_ = waited_for_room() < tuning::kTimeToMakeRoom * left;
+  return is_near_;
+}
+
+void Saver::order_if_called_for(bool may_wait) {
   const auto& current = office_.order();
   if (keeping_ || !office_.context.due(retry_at_)) return;
   const auto& save = current.save();
@@ -283,7 +311,8 @@ void Saver::review() {
   if (current.has_save() && !holds_up_leavers && !is_held_up) return;
   const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_held_up || is_due()) &&
                          !would_expose_needlessly(in_force);
-  if (replicate || checkpointer_.is_wanted()) order(in_force, replicate);
+  if (!replicate && !checkpointer_.is_wanted()) return;
+  if (!may_wait || !wait_for_room()) order(in_force, replicate);
 }
 
 /// It displaces an ordinary save, but not twice in a row, or frequent checkpoints would stop saves.
@@ -295,7 +324,7 @@ void Saver::review_at_boundary() {
                         !has_leavers(order.kept().layout()) &&
                         !has_leavers(order.cursor().layout());
   if (can_wait) drop();
-  review();
+  order_if_called_for(false);
 }
 
 void Saver::review_in_drain() {
@@ -308,7 +337,9 @@ void Saver::review_in_drain() {
     return;
   }
   const auto target = layout_to_drain_into();
-  if (target && save.layout() != *target && !would_expose_needlessly(*target))
+  // Room is made while the seeds cross, and kept until they have.
+  is_near_ = !target && !office_.context.record().resizes().empty();
+  if (target && save.layout() != *target && !would_expose_needlessly(*target) && !wait_for_room())
     return order(*target, true);
   // Any other save would be out of date by the time that it was done, and the links are needed.
   const bool carries_checkpoint =
@@ -352,7 +383,7 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
   *office_.edit_order().mutable_save() = std::move(save);
 
-  if (replicate) budget_.began();
+  if (replicate) budget_.began(waited_for_room());
   follow();
 }
 

@@ -63,6 +63,9 @@ class Saver {
   bool is_urgent() const;
   bool is_due() const;
 
+  Seconds waited_for_room() const;
+  bool wait_for_room();
+  void order_if_called_for(bool may_wait);
   void review_in_drain();
   bool are_earlier_leavers_due() const;
   void order(std::uint64_t layout, bool replicate);
@@ -75,6 +78,9 @@ class Saver {
 
   SaveBudget budget_{office_};
   Seconds kept_at_ = office_.context.now();
+  bool lacks_room_ = false;
+  bool is_near_ = false;
+  Seconds near_since_ = 0;
   Seconds retry_at_ = 0;
   std::uint64_t failed_ = 0;     ///< The last save that did.
   int failures_ = 0;             ///< Since a save last succeeded.

@@ -12,8 +12,7 @@ PinnedSeed pin_seed(const grid::Tile& tile, std::uint32_t field_count) {
   PinnedSeed seed{tile.step()};
   for (std::uint32_t field = 0; field < field_count; ++field)
     seed.pieces.push_back(tile.pin(field));
-  seed.pieces.push_back(
-      {tile.step(), false, [rim = Buffer::copy_of(tile.pack_rim())] { return rim; }});
+  seed.pieces.push_back({tile.step(), [rim = Buffer::copy_of(tile.pack_rim())] { return rim; }});
   return seed;
 }
 

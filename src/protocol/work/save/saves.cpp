@@ -23,6 +23,7 @@ Saves::Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& rec
       replicas_(replicas),
       receiver_(receiver),
       tasks_(context.world()),
+      headroom_(context, copies),
       disk_work_(context, copies, replicas, receiver) {}
 
 void Saves::order_changed() {
@@ -33,7 +34,6 @@ void Saves::order_changed() {
     if (was_kept && duty_->error.empty() && duty_->missing.empty())
       context_.tried_to(Chore::kSave, "");
     duty_.reset();
-    if (order.has_kept()) context_.config().shelf->expect(pinned_bytes_);
     receiver_.cancel_if(
         [](const wire::Pull& pull) { return pull.has_step() && pull.part_of().empty(); });
     // What an abandoned attempt pinned may have come from a shadow that was never checked.
@@ -76,9 +76,6 @@ void Saves::begin(const wire::SaveOrder& order) {
       to_pull.push_back(tile);
     }
   }
-  pinned_bytes_ = 0;
-  for (const TileId tile : duty.owned) pinned_bytes_ += context_.engine().packed_bytes(tile);
-  context_.config().shelf->expect(duty.to_pin.empty() ? 0 : pinned_bytes_);
   pull_in_order(std::move(to_pull));
   replicas_.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
 }
@@ -96,14 +93,11 @@ std::optional<wire::SaveLevel> Saves::level_needing(TileId tile) const {
 }
 
 void Saves::advance(const LinkUse& link) {
+  headroom_.advance(has_tiles_to_pin());
   begin_part_if_pinned();
   disk_work_.advance(link);
   for (auto& [node, message] : std::exchange(kept_notices_, {})) {
     context_.send(node, wire::Lane::kBulk, std::move(message));
-  }
-  if (context_.config().shelf->has_found_live_damage()) {
-    context_.report_fault("a tile was damaged in this node's memory",
-                          context_.order().cursor().step());
   }
   if (!duty_) return;
   constexpr Seconds kReviewInterval = 0.2;
@@ -235,7 +229,7 @@ Replicas::Visit Saves::pin_visit(TileId tile) {
   };
   auto done = [=, this, save = duty_->order.id()](const std::string& error) {
     if (!has_room || !error.empty()) return hold(save, tile, {std::move(*copy), error});
-    tasks_.run(Pool::kCopy, "shelve", tile, to_shelf,
+    tasks_.run(Pool::kPin, "pin", tile, to_shelf,
                [=, this](auto shelved) { hold(save, tile, std::move(shelved)); });
   };
   return {"pin", std::move(work), std::move(done), has_room};
@@ -355,6 +349,7 @@ void Saves::fill(wire::Tally& tally) const {
   const auto on_this_node = [&](const std::string& what) {
     return fmt::format("node {}: {}", context_.config().info.name(), what);
   };
+  tally.set_lacks_room(headroom_.is_lacking());
   if (duty_) {
     auto& save = *tally.mutable_save();
     save.set_id(duty_->order.id());

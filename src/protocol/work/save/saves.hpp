@@ -11,6 +11,7 @@
 #include "protocol/core/tasks.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/disk_work.hpp"
+#include "protocol/work/save/headroom.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 
 namespace bellows::protocol {
@@ -84,7 +85,7 @@ class Saves : public Supply {
   Seconds next_review_ = 0;
   std::uint64_t bytes_received_ = 0;
   int waits_in_vain_ = 0;
-  std::uint64_t pinned_bytes_ = 0;  ///< In the last save, and so most likely in the next.
+  Headroom headroom_;
   DiskWork disk_work_;
 };
 

@@ -28,14 +28,11 @@ Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
 }
 
 store::Copy shelve(Snapshot snapshot, store::Shelf& shelf) {
-  using enum store::Shelf::Origin;
   snapshot.room.reset();
   for (auto& [field, pinned] : snapshot.changed) {
-    // The tile's memory is let go at once, so that a kernel need not copy it.
     Buffer bytes = std::exchange(pinned.pack, nullptr)();
     const auto hash = hash_bytes(bytes.text());
-    snapshot.copy.fields[field].blob =
-        shelf.put(std::move(bytes), hash, pinned.is_by_reference ? kLiveTile : kCopy);
+    snapshot.copy.fields[field].blob = shelf.put(std::move(bytes), hash);
   }
   return std::move(snapshot.copy);
 }

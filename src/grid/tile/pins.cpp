@@ -1,0 +1,31 @@
+#include "grid/tile/pins.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::grid {
+
+std::function<Buffer()> Pins::add(std::uint32_t field, const ArrayShape& shape, Buffer cells) {
+  // The margins may go on being written meanwhile. They are not read.
+  auto gather = [shape, cells = std::move(cells)]() mutable {
+    const Buffer source = std::move(cells);
+    if (!shape.has_margin()) return Buffer::copy_of(source.text());
+    Buffer packed = Buffer::dirty(shape.bytes(shape.own()));
+    shape.gather(source.data(), shape.own(), packed.chars());
+    return packed;
+  };
+  auto copy = std::make_shared<const LazyBuffer>(std::move(gather));
+  std::erase_if(pins_, [](const Pin& pin) { return pin.copy.expired(); });
+  pins_.push_back({field, copy});
+  return [copy = std::move(copy)] { return copy->get(); };
+}
+
+void Pins::copy_out(std::span<const std::uint32_t> fields) {
+  std::erase_if(pins_, [&](const Pin& pin) {
+    if (std::ranges::find(fields, pin.field) == fields.end()) return false;
+    if (const auto copy = pin.copy.lock()) copy->make();
+    return true;
+  });
+}
+
+}  // namespace bellows::grid

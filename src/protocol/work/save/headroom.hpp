@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+#include "protocol/core/context.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/work/save/copies.hpp"
+
+namespace bellows::protocol {
+
+/// The memory for the copies that this node will hold of the next save. Half of them are made
+/// within one superstep, but to spill older copies or to get fresh pages can take seconds for each
+/// gigabyte. So that is done beforehand, a little in each superstep, and the coordinator waits for
+/// it.
+class Headroom {
+ public:
+  Headroom(Context& context, const Copies& copies)
+      : context_(context), copies_(copies), tasks_(context.world()) {}
+  ~Headroom() { context_.config().shelf->keep_room(false); }
+
+  void advance(bool has_tiles_to_pin);
+  bool is_lacking() const { return is_lacking_; }
+
+ private:
+  void expect_copies();
+
+  Context& context_;
+  const Copies& copies_;
+  Tasks tasks_;
+  std::tuple<std::shared_ptr<const View>, std::uint64_t, std::uint64_t> expected_for_;
+  bool is_lacking_ = false;
+  bool has_failed_ = false;  ///< Then the pins will too, and the save will say so.
+  Step step_ = kNoStep;
+  Seconds spent_ = 0;  ///< In that superstep.
+  std::uint32_t running_ = 0;
+};
+
+}  // namespace bellows::protocol
