@@ -96,6 +96,9 @@ class Tile {
   /// first asks for it, or else by compute(), just before it changes the field.
   virtual PinnedField pin(std::uint32_t field) const = 0;
   Bytes pack(std::uint32_t field) const;
+  /// Makes the copies that compute() would have to, so that they can be timed apart from it. False
+  /// if there were none.
+  virtual bool copy_pinned(std::uint32_t phase) = 0;
 
   /// The rim: the halos of the fields that did not change in the last superstep. No face will
   /// bring them again, so a seed must.

@@ -125,6 +125,7 @@ void KernelServer::compute(protocol::KernelSource& source, std::span<const TileI
   took.clear();
   Seconds start = steady_seconds();
   for (const TileId tile : tiles) {
+    if (source.copy_pinned(ThreadPool::own_number(), took.size())) start = steady_seconds();
     source.compute(ThreadPool::own_number(), took.size());
     const Seconds end = steady_seconds();
     if (trace_ != nullptr) trace_->task(name, "compute", tile, start, end);

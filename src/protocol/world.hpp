@@ -50,6 +50,8 @@ class KernelSource {
 
   /// One tile, or a few whose kernels are very short. None if none is ready.
   virtual std::span<const TileId> take(std::uint32_t thread) = 0;
+  /// Without the lock, before compute(): see Tile::copy_pinned(). It is no part of the tile's cost.
+  virtual bool copy_pinned(std::uint32_t thread, std::size_t nth) = 0;
   virtual void compute(std::uint32_t thread, std::size_t nth) = 0;
   virtual void computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) = 0;
 
@@ -95,7 +97,7 @@ class World {
  public:
   virtual ~World() = default;
 
-  virtual Seconds now() const = 0;        ///< Monotonic, from any origin.
+  virtual Seconds now() const = 0;        ///< Monotonic, from any origin. On any thread.
   virtual Seconds unix_time() const = 0;  ///< May be skewed, and may jump.
 
   /// Messages to one peer on one lane arrive in order, or Node::link_failed() is called.

@@ -51,6 +51,10 @@ void LiveTile::start() {
   for (const std::uint32_t field : blueprint_->halo_fields) fill_outside(field);
 }
 
+bool LiveTile::copy_pinned(std::uint32_t phase) {
+  return phase < blueprint_->phases.size() && pins_.copy_out(blueprint_->phases[phase].changed);
+}
+
 Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
   const Definition& definition = *blueprint_->definition;
   if (phase >= definition.phases.size() || globals.size() < definition.first_globals.size()) {
@@ -60,7 +64,7 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
     throw Error("tile {} began superstep {} with a halo missing", id_, step_ + 1);
   }
   const PhaseSpec& spec = definition.phases[phase];
-  pins_.copy_out(blueprint_->phases[phase].changed);
+  copy_pinned(phase);
   KernelRun run(*blueprint_, blueprint_->phases[phase], &spec, fields_, shapes_);
   run.box = box_;
   run.tile = id_;

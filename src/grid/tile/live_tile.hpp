@@ -29,6 +29,7 @@ class LiveTile final : public Tile {
   Step version(std::uint32_t field) const override { return versions_.at(field).step; }
   Partial take_start() override { return std::exchange(start_, {}); }
   void absorb(const Face& face) override;
+  bool copy_pinned(std::uint32_t phase) override;
   Partial compute(std::uint32_t phase, std::string_view globals) override;
   std::vector<Face> faces() const override;
   Face face(Side side) const override;

@@ -20,12 +20,13 @@ std::function<Buffer()> Pins::add(std::uint32_t field, const ArrayShape& shape, 
   return [copy = std::move(copy)] { return copy->get(); };
 }
 
-void Pins::copy_out(std::span<const std::uint32_t> fields) {
-  std::erase_if(pins_, [&](const Pin& pin) {
+bool Pins::copy_out(std::span<const std::uint32_t> fields) {
+  const auto copied = std::erase_if(pins_, [&](const Pin& pin) {
     if (std::ranges::find(fields, pin.field) == fields.end()) return false;
     if (const auto copy = pin.copy.lock()) copy->make();
     return true;
   });
+  return copied > 0;
 }
 
 }  // namespace bellows::grid

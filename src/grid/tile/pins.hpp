@@ -20,8 +20,9 @@ class Pins {
   /// Gives the field's own cells as they are now, whenever and on whichever thread it is called.
   std::function<Buffer()> add(std::uint32_t field, const ArrayShape& shape, Buffer cells);
 
-  /// Returns once these fields may be changed. A copy that fails is a matter for its holder.
-  void copy_out(std::span<const std::uint32_t> fields);
+  /// Returns once these fields may be changed, and says whether any was pinned. A copy that fails
+  /// is a matter for its holder.
+  bool copy_out(std::span<const std::uint32_t> fields);
 
  private:
   struct Pin {

@@ -256,7 +256,7 @@ class Shelf::Store {
   std::vector<File> garbage_;
   std::uint64_t live_bytes_ = 0;
   std::uint64_t claimed_bytes_ = 0;
-  BlockCounts copies_;
+  BlockCounts next_save_;
   std::uint64_t next_save_bytes_ = 0;
   bool is_room_kept_ = false;
   std::uint64_t expected_bytes_ = 0;  ///< Of the room that is kept: not yet claimed.

@@ -210,6 +210,11 @@ void Dataflow::begin(Index index, Turn& turn) {
   tile.place_at = step + kStepsBetweenPlacings;
 }
 
+bool Dataflow::copy_pinned(std::uint32_t thread, std::size_t nth) {
+  const Turn& turn = turns_[thread];
+  return cells_[turn.items[nth].index]->copy_pinned(turn.cursor->phase());
+}
+
 void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
   Turn& turn = turns_[thread];
   Turn::Item& item = turn.items[nth];

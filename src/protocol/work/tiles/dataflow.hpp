@@ -82,6 +82,7 @@ class Dataflow final : public KernelSource {
 
   std::size_t ready() const override { return is_stopped_ ? 0 : ready_; }
   std::span<const TileId> take(std::uint32_t thread) override;
+  bool copy_pinned(std::uint32_t thread, std::size_t nth) override;
   void compute(std::uint32_t thread, std::size_t nth) override;
   void computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) override;
   std::vector<std::span<const std::byte>> memory_to_move(std::uint32_t thread,

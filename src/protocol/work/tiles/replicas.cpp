@@ -169,12 +169,15 @@ void Replicas::compute(Slot& slot, const Run& run) {
   ++running_;
   running_cost_ += expected;
 
-  auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step)]() mutable {
+  auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step),
+               &world = context_.world()]() mutable {
+    const Seconds began_at = world.now();
+    const Seconds copying = tile->copy_pinned(run.cursor->phase()) ? world.now() - began_at : 0;
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
     auto partial = tile->compute(run.cursor->phase(), run.cursor->globals());
     // All that the kernel produced: fields and lists, and reductions and output too.
     const std::uint64_t hash = run.hashed ? tile->hash() + partial.hash() : 0;
-    return Computed{run, std::move(partial), tile->faces(), hash};
+    return Computed{run, std::move(partial), tile->faces(), hash, -copying};
   };
   auto done = [this, id, tile = slot.tile, run, expected](Result<Computed> result) {
     --running_;
@@ -184,9 +187,9 @@ void Replicas::compute(Slot& slot, const Run& run) {
     const Seconds began_at = std::exchange(returned->replica.running_since, kNever);
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
     auto& replica = returned->replica;
-    replica.advance(result.took, context_.now());
+    result.value->took += result.took;
+    replica.advance(result.value->took, context_.now());
     BELLOWS_CHECK(replica.step == tile->step());
-    result.value->took = result.took;
     result.value->began_at = began_at;
     rules_.computed(replica, std::move(*result.value));
     if ((returned = slot_of(id, tile)) == nullptr) return;

@@ -30,7 +30,7 @@ struct Computed {
   grid::Partial partial;
   std::vector<grid::Face> faces;
   std::uint64_t hash = 0;
-  Seconds took = 0;
+  Seconds took = 0;      ///< Not counting copies for a save or a seed.
   Seconds began_at = 0;  ///< When it was handed to a thread.
 };
 
