@@ -28,7 +28,8 @@ def main():
             sys.exit("bulk-floor makes network namespaces: run this as root")
         script = 'ip link set lo up && OWN_NETWORK=1 exec "$@"'
         os.execvp("unshare", ["unshare", "-n", "sh", "-c", script, "-", sys.executable, *sys.argv])
-    site = Site(arguments.bin.resolve(), BIN / "bulk-limit", arguments.node_mib, arguments.threads)
+    limit = BIN / "bulk-limit" if BIN.exists() else arguments.bin.resolve() / "bulk-limit"
+    site = Site(arguments.bin.resolve(), limit, arguments.node_mib, arguments.threads)
     has_failed = False
     for name in names:
         options = {"lanes": arguments.lanes} if name == "bulk-saves" else {}
