@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "protocol/core/tuning.hpp"
+#include "protocol/work/tiles/replica.hpp"
 
 namespace bellows::protocol {
 
@@ -33,7 +34,8 @@ void Comparisons::add_owners(TileId tile, Step step, Outcome outcome) {
   entry.open[step].owners = outcome;
   // The cost that it was told at first may include a pause of the owner's.
   const int samples = entry.owners_cost > 0 ? tuning::kAveragedSteps : 1;
-  entry.owners_cost += (outcome.took - entry.owners_cost) / samples;
+  entry.owners_cost = averaged(entry.owners_cost, samples, outcome.took,
+                               std::exchange(entry.owners_latest, outcome.took));
   compare(tile, step);
 }
 

@@ -22,6 +22,7 @@ class Comparisons {
     bool is_checked = false;  ///< It has replayed a superstep, and matched.
     Seconds tried_at = 0;     ///< When that replay began.
     Seconds owners_cost = 0;  ///< Averaged over phases; zero until the owner has said.
+    Seconds owners_latest = 0;
     /// Of the last superstep that it replayed; zero before the first. An average would hide a crawl
     /// as it begins, and remember it long after it has ended.
     Seconds took_here = 0;

@@ -8,6 +8,14 @@
 
 namespace bellows::protocol {
 
+/// A tile's average cost, after one more superstep. Two in a row that are far above it are no
+/// hiccup, and a drain that waited for the average to learn that would be late.
+inline Seconds averaged(Seconds cost, double samples, Seconds took, Seconds took_before) {
+  constexpr double kLeap = 4;
+  const Seconds least = std::min(took, took_before);
+  return least < kNever && least > kLeap * cost ? least : cost + (took - cost) / samples;
+}
+
 /// A tile that is live on this node: owned, a shadow, or handed over a moment ago.
 struct Replica {
   TileId id = 0;
@@ -25,7 +33,7 @@ struct Replica {
   void advance(Seconds took, Seconds now) {
     constexpr std::uint32_t kAveragedSteps = 16;
     samples = std::min(samples + 1, kAveragedSteps);
-    cost += (took - cost) / samples;
+    cost = averaged(cost, samples, took, samples > 1 ? latest[0] : 0);
     latest = {took, latest[0]};
     running_since = kNever;
     ran_until = now;
