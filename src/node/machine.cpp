@@ -63,9 +63,9 @@ Options with_defaults(Options options) {
   if (options.name.empty()) options.name = fmt::format("{}-{}", host_name(), getpid());
   if (options.host_id.empty()) options.host_id = host_name();
   if (options.threads == 0) options.threads = usable_cores();
-  // Each carries about 7 Gbit/s both ways at once, and only a link that needs them starts them.
-  constexpr std::uint32_t kMostLanes = 8;
-  if (options.lanes == 0) options.lanes = std::min(1 + options.threads / 2, kMostLanes);
+  // Each carries about 4 Gbit/s both ways at once, and only a link that needs them starts them.
+  constexpr std::uint32_t kMostLanes = 16;
+  if (options.lanes == 0) options.lanes = std::min(options.threads, kMostLanes);
   if (options.memory_bytes == 0) options.memory_bytes = usable_memory();
   if (options.scratch.empty()) options.scratch = variable("TMPDIR");
   if (options.scratch.empty()) options.scratch = "/tmp";

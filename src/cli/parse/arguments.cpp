@@ -187,7 +187,7 @@ void add_node_options(CLI::App& command, node::Options& node) {
   add("--threads", node.threads, "N", "Compute threads (default: the node's share of the cores)")
       ->check(between(1, 4096));
   add("--lanes", node.lanes, "N",
-      "Threads that send and receive tiles (default: 1 to 8, by --threads)")
+      "Threads that send and receive tiles (default: as many as --threads, up to 16)")
       ->check(between(1, 64));
   add("--memory", node.memory_bytes, "SIZE", "Such as 512M or 64G (default: the node's share)")
       ->transform(CLI::AsSizeValue(false));
