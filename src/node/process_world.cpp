@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint32_t kThreadsPerCopier = 2;
 constexpr std::uint32_t kMaxCopiers = 8;
+constexpr int kIdleNiceness = 19;
 constexpr Seconds kDrainTimeout = 1;
 
 // Waking the protocol's thread for each short kernel would cost half as much as the kernel, and
@@ -37,7 +38,8 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
       server_(pools_.front(), process.threads, process.trace, [this] { process_.doorbell.ring(); }),
       pools_{{{"compute", process.threads, kBackgroundNiceness},
               {"copy", std::min(1 + process.threads / kThreadsPerCopier, kMaxCopiers), 0},
-              {"pin", std::min(process.threads, kMaxCopiers), 0},
+              {"pin", process.threads, 0},
+              {"idle", process.threads, kIdleNiceness},
               {"decide", 1, 0},
               {"plan", 1, 0},
               {"checkpoint", 1, kBackgroundNiceness},

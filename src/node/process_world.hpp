@@ -101,7 +101,7 @@ class ProcessWorld final : public protocol::World {
   KernelServer server_;
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
-  std::array<ThreadPool, 9> pools_;
+  std::array<ThreadPool, 10> pools_;
 };
 
 }  // namespace bellows::node

@@ -19,6 +19,7 @@ enum class Pool : std::uint8_t {
   kCompute,     ///< Kernels. One thread for each of the node's.
   kCopy,        ///< Packing, checksums and the shelf.
   kPin,         ///< A save's own copies, which come all at once and must not hold up those.
+  kIdle,        ///< What is to run only while a core has nothing else to do.
   kDecide,      ///< The program's decision between two supersteps.
   kPlan,        ///< The planner.
   kCheckpoint,  ///< Checkpoints on shared disk.

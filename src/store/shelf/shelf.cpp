@@ -21,6 +21,7 @@ class Shelf::Store {
   Key add(Buffer bytes) {
     const std::lock_guard lock(mutex_);
     memory_bytes_ += bytes.size();
+    expected_bytes_ = excess(expected_bytes_, bytes.size());
     resident_.emplace(next_key_, std::move(bytes));
     return next_key_++;
   }
@@ -97,7 +98,6 @@ class Shelf::Store {
 
   bool claim(std::uint64_t bytes) {
     const std::lock_guard lock(mutex_);
-    expected_bytes_ -= std::min(expected_bytes_, bytes);
     if (memory_bytes_ + live_bytes_ + claimed_bytes_ + bytes > budget_bytes_) return false;
     claimed_bytes_ += bytes;
     return true;
@@ -183,7 +183,8 @@ class Shelf::Store {
   /// fits in the budget.
   std::uint64_t spill_oldest(bool is_ahead) {
     std::unique_lock lock(mutex_);
-    const std::uint64_t others = live_bytes_ + claimed_bytes_ + (is_ahead ? expected_bytes_ : 0);
+    const std::uint64_t others =
+        live_bytes_ + std::max(claimed_bytes_, is_ahead ? expected_bytes_ : 0);
     if (resident_.empty() || staying_bytes() + others <= budget_bytes_) return 0;
     const auto [key, bytes] = *resident_.begin();
     spilling_.insert(resident_.extract(key));
@@ -259,7 +260,7 @@ class Shelf::Store {
   BlockCounts next_save_;
   std::uint64_t next_save_bytes_ = 0;
   bool is_room_kept_ = false;
-  std::uint64_t expected_bytes_ = 0;  ///< Of the room that is kept: not yet claimed.
+  std::uint64_t expected_bytes_ = 0;  ///< Of the room that is kept: not yet filled.
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
 };

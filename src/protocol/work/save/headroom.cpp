@@ -7,26 +7,25 @@
 
 namespace bellows::protocol {
 
-void Headroom::advance(bool has_tiles_to_pin) {
+void Headroom::advance(bool awaits_copies) {
   const auto& order = context_.order();
   const auto& shelf = context_.config().shelf;
   const std::tuple now_for(context_.shared_view(), order.cursor().layout(), order.kept().id());
   if (std::exchange(expected_for_, now_for) != now_for) expect_copies();
   const std::uint32_t threads = std::max(1U, context_.config().info.threads());
-  shelf->keep_room(order.save_is_near() || has_tiles_to_pin);
+  shelf->keep_room(order.save_is_near() || awaits_copies);
   is_lacking_ = !has_failed_ && shelf->lacking_bytes() > threads * tuning::kRoomAtOnceBytes;
 
   if (std::exchange(step_, order.cursor().step()) != step_) spent_ = 0;
-  const bool is_draining = order.release_by() > 0;
-  const double share = is_draining ? tuning::kMakingRoomInDrain : tuning::kMakingRoom;
-  const bool has_time = spent_ < threads * share * stall_budget(context_.settings());
-  if (!is_lacking_ || !order.save_is_near() || !has_time) return;
-  for (; running_ < (is_draining ? threads : (threads + 1) / 2); ++running_) {
+  if (!is_lacking_ || !order.save_is_near()) return;
+  const double share = order.release_by() > 0 ? tuning::kMakingRoomInDrain : tuning::kMakingRoom;
+  const bool may_delay = spent_ < threads * share * stall_budget(context_.settings());
+  for (; running_ < threads; ++running_) {
     tasks_.run(
-        Pool::kPin, "make room", {}, [shelf] { shelf->make_some_room(); },
-        [this](auto result) {
+        may_delay ? Pool::kPin : Pool::kIdle, "make room", {}, [shelf] { shelf->make_some_room(); },
+        [this, may_delay](auto result) {
           --running_;
-          spent_ += result.took;
+          if (may_delay) spent_ += result.took;
           has_failed_ = has_failed_ || !result.value;
         });
   }
@@ -40,11 +39,13 @@ void Headroom::expect_copies() {
   const bool is_draining = !record.resizes().empty() && !record.resizes(0).wave();
   const auto& next = is_draining ? record.resizes(0).target() : record.layout();
   const NodeId self = context_.self();
+  const auto& settings = context_.settings();
+  const bool are_saves_on = !settings.has_save_every() || settings.save_every() > 0;
   BlockCounts copies;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
     const bool is_computed_here = in_force && owner_of(*in_force, tile) == self;
-    if (!is_computed_here && owner_of(next, tile) != self && keeper_of(next, tile) != self)
-      continue;
+    const bool is_kept_here = are_saves_on && keeper_of(next, tile) == self;
+    if (!is_computed_here && !is_kept_here && owner_of(next, tile) != self) continue;
     const auto earlier = copies_.newest(tile).fields;
     for (std::uint32_t field = 0; field < context_.engine().field_count(); ++field) {
       if (earlier.empty() || earlier[field].version > 0)

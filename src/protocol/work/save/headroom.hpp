@@ -11,15 +11,15 @@ namespace bellows::protocol {
 
 /// The memory for the copies that this node will hold of the next save. Half of them are made
 /// within one superstep, but to spill older copies or to get fresh pages can take seconds for each
-/// gigabyte. So that is done beforehand, a little in each superstep, and the coordinator waits for
-/// it.
+/// gigabyte. So that is done beforehand, and the coordinator waits for it. It may delay each
+/// superstep a little, and beyond that it gets only the time that kernels leave unused.
 class Headroom {
  public:
   Headroom(Context& context, const Copies& copies)
       : context_(context), copies_(copies), tasks_(context.world()) {}
   ~Headroom() { context_.config().shelf->keep_room(false); }
 
-  void advance(bool has_tiles_to_pin);
+  void advance(bool awaits_copies);
   bool is_lacking() const { return is_lacking_; }
 
  private:

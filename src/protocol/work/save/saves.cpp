@@ -93,7 +93,7 @@ std::optional<wire::SaveLevel> Saves::level_needing(TileId tile) const {
 }
 
 void Saves::advance(const LinkUse& link) {
-  headroom_.advance(has_tiles_to_pin());
+  headroom_.advance(duty_ && !duty_->missing.empty());
   begin_part_if_pinned();
   disk_work_.advance(link);
   for (auto& [node, message] : std::exchange(kept_notices_, {})) {
