@@ -2,6 +2,7 @@
 """Measures the bulk data path with real compute, beside its limits. See docs/benchmarks.md."""
 
 import argparse
+import itertools
 import os
 import sys
 from pathlib import Path
@@ -17,6 +18,8 @@ def main():
     add = parser.add_argument
     add("names", nargs="+", choices=["bulk", *SCENARIOS], help="`bulk` is all of them")
     add("--bin", type=Path, default=BIN, metavar="DIR", help="the build to measure")
+    add("--beside", type=Path, metavar="DIR", help="another build, to run in turn with it")
+    add("--repeats", type=int, default=1)
     add("--node-mib", type=int, default=4096, help="a node's share of the state")
     add("--threads", type=int, default=8)
     add("--lanes", type=int, help="for bulk-saves (default: the node's own choice)")
@@ -29,20 +32,21 @@ def main():
         script = 'ip link set lo up && OWN_NETWORK=1 exec "$@"'
         os.execvp("unshare", ["unshare", "-n", "sh", "-c", script, "-", sys.executable, *sys.argv])
     limit = BIN / "bulk-limit" if BIN.exists() else arguments.bin.resolve() / "bulk-limit"
-    site = Site(arguments.bin.resolve(), limit, arguments.node_mib, arguments.threads)
+    builds = {"": arguments.bin} | ({"-beside": arguments.beside} if arguments.beside else {})
     has_failed = False
-    for name in names:
+    for name, _, which in itertools.product(names, range(arguments.repeats), builds):
+        site = Site(builds[which].resolve(), limit, arguments.node_mib, arguments.threads)
         options = {"lanes": arguments.lanes} if name == "bulk-saves" else {}
         try:
             rows = SCENARIOS[name](site, **options)
         except RunFailed as error:
-            print(f"{name} failed: {error}", flush=True)
+            print(f"{name}{which} failed: {error}", flush=True)
             has_failed = True
             continue
         if arguments.brief:
-            print(name, arguments.brief, *(row.brief() for row in rows), flush=True)
+            print(name + which, arguments.brief, *(row.brief() for row in rows), flush=True)
         else:
-            print(f"{name}: {SCENARIOS[name].__doc__}", *rows, sep="\n  ", flush=True)
+            print(f"{name}{which}: {SCENARIOS[name].__doc__}", *rows, sep="\n  ", flush=True)
     return has_failed
 
 

@@ -14,6 +14,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/hash.hpp"
@@ -70,6 +71,14 @@ struct End {
   }
 };
 
+/// The streams' memory has been touched before they start. A newcomer's has not.
+double fresh_core_s_per_gb() {
+  const std::clock_t processor = std::clock();
+  const Buffer fresh = Buffer::zeroed(2 * kBlockBytes);
+  const Seconds took = static_cast<double>(std::clock() - processor) / CLOCKS_PER_SEC;
+  return took / (1e-9 * static_cast<double>(fresh.size()));
+}
+
 void measure(int streams) {
   const auto context = make_context();
   asio::io_context io;
@@ -88,9 +97,10 @@ void measure(int streams) {
   for (End& end : ends) threads.emplace_back([&] { end.run(context.get()); });
   threads.clear();
   const double gigabytes = 1e-9 * kBlockBytes * kPasses * streams;
-  fmt::print("{{\"gbit_per_s\": {:.2f}, \"core_s_per_gb\": {:.3f}}}\n",
-             8 * gigabytes / (steady_seconds() - began),
-             static_cast<double>(std::clock() - processor) / CLOCKS_PER_SEC / gigabytes);
+  const double gbit_per_s = 8 * gigabytes / (steady_seconds() - began);
+  const double core_s = static_cast<double>(std::clock() - processor) / CLOCKS_PER_SEC;
+  fmt::print("{{\"gbit_per_s\": {:.2f}, \"core_s_per_gb\": {:.3f}, \"fresh\": {:.3f}}}\n",
+             gbit_per_s, core_s / gigabytes, fresh_core_s_per_gb());
   for (std::size_t i = 0; i < ends.size(); i += 2) BELLOWS_CHECK(ends[i].hash == ends[i + 1].hash);
 }
 

@@ -4,6 +4,7 @@ import json
 import math
 import statistics
 from dataclasses import dataclass, replace
+from functools import cache
 from pathlib import Path
 
 from harness.processes import RunFailed, output_of
@@ -63,6 +64,11 @@ def _undisturbed(site, nodes, arguments):
         return job.digest(), job.of("step")
 
 
+@cache
+def _answer(site, nodes, *arguments):
+    return _undisturbed(site, nodes, arguments)[0]
+
+
 def _check(job, digest):
     if job.digest() != digest or job.of("rollback"):
         raise RunFailed("the answer is wrong, or the job rolled back")
@@ -78,8 +84,8 @@ def _between(job, first, last):
 
 def saves(site, lanes=None):
     """Two nodes save back to back, on loopback"""
-    arguments = site.kestrel(2, 120)
-    digest, _ = _undisturbed(site, 2, arguments)
+    arguments = site.kestrel(2, 240)
+    digest = _answer(site, 2, *arguments)
     limit = site.carried(4)["gbit_per_s"] / 2
     with Job(site.programs, 2, arguments, ["--save-every", 1]) as job:
         job.start(2, "--threads", site.threads, *(["--lanes", lanes] if lanes else []))
@@ -104,8 +110,8 @@ def saves(site, lanes=None):
 def seeds(site):
     """One node becomes two, with saves off"""
     arguments = site.kestrel(2, 80)
-    digest, _ = _undisturbed(site, 1, arguments)
-    limit = site.carried(2)["core_s_per_gb"]
+    digest = _answer(site, 1, *arguments)
+    limit = site.carried(2)
     with Job(site.programs, 1, arguments, ["--save-every", 0]) as job:
         job.start(1, "--threads", site.threads)
         job.wait("step", 5)
@@ -120,8 +126,11 @@ def seeds(site):
             "core_s_per_gb",
             "core-seconds for a GB seeded",
             (after - before) / gigabytes,
-            limit,
+            limit["core_s_per_gb"],
             at_most=1.5,
+        ),
+        Row(
+            "fresh_core_s_per_gb", "to touch a fresh GB, which the limit leaves out", limit["fresh"]
         ),
     ]
 
@@ -129,9 +138,9 @@ def seeds(site):
 def reclaim(site):
     """Nine nodes with a quarter of the usual share each become two: 200 of 256, but for the size"""
     share_mib, link_bytes_per_s = site.node_mib // 4, 25e9 / 8
-    arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 120]
-    lanes = ["--lanes", 8] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
-    digest, _ = _undisturbed(replace(site, threads=3), 9, arguments)
+    arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 160]
+    lanes = ["--lanes", 16] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
+    digest = _answer(replace(site, threads=3), 9, *arguments)
     with Job(site.programs, 9, arguments) as job:
         job.start(9, "--threads", 3, *lanes)
         job.wait("saved")
@@ -165,39 +174,44 @@ def _added_by_saves(job, plain):
     return max(ours - theirs for ours, theirs in zip(_durations(job.of("step")), _durations(plain)))
 
 
+def _beyond_usual(steps):
+    """The share by which supersteps outlast the usual one near them. Machines drift, so two runs'
+    own times cannot be compared to a percent."""
+    durations, reach = _durations(steps), 200
+    usual = [
+        statistics.median(durations[max(0, at - reach) : at + reach])
+        for at in range(len(durations))
+    ]
+    return sum(durations) / sum(usual) - 1
+
+
 def budget(site):
     """Two nodes save as often as they do by default"""
-    arguments = site.kestrel(2, 500)
+    arguments = site.kestrel(2, 2500)
     digest, plain = _undisturbed(site, 2, arguments)
     with Job(site.programs, 2, arguments) as job:
         job.start(2, "--threads", site.threads)
         memory = job.watch_memory()
         _check(job, digest)
-    steps = job.of("step")
-    slower = sum(_durations(steps)) / sum(_durations(plain)) - 1
-    since = job.wait("saved", 1)["t"]
-    held = [size for at, size in memory if since < at < steps[-1]["t"]] or [memory[-1][1]]
+    # From one save to another, so that each is counted with the whole of the rest before it.
+    first, last = job.wait("saved"), job.wait("saved", max(2, len(job.of("saved"))))
+    cost = _beyond_usual(_between(job, first, last)) - _beyond_usual(plain)
+    held = statistics.median(size for at, size in memory if first["t"] < at < last["t"])
     return [
-        Row("saves", "saves made", len(job.of("saved"))),
-        Row("cost_percent", "what they cost, %", 100 * slower, 0, at_most=2),
+        Row("every_s", "between saves, s", (last["t"] - first["t"]) / (len(job.of("saved")) - 1)),
+        Row("cost_percent", "what they cost, %", 100 * cost, 0, at_most=2),
         Row(
             "added_s", "the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5
         ),
-        Row(
-            "rest_shares",
-            "memory at rest, in shares",
-            statistics.median(held) / site.node_mib / MIB,
-            3,
-            3.3,
-        ),
+        Row("rest_shares", "memory at rest, in shares", held / site.node_mib / MIB, 3, 3.3),
     ]
 
 
 def spills(site):
-    """Two nodes with memory for 2.5 times their share save every 30 supersteps"""
-    arguments = site.kestrel(2, 150)
+    """Two nodes with memory for 2.5 times their share save every 100 supersteps"""
+    arguments = site.kestrel(2, 400)
     digest, plain = _undisturbed(site, 2, arguments)
-    with Job(site.programs, 2, arguments, ["--save-every", 30]) as job:
+    with Job(site.programs, 2, arguments, ["--save-every", 100]) as job:
         job.start(2, "--threads", site.threads, "--memory", f"{int(2.5 * site.node_mib)}M")
         memory = job.watch_memory()
         _check(job, digest)
@@ -219,7 +233,7 @@ def floor(site):
     wire = link_mbit * 125_000 * PAYLOAD_SHARE
     arguments = ["--state-mib", 4 * node_mib, "--noise", 7, "--steps", 400]
     testbed = Testbed(Scenario("floor", "", 0, nodes=8, link_mbit=link_mbit))
-    digest, _ = _undisturbed(site, 4, arguments)
+    digest = _answer(site, 4, *arguments)
     options = ["--save-every", 100_000]
     with Job(site.programs, 4, arguments, options, testbed.hosts, testbed.driver_address) as job:
         job.start(4, "--threads", 2)
