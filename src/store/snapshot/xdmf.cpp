@@ -35,7 +35,7 @@ constexpr std::string_view kAttribute = R"(  <Attribute Name="{}" Center="Node" 
 constexpr std::string_view kDataset =
     R"(<DataItem Format="HDF" NumberType="{}" Precision="{}" Dimensions="{}">{}:/{}</DataItem>)";
 constexpr std::string_view kPlane =
-    R"(<DataItem ItemType="HyperSlab" Dimensions="{0}"><DataItem Format="XML" Dimensions="3 4">{1} 0 0 0 1 1 1 1 1 {0}</DataItem>{2}</DataItem>)";
+    R"(<DataItem ItemType="HyperSlab" Dimensions="{}"><DataItem Format="XML" Dimensions="3 {}">{}</DataItem>{}</DataItem>)";
 
 std::string escape(std::string_view text) {
   std::string escaped;
@@ -46,12 +46,12 @@ std::string escape(std::string_view text) {
   return escaped;
 }
 
-std::string slowest_first(const Triple& triple) {
-  return fmt::format("{} {} {}", triple[2], triple[1], triple[0]);
+std::string slowest_first(const Triple& triple, int dimensions = 3) {
+  return fmt::to_string(fmt::join(triple.rend() - dimensions, triple.rend(), " "));
 }
 
 /// Empty unless each cell is a number, or an array of numbers.
-std::string attribute(const wire::FieldSchema& field, const Triple& extent,
+std::string attribute(const wire::FieldSchema& field, const Triple& extent, int dimensions,
                       const std::string& file) {
   const std::string& number = field.has_cell() ? field.cell().number() : field.type();
   if (field.per_tile() || number == "opaque") return "";
@@ -71,11 +71,17 @@ std::string attribute(const wire::FieldSchema& field, const Triple& extent,
                        dataset(fmt::format("{} {}", cells, width)));
   }
   if (width != field.width()) return "";
+  // A part of a dataset must be named with as many indices as that has in the file.
+  const auto indices = [&](std::uint32_t component, const Triple& cell) {
+    return fmt::format("{} {}", component, slowest_first(cell, dimensions));
+  };
   std::string planes;
   for (std::uint32_t m = 0; m < width; ++m) {
-    planes +=
-        fmt::format(kAttribute, fmt::format("{}_{}", name, m), "Scalar",
-                    fmt::format(kPlane, cells, m, dataset(fmt::format("{} {}", width, cells))));
+    const std::string first_stride_count =
+        fmt::format("{} {} {}", indices(m, {0, 0, 0}), indices(1, {1, 1, 1}), indices(1, extent));
+    planes += fmt::format(kAttribute, fmt::format("{}_{}", name, m), "Scalar",
+                          fmt::format(kPlane, cells, dimensions + 1, first_stride_count,
+                                      dataset(indices(width, extent))));
   }
   return planes;
 }
@@ -100,7 +106,8 @@ std::string frame(const wire::Manifest& manifest, const std::string& file) {
   std::map<std::string, std::string> meshes;  // Each with its attributes.
   for (int nth = 0; nth < selection.field_count(); ++nth) {
     const Triple extent = selection.extent(nth);
-    const std::string text = attribute(selection.field(nth), extent, file);
+    const std::string text =
+        attribute(selection.field(nth), extent, manifest.schema().extent_size(), file);
     if (text.empty()) continue;
     const auto mesh = fmt::format(kMesh, slowest_first(extent), origin_of(selection, nth),
                                   slowest_first(selection.every()));

@@ -11,6 +11,7 @@
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/snapshot/export_folder.hpp"
+#include "store/snapshot/xdmf.hpp"
 #include "support/temp_folder.hpp"
 
 namespace bellows::hdf5 {
@@ -128,6 +129,19 @@ TEST_F(Export, HasOneIndexForEachDimension) {
   export_checkpoint(plane, path_);
   EXPECT_THAT(read("index").shape, ElementsAre(3, 5));
   EXPECT_EQ(read("index").values, up_to(15));
+}
+
+// ParaView shows whatever was in its memory if the numbers of indices differ.
+TEST_F(Export, NamesAComponentInTheIndexAsTheFileHasIt) {
+  wire::Manifest manifest = Numbered({5, 3}).manifest();
+  manifest.mutable_snapshot()->add_fields(0);
+  wire::FieldSchema& field = *manifest.mutable_schema()->mutable_fields(0);
+  field.set_width_last(true);
+  field.set_width(2);
+  field.set_element_bytes(16);
+  const std::string index = store::xdmf_of_one(manifest, "out.h5");
+  EXPECT_THAT(index, HasSubstr(R"("3 3">1 0 0 1 1 1 1 3 5<)"));
+  EXPECT_THAT(index, HasSubstr(R"("2 3 5">out.h5:/index<)"));
 }
 
 TEST_F(Export, RecordsStepAndGlobals) {
