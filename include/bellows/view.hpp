@@ -27,8 +27,8 @@ namespace detail {
                             std::to_string(component) + ", which it lacks");
   }
   throw std::out_of_range(std::string("it used '") + view.name + "' at (" + text(cell) +
-                          "), but may only from (" + text(view.allowed.lower) + ") to before (" +
-                          text(view.allowed.upper) +
+                          "), outside the cells that it declared: from (" +
+                          text(view.allowed.lower) + ") up to (" + text(view.allowed.upper) +
                           (view.allows_corners ? ")" : "), without corners"));
 }
 

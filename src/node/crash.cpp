@@ -129,7 +129,7 @@ void on_exit_call(int status) {
   const bool is_in_aid_of_call = gettid() != protocol_thread && grid::earliest_running_step();
   if (getpid() != watched_process || !(grid::own_call() || is_in_aid_of_call)) return;
   Line cause;
-  cause.add("it called exit({}), as Fortran's STOP does", status);
+  cause.add("it called exit({}), as Fortran does for STOP or an error; see the node's log", status);
   crash(cause);
   for (;;) syscall(SYS_exit_group, EXIT_FAILURE);
 }
