@@ -12,14 +12,26 @@ module bellows_tiles
     type(c_ptr), private :: handle
   contains
     ! Point an array at a field. Its bounds are global indices, and include the margin.
-    generic :: read => read_r4, read_r8, read_i4, read_i8
-    generic :: write => write_r4, write_r8, write_i4, write_i8
+    generic :: read => read1d_r4, read2d_r4, read3d_r4, read4d_r4
+    generic :: read => read1d_r8, read2d_r8, read3d_r8, read4d_r8
+    generic :: read => read1d_i4, read2d_i4, read3d_i4, read4d_i4
+    generic :: read => read1d_i8, read2d_i8, read3d_i8, read4d_i8
+    generic :: write => write1d_r4, write2d_r4, write3d_r4, write4d_r4
+    generic :: write => write1d_r8, write2d_r8, write3d_r8, write4d_r8
+    generic :: write => write1d_i4, write2d_i4, write3d_i4, write4d_i4
+    generic :: write => write1d_i8, write2d_i8, write3d_i8, write4d_i8
     ! The same memory in one dimension, to pass to a routine that declares the bounds itself.
     generic :: input => input_r4, input_r8, input_i4, input_i8
     generic :: output => output_r4, output_r8, output_i4, output_i8
     procedure :: list_size, read_list, write_list, reduce, emit
-    procedure, private :: read_r4, read_r8, read_i4, read_i8
-    procedure, private :: write_r4, write_r8, write_i4, write_i8
+    procedure, private :: read1d_r4, read2d_r4, read3d_r4, read4d_r4
+    procedure, private :: read1d_r8, read2d_r8, read3d_r8, read4d_r8
+    procedure, private :: read1d_i4, read2d_i4, read3d_i4, read4d_i4
+    procedure, private :: read1d_i8, read2d_i8, read3d_i8, read4d_i8
+    procedure, private :: write1d_r4, write2d_r4, write3d_r4, write4d_r4
+    procedure, private :: write1d_r8, write2d_r8, write3d_r8, write4d_r8
+    procedure, private :: write1d_i4, write2d_i4, write3d_i4, write4d_i4
+    procedure, private :: write1d_i8, write2d_i8, write3d_i8, write4d_i8
     procedure, private :: input_r4, input_r8, input_i4, input_i8
     procedure, private :: output_r4, output_r8, output_i4, output_i8
   end type
@@ -63,40 +75,27 @@ contains
     hi(1 + shift:n + shift) = int(view%bounds%upper(:n))
   end subroutine
 
+! Joins two pieces of a name, as Fortran's preprocessors have no ##.
+#define SAME(text) text
+
 #define ELEMENT real(c_float)
 #define CODE type_float
-#define POINT point_r4
-#define READ_ARRAY read_r4
-#define WRITE_ARRAY write_r4
-#define INPUT_ARRAY input_r4
-#define OUTPUT_ARRAY output_r4
+#define TYPED(name) SAME(name)_r4
 #include "typed.inc"
 
 #define ELEMENT real(c_double)
 #define CODE type_double
-#define POINT point_r8
-#define READ_ARRAY read_r8
-#define WRITE_ARRAY write_r8
-#define INPUT_ARRAY input_r8
-#define OUTPUT_ARRAY output_r8
+#define TYPED(name) SAME(name)_r8
 #include "typed.inc"
 
 #define ELEMENT integer(c_int32_t)
 #define CODE type_int32
-#define POINT point_i4
-#define READ_ARRAY read_i4
-#define WRITE_ARRAY write_i4
-#define INPUT_ARRAY input_i4
-#define OUTPUT_ARRAY output_i4
+#define TYPED(name) SAME(name)_i4
 #include "typed.inc"
 
 #define ELEMENT integer(c_int64_t)
 #define CODE type_int64
-#define POINT point_i8
-#define READ_ARRAY read_i8
-#define WRITE_ARRAY write_i8
-#define INPUT_ARRAY input_i8
-#define OUTPUT_ARRAY output_i8
+#define TYPED(name) SAME(name)_i8
 #include "typed.inc"
 
   integer function list_size(tile, list)

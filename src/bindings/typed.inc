@@ -1,7 +1,7 @@
 ! What a tile does with arrays of one type. bellows_tiles.F90 includes this once for each, having
-! defined ELEMENT, CODE and the names of the procedures.
+! defined ELEMENT, CODE and TYPED, which names a procedure.
 
-  subroutine POINT(view, array)
+  subroutine TYPED(point)(view, array)
     type(c_view), intent(in) :: view
     ELEMENT, pointer, intent(out) :: array(..)
     ELEMENT, pointer :: flat(:)
@@ -20,21 +20,23 @@
     end select
   end subroutine
 
-  subroutine READ_ARRAY(tile, field, array)
-    class(bellows_tile), intent(in) :: tile
-    type(bellows_field), intent(in) :: field
-    ELEMENT, pointer, intent(out) :: array(..)
-    call POINT(bellows_read(tile%handle, field, CODE), array)
-  end subroutine
+#define RANKED(name) TYPED(SAME(name)1d)
+#define SHAPE (:)
+#include "ranked.inc"
 
-  subroutine WRITE_ARRAY(tile, field, array)
-    class(bellows_tile), intent(in) :: tile
-    type(bellows_field), intent(in) :: field
-    ELEMENT, pointer, intent(out) :: array(..)
-    call POINT(bellows_write(tile%handle, field, CODE), array)
-  end subroutine
+#define RANKED(name) TYPED(SAME(name)2d)
+#define SHAPE (:, :)
+#include "ranked.inc"
 
-  function INPUT_ARRAY(tile, field, mold) result(flat)
+#define RANKED(name) TYPED(SAME(name)3d)
+#define SHAPE (:, :, :)
+#include "ranked.inc"
+
+#define RANKED(name) TYPED(SAME(name)4d)
+#define SHAPE (:, :, :, :)
+#include "ranked.inc"
+
+  function TYPED(input)(tile, field, mold) result(flat)
     class(bellows_tile), intent(in) :: tile
     type(bellows_field), intent(in) :: field
     ELEMENT, intent(in) :: mold
@@ -44,7 +46,7 @@
     call c_f_pointer(view%array, flat, [value_count(view)])
   end function
 
-  function OUTPUT_ARRAY(tile, field, mold) result(flat)
+  function TYPED(output)(tile, field, mold) result(flat)
     class(bellows_tile), intent(in) :: tile
     type(bellows_field), intent(in) :: field
     ELEMENT, intent(in) :: mold
@@ -56,8 +58,4 @@
 
 #undef ELEMENT
 #undef CODE
-#undef POINT
-#undef READ_ARRAY
-#undef WRITE_ARRAY
-#undef INPUT_ARRAY
-#undef OUTPUT_ARRAY
+#undef TYPED

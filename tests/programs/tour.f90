@@ -48,7 +48,6 @@ contains
     real(real32), pointer :: f(:, :)
     real(real64), pointer :: h(:, :)
     integer :: i, j, m
-    nullify (a, b, f, h)
     call t%write(first, a); call t%write(last, b); call t%write(face, f); call t%read(loaded, h)
     call expect(all(lbound(a) == [1, t%lo(1:2) - 1]) .and. size(a, 1) == width, 'width first')
     call expect(all(ubound(b) == [t%hi(1) + 1, t%hi(2) + 1, width]), 'width last')
@@ -72,7 +71,6 @@ contains
     type(bellows_tile), intent(in) :: t
     integer, intent(in) :: lo(3), hi(3)
     real(real32), pointer :: f(:, :)
-    nullify (f)
     call t%write(face, f)
     f(lo(1):hi(1), lo(2):hi(2)) = -real(t%step)
   end subroutine
@@ -91,7 +89,6 @@ contains
     type(state), pointer :: g
     type(visit), pointer :: items(:)
     integer :: m, count, threads, i, j
-    nullify (a, b, f, too_flat)
     if (mode == 'type') call t%read(first, f)
     if (mode == 'rank') call t%read(first, too_flat)
     if (mode == 'write') call t%write(face, f)
