@@ -45,7 +45,7 @@ struct FieldOptions {
   std::array<bool, 3> staggered{};
   /// The ghost cells that the array is to have, for kernels that count on its exact bounds. By
   /// default it has as many as the phases read.
-  std::optional<Halo> margin;
+  std::optional<Halo> margin{};
   bool width_last = false;  ///< For an ArrayField: laid out as u(i, j, k, m), not u(m, i, j, k).
 };
 

@@ -17,7 +17,8 @@ fi
 
 cp -r "$root/tests/install/project" project
 cp "$root/examples/heat.cpp" project
-cmake -S project -B project/build -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"
+cmake -S project -B project/build -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix" \
+  -DCMAKE_CXX_FLAGS="-Wall -Wextra -Wpedantic -Werror" -DCMAKE_NO_SYSTEM_FROM_IMPORTED=ON
 cmake --build project/build
 
 "$build/bin/bellows" run inside --nodes 1 -- "$build/bin/heat" 128 20

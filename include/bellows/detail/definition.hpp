@@ -106,7 +106,7 @@ struct FieldSpec {
   std::array<bool, 3> staggered{};
   std::size_t width = 1;    ///< Values of `type` in a cell.
   bool width_last = false;  ///< Each of them lies in an array of its own.
-  std::optional<Halo> margin;
+  std::optional<Halo> margin{};
   /// Its kernels work out the strides for themselves, and may use the margin as scratch.
   bool has_fixed_layout = false;
 
@@ -121,7 +121,7 @@ struct EdgeSpec {
   Edges edges = 0;
   Kind kind = Kind::kMirror;
   std::vector<int> signs{1};  ///< One for all of a cell's values, or one for each.
-  std::function<void(KernelContext&, const Box& ghosts, Edges edge)> function;
+  std::function<void(KernelContext&, const Box& ghosts, Edges edge)> function{};
 };
 
 /// Every element takes eight bytes: a double, or a std::int64_t.
