@@ -20,7 +20,14 @@ using Bytes = std::string;
 using SharedBytes = std::shared_ptr<const Bytes>;
 
 inline SharedBytes share(Bytes bytes) {
-  return std::make_shared<const Bytes>(std::move(bytes));
+  return std::make_shared<Bytes>(std::move(bytes));
+}
+
+/// The bytes that share() was given, which are copied only if someone else holds them too. No other
+/// thread may be reading them.
+inline Bytes unshare(SharedBytes shared) {
+  if (shared.use_count() > 1) return *shared;
+  return std::move(*std::const_pointer_cast<Bytes>(std::move(shared)));
 }
 
 }  // namespace bellows

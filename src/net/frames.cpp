@@ -74,6 +74,9 @@ void FrameQueue::consume(std::size_t bytes) {
 bool FrameReader::fill(std::string_view& bytes, std::size_t size) {
   if (partial_.size() >= size) return true;
   const std::size_t taken = std::min(size - partial_.size(), bytes.size());
+  // To grow by doubling would copy a frame twice over. A promise alone is given no room.
+  constexpr std::size_t kMostAhead = 16;
+  if (size <= kMostAhead * (partial_.size() + taken)) partial_.reserve(size);
   partial_.append(bytes.substr(0, taken));
   bytes.remove_prefix(taken);
   return partial_.size() == size;

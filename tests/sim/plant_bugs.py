@@ -50,7 +50,7 @@ BUGS = {
     "a halo dropped on its way to an owner": [
         (
             "protocol/work/work.cpp",
-            "outbox_.send_halo(owner, face);",
+            "outbox_.send_halo(owner, std::move(face));",
             "outbox_.send_halo(owner, face.step == 7 && face.tile == 0 "
             "? grid::Face{face.tile, face.side, face.step, share({})} : face);",
         )

@@ -239,11 +239,11 @@ void Work::threw(TileId tile, const Run& run, const std::string& error) {
 }
 
 /// Only owners' faces reach owners, so nothing that is unchecked can touch the answer.
-void Work::route(const std::vector<grid::Face>& faces, bool as_owner) {
-  for (const auto& face : faces) {
+void Work::route(std::vector<grid::Face> faces, bool as_owner) {
+  for (auto& face : faces) {
     const NodeId owner = as_owner ? owner_of(*layout_, face.tile) : 0;
-    if (owner != 0 && owner != context_.self()) outbox_.send_halo(owner, face);
     if (owner == context_.self() || shadows_.contains(face.tile)) deliver(face);
+    if (owner != 0 && owner != context_.self()) outbox_.send_halo(owner, std::move(face));
   }
 }
 

@@ -47,7 +47,7 @@ class Work : private Replicas::Rules {
   void computed(const Replica& replica, Computed computed) override;
   void threw(TileId tile, const Run& run, const std::string& error) override;
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
-  void gave(const std::vector<grid::Face>& faces) override { route(faces, true); }
+  void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
   void failed(Step step, const std::string& error) override { context_.report_fault(error, step); }
 
@@ -66,7 +66,7 @@ class Work : private Replicas::Rules {
   void count(TileId tile, const Computed& computed);
   void receive(NodeId from, wire::Inputs& inputs);
   void learn(const wire::Cursor& cursor);
-  void route(const std::vector<grid::Face>& faces, bool as_owner);
+  void route(std::vector<grid::Face> faces, bool as_owner);
   void deliver(const grid::Face& face);
 
   bool is_owned(TileId tile) const {

@@ -16,11 +16,11 @@ class Outbox {
 
   wire::Inputs& inputs_for(NodeId node) { return *pending_[node].message.mutable_inputs(); }
 
-  void send_halo(NodeId owner, const grid::Face& face) {
+  void send_halo(NodeId owner, grid::Face face) {
     auto& sent = context_.sent();
     sent.set_halo_bytes(sent.halo_bytes() + face.cells->size());
     if (context_.view().member(owner) != nullptr) unconfirmed_.insert(owner);
-    add(owner, face);
+    add(owner, std::move(face));
   }
 
   /// Whether every halo sent is known to have arrived; if not, asks. Nobody would send again what a
@@ -63,13 +63,13 @@ class Outbox {
     std::size_t bytes = 0;
   };
 
-  void add(NodeId node, const grid::Face& face) {
+  void add(NodeId node, grid::Face face) {
     auto& listed = *inputs_for(node).add_faces();
     listed.set_tile(face.tile);
     listed.set_side(face.side);
     listed.set_step(face.step);
-    listed.set_cells(*face.cells);
-    if ((pending_[node].bytes += face.cells->size()) >= kBatchBytes) flush(node);
+    listed.set_cells(unshare(std::move(face.cells)));
+    if ((pending_[node].bytes += listed.cells().size()) >= kBatchBytes) flush(node);
   }
 
   void flush(NodeId node) {

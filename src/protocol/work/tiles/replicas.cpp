@@ -241,7 +241,7 @@ void Replicas::recall() {
 }
 
 void Replicas::hear(Dataflow::News news) {
-  rules_.gave(news.faces);
+  rules_.gave(std::move(news.faces));
   for (const auto& [index, replica] : news.arrived) {
     Slot& slot = *on_loan_[index];
     slot.replica = replica;

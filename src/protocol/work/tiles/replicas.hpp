@@ -51,7 +51,7 @@ class Replicas {
 
     // Of owned tiles, in the dataflow or coming back from it.
     virtual void reached_horizon(const Replica& replica) = 0;
-    virtual void gave(const std::vector<grid::Face>& faces) = 0;
+    virtual void gave(std::vector<grid::Face> faces) = 0;
     virtual void summed(Step step, const Sums& sums) = 0;
     virtual void failed(Step step, const std::string& error) = 0;
   };
