@@ -14,8 +14,6 @@ constexpr Seconds kSlowLinkDelay = 0.03;
 /// link, a save then takes two and a half times what it would alone, and a superstep two thirds
 /// longer.
 constexpr double kFloor = 0.4;
-/// A save that would be out of date after the resize under way keeps only this.
-constexpr double kYieldingFloor = 0.1;
 /// The floor rises to this while a leaver's deadline comes from the first of these times to the
 /// second.
 constexpr double kHurriedFloor = 0.8;
@@ -125,8 +123,10 @@ bool Pacer::arrived(std::uint64_t transfer, const wire::Chunk& chunk) {
   return true;
 }
 
+/// A save that gives way to a resize keeps none. If it has waited too long, it is ordered again as
+/// an urgent one.
 double Pacer::floor_share(wire::Purpose purpose) const {
-  if (purpose == wire::SAVE && !context_.record().resizes().empty()) return kYieldingFloor;
+  if (purpose == wire::SAVE && !context_.record().resizes().empty()) return 0;
   const Seconds deadline = context_.order().release_by();
   if (deadline == 0) return kFloor;
   const double nearness =
