@@ -98,6 +98,7 @@ std::shared_ptr<Connection> Connection::take_over(Station& station, Owner& owner
 void Connection::connected(const asio::error_code& error) {
   if (error) fail(error);
   if (owner_ == nullptr) return;
+  if (!carries_tiles_) tune_connected(socket_.native_handle());
   writable_ = true;
   await(asio::socket_base::wait_read, &Connection::readable_);
   schedule();

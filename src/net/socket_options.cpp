@@ -6,7 +6,9 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <limits>
+#include <string_view>
 
 namespace bellows::net {
 namespace {
@@ -38,6 +40,20 @@ void tune_dialled(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, std::numeric_limits<int>::max());
   set_option(socket, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds);
   set_option(socket, IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMilliseconds);
+}
+
+// Faces come in bursts, which a thin uplink's queue cuts short. BBR takes such losses for a
+// policer, and holds the connection to the rate that got through for 48 round trips. That was as
+// little as a hundredth of the link, for up to 8 s. Any other choice of the site's is left alone.
+void tune_connected(int socket) {
+  std::array<char, 16> name{};
+  socklen_t size = name.size() - 1;
+  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (!std::string_view(name.data()).starts_with("bbr")) return;
+  // Only Reno is always open to a user without privileges.
+  for (const std::string_view other : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, other.data(), other.size()) == 0) return;
+  }
 }
 
 void tune_accepted(int socket) {

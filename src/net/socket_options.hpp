@@ -8,6 +8,10 @@ namespace bellows::net {
 /// to its Link.
 void tune_dialled(int socket);
 
+/// For one that sends in bursts, as all do but those of tiles. To be called once it is made, since
+/// a route's choice of congestion control is applied only then.
+void tune_connected(int socket);
+
 /// For a connection that receives: it ends by itself if the machine that dialled it vanishes.
 void tune_accepted(int socket);
 
