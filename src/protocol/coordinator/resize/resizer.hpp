@@ -45,7 +45,7 @@ class Resizer {
   Survey& survey_;
   Laggards laggards_{office_, survey_};
   Pace pace_{office_, survey_, laggards_};
-  Uplinks uplinks_{office_, survey_};
+  Uplinks uplinks_{office_};
   Planning planning_{office_, survey_, laggards_, uplinks_};
   Tasks tasks_;
   bool busy_ = false;  ///< A layout to commit is being made.

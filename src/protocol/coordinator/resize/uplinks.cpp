@@ -14,16 +14,17 @@ void Uplinks::review() {
   const double rate = office_.context.due(search_.next_look) ? mean_rate() : 0;
   if (rate == 0) return;
   search_.next_look = office_.context.after(tuning::kUplinkLook);
+  const bool is_rising = tuning::kUplinkKeepsUp * rate > search_.best_rate;
   search_.best_rate = std::max(search_.best_rate, rate);
-  if (rate < tuning::kUplinkIsFull * search_.best_rate) {
+  if (is_rising) {
+    // Flows start slowly, and behind a save. Against such a rate, any would seem to keep up.
+    search_.next_look = office_.context.after(tuning::kUplinkLook / 2);
+  } else if (rate < tuning::kUplinkIsFull * search_.best_rate) {
     search_.shares = std::max(search_.shares / 2, Search{}.shares);
     search_.has_overshot = true;
     // Those who were let in already must be given time to finish.
     search_.next_look = office_.context.after(4 * tuning::kUplinkLook);
   } else if (rate > tuning::kUplinkKeepsUp * search_.best_rate && !search_.has_overshot) {
-    // The best so far may have been slowed by a save, so it is held against the links themselves.
-    const bool is_slow = rate < tuning::kUplinkIsFull * survey_.link_bytes_per_s();
-    if (is_slow && search_.shares > Search{}.shares) return;
     search_.shares *= 2;
     next_try_ = 0;
   }

@@ -17,7 +17,7 @@ namespace bellows::protocol {
 /// last seeds. So the grow is planned whole, and most of it is put off.
 class Uplinks {
  public:
-  Uplinks(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
+  explicit Uplinks(Office& office) : office_(office) {}
 
   /// Finds out how many newcomers an uplink can serve at once.
   void review();
@@ -43,7 +43,6 @@ class Uplinks {
   double mean_rate() const;
 
   Office& office_;
-  const Survey& survey_;
   Search search_;
   Moves put_off_;
   Seconds next_try_ = 0;
