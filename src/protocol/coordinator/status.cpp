@@ -67,7 +67,8 @@ std::set<NodeId> holders_of(const Office& office, const View& view, TileId tile)
   if (kept.level() >= wire::SAVE_SAFE || office.still_safe == kept.id()) {
     const bool stands_in = kept.level() < wire::SAVE_WHOLE && source;
     const NodeId interim = stands_in ? interim_holder(view, *source, *target, tile) : 0;
-    nodes.insert(interim != 0 ? interim : keeper_of(*target, tile));
+    nodes.insert(interim != 0 && !office.scribe.is_released(interim) ? interim
+                                                                     : keeper_of(*target, tile));
   }
   return nodes;
 }

@@ -24,6 +24,11 @@ class SaveCheck : public Watcher {
       if (member.working() || cluster_.member(member.info().id()) != nullptr) continue;
       harmless_.emplace(member.info().name(), written.version());
     }
+    for (const wire::Member& member : before.members()) {
+      const auto& info = member.info();
+      if (written.state() == wire::RUNNING && member.has_deadline())
+        freed_[{info.name(), written.version()}] = info.id();
+    }
     // A ledger that went back cannot name those who died with the only newer record.
     const auto is_dead = [&](const wire::Member& member) {
       return !cluster_.process(member.info().id()).alive();
@@ -45,8 +50,10 @@ class SaveCheck : public Watcher {
   }
 
   /// Clients are told where the copies are, for as long as nothing can have taken one.
-  void on_reply(const wire::Request& /*asked*/, const wire::Reply& reply, Seconds) override {
+  void on_reply(const wire::Request& /*asked*/, const wire::Reply& reply,
+                Seconds asked_at) override {
     const wire::JobStatus& status = reply.status();
+    check_holders_are_not_released(status, asked_at);
     if (status.saved_step() != saved_ || !is_save_untouched_ || !damaged_.empty()) return;
     for (const auto& holders : status.holders()) {
       if (holders.nodes_size() >= 2) continue;
@@ -69,6 +76,9 @@ class SaveCheck : public Watcher {
     const bool is_loss =
         kind == "set_aside" || (kind == "lost" && set_aside_.erase(event.node()) == 0);
     if (kind == "joined") set_aside_.erase(event.node());
+    if (const auto freed = freed_.find({event.node(), event.version()});
+        kind == "released" && freed != freed_.end())
+      released_at_.emplace(freed->second, cluster_.now());
     if (is_loss && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
     if (kind == "warning" && event.why().ends_with("by way of a checkpoint"))
       is_said_to_overflow_ = true;
@@ -81,6 +91,17 @@ class SaveCheck : public Watcher {
   }
 
  private:
+  void check_holders_are_not_released(const wire::JobStatus& status, Seconds asked_at) {
+    for (const auto& holders : status.holders()) {
+      for (const auto index : holders.nodes()) {
+        const auto released = released_at_.find(status.nodes(static_cast<int>(index)).info().id());
+        if (released != released_at_.end() && released->second < asked_at)
+          return cluster_.fail("saves: node {} was shown to hold a copy after its release",
+                               released->first);
+      }
+    }
+  }
+
   bool overflows(const wire::Layout& layout) const {
     const Scenario& scenario = cluster_.scenario();
     std::vector<std::uint64_t> held(layout.nodes_size());
@@ -143,6 +164,8 @@ class SaveCheck : public Watcher {
   std::set<std::pair<std::string, std::uint64_t>> harmless_;  ///< Newcomers, by when they went.
   std::set<const Process*> departed_;  ///< Of those, as far as the history has come.
   std::set<std::string> set_aside_;
+  std::map<std::pair<std::string, std::uint64_t>, NodeId> freed_;  ///< By name and version.
+  std::map<NodeId, Seconds> released_at_;
   std::set<std::uint64_t> on_one_host_;
   std::set<Step> overflowed_;
   std::set<std::uint64_t> layouts_since_save_;

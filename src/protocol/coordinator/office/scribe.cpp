@@ -136,10 +136,8 @@ void Scribe::answered(std::optional<LedgerEntry> entry) {
 void Scribe::committed() {
   writing_ = false;
   confirmed_ = written_.version();
-  lost_.clear();
-  for (const auto& departure : written_.departures()) {
-    if (departure.why() != wire::Departure::RELEASED) lost_.insert(departure.id());
-  }
+  departed_.clear();
+  for (const auto& departure : written_.departures()) departed_[departure.id()] = departure.why();
   // Stamped now, as they have only now happened.
   for (auto event : written_.events()) {
     if (event.version() != written_.version()) continue;

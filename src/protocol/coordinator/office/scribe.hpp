@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "protocol/coordinator/office/chronicle.hpp"
@@ -49,8 +49,11 @@ class Scribe {
   bool is_deposed() const { return deposed_; }
   bool is_ledger_away() const { return away_; }
 
-  /// Its loss has happened, though the nodes may not have been told yet.
-  bool is_lost(NodeId node) const { return lost_.contains(node); }
+  /// It has happened, though the nodes may not have been told yet.
+  bool is_lost(NodeId node) const { return departed_.contains(node) && !is_released(node); }
+  bool is_released(NodeId node) const {
+    return departed_.contains(node) && departed_.at(node) == wire::Departure::RELEASED;
+  }
 
  private:
   Seconds next_write_at() const;
@@ -67,7 +70,7 @@ class Scribe {
   Tasks tasks_;
   const std::uint64_t term_;
   wire::Record written_;  ///< The last that was, or is being, written.
-  std::set<NodeId> lost_;
+  std::map<NodeId, wire::Departure::Why> departed_;
   std::string ledger_stamp_;
   std::uint64_t confirmed_;  ///< The last version that the ledger is known to have taken.
   std::uint64_t published_;
