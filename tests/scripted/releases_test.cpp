@@ -205,7 +205,7 @@ TEST_P(Releases, ACommitNeverWaitsBehindAnotherWrite) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
-// The nodes are running ahead of the barrier when supersteps go from milliseconds to 12 s.
+// The nodes are running ahead of the barrier when supersteps go from milliseconds to 10 s.
 TEST_P(Releases, ADeadlineIsKeptThoughSuperstepsSuddenlyGrowLong) {
   adjust_ = [](Scenario& scenario) {
     scenario.workload = Workload::without_reductions(16);
@@ -221,7 +221,7 @@ TEST_P(Releases, ADeadlineIsKeptThoughSuperstepsSuddenlyGrowLong) {
   const Seconds began = cluster().now();
   node(3).demand_release(120);
   run_until([&] { return is_gone(3); });
-  EXPECT_LT(cluster().now() - began, 120);
+  EXPECT_LT(cluster().now() - began, 80) << "more than the stretch, and two supersteps to drain";
   EXPECT_THAT(events("released"), ElementsAre("n3"));
   EXPECT_THAT(events("exposed"), IsEmpty());
 }

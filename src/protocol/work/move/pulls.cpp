@@ -44,8 +44,9 @@ void Pulls::drop(const std::set<TileId>& tiles) {
   std::erase_if(waiting_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+/// Nothing can slow a stretch, so a seed that was taken in one would owe all the rest of it.
 void Pulls::advance() {
-  if (waiting_.empty()) return;
+  if (waiting_.empty() || !context_.order().ahead().empty()) return;
   const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
   const Seconds age_s = context_.order().steering().seed_age_s();
   admission_.review(context_.now(), age_s, link_rate(context_, receiver_) / bytes);
