@@ -41,3 +41,10 @@ well after a loss. It is now nine tenths and 16 MiB.
 
 A keeper that receives nothing for twice the failure timeout and 10 s fails the save. In 4 of about 860 regression seeds one chunk
 took longer than that, and the job never saved again. The limit now doubles each time that it is reached.
+
+## The last checkpoint needs no shelf
+
+A checkpoint is written from copies, and with little memory those go to local disk. If that disk was full on every node, or on the only one, a job that had finished
+could not write its result, though it had all of it in memory. Five of 60,000 simulated seeds with sick nodes ended so. We first meant to let those copies exceed
+`--memory`, which takes four lines, but a job that was only being suspended could then be killed for it. Instead, once the usual tries have failed, a job that has
+stopped writes straight from its tiles, one field at a time.

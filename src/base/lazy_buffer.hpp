@@ -1,6 +1,8 @@
 #pragma once
 
-#include <future>
+#include <exception>
+#include <functional>
+#include <mutex>
 #include <utility>
 
 #include "base/buffer.hpp"
@@ -11,15 +13,35 @@ namespace bellows {
 /// no thread and reads no clock, so a program of one thread never waits for it.
 class LazyBuffer {
  public:
-  template <class Make>
-  explicit LazyBuffer(Make make) : made_(std::async(std::launch::deferred, std::move(make))) {}
+  explicit LazyBuffer(std::function<Buffer()> make) : make_(std::move(make)) {}
 
-  /// Throws whatever making it did.
-  Buffer get() const { return made_.get(); }
-  void make() const { made_.wait(); }
+  /// A failure is kept for whoever asks for the buffer.
+  void make() const {
+    const std::lock_guard lock(mutex_);
+    try {
+      if (make_) made_ = std::exchange(make_, nullptr)();
+    } catch (...) {
+      failure_ = std::current_exception();
+    }
+  }
+
+  /// If it has not been made yet, the caller gets one of its own, and none is kept.
+  Buffer peek() const {
+    const std::lock_guard lock(mutex_);
+    if (failure_) std::rethrow_exception(failure_);
+    return make_ ? make_() : made_;
+  }
+
+  Buffer get() const {
+    make();
+    return peek();
+  }
 
  private:
-  std::shared_future<Buffer> made_;
+  mutable std::mutex mutex_;
+  mutable std::function<Buffer()> make_;
+  mutable Buffer made_;
+  mutable std::exception_ptr failure_;
 };
 
 }  // namespace bellows

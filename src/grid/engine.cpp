@@ -9,7 +9,7 @@
 namespace bellows::grid {
 
 Bytes Tile::pack(std::uint32_t field) const {
-  return Bytes(pin(field).pack().text());
+  return Bytes(pin(field).copy->get().text());
 }
 
 std::unique_ptr<Tile> Engine::unpack(TileId tile, Step step, std::span<const PackedField> fields,

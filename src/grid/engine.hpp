@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
+#include "base/lazy_buffer.hpp"
 #include "base/types.hpp"
 #include "grid/reduce/partial.hpp"
 #include "grid/tiling.hpp"
@@ -46,7 +47,7 @@ struct FieldBuffer {
 /// One field as it was when it was pinned, whatever the tile has computed since.
 struct PinnedField {
   Step version = 0;
-  std::function<Buffer()> pack;  ///< Gives a copy. May be called on any thread.
+  std::shared_ptr<const LazyBuffer> copy;  ///< May be asked for on any thread.
 };
 
 /// What is to happen next, as the program decides between two supersteps.

@@ -81,6 +81,28 @@ TEST_P(FullScratch, TheFinalStateStillReachesTheDisk) {
   EXPECT_THAT(events("checkpoint"), ::testing::Not(IsEmpty()));
 }
 
+TEST_P(FullScratch, ItDoesSoThoughAllAreFull) {
+  begin_spilling(4);
+  for (Process* process : cluster().alive()) process->scratch().set_full(true);
+  cluster().scenario().workload.end_soon();
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_EQ(cluster().record().state(), wire::FINISHED);
+}
+
+TEST_P(FullScratch, WhenAllAreFullTheJobCanStillBeSuspended) {
+  begin_spilling(4);
+  for (Process* process : cluster().alive()) process->scratch().set_full(true);
+  run_for(30);
+  const Step step = node(0).gauges().step;
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until([&] { return cluster().alive().empty(); });
+  start(0);
+  run_until_event("rollback");
+  EXPECT_GE(cluster().record().restore().cursor().step(), step);
+}
+
 TEST_P(FullScratch, WhenAllAreFullNobodyIsBlamedAndALeaverGoesOnTime) {
   begin_spilling(4);
   for (Process* process : cluster().alive()) process->scratch().set_full(true);

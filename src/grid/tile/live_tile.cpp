@@ -263,7 +263,7 @@ PinnedField LiveTile::pin(std::uint32_t field) const {
   BELLOWS_CHECK(field < fields_.size());
   if (blueprint_->definition->fields[field].per_tile) {
     const Buffer list = Buffer::copy_of(as_text(fields_[field].list));
-    return {version(field), [list] { return list; }};
+    return {version(field), std::make_shared<const LazyBuffer>([list] { return list; })};
   }
   return {version(field), pins_.add(field, shapes_[field], fields_[field].cells)};
 }

@@ -5,10 +5,10 @@
 
 namespace bellows::grid {
 
-std::function<Buffer()> Pins::add(std::uint32_t field, const ArrayShape& shape, Buffer cells) {
+std::shared_ptr<const LazyBuffer> Pins::add(std::uint32_t field, const ArrayShape& shape,
+                                            Buffer cells) {
   // The margins may go on being written meanwhile. They are not read.
-  auto gather = [shape, cells = std::move(cells)]() mutable {
-    const Buffer source = std::move(cells);
+  auto gather = [shape, source = std::move(cells)] {
     if (!shape.has_margin()) return Buffer::copy_of(source.text());
     Buffer packed = Buffer::dirty(shape.bytes(shape.own()));
     shape.gather(source.data(), shape.own(), packed.chars());
@@ -17,7 +17,7 @@ std::function<Buffer()> Pins::add(std::uint32_t field, const ArrayShape& shape, 
   auto copy = std::make_shared<const LazyBuffer>(std::move(gather));
   std::erase_if(pins_, [](const Pin& pin) { return pin.copy.expired(); });
   pins_.push_back({field, copy});
-  return [copy = std::move(copy)] { return copy->get(); };
+  return copy;
 }
 
 bool Pins::copy_out(std::span<const std::uint32_t> fields) {

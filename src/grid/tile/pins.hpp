@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -18,7 +17,7 @@ namespace bellows::grid {
 class Pins {
  public:
   /// Gives the field's own cells as they are now, whenever and on whichever thread it is called.
-  std::function<Buffer()> add(std::uint32_t field, const ArrayShape& shape, Buffer cells);
+  std::shared_ptr<const LazyBuffer> add(std::uint32_t field, const ArrayShape& shape, Buffer cells);
 
   /// Returns once these fields may be changed, and says whether any was pinned. A copy that fails
   /// is a matter for its holder.

@@ -53,7 +53,7 @@ TEST_F(Pins, KeepTheirValuesWhileTheTileComputesOn) {
   }
   for (int step = 0; step < 3; ++step) compute(*tile_);
   for (std::uint32_t field = 0; field < kCount; ++field) {
-    EXPECT_TRUE(pins[field].pack().text() == before[field]) << field;
+    EXPECT_TRUE(pins[field].copy->get().text() == before[field]) << field;
     EXPECT_EQ(tile_->pack(field) == before[field], field == kStill) << field;
   }
 }
@@ -63,13 +63,14 @@ TEST_F(Pins, LeaveTheTileInItsOwnMemory) {
   const auto pin = tile_->pin(kUpdated);
   compute(*tile_);
   EXPECT_EQ(tile_->memory()[kUpdated].data(), memory);
-  EXPECT_NE(pin.pack().data(), memory);
+  EXPECT_NE(pin.copy->get().data(), memory);
 }
 
 TEST_F(Pins, CanBePackedWhileTheTileComputes) {
   for (int round = 0; round < 100; ++round) {
     const Bytes before = tile_->pack(kUpdated);
-    auto packed = std::async(std::launch::async, tile_->pin(kUpdated).pack);
+    auto packed =
+        std::async(std::launch::async, [copy = tile_->pin(kUpdated).copy] { return copy->get(); });
     compute(*tile_);
     ASSERT_TRUE(packed.get().text() == before);
   }
@@ -78,7 +79,7 @@ TEST_F(Pins, CanBePackedWhileTheTileComputes) {
 TEST_F(Pins, ATileThatAdoptsThemComputesTheSame) {
   std::vector<FieldBuffer> fields;
   for (std::uint32_t field = 0; field < kCount; ++field)
-    fields.push_back({tile_->version(field), tile_->pin(field).pack()});
+    fields.push_back({tile_->version(field), tile_->pin(field).copy->get()});
   const auto twin = engine_->adopt(0, tile_->step(), fields, {});
   EXPECT_EQ(twin->memory()[kStill].data(), fields[kStill].bytes.data());
   compute(*twin);

@@ -7,6 +7,11 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+constexpr int kTriesToRetire = 6;
+
+}  // namespace
 
 void Saver::reset() {
   final_digest_.reset();
@@ -70,7 +75,6 @@ void Saver::follow() {
 /// next, for as long as there is hope: the node at fault may yet mend, or be retired.
 void Saver::failed(const std::string& error) {
   constexpr Seconds kBetweenTries = 2;
-  constexpr int kTriesToRetire = 6;
   office_.chronicle.warn("a save failed on " + error);
   const auto& record = office_.draft();
   const bool is_retiring = std::ranges::any_of(record.members(), [&](const wire::Member& member) {
@@ -380,6 +384,9 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   // Leavers that still have tiles would be killed with them, so only their own save is their equal.
   save.set_urgent(replicate &&
                   (has_leavers(cursor.layout()) ? layout != cursor.layout() : is_urgent()));
+  // If no node can be blamed for the failures, the last checkpoint must do without the shelves.
+  const bool has_stopped = cursor.finished() || office_.context.record().suspending();
+  save.set_in_place(has_stopped && failures_ >= kTriesToRetire);
   if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
   *office_.edit_order().mutable_save() = std::move(save);
 

@@ -12,14 +12,15 @@ PinnedSeed pin_seed(const grid::Tile& tile, std::uint32_t field_count) {
   PinnedSeed seed{tile.step()};
   for (std::uint32_t field = 0; field < field_count; ++field)
     seed.pieces.push_back(tile.pin(field));
-  seed.pieces.push_back({tile.step(), [rim = Buffer::copy_of(tile.pack_rim())] { return rim; }});
+  const auto rim = [bytes = Buffer::copy_of(tile.pack_rim())] { return bytes; };
+  seed.pieces.push_back({tile.step(), std::make_shared<const LazyBuffer>(rim)});
   return seed;
 }
 
 Cargo pack_seed(PinnedSeed seed) {
   Cargo cargo{seed.step};
   for (auto& piece : seed.pieces) {
-    Buffer bytes = std::exchange(piece.pack, nullptr)();
+    Buffer bytes = std::exchange(piece.copy, nullptr)->get();
     cargo.pieces.push_back({piece.version, hash_bytes(bytes.text()), std::move(bytes)});
   }
   return cargo;

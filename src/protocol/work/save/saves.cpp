@@ -221,7 +221,10 @@ Replicas::Visit Saves::pin_visit(TileId tile) {
   const bool has_room = room != nullptr;
   const auto snapshot = std::make_shared<std::optional<Snapshot>>();
   const auto copy = std::make_shared<std::optional<store::Copy>>();
-  const auto to_shelf = [=] { return shelve(*std::exchange(*snapshot, std::nullopt), *shelf); };
+  const auto to_shelf = [=, is_in_place = duty_->order.in_place()] {
+    auto taken = *std::exchange(*snapshot, std::nullopt);
+    return is_in_place ? leave_in_place(std::move(taken)) : shelve(std::move(taken), *shelf);
+  };
   auto work = [=, room = std::move(room), earlier = copies_.newest(tile),
                fields = context_.engine().field_count()](const grid::Tile& at_rest) {
     snapshot->emplace(tile, at_rest, fields, earlier).room = room;

@@ -12,6 +12,25 @@ bool has_version(const store::Copy& copy, std::size_t field, Step version) {
   return field < copy.fields.size() && copy.fields[field].version == version;
 }
 
+/// A field that is read from its tile whenever it is needed, and so takes up no room.
+class InPlace final : public store::Blob {
+ public:
+  explicit InPlace(std::shared_ptr<const LazyBuffer> pinned) : pinned_(std::move(pinned)) {
+    const Buffer bytes = pinned_->peek();
+    size_ = bytes.size();
+    hash_ = hash_bytes(bytes.text());
+  }
+
+  std::uint64_t size() const override { return size_; }
+  std::uint64_t hash() const override { return hash_; }
+  Buffer fetch() const override { return pinned_->peek(); }
+
+ private:
+  std::shared_ptr<const LazyBuffer> pinned_;
+  std::uint64_t size_ = 0;
+  std::uint64_t hash_ = 0;
+};
+
 }  // namespace
 
 Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
@@ -30,10 +49,16 @@ Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
 store::Copy shelve(Snapshot snapshot, store::Shelf& shelf) {
   snapshot.room.reset();
   for (auto& [field, pinned] : snapshot.changed) {
-    Buffer bytes = std::exchange(pinned.pack, nullptr)();
+    Buffer bytes = std::exchange(pinned.copy, nullptr)->get();
     const auto hash = hash_bytes(bytes.text());
     snapshot.copy.fields[field].blob = shelf.put(std::move(bytes), hash);
   }
+  return std::move(snapshot.copy);
+}
+
+store::Copy leave_in_place(Snapshot snapshot) {
+  for (auto& [field, pinned] : snapshot.changed)
+    snapshot.copy.fields[field].blob = std::make_shared<InPlace>(std::move(pinned.copy));
   return std::move(snapshot.copy);
 }
 

@@ -26,6 +26,8 @@ struct Snapshot {
 };
 
 store::Copy shelve(Snapshot snapshot, store::Shelf& shelf);
+/// For a tile that has stopped computing, on a node whose shelf will take nothing more.
+store::Copy leave_in_place(Snapshot snapshot);
 store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, store::Shelf& shelf);
 
 /// Checks the bytes even if they never left memory.
