@@ -104,6 +104,7 @@ void Coordinator::committed(const wire::Record& record) {
 }
 
 void Coordinator::hand_over(wire::Record record) {
+  BELLOWS_CHECK(stage_ == Stage::kHandedOver && record.term() > term());
   const auto successor = peer_of(*find_member(record, record.coordinator()));
   wire::Message message;
   *message.mutable_succession() = bequeath(office_, std::move(record));
@@ -117,8 +118,7 @@ void Coordinator::publish(wire::Record record) {
     checkpointer_.abandon();
     snapshotter_.new_era();
     saver_.reset();
-    office_.next_cursor.reset();
-    office_.layout_handing_over = 0;
+    stepper_.new_era();
     office_.edit_order() = carried_over(office_.order());
     office_.edit_order().set_era(record.era());
   }
@@ -275,8 +275,7 @@ bool Coordinator::has_business() const {
     return !member.working() || member.has_deadline();
   };
   return !office_.is_running() || office_.draft().restore().packed() || !detector_.is_idle() ||
-         !office_.draft().resizes().empty() || office_.order().cursor().finished() ||
-         office_.draft().suspending() ||
+         !office_.draft().resizes().empty() || office_.is_ending() ||
          std::ranges::any_of(office_.draft().members(), is_in_transit);
 }
 
@@ -298,8 +297,8 @@ void Coordinator::hand_over_if_leaving() {
   const auto& record = office_.draft();
   const auto& self = record.members(0);
   if (!office_.scribe.has_published_all() || !self.has_deadline() || !detector_.is_idle()) return;
-  const bool is_steady = office_.is_running() && !office_.order().cursor().finished() &&
-                         !record.suspending() && !office_.next_cursor && office_.has_switched();
+  const bool is_steady = office_.is_running() && !office_.is_ending() && !office_.next_cursor &&
+                         office_.has_switched();
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.
   if ((self.working() || record.has_restore()) && !is_steady) return;
   if (self.working() && !is_good_time_to_hand_over()) return;

@@ -49,10 +49,8 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
 
 /// A node that was restarted may be back before its old self has been missed.
 bool Desk::is_name_free(const wire::Peer& from, const std::string& name) {
-  const auto& members = office_.draft().members();
-  const auto holder = std::ranges::find_if(
-      members, [&](const wire::Member& member) { return member.info().name() == name; });
-  if (holder == members.end()) {
+  const auto* holder = member_named(office_.draft(), name);
+  if (holder == nullptr) {
     applicants_.erase(from.id);
     return true;
   }

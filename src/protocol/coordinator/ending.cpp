@@ -45,14 +45,11 @@ void Ending::finished(const std::string& error) {
                   grid::digest_text(*saver_.final_digest(), office_.order().cursor().globals()));
 }
 
-/// The final state is what the job ran for, so it is worth a tenth of that time to wait for the
-/// disk, up to an hour. But leavers must not be kept past their deadline.
+/// The final state is worth waiting for, but leavers must not be kept past their deadline.
 bool Ending::will_try_again() {
-  const auto& order = office_.order();
   const Seconds now = office_.context.job_time();
   failing_since_ = std::min(failing_since_, now);
-  const Seconds ran = static_cast<double>(order.cursor().step()) * order.step_s();
-  Seconds until = failing_since_ + std::clamp(ran / 10, 1.0, 3600.0);
+  Seconds until = failing_since_ + office_.patience_with_disk(1);
   constexpr Seconds kLongestGap = 10;
   for (const auto& member : office_.draft().members()) {
     if (member.has_deadline()) until = std::min(until, member.deadline() - 2 * kLongestGap);

@@ -132,7 +132,13 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
   return cursor;
 }
 
+void Stepper::new_era() {
+  office_.next_cursor.reset();
+}
+
 void Stepper::end_restoring() {
+  BELLOWS_CHECK(!office_.next_cursor && !office_.order().has_cursor());
+  office_.next_cursor = office_.context.record().restore().cursor();
   if (!decision_) return;
   const Step step = office_.next_cursor->step();
   log_output(step, decision_->output);
@@ -159,7 +165,7 @@ void Stepper::end_step() {
   log_output(tally.step(), decision_->output);
   office_.next_cursor =
       cursor_of(*std::exchange(decision_, std::nullopt), tally.step(), office_.order().cursor());
-  office_.layout_handing_over = 0;
+  office_.edit_order().clear_handing_over();
   office_.edit_order().set_step_s((office_.context.job_time() - cursor.issued_at()) / steps);
 }
 
@@ -201,6 +207,9 @@ std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
 }
 
 void Stepper::start_step(bool needs_every_boundary) {
+  BELLOWS_CHECK(office_.next_cursor.has_value());
+  BELLOWS_CHECK(!office_.order().has_cursor() ||
+                office_.next_cursor->step() == horizon_of(office_.order()));
   auto cursor = *std::exchange(office_.next_cursor, std::nullopt);
   const auto in_force = office_.order().cursor().layout();
   const auto committed = office_.context.record().layout().number();
@@ -208,7 +217,7 @@ void Stepper::start_step(bool needs_every_boundary) {
   cursor.set_layout(switches || in_force == 0 ? committed : in_force);
   cursor.set_issued_at(office_.context.job_time());
   if (switches && in_force != 0) {
-    office_.layout_handing_over = in_force;
+    office_.edit_order().set_handing_over(in_force);
     auto event = office_.chronicle.event("switch");
     event.set_step(cursor.step());
     event.set_layout(committed);

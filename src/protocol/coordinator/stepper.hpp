@@ -21,7 +21,8 @@ class Stepper {
   /// Once the barrier is reached: starts the program's decision, and says whether it has been made.
   bool has_decided();
 
-  /// Puts the decision in place of the restored one in Office::next_cursor, if one was needed.
+  void new_era();
+  /// Leaves the restored cursor in Office::next_cursor, or the decision if one was needed.
   void end_restoring();
 
   /// Logs the superstep, and leaves the decision in Office::next_cursor.

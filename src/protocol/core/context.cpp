@@ -27,15 +27,22 @@ void Context::hear_job_time(Seconds job_time) {
 }
 
 bool Context::due(Seconds at) {
-  if (now() >= at) return true;
-  alarm_ = std::min(alarm_, at);
+  if (has_passed(at)) return true;
+  wake_at(at);
   return false;
 }
 
 Seconds Context::after(Seconds delay) {
   const Seconds at = now() + delay;
-  alarm_ = std::min(alarm_, at);
+  wake_at(at);
   return at;
+}
+
+bool Context::every(Seconds interval, Seconds& next) {
+  BELLOWS_CHECK(interval > 0);
+  if (!due(next)) return false;
+  next = after(interval);
+  return true;
 }
 
 Seconds Context::take_alarm() {
@@ -43,6 +50,7 @@ Seconds Context::take_alarm() {
 }
 
 void Context::set_view(std::shared_ptr<const View> view) {
+  BELLOWS_CHECK(!has_view() || is_newer(view->record(), record()));
   post_.view_changed(*view, view_.get());
   // An era names no older layout, and a ledger that went back may give out their numbers again.
   if (has_view() && view->record().era() != record().era()) layouts_.clear();

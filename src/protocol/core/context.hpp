@@ -32,6 +32,7 @@ class Context {
   const wire::Settings& settings() const { return config_.settings; }
   const grid::Engine& engine() const { return *config_.engine; }
   TileId tile_count() const { return engine().tiling().tile_count(); }
+  std::uint32_t threads() const { return std::max(1U, config_.info.threads()); }
   NodeId self() const { return config_.info.id(); }
 
   // ---- Time.
@@ -51,6 +52,8 @@ class Context {
   /// Both, for one that acts: false if it must wait, and it is then woken. Not for a predicate.
   bool due(Seconds at);
   Seconds after(Seconds delay);
+  /// For one that repeats something: true once in each interval. `next` is its timer.
+  bool every(Seconds interval, Seconds& next);
 
   /// Something changed that parts which have advanced already should see.
   void again() { alarm_ = -kNever; }

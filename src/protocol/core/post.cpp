@@ -4,6 +4,8 @@
 #include <limits>
 #include <ranges>
 
+#include "base/check.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -50,6 +52,7 @@ void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
 }
 
 void Post::transmit(Line& line, wire::Message& message) {
+  BELLOWS_CHECK(message.number() > 0 && message.number() <= line.sent);
   message.set_lane(static_cast<std::uint32_t>(line.lane));
   line.transmitted = std::max(line.transmitted, message.number());
   message.set_is_oldest(&message == &line.kept.front());

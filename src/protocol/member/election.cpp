@@ -237,6 +237,7 @@ void Election::claim() {
   claiming_ = true;
   has_claimed_ = true;
   const wire::Record record = hearsay_.claim();
+  BELLOWS_CHECK(record.term() > hearsay_.highest_term());
   const LedgerEntry entry{stamp_of(record), wire::pack_record(record)};
   const auto swapped = [this, record](std::optional<LedgerEntry> now) {
     claiming_ = false;

@@ -94,9 +94,8 @@ void SpeedTest::advance() {
   if (contacts_.is_overdue(std::min(contacts_.heard_at(first), reached_at)))
     test_->slow_since += since_last_look;
   if (context_.due(test_->slow_since + context_.failure_timeout())) confess();
-  if (!context_.due(test_->next_timing)) return;
   // Without waiting for the last answer, which a link that crawls may take many seconds to bring.
-  test_->next_timing = context_.after(context_.failure_timeout() / 2);
+  if (!context_.every(context_.failure_timeout() / 2, test_->next_timing)) return;
   wire::Message message;
   message.mutable_timing()->set_other(test_->witnesses[1].id);
   message.mutable_timing()->set_bytes(test_->sample_bytes);
@@ -212,8 +211,7 @@ void SpeedTest::judge(Seconds reference_s) {
 
 /// Again with each heartbeat, as the coordinator may not be able to act at once.
 void SpeedTest::confess() {
-  if (!context_.due(test_->next_confession)) return;
-  test_->next_confession = context_.after(context_.heartbeat_interval());
+  if (!context_.every(context_.heartbeat_interval(), test_->next_confession)) return;
   Seconds fastest = kNever;
   std::vector<std::string> names;
   for (const auto& witness : test_->witnesses) {

@@ -51,8 +51,7 @@ std::optional<Run> Work::next_run(const Replica& replica) const {
   if (!shadows_.contains(tile)) return std::nullopt;
   // The current superstep may be waiting for it. And with several threads, some would run dry while
   // the faces of an earlier superstep were awaited.
-  const bool is_owed =
-      is_owned(tile) || (replica.step < cursor_step_ && context_.config().info.threads() > 1);
+  const bool is_owed = is_owned(tile) || (replica.step < cursor_step_ && context_.threads() > 1);
   if (is_long && !is_owed) return Run{cursor, long_rank, false, true};
   const auto precedence = is_owed                     ? Precedence::kOwed
                           : shadows_.is_checked(tile) ? Precedence::kChecked
@@ -75,11 +74,10 @@ bool Work::has_room_for(const Replica& replica, const Run& run) const {
   if (run.as_owner || owned_.empty() || is_owned(replica.id)) return true;
   if (replica.cost < Agenda::kShort) {
     // Each goes ahead of this node's own tiles only once.
-    return context_.config().info.threads() == 1 || replica.step + 1 >= cursor_step_ ||
-           share_.has_all_tiles();
+    return context_.threads() == 1 || replica.step + 1 >= cursor_step_ || share_.has_all_tiles();
   }
   // A drain's must run sooner or later, though its cost is only a guess until it has.
-  Load all(context_.config().info.threads());
+  Load all(context_.threads());
   if (context_.order().release_by() > 0)
     replicas_.for_each([&](const Replica& other) { all.add(other.cost); });
   // The same costs, added in another order, may come to a little more.

@@ -23,7 +23,6 @@ void Work::report_costs() {
   costs_reported_at_ = context_.now();
   wire::Costs costs;
   costs.set_census(census_);
-  costs.set_layout(layout_->number());
   for (const TileId tile : owned_) {
     if (!is_measured(tile)) continue;
     costs.add_tiles(tile);
@@ -65,7 +64,7 @@ void Work::fill(NodeGauges& gauges) const {
   gauges.saved_step = context_.order().kept().step();
   gauges.step_s = context_.order().step_s();
   replicas_.for_each([&](const Replica& replica) { gauges.busy_s += replica.cost; });
-  gauges.busy_s /= std::max(1U, context_.config().info.threads());
+  gauges.busy_s /= context_.threads();
   gauges.layout = layout_ ? layout_->number() : 0;
   gauges.tiles = static_cast<std::uint32_t>(owned_.size());
   gauges.shadows = static_cast<std::uint32_t>(shadows_.size());

@@ -105,7 +105,7 @@ bool Work::is_at_rest() const {
   return record.resizes().empty() &&
          record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
          shadows_.size() == 0 && replicas_.size() == owned_.size() &&
-         (context_.config().info.threads() <= 1 || replicas_.longest_cost() < Agenda::kShort);
+         (context_.threads() <= 1 || replicas_.longest_cost() < Agenda::kShort);
 }
 
 void Work::lend_tiles() {
@@ -159,6 +159,7 @@ void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
 
 void Work::start_step() {
   const auto& cursor = context_.order().cursor();
+  BELLOWS_CHECK(cursor_step_ == kNoStep || cursor.step() >= horizon_);
   cursor_step_ = cursor.step();
   horizon_ = horizon_of(context_.order());
   step_began_at_ = context_.now();

@@ -36,8 +36,8 @@ void Detector::retire_crawler(NodeId node, const std::string& evidence) {
   if (member == nullptr) return;
   const bool may_hold_sole_copy = !recovery_.is_save_whole_without(node);
   if (!may_hold_sole_copy && retire(office_, node, evidence, wire::Retirement::LOSE)) return;
-  if (!kept_crawlers_.insert(node).second) return;
-  office_.chronicle.warn(
+  office_.chronicle.remind(
+      fmt::format("{} crawls", node),
       fmt::format("node {} slows the job, but stays {}: {}", member->info().name(),
                   may_hold_sole_copy ? "until the last save has two copies again"
                                      : "because too many nodes have been retired of late",
@@ -96,10 +96,8 @@ bool Detector::review(NodeId node, Case& open_case) {
     return true;
   }
   // The ping comes first, since whoever asked for a probe may be waiting for a pong.
-  if (context.due(open_case.next_ping)) {
+  if (context.every(context.heartbeat_interval() / 2, open_case.next_ping))
     contacts_.ping(peer_of(*member));
-    open_case.next_ping = context.after(context.heartbeat_interval() / 2);
-  }
   if (reached_at(node) > open_case.opened_at) return review_the_living(*member, open_case);
   if (!may_convict(node, open_case)) return false;
   const auto neighbours = silent_neighbours_on_host(node, open_case.pressed_at);
@@ -233,9 +231,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
 /// If the ledger went away just as a verdict was given, it lapses, and the node is tried afresh.
 bool Detector::review(const Verdict& verdict) {
   const auto& info = verdict.member.info();
-  const bool is_replaced = std::ranges::any_of(office_.draft().members(), [&](const auto& member) {
-    return member.info().name() == info.name();
-  });
+  const bool is_replaced = member_named(office_.draft(), info.name()) != nullptr;
   if (is_replaced || office_.scribe.is_lost(info.id())) return true;
   if (!office_.context.due(verdict.at + office_.context.failure_timeout() / 2)) return false;
   const auto is_its_loss = [&](const wire::Event& event) {

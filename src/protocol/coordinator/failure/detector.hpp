@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -69,7 +68,6 @@ class Detector {
   std::vector<Verdict> verdicts_;
   Links links_{office_, contacts_};
   Seconds resigns_at_ = kNever;
-  std::set<NodeId> kept_crawlers_;  ///< Each is warned of once.
 };
 
 }  // namespace bellows::protocol

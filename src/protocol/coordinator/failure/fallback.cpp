@@ -189,7 +189,7 @@ void Fallback::retire_reader(NodeId node, const std::string& evidence) {
   if (retire(office_, node, evidence, wire::Retirement::LOSE)) return;
   office_.halt(wire::SUSPENDED,
                fmt::format("too many nodes cannot read its checkpoints; node {} is the latest: {}",
-                           find_member(office_.draft(), node)->info().name(), evidence));
+                           office_.name_of(node), evidence));
 }
 
 void Fallback::found_damaged(const std::string& checkpoint, bool by_two) {
@@ -212,8 +212,7 @@ void Fallback::could_not_read(const std::string& checkpoint, const std::string& 
 
 void Fallback::try_later(const std::string& why) {
   next_try_ = office_.context.after(kRetryInterval);
-  if (std::exchange(last_warning_, why) != why)
-    office_.chronicle.warn("waiting for a checkpoint: " + why);
+  office_.chronicle.remind(why, "waiting for a checkpoint: " + why);
 }
 
 void Fallback::reset() {
@@ -221,7 +220,6 @@ void Fallback::reset() {
   failing_since_.clear();
   given_up_.clear();
   times_failed_alone_.clear();
-  last_warning_.clear();
   if (trial_.is_open()) office_.edit_order().clear_trial();
 }
 

@@ -72,7 +72,6 @@ class Fallback {
   std::map<std::string, Seconds> failing_since_;
   std::map<std::string, std::string> given_up_;  ///< With why.
   std::map<NodeId, int> times_failed_alone_;
-  std::string last_warning_;
   Seconds next_try_ = 0;
   Seconds next_hang_counts_ = 0;
 };

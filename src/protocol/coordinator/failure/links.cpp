@@ -61,8 +61,7 @@ std::optional<Links::Sentence> Links::review() {
 
 Seconds Links::try_link(const Ends& ends, Trial& trial) {
   auto& context = office_.context;
-  const bool pings = context.due(trial.next_ping);
-  if (pings) trial.next_ping = context.after(kAccusationInterval);
+  const bool pings = context.every(kAccusationInterval, trial.next_ping);
   Seconds answered_at = context.now();
   for (const NodeId end : {ends.first, ends.second}) {
     if (end == context.self()) continue;
@@ -92,7 +91,7 @@ NodeId Links::choose_end(const Ends& ends) const {
 }
 
 Links::Sentence Links::sentence(const Ends& ends) {
-  const auto name = [&](NodeId node) { return find_member(office_.draft(), node)->info().name(); };
+  const auto name = [&](NodeId node) { return office_.name_of(node); };
   const NodeId node = choose_end(ends);
   constexpr int kMaxRejoins = 3;
   constexpr std::size_t kMaxRemembered = 256;

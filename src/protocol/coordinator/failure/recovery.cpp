@@ -113,7 +113,7 @@ bool Recovery::can_do_without(const wire::Member& member) const {
   if (std::ranges::any_of(order.snapshots(), may_have_a_part)) return false;
   const std::uint64_t layouts[] = {office_.context.record().layout().number(),
                                    in_force,
-                                   office_.layout_handing_over,
+                                   order.handing_over(),
                                    kept.layout(),
                                    is_whole ? 0 : kept.source_layout(),
                                    save.source_layout(),
@@ -286,6 +286,7 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
 
 template <class Work>
 void Recovery::commit_when_planned(wire::Restore restore, Work work) {
+  BELLOWS_CHECK(!busy_ && !office_.draft().has_restore());
   busy_ = true;
   const auto done = [this, restore, era = office_.draft().era()](auto planned) mutable {
     busy_ = false;
@@ -327,6 +328,7 @@ void Recovery::discharge_the_empty_handed() {
 /// needed for the drain, which makes a save of its own.
 void Recovery::restore_from_memory(Situation situation, Save save) {
   for (const auto& holders : save.holders) {
+    BELLOWS_CHECK(!holders.empty());
     auto& copies = office_.recovered_copies.emplace_back();
     for (const auto holder : holders) copies.push_back(situation.ids[holder]);
   }
@@ -403,7 +405,6 @@ void Recovery::restored() {
   fallback_.reset();
   const auto& record = office_.context.record();
   const auto& restore = record.restore();
-  office_.next_cursor = restore.cursor();
   if (restore.packed()) return;
   overflowed_at_.reset();
   has_read_failed_ = false;

@@ -116,10 +116,11 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
   // Before the first superstep has ended, nothing says how long one should take.
   const bool is_unusual =
       longest_busy_s_ > 0 && some.fault.running_s() > 2 * office_.tempo.busiest_s();
-  if (is_unusual && std::exchange(warned_of_, some.fault.step()) != some.fault.step()) {
-    office_.chronicle.warn(fmt::format("{} after {:.0f} s on {}; the last superstep took {:.2g} s",
-                                       some.fault.what(), some.fault.running_s(), some.node.name(),
-                                       office_.order().step_s()));
+  if (is_unusual) {
+    office_.chronicle.remind(
+        fmt::format("superstep {} is long", some.fault.step()),
+        fmt::format("{} after {:.0f} s on {}; the last superstep took {:.2g} s", some.fault.what(),
+                    some.fault.running_s(), some.node.name(), office_.order().step_s()));
   }
   compare_long_calls(suspects);
   for (const Suspect& suspect : suspects) {
@@ -137,11 +138,13 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
     if (!is_overdue || is_known_long) continue;
     if (put_on_trial(office_, suspect.node, suspect.fault)) {
       seconded_.reset();
-    } else if (std::exchange(left_waiting_, suspect.fault.step()) != suspect.fault.step()) {
-      office_.chronicle.warn(fmt::format(
-          "{} on {}, and the job has no node to spare for a second try; it waits, and `bellows "
-          "suspend` keeps the work so far",
-          suspect.fault.what(), suspect.node.name()));
+    } else {
+      office_.chronicle.remind(
+          fmt::format("superstep {} has no second try", suspect.fault.step()),
+          fmt::format(
+              "{} on {}, and the job has no node to spare for a second try; it waits, and `bellows "
+              "suspend` keeps the work so far",
+              suspect.fault.what(), suspect.node.name()));
     }
   }
 }

@@ -52,8 +52,6 @@ class Trials {
   std::optional<Step> furthest_;  ///< That the job is known to have got, in any era.
   std::set<NodeId> heard_;  ///< Whose failure has been logged. A trial or a halt follows each.
   std::uint64_t read_in_era_ = 0;
-  std::optional<Step> warned_of_;
-  std::optional<Step> left_waiting_;  ///< Warned of again, since nobody could be set aside.
   KnownLong known_long_;
   std::optional<Step> seconded_;  ///< One that the node now trying it has found long too.
   Seconds busy_s_ = 0;            ///< The most work that a node had in the last superstep.

@@ -135,6 +135,13 @@ void Chronicle::warn(std::string why) {
   log(std::move(warning));
 }
 
+void Chronicle::remind(const std::string& topic, std::string why) {
+  constexpr Seconds kBetweenWarnings = 300;
+  std::erase_if(silent_until_,
+                [&](const auto& entry) { return context_.has_passed(entry.second); });
+  if (silent_until_.emplace(topic, context_.now() + kBetweenWarnings).second) warn(std::move(why));
+}
+
 void Chronicle::after_writing(bool durably, std::function<void()> callback) {
   wants_sync_ = wants_sync_ || durably;
   // The disk may have room again since it last refused.
@@ -250,6 +257,7 @@ void Chronicle::drop_repeated_output() {
 }
 
 void Chronicle::write() {
+  BELLOWS_CHECK(writer_ != nullptr && !busy_ && !deposed_);
   busy_ = true;
   written_at_ = context_.now();
   busy_since_ = context_.now();
@@ -274,6 +282,7 @@ void Chronicle::write() {
       deposed_ = *written.value;
       failing_ = false;
       in_doubt_ = in_doubt_ && !sync;
+      BELLOWS_CHECK(synced <= std::ssize(unsynced_) && synced_bytes <= unsynced_output_bytes_);
       unsynced_.erase(unsynced_.begin(), unsynced_.begin() + synced);
       unsynced_output_bytes_ -= synced_bytes;
       return;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -31,6 +32,9 @@ class Chronicle {
   Seconds backdate(Seconds at) const;
   void log(wire::Event event);
   void warn(std::string why);
+  /// For a trouble that lasts, and so may be found at every review. Each topic is warned of at
+  /// once, and then only now and then.
+  void remind(const std::string& topic, std::string why);
 
   /// Has something else written, just ahead of the events that are waiting.
   void also(Extra extra) { extras_.push_back(std::move(extra)); }
@@ -102,6 +106,7 @@ class Chronicle {
   std::optional<wire::Event>
       skipped_step_;  ///< The last `step` event, if there was no room for it.
   std::size_t unsynced_output_bytes_ = 0;
+  std::map<std::string, Seconds> silent_until_;  ///< By topic.
   std::vector<Extra> extras_;
   std::deque<Waiter> waiters_;
   std::uint64_t batches_begun_ = 0;

@@ -6,6 +6,26 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// What every order keeps to. `record` is the one that the nodes have been sent.
+void check(const wire::Order& order, const wire::Record& record) {
+  BELLOWS_CHECK(std::ranges::is_sorted(order.snapshots(), {}, &wire::CheckpointOrder::step));
+  if (!order.has_cursor()) return;
+  // Nothing is computed under a layout that has not been committed.
+  BELLOWS_CHECK(order.cursor().layout() > 0 && order.cursor().layout() <= record.layout().number());
+  Step step = order.cursor().step();
+  for_each_cursor(order, [&](const wire::Cursor& cursor) {
+    BELLOWS_CHECK(cursor.step() == step++ && cursor.layout() == order.cursor().layout());
+  });
+  // No save is of a step that tiles may not reach, or older than the one that it would replace.
+  BELLOWS_CHECK(order.kept().step() <= horizon_of(order));
+  BELLOWS_CHECK(order.save().step() <= horizon_of(order));
+  BELLOWS_CHECK(!order.has_save() || order.save().step() >= order.kept().step());
+  BELLOWS_CHECK(!order.has_kept() || order.kept().has_cursor());
+}
+
+}  // namespace
 
 Office::Office(Context& context, wire::Record record, wire::Order order, Scribe::Hooks hooks)
     : context(context),
@@ -24,6 +44,7 @@ wire::Order& Office::edit_order() {
 std::optional<wire::Order> Office::take_edited_order() {
   if (!std::exchange(order_edited_, false)) return std::nullopt;
   order_.set_serial(order_.serial() + 1);
+  check(order_, context.record());
   return order_;
 }
 
@@ -94,6 +115,17 @@ bool Office::has_switched() const {
 
 Seconds Office::last_moments() const {
   return tuning::kTimeToTell * release_within(context.settings());
+}
+
+Seconds Office::patience_with_disk(Seconds least) const {
+  const Seconds ran = static_cast<double>(order_.cursor().step()) * order_.step_s();
+  return std::clamp(ran / 10, least, 3600.0);
+}
+
+const std::string& Office::name_of(NodeId member) const {
+  const auto* found = find_member(draft(), member);
+  BELLOWS_CHECK(found != nullptr);
+  return found->info().name();
 }
 
 bool Office::are_saves_on() const {

@@ -55,8 +55,6 @@ class Office {
   /// The cursor of a superstep that has ended, while the job is held at that boundary.
   std::optional<wire::Cursor> next_cursor;
   Tempo tempo{stall_budget(context.settings())};
-  /// The layout before the last switch, until the first superstep after it has ended.
-  std::uint64_t layout_handing_over = 0;
 
   /// The last step that was reported saved. The order follows once that is in the history.
   Step saved_step = 0;
@@ -78,6 +76,12 @@ class Office {
 
   /// Tiles are live, and no recovery or end is on its way through the ledger.
   bool is_running() const;
+  /// It has finished or is being suspended, and lacks only its last checkpoint.
+  bool is_ending() const { return order_.cursor().finished() || draft().suspending(); }
+  /// How long to wait for a disk that fails: a tenth of the time that the job has run, which is
+  /// what is at stake.
+  Seconds patience_with_disk(Seconds least) const;
+  const std::string& name_of(NodeId member) const;
   /// The record's shape of the tree has brought a whole tally.
   bool has_tree_formed() const;
   bool do_all_know_the_layouts() const;

@@ -32,6 +32,7 @@ void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Depa
 }
 
 wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node) {
+  BELLOWS_CHECK(find_member(record, node.id()) == nullptr);
   // Only arrivals push out old departures, so however many leave at once, each can read why.
   const int limit = 128 + 4 * record.members_size();
   if (record.departures_size() > limit) record.mutable_departures()->DeleteSubrange(0, 2);
@@ -44,6 +45,7 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) 
   auto& members = *record.mutable_members();
   const auto found = std::find_if(members.begin(), members.end(),
                                   [&](const auto& member) { return member.info().id() == node; });
+  BELLOWS_CHECK(found != members.end());
   note_departure(record, found->info(), why);
   members.erase(found);
 }
@@ -101,6 +103,7 @@ void arrange_tree(wire::Record& record, const wire::Record& previous) {
   for (auto& member : placed) {
     if (member == nullptr) member = *next++;
   }
+  BELLOWS_CHECK(next == moving.end());
   std::ranges::copy(placed, members.pointer_begin());
 
   const bool has_new_fan_out = record.layout().owners_size() != previous.layout().owners_size();

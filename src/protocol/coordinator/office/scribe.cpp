@@ -93,6 +93,7 @@ void Scribe::begin_write() {
 }
 
 void Scribe::write() {
+  BELLOWS_CHECK(writing_ && !busy_ && !deposed_);
   busy_ = true;
   context_.world().swap_ledger(ledger_stamp_, {stamp_of(written_), wire::pack_record(written_)},
                                tasks_.guard([this](auto entry) { answered(std::move(entry)); }));
@@ -134,6 +135,7 @@ void Scribe::answered(std::optional<LedgerEntry> entry) {
 }
 
 void Scribe::committed() {
+  BELLOWS_CHECK(written_.version() > confirmed_);
   writing_ = false;
   confirmed_ = written_.version();
   departed_.clear();
@@ -149,6 +151,7 @@ void Scribe::committed() {
   }
   hooks_.committed(written_);
   chronicle_.after_writing(has_ended(written_), [this, record = written_] {
+    BELLOWS_CHECK(record.version() > published_ && record.version() <= confirmed_);
     published_ = record.version();
     hooks_.publish(record);
     while (!waiters_.empty() && waiters_.front().first <= published_) {

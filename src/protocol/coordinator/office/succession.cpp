@@ -33,7 +33,6 @@ const wire::Member* choose_successor(const Office& office) {
 wire::Succession bequeath(Office& office, wire::Record record) {
   wire::Succession succession;
   *succession.mutable_order() = office.order();
-  succession.mutable_order()->set_handing_over(office.layout_handing_over);
   // What was announced after the last write goes with this node, and must be announced again.
   const auto& unwritten = office.draft().events();
   if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
@@ -63,7 +62,6 @@ wire::Order inherited_order(const wire::Succession& succession) {
 }
 
 void inherit(Office& office, const wire::Succession& succession) {
-  office.layout_handing_over = succession.order().handing_over();
   for (const auto& layout : succession.layouts()) office.context.remember(layout);
   for (const auto& holders : succession.recovered())
     office.recovered_copies.emplace_back(holders.nodes().begin(), holders.nodes().end());

@@ -135,7 +135,7 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
       .step_s = office_.tempo.usual_s(),
       .busiest_s = office_.tempo.busiest_s(),
       .mean_busiest_s = office_.tempo.mean_busiest_s(),
-      .is_layout_new = office_.layout_handing_over != 0,
+      .is_layout_new = order.handing_over() != 0,
       .elapsed_s = context.job_time() - order.cursor().issued_at(),
       .is_wave = resize.wave(),
       .has_time_to_spare = resize.leaves_time_to_spare(),

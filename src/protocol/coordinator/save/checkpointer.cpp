@@ -66,6 +66,7 @@ Seconds Checkpointer::time_allowed() const {
 }
 
 void Checkpointer::ride_on(wire::SaveOrder& save) {
+  BELLOWS_CHECK(!attempt_ && save.layout() == save.source_layout());
   auto& context = office_.context;
   wire::CheckpointOrder order;
   order.set_name(
@@ -195,8 +196,7 @@ void Checkpointer::follow_parts() {
   if (kind == Parts::Progress::kUnderWay) return;
   // A job that goes on from here will not come by the earlier snapshots again.
   if (attempt_->manifest.cursor().step() > office_.first_unsafe_snapshot) return;
-  const bool is_last = office_.order().cursor().finished() || office_.draft().suspending() ||
-                       office_.draft().restore().packed();
+  const bool is_last = office_.is_ending() || office_.draft().restore().packed();
   if (is_last && office_.has_snapshots_to_finish) return;
   attempt_->is_publishing = true;
   // A job that resumes from it will not emit the output up to its step again. The ledger will not
@@ -208,6 +208,7 @@ void Checkpointer::follow_parts() {
 }
 
 void Checkpointer::publish() {
+  BELLOWS_CHECK(is_publishing() && attempt_->manifest.has_cursor());
   // Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
   const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk),
                      manifest = attempt_->manifest, self = office_.context.self()] {

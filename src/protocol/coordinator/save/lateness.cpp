@@ -11,18 +11,15 @@ namespace bellows::protocol {
 
 void Lateness::review() {
   office_.late.clear();
-  note(late_save(), save_warned_at_);
-  note(late_checkpoint(), checkpoint_warned_at_);
-  note(late_snapshot(), snapshot_warned_at_);
+  note("late save", late_save());
+  note("late checkpoint", late_checkpoint());
+  note("late snapshot", late_snapshot());
 }
 
-void Lateness::note(const std::string& sentence, Seconds& warned_at) {
-  constexpr Seconds kBetweenWarnings = 300;
+void Lateness::note(const char* topic, const std::string& sentence) {
   if (sentence.empty()) return;
   office_.late.push_back(sentence);
-  if (office_.context.now() < warned_at + kBetweenWarnings) return;
-  warned_at = office_.context.now();
-  office_.chronicle.warn(sentence);
+  office_.chronicle.remind(topic, sentence);
 }
 
 /// Counted from the first order, so that saves which fail and begin again are late too.

@@ -21,7 +21,7 @@ class Lateness {
   std::string late_save();
   std::string late_checkpoint() const;
   std::string late_snapshot() const;
-  void note(const std::string& sentence, Seconds& warned_at);
+  void note(const char* topic, const std::string& sentence);
 
   Office& office_;
   const Checkpointer& checkpointer_;
@@ -30,9 +30,6 @@ class Lateness {
   Seconds save_awaited_since_ = kNever;
   Seconds usual_save_s_ = 0;
   bool has_met_resize_ = false;
-  Seconds save_warned_at_ = -kNever;
-  Seconds checkpoint_warned_at_ = -kNever;
-  Seconds snapshot_warned_at_ = -kNever;
 };
 
 }  // namespace bellows::protocol

@@ -152,6 +152,7 @@ bool Parts::is_far_behind() const {
 
 /// A deputy holds one part besides its own. Returns false if there is nobody to wait for.
 bool Parts::appoint_deputy(NodeId part, NodeId from) {
+  BELLOWS_CHECK(unwritten_.contains(part) && fetching(part) < 0);
   std::set<NodeId> engaged;
   for (const auto& deputy : order().deputies()) {
     if (deputy.stage() != Deputy::DONE) engaged.insert(deputy.to());

@@ -78,6 +78,7 @@ std::vector<NodeId> SnapshotMaking::assemblers() const {
 }
 
 void SnapshotMaking::share_out(std::vector<std::uint64_t> offsets) {
+  BELLOWS_CHECK(order().has_manifest() && !order().has_assembly());
   auto& context = office_.context;
   const auto nodes = assemblers();
   const auto bytes = grid::Selection(context.settings().schema(), order().snapshot()).bytes();

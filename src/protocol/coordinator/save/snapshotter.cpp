@@ -148,15 +148,12 @@ bool Snapshotter::keeps_leaver_too_long(const SnapshotMaking& making) const {
   });
 }
 
-/// The work since the last save is at stake too, so a long job waits longer.
 std::string Snapshotter::judge_failure(const std::string& failure) {
   if (failure.empty()) return "";
   const Seconds now = office_.context.now();
   if (failing_since_ == kNever) office_.chronicle.warn("a snapshot cannot be written: " + failure);
   failing_since_ = std::min(failing_since_, now);
-  const auto& order = office_.order();
-  const Seconds ran = static_cast<double>(order.cursor().step()) * order.step_s();
-  if (now < failing_since_ + std::clamp(ran / 10, 120.0, 3600.0)) return "";
+  if (now < failing_since_ + office_.patience_with_disk(120)) return "";
   return "its snapshots cannot be written, so make room in its folder or mend the disk: " + failure;
 }
 
@@ -167,11 +164,12 @@ void Snapshotter::tell_office() {
   const bool is_in_the_way =
       office_.order().save().step() > step && is_pressed() &&
       office_.context.job_time() > unsafe->order().began_at() + kBetweenTries;
-  if (is_in_the_way && std::exchange(warned_of_, step) != step) {
-    office_.chronicle.warn(fmt::format(
-        "a node is due back, so saves go ahead of the snapshots from step {} on; if a node is lost "
-        "before they are written, they will be missing",
-        step));
+  if (is_in_the_way) {
+    office_.chronicle.remind(fmt::format("snapshot {} is in the way", step),
+                             fmt::format("a node is due back, so saves go ahead of the snapshots "
+                                         "from step {} on; if a node is lost "
+                                         "before they are written, they will be missing",
+                                         step));
   }
   office_.first_unsafe_snapshot = is_in_the_way ? kNoStep : step;
   const bool may_have_some = !makings_.empty() || clearing_up_ > 0 ||

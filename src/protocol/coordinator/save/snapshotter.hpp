@@ -67,7 +67,6 @@ class Snapshotter {
   int clearing_up_ = 0;
   std::string trouble_;
   Seconds failing_since_ = kNever;
-  Step warned_of_ = kNoStep;
 };
 
 }  // namespace bellows::protocol

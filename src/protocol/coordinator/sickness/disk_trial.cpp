@@ -7,6 +7,7 @@
 namespace bellows::protocol {
 
 void DiskTrial::open(wire::DiskTrial task, NodeId accused, std::string complaint) {
+  BELLOWS_CHECK(!office_.order().has_trial());
   *office_.edit_order().mutable_trial() = std::move(task);
   accused_ = accused;
   complaint_ = std::move(complaint);

@@ -13,7 +13,6 @@ namespace {
 
 /// For the others to try once more, and to say so if they fail too.
 constexpr Seconds kSecondOpinion = 3;
-constexpr Seconds kBetweenWarnings = 300;
 
 }  // namespace
 
@@ -22,17 +21,12 @@ void Triage::review() {
   review_chores();
 }
 
-/// No tile moves in a job that is ending, so a node that is in its way is counted as lost.
-bool Triage::is_ending() const {
-  return office_.order().cursor().finished() || office_.draft().suspending();
-}
-
 void Triage::keep(NodeId node, const std::string& evidence) {
-  if (!office_.context.has_passed(next_warning_)) return;
-  next_warning_ = office_.context.now() + kBetweenWarnings;
-  office_.chronicle.warn(fmt::format(
-      "node {} is not retired, as the job cannot spare it or other nodes fail too, but {}",
-      find_member(office_.draft(), node)->info().name(), evidence));
+  office_.chronicle.remind(
+      "not retired",
+      fmt::format(
+          "node {} is not retired, as the job cannot spare it or other nodes fail too, but {}",
+          office_.name_of(node), evidence));
 }
 
 // ---- Saving and moving tiles.
@@ -55,8 +49,9 @@ void Triage::review_chores() {
   const bool are_few = failing.size() <= witnesses && survey_.has_room_for_saves();
   for (const NodeId node : failing) {
     const auto& report = office_.report_of(node);
-    const auto how = is_ending() || report.cannot_be_drained() ? wire::Retirement::LOSE
-                                                               : wire::Retirement::DRAIN;
+    // No tile moves in a job that is ending.
+    const auto how = office_.is_ending() || report.cannot_be_drained() ? wire::Retirement::LOSE
+                                                                       : wire::Retirement::DRAIN;
     const bool is_sick = are_few || retirement_of(record, node) != nullptr;
     if (!is_sick || !retire(office_, node, report.keeps_failing(), how))
       keep(node, report.keeps_failing());
@@ -96,7 +91,7 @@ void Triage::review_disk() {
 bool Triage::is_to_be_tried(NodeId node) const {
   const auto& record = office_.draft();
   const auto is_failing = [](const auto& part) { return !part.trouble().empty(); };
-  const bool matters = !(is_ending() || record.restore().packed()) ||
+  const bool matters = !(office_.is_ending() || record.restore().packed()) ||
                        (node == office_.context.self() &&
                         std::ranges::none_of(office_.context.report().parts(), is_failing));
   return matters && record.members_size() > 1 && retirement_of(record, node) == nullptr &&
@@ -128,8 +123,8 @@ void Triage::written(const std::map<NodeId, std::string>& outdone, Seconds began
 }
 
 void Triage::retire_writer(NodeId node, const std::string& evidence) {
-  const bool must_go =
-      node == office_.context.self() && (is_ending() || office_.draft().state() != wire::RUNNING);
+  const bool must_go = node == office_.context.self() &&
+                       (office_.is_ending() || office_.draft().state() != wire::RUNNING);
   if (!retire(office_, node, evidence, must_go ? wire::Retirement::LOSE : wire::Retirement::DRAIN))
     keep(node, evidence);
 }

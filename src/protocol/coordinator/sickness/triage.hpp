@@ -30,7 +30,6 @@ class Triage {
   void review_chores();
   void review_disk();
   bool is_to_be_tried(NodeId node) const;
-  bool is_ending() const;
   void retire_writer(NodeId node, const std::string& evidence);
   void keep(NodeId node, const std::string& evidence);
 
@@ -43,7 +42,6 @@ class Triage {
   Seconds history_was_well_at_ = office_.context.now();
   std::map<NodeId, int> times_outdone_;
   Seconds counted_at_ = -kNever;  ///< Job time.
-  Seconds next_warning_ = 0;
 };
 
 }  // namespace bellows::protocol

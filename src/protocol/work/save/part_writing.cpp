@@ -222,6 +222,7 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
     part.piece_size->arrived(bytes, is_done.took, !context_.record().resizes().empty());
     part.yields_until = context_.now() - is_done.took + part.piece_size->longest_gap(bytes);
   };
+  BELLOWS_CHECK(!part.is_busy && !part.has_ended);
   part.is_busy = true;
   const auto most = is_paced ? std::optional(bytes) : std::nullopt;
   context_.shared_disk().use(

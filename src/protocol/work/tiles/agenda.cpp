@@ -7,9 +7,7 @@
 namespace bellows::protocol {
 
 Agenda::Agenda(Context& context, const Replicas& replicas)
-    : context_(context),
-      replicas_(replicas),
-      threads_(std::max(1U, context.config().info.threads())) {}
+    : context_(context), replicas_(replicas), threads_(context.threads()) {}
 
 void Agenda::begin(Seconds at, const std::function<bool(TileId)>& runs) {
   began_at_ = at;

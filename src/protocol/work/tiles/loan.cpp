@@ -9,8 +9,8 @@ namespace bellows::protocol {
 Loan::Loan(Context& context, std::vector<Dataflow::Member> members)
     : world_(context.world()),
       horizon_(members.at(0).replica.step),
-      dataflow_(std::make_shared<Dataflow>(context.engine(), std::move(members),
-                                           std::max(1U, context.config().info.threads()))) {
+      dataflow_(
+          std::make_shared<Dataflow>(context.engine(), std::move(members), context.threads())) {
   world_.serve(dataflow_);
 }
 

@@ -135,7 +135,7 @@ bool Replicas::start_visit(Slot& slot) {
 bool Replicas::has_free_thread() const {
   constexpr Seconds kAhead = 0.1;
   constexpr std::size_t kMaxAhead = 8;
-  const std::size_t threads = std::max(1U, context_.config().info.threads());
+  const std::size_t threads = context_.threads();
   return running_ < threads ||
          (running_ < kMaxAhead * threads && running_cost_ < kAhead * static_cast<double>(threads));
 }

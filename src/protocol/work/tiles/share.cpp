@@ -35,6 +35,7 @@ void Share::add(Step step, const grid::Partial& partial, Seconds cost) {
 }
 
 void Share::close() {
+  BELLOWS_CHECK(can_close());
   auto& tally = tally_.emplace();
   tally.set_step(step_);
   tally.set_tiles(static_cast<std::uint32_t>(tiles_));
@@ -45,7 +46,7 @@ void Share::close() {
     if (tiles_ > 0) earlier.set_ended_at(sums.ended_at + (context_.job_time() - context_.now()));
   }
 
-  const auto threads = std::max(1U, context_.config().info.threads());
+  const auto threads = context_.threads();
   Seconds busy = 0;
   for (const Sums& sums : sums_) busy += std::max(sums.longest, sums.cost / threads);
   tally.set_busy_sum_s(busy / static_cast<double>(sums_.size()));
