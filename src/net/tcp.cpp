@@ -41,10 +41,6 @@ class TcpTransport final : public Transport {
     }
   }
 
-  void connect(const wire::Peer& to, wire::Lane lane) override {
-    if (!to.address.empty()) link(to, lane).connect();
-  }
-
   void disconnect(NodeId node) override {
     links_.erase(links_.lower_bound({node, wire::Lane::kControl}),
                  links_.upper_bound({node, wire::Lane::kBulk}));

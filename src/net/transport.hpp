@@ -46,9 +46,6 @@ class Transport {
   /// idle.
   virtual std::shared_ptr<protocol::Carrier> carrier() = 0;
 
-  /// Opens a connection ahead of its first message.
-  virtual void connect(const wire::Peer& to, wire::Lane lane) = 0;
-
   /// Drops the connections to a node and what is queued on them, with no LinkFailure.
   virtual void disconnect(NodeId node) = 0;
 

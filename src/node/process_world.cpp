@@ -145,10 +145,6 @@ void ProcessWorld::send(const wire::Peer& to, wire::Lane lane, const wire::Messa
   transport_->send(to, lane, message);
 }
 
-void ProcessWorld::connect(const wire::Peer& to, wire::Lane lane) {
-  transport_->connect(to, lane);
-}
-
 void ProcessWorld::disconnect(NodeId node) {
   transport_->disconnect(node);
 }

@@ -53,7 +53,6 @@ class ProcessWorld final : public protocol::World {
   Seconds now() const override;
   Seconds unix_time() const override;
   void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) override;
-  void connect(const wire::Peer& to, wire::Lane lane) override;
   void disconnect(NodeId node) override;
   void run(protocol::Task task) override;
   void serve(std::shared_ptr<protocol::KernelSource> source) override {

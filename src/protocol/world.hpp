@@ -104,9 +104,6 @@ class World {
   /// Messages to one peer on one lane arrive in order, or Node::link_failed() is called.
   virtual void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) = 0;
 
-  /// Opens a connection ahead of its first message.
-  virtual void connect(const wire::Peer& to, wire::Lane lane) = 0;
-
   /// Drops the connections to a node, and whatever is queued on them.
   virtual void disconnect(NodeId node) = 0;
 

@@ -236,7 +236,6 @@ void Coordinator::step() {
 void Coordinator::review() {
   if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
   reviewed_at_ = context_.now();
-  for (const NodeId node : recovery_.overdue()) detector_.probe(node);
   trials_.review();
   detector_.review();
   recovery_.review();
@@ -279,19 +278,6 @@ bool Coordinator::has_business() const {
          std::ranges::any_of(office_.draft().members(), is_in_transit);
 }
 
-/// No superstep can end during a handover, so it is made while the nodes have work. And demands
-/// come in bursts: a successor that is chosen at once may have to hand over in turn.
-bool Coordinator::is_good_time_to_hand_over() const {
-  constexpr Seconds kQuiet = 0.6;
-  constexpr Seconds kHandover = 1.5;
-  const auto& order = office_.order();
-  const Seconds now = context_.job_time();
-  if (!context_.has_passed(demands_.last_made_at() + kQuiet)) return false;
-  const bool has_tiles = takes_part(office_.draft().layout(), context_.self());
-  const Seconds into_step = now - order.cursor().issued_at();
-  return !has_tiles || into_step < std::max({0.25, order.step_s() / 4, order.step_s() - kHandover});
-}
-
 /// This node goes on stepping the job until the ledger has the successor's name.
 void Coordinator::hand_over_if_leaving() {
   const auto& record = office_.draft();
@@ -301,7 +287,9 @@ void Coordinator::hand_over_if_leaving() {
                          office_.has_switched();
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.
   if ((self.working() || record.has_restore()) && !is_steady) return;
-  if (self.working() && !is_good_time_to_hand_over()) return;
+  // Demands come in bursts, and a successor that is chosen at once may have to hand over in turn.
+  constexpr Seconds kQuiet = 0.6;
+  if (self.working() && !context_.has_passed(demands_.last_made_at() + kQuiet)) return;
   const auto* successor = choose_successor(office_);
   if (successor == nullptr) return;
   // It may have died unnoticed, and the job would then have to elect another.

@@ -62,7 +62,6 @@ class Coordinator {
   void review();
   void review_disk_work();
   bool has_business() const;
-  bool is_good_time_to_hand_over() const;
   void hand_over_if_leaving();
 
   Context& context_;

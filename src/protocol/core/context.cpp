@@ -133,11 +133,6 @@ void Context::send_once(const wire::Peer& to, const wire::Message& message, wire
   if (!stopped_) world_.send(to, lane, message);
 }
 
-void Context::connect(NodeId to, wire::Lane lane) {
-  const auto* member = view_->member(to);
-  if (member != nullptr && to != self()) world_.connect(peer_of(*member), lane);
-}
-
 wire::Report& Context::edit_report() {
   report_.set_serial(report_.serial() + 1);
   again();

@@ -89,7 +89,6 @@ class Context {
   void send_once(const wire::Peer& to, const wire::Message& message,
                  wire::Lane lane = wire::Lane::kControl);
   Post& post() { return post_; }
-  void connect(NodeId to, wire::Lane lane);
 
   /// What this node has to tell the coordinator. Editing it sends it.
   const wire::Report& report() const { return report_; }

@@ -1,10 +1,11 @@
 #include "protocol/work/work.hpp"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "protocol/core/memory.hpp"
+
+#include "protocol/core/tally.hpp"
 
 namespace bellows::protocol {
 
@@ -72,23 +73,20 @@ void Work::follow_record_and_order() {
   }
   if (!context_.is_stepping()) return;
 
-  const bool new_step = order.cursor().step() != cursor_step_;
+  const bool new_step = order.cursor().step() != duties_.step;
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
   if (!new_view && !new_step) return;
   if (replicas_.are_all_lent() && !is_at_rest()) {
     replicas_.recall();
-    begin_agenda();
+    agenda_.begin();
   }
   const auto in_force = context_.layout_in_force();
-  const bool is_as_before = replicas_.are_all_lent() && !new_view && in_force == layout_;
+  const bool is_as_before = replicas_.are_all_lent() && !new_view && in_force == duties_.layout;
   set_layout(in_force);
   if (new_step) start_step();
   if (!is_as_before) follow_plan();
   if (new_step) lend_tiles();
-  if (!new_view) return;
-  prepare_connections(context_.record().layout());
-  for (const auto& resize : context_.record().resizes()) prepare_connections(resize.target());
 }
 
 void Work::follow_plan() {
@@ -104,20 +102,16 @@ bool Work::is_at_rest() const {
   const auto& record = context_.record();
   return record.resizes().empty() &&
          record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
-         shadows_.size() == 0 && replicas_.size() == owned_.size() &&
+         shadows_.size() == 0 && replicas_.size() == duties_.owned.size() &&
          (context_.threads() <= 1 || replicas_.longest_cost() < Agenda::kShort);
 }
 
 void Work::lend_tiles() {
-  if (horizon_ == cursor_step_ || !is_at_rest()) return;
+  if (duties_.horizon == duties_.step || !is_at_rest()) return;
   std::vector<SharedCursor> cursors;
-  for (Step step = cursor_step_; step < horizon_; ++step) cursors.push_back(cursors_.at(step));
+  for (Step step = duties_.step; step < duties_.horizon; ++step)
+    cursors.push_back(duties_.cursors.at(step));
   replicas_.lend_all(cursors);
-}
-
-void Work::begin_agenda() {
-  agenda_.begin(step_began_at_,
-                [&](TileId tile) { return is_owned(tile) || shadows_.contains(tile); });
 }
 
 void Work::take_stock() {
@@ -131,14 +125,15 @@ void Work::take_stock() {
 void Work::restore() {
   set_layout(context_.layout(context_.record().layout().number()));
   const auto& restore = context_.record().restore();
-  share_.begin(restore.cursor().step(), restore.cursor().step(), owned_.size());
+  share_.begin(restore.cursor().step(), restore.cursor().step(), duties_.owned.size());
   if (restore.packed()) {
-    for (std::size_t i = 0; i < owned_.size(); ++i) share_.add(restore.cursor().step(), {}, 0);
+    for (std::size_t i = 0; i < duties_.owned.size(); ++i)
+      share_.add(restore.cursor().step(), {}, 0);
     return;
   }
   // Saved copies make way first, or the tiles and they together might not fit.
   reserve_memory([this] {
-    restore_.begin(owned_, [this](Restore::Restored restored) {
+    restore_.begin(duties_.owned, [this](Restore::Restored restored) {
       const grid::Partial start = restored.tile->take_start();
       const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
       share_.add(replica.step, start, 0);
@@ -148,55 +143,39 @@ void Work::restore() {
 }
 
 void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
-  if (layout == layout_) return;
-  layout_ = std::move(layout);
-  owned_.clear();
-  if (!layout_ || !takes_part(*layout_, context_.self())) return;
+  if (layout == duties_.layout) return;
+  duties_.layout = std::move(layout);
+  duties_.owned.clear();
+  if (!duties_.layout || !takes_part(*duties_.layout, context_.self())) return;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
-    if (owner_of(*layout_, tile) == context_.self()) owned_.push_back(tile);
+    if (owner_of(*duties_.layout, tile) == context_.self()) duties_.owned.push_back(tile);
   }
 }
 
 void Work::start_step() {
   const auto& cursor = context_.order().cursor();
-  BELLOWS_CHECK(cursor_step_ == kNoStep || cursor.step() >= horizon_);
-  cursor_step_ = cursor.step();
-  horizon_ = horizon_of(context_.order());
-  step_began_at_ = context_.now();
-  if (!replicas_.are_all_lent()) begin_agenda();
-  if (!cursor.finished()) share_.begin(cursor_step_ + 1, horizon_, owned_.size());
+  BELLOWS_CHECK(duties_.step == kNoStep || cursor.step() >= duties_.horizon);
+  duties_.step = cursor.step();
+  duties_.horizon = horizon_of(context_.order());
+  duties_.began_at = context_.now();
+  if (!replicas_.are_all_lent()) agenda_.begin();
+  if (!cursor.finished()) share_.begin(duties_.step + 1, duties_.horizon, duties_.owned.size());
   for_each_cursor(context_.order(), [&](const wire::Cursor& each) {
     learn(each);
     feeds_.forward(each);
   });
-  cursors_.erase(cursors_.begin(),
-                 cursors_.lower_bound(std::min(cursor_step_, shadows_.oldest_step())));
+  duties_.cursors.erase(duties_.cursors.begin(), duties_.cursors.lower_bound(std::min(
+                                                     duties_.step, shadows_.oldest_step())));
   inbox_.prune([&](TileId tile) {
-    return shadows_.contains(tile) ? std::min(cursor_step_, shadows_.oldest_step(tile))
-                                   : cursor_step_;
+    return shadows_.contains(tile) ? std::min(duties_.step, shadows_.oldest_step(tile))
+                                   : duties_.step;
   });
-}
-
-/// Handshakes are made while the old layout runs, not in the first superstep of the new one.
-void Work::prepare_connections(const wire::Layout& layout) {
-  if (layout.number() <= prepared_for_ || !takes_part(layout, context_.self())) return;
-  prepared_for_ = layout.number();
-  std::set<NodeId> neighbours;
-  for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
-    if (owner_of(layout, tile) != context_.self()) continue;
-    for (grid::Side side = 0; side < context_.engine().side_count(); ++side) {
-      if (const auto other = context_.engine().neighbour(tile, side)) {
-        neighbours.insert(owner_of(layout, *other));
-      }
-    }
-  }
-  for (const NodeId node : neighbours) context_.connect(node, wire::Lane::kHalo);
 }
 
 void Work::reserve_memory(const std::function<void()>& then) {
   if (context_.record().restore().packed()) return;
   std::uint64_t live = shadows_.live_bytes();
-  for (const TileId tile : owned_) {
+  for (const TileId tile : duties_.owned) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
   const auto needed = memory_for(live, shadows_.size() > 0 || !feeds_.empty());
@@ -224,7 +203,7 @@ void Work::computed(const Replica& replica, Computed computed) {
 
 /// Makes what an owned tile has computed a part of the superstep under way.
 void Work::count(TileId tile, const Computed& computed) {
-  BELLOWS_CHECK(is_owned(tile));
+  BELLOWS_CHECK(owner_of(*duties_.layout, tile) == context_.self());
   const Step step = computed.run.cursor->step() + 1;
   share_.add(step, computed.partial, computed.took);
   if (computed.run.hashed) feeds_.forward_hash(tile, step, computed);
@@ -242,7 +221,7 @@ void Work::threw(TileId tile, const Run& run, const std::string& error) {
 /// Only owners' faces reach owners, so nothing that is unchecked can touch the answer.
 void Work::route(std::vector<grid::Face> faces, bool as_owner) {
   for (auto& face : faces) {
-    const NodeId owner = as_owner ? owner_of(*layout_, face.tile) : 0;
+    const NodeId owner = as_owner ? owner_of(*duties_.layout, face.tile) : 0;
     if (owner == context_.self() || shadows_.contains(face.tile)) deliver(face);
     if (owner != 0 && owner != context_.self()) outbox_.send_halo(owner, std::move(face));
   }
@@ -254,8 +233,8 @@ void Work::deliver(const grid::Face& face) {
 }
 
 void Work::learn(const wire::Cursor& cursor) {
-  if (cursors_.contains(cursor.step())) return;
-  cursors_[cursor.step()] = std::make_shared<const wire::Cursor>(cursor);
+  if (duties_.cursors.contains(cursor.step())) return;
+  duties_.cursors[cursor.step()] = std::make_shared<const wire::Cursor>(cursor);
   shadows_.new_cursor(cursor);
   replicas_.reconsider_all();
 }
@@ -291,6 +270,73 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
   }
   shadows_.receive(from, inputs);
   outbox_.receive(from, inputs);
+}
+
+// ---- Reporting.
+
+void Work::report_costs() {
+  // They have arrived by now, and would otherwise ride on every later report.
+  constexpr Seconds kDelivery = 2;
+  if (context_.report().has_costs() && context_.now() > costs_reported_at_ + kDelivery)
+    context_.drop_reported_costs();
+  if (context_.order().census() == census_ || duties_.owned.empty() || !context_.is_stepping())
+    return;
+  const auto is_measured = [&](TileId tile) {
+    const auto* replica = replicas_.find(tile);
+    return replica != nullptr && replica->samples > 0;
+  };
+  if (!share_.tally() && !std::ranges::all_of(duties_.owned, is_measured)) return;
+  census_ = context_.order().census();
+  costs_reported_at_ = context_.now();
+  wire::Costs costs;
+  costs.set_census(census_);
+  for (const TileId tile : duties_.owned) {
+    if (!is_measured(tile)) continue;
+    costs.add_tiles(tile);
+    costs.add_seconds(static_cast<float>(replicas_.find(tile)->cost));
+  }
+  *context_.edit_report().mutable_costs() = std::move(costs);
+}
+
+void Work::report_idleness() {
+  const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
+                       context_.is_stepping() && duties_.owned.empty() && replicas_.size() == 0 &&
+                       shadows_.size() == 0 && !saves_.is_writing_a_part() &&
+                       outbox_.confirm_halos();
+  const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
+  const auto& report = context_.report();
+  if (report.idle() == is_idle && report.drained_of() == drained_of) return;
+  context_.edit_report().set_idle(is_idle);
+  context_.edit_report().set_drained_of(drained_of);
+}
+
+std::optional<wire::Tally> Work::tally() {
+  wire::Tally tally;
+  saves_.fill(tally);
+  if (share_.tally()) tally.mutable_step()->set_step(share_.step());
+  if (told_ && !differs(tally, *told_)) return std::nullopt;
+  told_ = tally;
+  if (share_.tally()) *tally.mutable_step() = *share_.tally();
+  if (const double rate = receiver_.meter().bytes_per_s(); rate > 0) {
+    tally.set_bulk_bytes_per_s(rate);
+    tally.set_bulk_samples(1);
+    tally.set_best_bulk_bytes_per_s(rate);
+  }
+  return tally;
+}
+
+void Work::fill(NodeGauges& gauges) const {
+  gauges.era = era_;
+  gauges.step = duties_.step == kNoStep ? 0 : duties_.step;
+  gauges.saved_step = context_.order().kept().step();
+  gauges.step_s = context_.order().step_s();
+  replicas_.for_each([&](const Replica& replica) { gauges.busy_s += replica.cost; });
+  gauges.busy_s /= context_.threads();
+  gauges.layout = duties_.layout ? duties_.layout->number() : 0;
+  gauges.tiles = static_cast<std::uint32_t>(duties_.owned.size());
+  gauges.shadows = static_cast<std::uint32_t>(shadows_.size());
+  gauges.transfers = static_cast<std::uint32_t>(sender_.transfers() + receiver_.transfers());
+  gauges.window_bytes = receiver_.window_bytes();
 }
 
 }  // namespace bellows::protocol

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/gauges.hpp"
+#include "protocol/work/agenda.hpp"
 #include "protocol/work/move/feeds.hpp"
 #include "protocol/work/move/shadows.hpp"
 #include "protocol/work/save/copies.hpp"
@@ -16,7 +15,6 @@
 #include "protocol/work/save/restore.hpp"
 #include "protocol/work/save/saves.hpp"
 #include "protocol/work/save/scrubber.hpp"
-#include "protocol/work/tiles/agenda.hpp"
 #include "protocol/work/tiles/inbox.hpp"
 #include "protocol/work/tiles/outbox.hpp"
 #include "protocol/work/tiles/replicas.hpp"
@@ -41,9 +39,12 @@ class Work : private Replicas::Rules {
   void fill(NodeGauges& gauges) const;
 
  private:
-  std::optional<Run> next_run(const Replica& replica) const override;
-  Seconds earliest_start(const Replica& replica, const Run& run) const override;
-  bool has_room_for(const Replica& replica, const Run& run) const;
+  std::optional<Run> next_run(const Replica& replica) const override {
+    return agenda_.next_run(replica);
+  }
+  bool may_start(const Replica& replica, const Run& run) const override {
+    return agenda_.may_start(replica, run);
+  }
   void computed(const Replica& replica, Computed computed) override;
   void threw(TileId tile, const Run& run, const std::string& error) override;
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
@@ -54,13 +55,11 @@ class Work : private Replicas::Rules {
   void follow_record_and_order();
   void follow_plan();
   bool is_at_rest() const;
-  void begin_agenda();
   void lend_tiles();
   void take_stock();
   void restore();
   void start_step();
   void set_layout(std::shared_ptr<const wire::Layout> layout);
-  void prepare_connections(const wire::Layout& layout);
   void reserve_memory(const std::function<void()>& then = nullptr);
 
   void count(TileId tile, const Computed& computed);
@@ -69,9 +68,6 @@ class Work : private Replicas::Rules {
   void route(std::vector<grid::Face> faces, bool as_owner);
   void deliver(const grid::Face& face);
 
-  bool is_owned(TileId tile) const {
-    return layout_ && owner_of(*layout_, tile) == context_.self();
-  }
   void report_costs();
   void report_idleness();
   std::optional<wire::Tally> tally();
@@ -82,7 +78,6 @@ class Work : private Replicas::Rules {
   Inbox inbox_;
   Outbox outbox_;
   Replicas replicas_;
-  Agenda agenda_{context_, replicas_};
   Receiver receiver_;
   Feeds feeds_;
   Shadows shadows_;
@@ -92,18 +87,13 @@ class Work : private Replicas::Rules {
   Restore restore_{context_, copies_};
   Sender sender_;
   Share share_;
+  Duties duties_;
+  Agenda agenda_{context_, duties_, replicas_, feeds_, shadows_, share_};
   Tasks tasks_;
 
   std::shared_ptr<const View> seen_view_;
   std::pair<std::uint64_t, std::uint64_t> seen_order_;
-  std::shared_ptr<const wire::Layout> layout_;  ///< In force; null if it predates this node.
-  std::vector<TileId> owned_;
-  Step cursor_step_ = kNoStep;  ///< Of the order.
-  Step horizon_ = 0;            ///< That the order lets tiles reach.
-  Seconds step_began_at_ = 0;
-  std::map<Step, SharedCursor> cursors_;
   std::uint64_t reserved_bytes_ = 0;
-  std::uint64_t prepared_for_ = 0;
   std::uint64_t census_ = 0;
   Seconds costs_reported_at_ = 0;
   std::optional<wire::Tally> told_;

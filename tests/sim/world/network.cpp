@@ -71,12 +71,6 @@ void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message messag
   });
 }
 
-void Network::connect(NodeId from, NodeId to, wire::Lane lane) {
-  Connection& connection = this->connection(from, to, lane);
-  open(connection);
-  deliver(connection);
-}
-
 void Network::open(Connection& connection) {
   if (!std::exchange(connection.open, true) && fabric_.handshake > 0)
     connection.last_arrival = timeline_.now() + fabric_.handshake;

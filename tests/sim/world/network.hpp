@@ -59,7 +59,6 @@ class Network {
 
   /// `chunk` holds the bytes that a Chunk heads.
   void send(NodeId from, NodeId to, wire::Lane lane, wire::Message message, Bytes chunk = {});
-  void connect(NodeId from, NodeId to, wire::Lane lane);
   void disconnect(NodeId from, NodeId to);
 
   /// At the node that has the most, whichever end opened them.

@@ -205,10 +205,6 @@ void Process::send(const wire::Peer& to, wire::Lane lane, const wire::Message& m
   cluster_.network().send(id_, to.id, lane, message);
 }
 
-void Process::connect(const wire::Peer& to, wire::Lane lane) {
-  if (alive_) cluster_.network().connect(id_, to.id, lane);
-}
-
 void Process::disconnect(NodeId node) {
   if (alive_) cluster_.network().disconnect(id_, node);
 }

@@ -113,7 +113,7 @@ TEST_F(TransportTest, APeerThatHangsIsUnreachable) {
   impatient.failure_timeout = 0.05;
   End a(impatient);
   const End b(options());
-  a.transport->connect(b.peer, Lane::kControl);
+  a.transport->send(b.peer, Lane::kControl, numbered(0));
   ASSERT_TRUE(run_until({&a}, [&] { return !a.failures.empty(); }));
   EXPECT_EQ(a.failures[0].sign, Suspicion::UNREACHABLE);
 }
@@ -141,7 +141,7 @@ TEST_F(TransportTest, ADialThatIsNotHeardIsMadeAfresh) {
   filler.connect(deaf.local_endpoint());
 
   End a(options());
-  a.transport->connect({1, format_endpoint(deaf.local_endpoint())}, Lane::kHalo);
+  a.transport->send({1, format_endpoint(deaf.local_endpoint())}, Lane::kHalo, numbered(0));
   const std::string syn_sent = fmt::format(" 0100007F:{:04X} 02 ", deaf.local_endpoint().port());
   std::set<std::string> local_ports;
   EXPECT_TRUE(run_until({&a}, [&] {

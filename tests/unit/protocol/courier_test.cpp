@@ -34,7 +34,6 @@ class CourierTest : public ::testing::Test, public World {
   void send(const wire::Peer& to, wire::Lane, const wire::Message&) override {
     sent_.push_back(to.id);
   }
-  void connect(const wire::Peer&, wire::Lane) override {}
   void disconnect(NodeId) override {}
   void serve(std::shared_ptr<KernelSource>) override {}
   void with_source_locked(const std::function<void()>&) override {}

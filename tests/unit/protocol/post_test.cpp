@@ -26,7 +26,6 @@ struct End : World {
   void send(const wire::Peer&, Lane lane, const wire::Message& message) override {
     in_flight[lane].push_back(message);
   }
-  void connect(const wire::Peer&, Lane) override {}
   void disconnect(NodeId) override {}
   void serve(std::shared_ptr<KernelSource>) override {}
   void with_source_locked(const std::function<void()>&) override {}

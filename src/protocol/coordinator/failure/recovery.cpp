@@ -141,24 +141,6 @@ bool Recovery::is_save_whole_without(NodeId node) const {
          });
 }
 
-std::vector<NodeId> Recovery::overdue() const {
-  std::vector<NodeId> overdue;
-  const auto& record = office_.draft();
-  if (record.has_restore() || !office_.scribe.is_settled()) return overdue;
-  if (!office_.context.has_passed(began_at_ + 1)) return overdue;
-  const auto is_awaited = [&](NodeId node) {
-    return office_.context.view().is_working(node) && !office_.report_of(node).has_inventory();
-  };
-  for (const auto& member : record.members()) {
-    const NodeId node = member.info().id();
-    if (!is_awaited(node)) continue;
-    // Reports come through the parent. On busy machines hundreds may be late at once, and to dial
-    // them all would only make them later.
-    if (!is_awaited(office_.context.view().parent(node))) overdue.push_back(node);
-  }
-  return overdue;
-}
-
 void Recovery::review() {
   const auto& record = office_.draft();
   if (record.restore().packed() && office_.is_running()) {

@@ -38,9 +38,6 @@ class Recovery {
 
   void review();
 
-  /// The working members that have not said what they hold, though their parents have.
-  std::vector<NodeId> overdue() const;
-
   /// Every tile is live again.
   void restored();
 

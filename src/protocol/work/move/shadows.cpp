@@ -241,7 +241,7 @@ void Shadows::take_over() {
   // A replica's own average may remember a crawl that is over.
   const Workload workload(context_, shadows_, comparisons_, replicas_);
   for (const TileId tile : taken) {
-    if (is_checked(tile)) replicas_.restart_cost(tile, workload.cost_of(tile));
+    if (comparisons_.of(tile).is_checked) replicas_.restart_cost(tile, workload.cost_of(tile));
     subscriptions_.end(tile);
     comparisons_.remove(tile);
     shadows_.erase(tile);

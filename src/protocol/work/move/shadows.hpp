@@ -35,7 +35,6 @@ class Shadows {
   void advance();
 
   bool contains(TileId tile) const { return shadows_.contains(tile); }
-  bool is_checked(TileId tile) const { return comparisons_.of(tile).is_checked; }
   std::size_t size() const { return shadows_.size(); }
   std::uint64_t live_bytes() const;
 

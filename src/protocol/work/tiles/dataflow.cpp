@@ -267,7 +267,7 @@ void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
     return;
   }
   tile.is_running = false;
-  tile.replica.advance(took, now);
+  tile.replica.advance(took);
   stage.sums.count(took, now);
   for (const grid::Face& face : item.faces) unreported_bytes_ += face.cells->size();
   std::ranges::move(item.faces, std::back_inserter(news_.faces));

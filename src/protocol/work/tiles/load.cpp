@@ -7,14 +7,6 @@ namespace bellows::protocol {
 
 Load::Load(std::uint32_t threads) : threads_(std::max(1U, threads)) {}
 
-void Load::add(Seconds kernel, std::size_t count) {
-  waiting_.insert(waiting_.end(), count, kernel);
-}
-
-void Load::add_running(Seconds left) {
-  running_.push_back(left);
-}
-
 Seconds Load::in_order() const {
   return finish(waiting_);
 }

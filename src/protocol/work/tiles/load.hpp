@@ -13,9 +13,9 @@ class Load {
  public:
   explicit Load(std::uint32_t threads);
 
-  void add(Seconds kernel, std::size_t count = 1);
+  void add(Seconds kernel) { waiting_.push_back(kernel); }
   /// One that has a thread already.
-  void add_running(Seconds left);
+  void add_running(Seconds left) { running_.push_back(left); }
 
   /// If each kernel goes to the thread that is free first.
   Seconds in_order() const;
