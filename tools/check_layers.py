@@ -15,7 +15,7 @@ ORDER = {
     "src/protocol": "carrier world core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history",
     "src/protocol/work": "tiles save move",
-    "src/protocol/coordinator": "office sickness save failure resize release",
+    "src/protocol/coordinator": "office sickness writing save failure resize release",
     "src/node": "computation",
     "src/cli": "os show client local slurm report commands parse",
 }

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/succession.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/status.hpp"
 
 namespace bellows::protocol {
@@ -164,10 +164,8 @@ void Coordinator::read_reports() {
         retire(office_, node, seeding.mismatch(), wire::Retirement::LOSE);
     }
     office_.file(std::move(report));
-    // Reports come in proportion to the members, and a review looks at them all.
-    constexpr Seconds kGapPerMember = 2e-5;
-    next_review_ =
-        std::min(next_review_, reviewed_at_ + kGapPerMember * office_.draft().members_size());
+    next_review_ = std::min(
+        next_review_, reviewed_at_ + tuning::kReportGapForEach * office_.draft().members_size());
   }
 }
 
@@ -254,8 +252,8 @@ void Coordinator::review() {
     }
     saver_.review();
   }
-  constexpr Seconds kBusyInterval = 0.05;
-  next_review_ = context_.after(has_business() ? kBusyInterval : context_.heartbeat_interval());
+  next_review_ =
+      context_.after(has_business() ? tuning::kBusyReview : context_.heartbeat_interval());
 }
 
 void Coordinator::review_disk_work() {
@@ -287,14 +285,14 @@ void Coordinator::hand_over_if_leaving() {
                          office_.has_switched();
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.
   if ((self.working() || record.has_restore()) && !is_steady) return;
-  // Demands come in bursts, and a successor that is chosen at once may have to hand over in turn.
-  constexpr Seconds kQuiet = 0.6;
-  if (self.working() && !context_.has_passed(demands_.last_made_at() + kQuiet)) return;
+  if (self.working() && !context_.has_passed(demands_.last_made_at() + tuning::kDemandsSettle))
+    return;
   const auto* successor = choose_successor(office_);
   if (successor == nullptr) return;
   // It may have died unnoticed, and the job would then have to elect another.
   const NodeId id = successor->info().id();
-  if (context_.now() > tree_.contacts.answered_at(id) + kProbePatience) return detector_.probe(id);
+  if (context_.now() > tree_.contacts.answered_at(id) + tuning::kProbePatience)
+    return detector_.probe(id);
   office_.changes.name_successor(id);
   stage_ = Stage::kHandingOver;
 }

@@ -13,11 +13,11 @@
 #include "protocol/coordinator/release/demands.hpp"
 #include "protocol/coordinator/release/releaser.hpp"
 #include "protocol/coordinator/resize/resizer.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/coordinator/save/lateness.hpp"
 #include "protocol/coordinator/save/saver.hpp"
 #include "protocol/coordinator/sickness/triage.hpp"
 #include "protocol/coordinator/stepper.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 #include "protocol/member/broadcast.hpp"
 #include "protocol/member/gather.hpp"
@@ -72,7 +72,7 @@ class Coordinator {
   Stepper stepper_;
   Triage triage_{office_, survey_};
   Checkpointer checkpointer_{office_, triage_};
-  Snapshotter snapshotter_{office_, triage_};
+  Snapshotter snapshotter_{office_};
   Lateness lateness_{office_, checkpointer_, snapshotter_};
   Saver saver_;
   Ending ending_;

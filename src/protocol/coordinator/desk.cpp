@@ -5,16 +5,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/status.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-constexpr std::size_t kMaxWaiting = 4096;
-
-}  // namespace
 
 void ask_to_retry(Context& context, const wire::Peer& client, const wire::Request& request) {
   wire::Message message;
@@ -37,7 +32,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   if (const auto why = why_unwelcome(office_, join.info().name())) return refuse(from, *why);
   // A request to join may have queued on its way, so the quickest of them tells its age best.
   const Seconds now = office_.context.now();
-  if (applicants_.size() >= kMaxWaiting) applicants_.clear();
+  if (applicants_.size() >= tuning::kMaxWaiting) applicants_.clear();
   auto& applicant = applicants_.try_emplace(from.id, Applicant{now, now}).first->second;
   applicant.started_by = std::min(applicant.started_by, now - join.age_s());
   const Seconds age_s = now - applicant.started_by;
@@ -67,7 +62,7 @@ bool Desk::is_name_free(const wire::Peer& from, const std::string& name) {
 
 void Desk::receive(const wire::Peer& from, const wire::Request& request, bool may_change) {
   if (request.has_status()) return answer_status(from, request);
-  if (!may_change || waiting_replies_ >= kMaxWaiting) {
+  if (!may_change || waiting_replies_ >= tuning::kMaxWaiting) {
     return ask_to_retry(office_.context, from, request);
   }
   const auto id = request.id();
@@ -104,7 +99,8 @@ void Desk::ask_for_checkpoint(const wire::Peer& from, std::uint64_t id, bool bet
 
 /// A node that a scheduler starts over and over is named once in a term.
 void Desk::note_unfit(const wire::Request::Unfit& unfit) {
-  if (office_.unfit.size() >= kMaxWaiting || !office_.unfit.insert(unfit.node()).second) return;
+  if (office_.unfit.size() >= tuning::kMaxWaiting || !office_.unfit.insert(unfit.node()).second)
+    return;
   office_.changes.announce("refused", unfit.node(), unfit.why());
   office_.needs_review = true;
 }

@@ -7,7 +7,7 @@
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/release/demands.hpp"
 #include "protocol/coordinator/resize/planning.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {

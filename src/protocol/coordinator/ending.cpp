@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace bellows::protocol {
-namespace {
-
-/// A checkpoint that failed on a damaged copy is made from a fresh one the next time.
-constexpr int kMaxFailures = 3;
-
-}  // namespace
 
 void Ending::review() {
   const bool has_finished = office_.order().cursor().finished();
@@ -50,18 +44,19 @@ bool Ending::will_try_again() {
   const Seconds now = office_.context.job_time();
   failing_since_ = std::min(failing_since_, now);
   Seconds until = failing_since_ + office_.patience_with_disk(1);
-  constexpr Seconds kLongestGap = 10;
   for (const auto& member : office_.draft().members()) {
-    if (member.has_deadline()) until = std::min(until, member.deadline() - 2 * kLongestGap);
+    if (member.has_deadline())
+      until = std::min(until, member.deadline() - 2 * tuning::kLongestRetry);
   }
-  next_try_ = office_.context.after(std::clamp((now - failing_since_) / 4, 0.5, kLongestGap));
-  return ++failures_ < kMaxFailures || now < until;
+  next_try_ =
+      office_.context.after(std::clamp((now - failing_since_) / 4, 0.5, tuning::kLongestRetry));
+  return ++failures_ < tuning::kTrials || now < until;
 }
 
 void Ending::suspended(const std::string& error) {
   if (error.empty()) return office_.end_job(wire::SUSPENDED, office_.draft().outcome());
   next_try_ = office_.context.after(0.5);
-  if (++failures_ < kMaxFailures) return;
+  if (++failures_ < tuning::kTrials) return;
   failures_ = 0;
   office_.chronicle.warn("the job cannot be suspended without a checkpoint, so it goes on");
   office_.changes.set_suspending("");

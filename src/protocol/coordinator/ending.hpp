@@ -1,8 +1,8 @@
 #pragma once
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/coordinator/save/saver.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
 

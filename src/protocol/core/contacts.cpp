@@ -31,7 +31,6 @@ void Contacts::pong(const wire::Peer& peer, bool is_coordinating, const wire::Pi
 }
 
 Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
-  constexpr std::size_t kSampleSize = 32;
   // The side of a partition that should win is the one with the data.
   const bool any_work = std::ranges::any_of(record.members(), &wire::Member::working);
   Sample sample;
@@ -47,7 +46,7 @@ Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
       others.push_back(&member);
     }
   }
-  const auto count = std::min(kSampleSize, others.size());
+  const auto count = std::min(tuning::kRollCallSize, others.size());
   for (std::size_t i = 0; i < count; ++i) {
     const auto peer = peer_of(*others[i * others.size() / count]);
     ping(peer);

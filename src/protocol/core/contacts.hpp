@@ -7,12 +7,6 @@
 
 namespace bellows::protocol {
 
-/// How long a live node may take to answer a ping, once it has been silent for the failure timeout.
-inline constexpr Seconds kProbePatience = 0.7;
-
-/// How often a member repeats a suspicion that still holds.
-inline constexpr Seconds kAccusationInterval = 0.25;
-
 /// Those who were asked whether it is this node or its suspect that is cut off.
 struct Sample {
   std::vector<NodeId> nodes;

@@ -19,10 +19,10 @@ Seconds Context::heartbeat_interval() const {
 }
 
 void Context::hear_job_time(Seconds job_time) {
-  // A sample can only be late, so the least late is the best. The slow decay follows drift.
-  constexpr Seconds kDecay = 1e-4;
+  // A sample can only be late, so the least late is the best.
   const Seconds offset = job_time - now();
-  job_time_offset_ = heard_job_time_ ? std::max(offset, job_time_offset_ - kDecay) : offset;
+  job_time_offset_ =
+      heard_job_time_ ? std::max(offset, job_time_offset_ - tuning::kClockDecay) : offset;
   heard_job_time_ = true;
 }
 
@@ -50,7 +50,6 @@ Seconds Context::take_alarm() {
 }
 
 void Context::set_view(std::shared_ptr<const View> view) {
-  BELLOWS_CHECK(!has_view() || is_newer(view->record(), record()));
   post_.view_changed(*view, view_.get());
   // An era names no older layout, and a ledger that went back may give out their numbers again.
   if (has_view() && view->record().era() != record().era()) layouts_.clear();
@@ -151,10 +150,10 @@ void Context::report_fault(const std::string& what, Step step) {
 }
 
 void Context::watch_calls() {
-  constexpr double kTimesSuperstep = 2;
   auto call = world_.watch_calls();
   if (has_failed()) return;
-  const Seconds ordinary_s = std::max(failure_timeout(), kTimesSuperstep * order_.step_s());
+  const Seconds ordinary_s =
+      std::max(failure_timeout(), tuning::kStepsToReportCall * order_.step_s());
   if (!call || (call->running_s() > 0 && call->running_s() < ordinary_s)) {
     if (report_.has_fault()) edit_report().clear_fault();
   } else if (!report_.has_fault() ||

@@ -11,6 +11,7 @@
 #include "protocol/core/post.hpp"
 #include "protocol/core/shared_disk.hpp"
 #include "protocol/core/streaks.hpp"
+#include "protocol/core/tuning.hpp"
 #include "protocol/core/view.hpp"
 #include "protocol/world.hpp"
 

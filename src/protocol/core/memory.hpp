@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 
 /// Live tiles need room beyond their cells: for faces on their way, and for tiles being copied.
@@ -20,8 +22,8 @@ inline std::uint64_t capacity_of(std::uint64_t memory_bytes) {
 /// What a node can take on after a loss, when the only other way is to stop the job. A tenth is
 /// left for faces, less the few that fit in what the process has set aside for itself.
 inline std::uint64_t capacity_at_a_pinch(std::uint64_t memory_bytes) {
-  constexpr std::uint64_t kFewFaces = 16 << 20;
-  return memory_bytes == 0 ? UINT64_MAX : std::min(memory_bytes, memory_bytes / 10 * 9 + kFewFaces);
+  return memory_bytes == 0 ? UINT64_MAX
+                           : std::min(memory_bytes, memory_bytes / 10 * 9 + tuning::kFewFacesBytes);
 }
 
 }  // namespace bellows::protocol

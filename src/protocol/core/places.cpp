@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
-
-/// The one that is known to work, the newest, and the one before that, which may have just been
-/// found to work. Dropping any but the newest can only delay a barrier.
-constexpr std::size_t kMaxPlaces = 3;
 
 Place place_in(const View& view, NodeId node) {
   const auto is_working = [&](NodeId other) { return view.is_working(other); };
@@ -30,7 +28,7 @@ void Places::view_changed(const View& view) {
     });
   }
   places_.push_back(place_in(view, self_));
-  if (places_.size() > kMaxPlaces) places_.erase(places_.begin() + 1);
+  if (places_.size() > tuning::kMaxPlaces) places_.erase(places_.begin() + 1);
 }
 
 void Places::retire_before(std::uint64_t shape) {

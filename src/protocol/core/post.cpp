@@ -5,18 +5,9 @@
 #include <ranges>
 
 #include "base/check.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// Most acks ride on messages that go the other way. This bounds what is kept when none does.
-constexpr std::size_t kAskAfterBytes = 128 << 10;
-constexpr std::size_t kBookkeepingBytes = 512;
-
-/// A link may pass probes and nothing else: one lane's network is down, or large packets are lost.
-constexpr int kMaxStrikes = 20;
-
-}  // namespace
 
 /// A line that was forgotten begins again above any number that the peer may remember.
 Post::Line& Post::line_to(const wire::Peer& peer, wire::Lane lane) {
@@ -45,8 +36,8 @@ void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   traffic_ += bytes;
   const auto trouble = troubles_.find({to.id, lane});
   if (trouble != troubles_.end() && !trouble->second.is_resent) return;
-  line.unasked_bytes += bytes + kBookkeepingBytes;
-  kept.set_wants_ack(line.unasked_bytes >= kAskAfterBytes);
+  line.unasked_bytes += bytes + tuning::kMessageOverheadBytes;
+  kept.set_wants_ack(line.unasked_bytes >= tuning::kAskAfterBytes);
   if (kept.wants_ack()) line.unasked_bytes = 0;
   transmit(line, kept);
 }
@@ -113,7 +104,8 @@ void Post::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign)
   const Seconds since = world_.now() - (timed_out ? failure_timeout_ : 0);
   auto& trouble = troubles_.try_emplace({node, lane}, Trouble{since}).first->second;
   trouble.since = std::min(trouble.since, since);
-  if (std::exchange(trouble.is_resent, false)) trouble.strikes += timed_out ? kMaxStrikes / 2 : 1;
+  if (std::exchange(trouble.is_resent, false))
+    trouble.strikes += timed_out ? tuning::kMaxStrikes / 2 : 1;
 }
 
 void Post::view_changed(const View& view, const View* previous) {
@@ -137,7 +129,7 @@ Seconds Post::advance() {
   for (auto& [key, trouble] : troubles_) {
     if (world_.now() >= trouble.next_probe) {
       send_ack(lines_.at(key), wire::Ack::PROBE);
-      trouble.next_probe = world_.now() + kProbeInterval;
+      trouble.next_probe = world_.now() + tuning::kProbeInterval;
     }
     alarm = std::min(alarm, trouble.next_probe);
   }
@@ -147,7 +139,7 @@ Seconds Post::advance() {
 std::vector<NodeId> Post::out_of_reach() const {
   std::vector<NodeId> nodes;
   for (const auto& [key, trouble] : troubles_) {
-    const bool is_stuck = !trouble.is_resent || trouble.strikes >= kMaxStrikes;
+    const bool is_stuck = !trouble.is_resent || trouble.strikes >= tuning::kMaxStrikes;
     if (is_stuck && world_.now() >= trouble.since + failure_timeout_) nodes.push_back(key.first);
   }
   return nodes;

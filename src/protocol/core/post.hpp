@@ -18,8 +18,6 @@ namespace bellows::protocol {
 /// sent again from where it stands.
 class Post {
  public:
-  static constexpr Seconds kProbeInterval = 0.25;
-
   Post(World& world, Seconds failure_timeout) : world_(world), failure_timeout_(failure_timeout) {}
 
   /// Arrives once and in order, unless either end leaves the job. But of the orders, or tallies of

@@ -5,15 +5,12 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 
 constexpr std::array kChores{"pack tiles", "receive tiles", "unpack tiles", "save"};
-
-// Both must be reached. Tries can follow each other within milliseconds, or be minutes apart.
-constexpr double kLastingFailures = 3;
-constexpr Seconds kLastingTime = 3;
-constexpr double kSuccessesPerFailure = 4;
 
 }  // namespace
 
@@ -24,17 +21,18 @@ void Streaks::note(Chore chore, const std::string& error, Seconds now) {
   auto& streak = streaks_.try_emplace(chore, Streak{now}).first->second;
   if (error.empty()) {
     // One that comes and goes stays reported for long enough to be acted on.
-    if (!streak.comes_and_goes || now > streak.failed_at + 2 * kLastingTime)
+    if (!streak.comes_and_goes || now > streak.failed_at + 2 * tuning::kLasting)
       streak.lasting_fault.clear();
     streak.has_succeeded = true;
-    streak.failures -= 1 / kSuccessesPerFailure;
+    streak.failures -= 1 / tuning::kSuccessesPerFailure;
     if (streak.failures <= 0) streaks_.erase(chore);
     return;
   }
-  streak.failures = std::min(streak.failures + 1, kLastingFailures);
+  streak.failures = std::min<double>(streak.failures + 1, tuning::kTrials);
   streak.failed_at = now;
   streak.comes_and_goes = streak.has_succeeded;
-  const bool lasts = streak.failures >= kLastingFailures && now >= streak.began + kLastingTime;
+  // Tries can follow each other within milliseconds, or be minutes apart.
+  const bool lasts = streak.failures >= tuning::kTrials && now >= streak.began + tuning::kLasting;
   if (lasts && streak.lasting_fault.empty()) {
     streak.lasting_fault = fmt::format("it keeps failing to {}: {}",
                                        kChores.at(static_cast<std::size_t>(chore)), error);

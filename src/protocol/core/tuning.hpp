@@ -3,8 +3,11 @@
 #include "base/types.hpp"
 #include "wire/promises.hpp"
 
-// The numbers that steer a resize. A job states two promises, its stall budget and its release
-// deadline, and nearly all the rest are shares of those, or counts of supersteps.
+// The numbers that steer the protocol. One of type Seconds is a time, a name that ends in Bytes is
+// a size, and any other has its unit in its heading or its comment.
+//
+// Those of a resize come first. A job states two promises, its stall budget and its release
+// deadline, and nearly all of them are shares of those, or counts of supersteps.
 namespace bellows::protocol {
 
 using wire::release_within;
@@ -83,8 +86,8 @@ inline constexpr double kLeastShare = 0.15;
 
 // ---- Counts.
 
-/// A newcomer that has been set aside more often is a slow machine, and not a sick one. Nor
-/// is a seed taken afresh more often, or a drain whose shadows differ tried again.
+/// What goes wrong so many times in a row is no bad luck: a checkpoint, a read, a seed, a drain
+/// whose shadows differ, a newcomer that is set aside, or a node that rejoins at a bad link.
 inline constexpr int kTrials = 3;
 
 /// Waves at once, unless the job says otherwise. Each is in the record, and in every review.
@@ -113,7 +116,7 @@ inline constexpr double kStepsWithoutGain = 8;
 /// Between a future owner's reports of mere progress.
 inline constexpr Seconds kProgressInterval = 0.25;
 /// The least between any two of its reports, and more for each member and for each of its tiles:
-/// the coordinator reads them all, and each is made from all the tiles.
+/// the coordinator reads and reviews them all, and each is made from all the tiles.
 inline constexpr Seconds kReportGap = 0.004;
 inline constexpr Seconds kReportGapForEach = 2e-5;
 /// A report is about the present if its superstep is the current one, or began this much earlier.
@@ -138,6 +141,200 @@ inline constexpr double kAsideGrowth = 4;
 inline constexpr Seconds kAsideAtMost = 60;
 /// The longest between two plans, if many have been in vain.
 inline constexpr Seconds kLongestPause = 600;
+
+// ---- Asking again.
+
+/// Between two of a message that is repeated until it is answered: a probe, a ping or a suspicion.
+inline constexpr Seconds kProbeInterval = 0.25;
+/// Between two tries at a save or a disk call that has failed. Sooner would only fill the log.
+inline constexpr Seconds kRetry = 2;
+/// The same, for a try that writes the whole state.
+inline constexpr Seconds kLongestRetry = 10;
+/// Between two warnings of one trouble, which a person is to read.
+inline constexpr Seconds kBetweenWarnings = 300;
+
+// ---- Messages, the tree and the record.
+
+/// Children of a node: some 600 nodes are then three levels deep.
+inline constexpr int kLeastFanOut = 8;
+/// Shapes of the tree in use: one known to work, the newest, and the one before, which may have
+/// just been found to. Dropping any but the newest can only delay a barrier.
+inline constexpr std::size_t kMaxPlaces = 3;
+/// Most acks ride on messages that go the other way. This bounds what is kept when none does.
+inline constexpr std::size_t kAskAfterBytes = 128 << 10;
+/// The memory that keeping a message takes, beyond its contents.
+inline constexpr std::size_t kMessageOverheadBytes = 512;
+/// Failed resends after which a link is bad, though it passes probes: large packets are lost, say.
+inline constexpr int kMaxStrikes = 20;
+/// Of news on its way from one node: a third of a short queue in a switch.
+inline constexpr std::size_t kNewsWindowBytes = 16 << 10;
+/// News that fits one packet weighs no more than its signature would.
+inline constexpr std::size_t kPacketBytes = 1400;
+/// Reports that arrive within this time go up together.
+inline constexpr Seconds kReportBatch = 0.005;
+/// A report has reached the coordinator by then, and its long parts need not be repeated.
+inline constexpr Seconds kReportDelivery = 2;
+/// By which each heartbeat may set job time back, to follow the drift between clocks.
+inline constexpr Seconds kClockDecay = 1e-4;
+/// Between the coordinator's reviews while something is under way, and between writes to the
+/// history, each of which costs as much as a short superstep's barrier.
+inline constexpr Seconds kBusyReview = 0.05;
+/// Between versions of the record, for each member, since each reads them all.
+inline constexpr Seconds kWriteGapForEach = 1e-4;
+/// Between the coordinator's looks at the ledger, to see whether it is still the coordinator.
+inline constexpr Seconds kAuditInterval = 2;
+/// Numbers that are stepped over when a ledger has gone back: more than it can have forgotten.
+inline constexpr std::uint64_t kLeap = 1000;
+/// A join's time on its way, by which the process is older than it says.
+inline constexpr Seconds kTransit = 0.05;
+/// A job that may start on fewer nodes than it asked for does so when none has come for this long.
+inline constexpr Seconds kArrivalsSettle = 3;
+/// A coordinator hands over only when no node has been asked for in this time, or its successor
+/// might have to in turn.
+inline constexpr Seconds kDemandsSettle = 0.6;
+
+// ---- Bounds on what is kept.
+
+/// Of clients, and of nodes that wait to join: more than a whole cluster.
+inline constexpr std::size_t kMaxWaiting = 4096;
+/// Of disputes, evicted names, or news that is held back: enough for several racks.
+inline constexpr std::size_t kMaxRemembered = 256;
+/// Requests to release whose retries are still known. Every node is sent them.
+inline constexpr int kMaxReceipts = 16;
+/// Events that wait for a failing disk: some tens of megabytes.
+inline constexpr std::size_t kMaxPendingEvents = 100'000;
+/// Events after which the history is synced, though nobody waits for it.
+inline constexpr std::size_t kSyncEveryEvents = 1000;
+/// Of the program's output. With a superstep's more, it still fits in a succession.
+inline constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
+/// Of output that the disk has refused. It is well under the most that etcd takes.
+inline constexpr std::size_t kOutputInLedgerBytes = 512 << 10;
+/// Warnings and the like that go into the ledger while the disk refuses them.
+inline constexpr std::ptrdiff_t kMaxNotesInLedger = 100;
+/// The same, of snapshots lost in a row.
+inline constexpr int kMaxLostSnapshotsInLedger = 200;
+/// Of faces that fit in the memory which a process sets aside for itself.
+inline constexpr std::uint64_t kFewFacesBytes = 16 << 20;
+
+// ---- Silence, and elections.
+
+/// How long a live node may take to answer a ping, behind a full queue each way.
+inline constexpr Seconds kProbePatience = 0.7;
+/// Nodes asked whose side is the larger. Twelve of sixteen once gave the smaller a majority.
+inline constexpr std::size_t kRollCallSize = 32;
+/// A link must fail for this long: enough for one that has just healed to be dialled and used.
+inline constexpr Seconds kLinkTrial = 2;
+/// Failure timeouts for which a newcomer at a bad link keeps its place. Nothing waits for it.
+inline constexpr int kNewcomersGrace = 6;
+/// Between two looks at the ledger by a node that seeks the coordinator.
+inline constexpr Seconds kElectionRound = 0.5;
+/// Of those: a successor waits so many for the order, before it recovers without.
+inline constexpr int kSuccessionRounds = 5;
+/// For each position in the tree: time for one node's claim, so that usually only one stands.
+inline constexpr Seconds kElectionStagger = 0.15;
+/// Enough for a live coordinator to look at the ledger twice.
+inline constexpr Seconds kKnockPatience = 5;
+
+// ---- Sick nodes.
+
+/// A fault lasts once it has gone on this long, and the others then get as long to fail too.
+inline constexpr Seconds kLasting = 3;
+/// A full disk fails only the saves that spill, so it takes so many to make up for a failure.
+inline constexpr double kSuccessesPerFailure = 4;
+/// For this long a retirement counts against the bound, and keeps its node's name out.
+inline constexpr Seconds kRetirementMemory = 600;
+/// Nodes fall sick one by one. More than one in so many, and more than a handful, suggest a fault
+/// of the site or the program.
+inline constexpr int kNodesPerRetirement = 20;
+inline constexpr int kHandful = 8;
+/// Of the release deadline: a sick node's drain is then given up, before it costs stalls.
+inline constexpr double kSickDrain = 0.75;
+/// Unless the job says otherwise. A kernel that is slow once, for a minute, costs no rollback.
+inline constexpr Seconds kKernelTimeout = 90;
+/// Of that timeout, while a leaver waits: it then has nearly half of two minutes left for its
+/// drain.
+inline constexpr double kKernelTimeoutForLeavers = 0.75;
+/// Supersteps that a call must have taken to be reported as long.
+inline constexpr double kStepsToReportCall = 2;
+/// The same, to be tried on another node. Four blamed nodes that were only slow.
+inline constexpr double kStepsToDoubtCall = 10;
+/// Of the time that the first node had used: a second that needs as much shows the call to be long.
+inline constexpr double kShareThatAcquits = 0.25;
+/// Losses in a row at one superstep. So many are no bad luck: a kernel gets its process killed.
+inline constexpr std::uint32_t kSetbacksToStop = 8;
+/// A link crawls if it takes this many times as long as others for the same bytes. That leaves room
+/// for traffic that is not counted, such as checkpoints.
+inline constexpr double kCrawlingLink = 4;
+/// A speed test's sample is one part in so many of the late faces: enough to be late itself on a
+/// link that crawls, and too little to stall one that is only full.
+inline constexpr std::uint64_t kSamplesInBacklog = 16;
+/// It is more than a link lets pass in a burst, and no more than a fast one carries in a moment.
+inline constexpr std::uint64_t kLeastSampleBytes = 32 << 10;
+inline constexpr std::uint64_t kMostSampleBytes = 8 << 20;
+/// In failure timeouts. Witnesses that cannot reach each other then make way for others.
+inline constexpr int kLongestSpeedTest = 4;
+
+// ---- Checkpoints and snapshots.
+
+/// How long a recovery waits for the shared disk, before it makes do without.
+inline constexpr Seconds kDiskPatience = 60;
+/// A part may give way to other traffic for this long. A whole drain is over sooner.
+inline constexpr Seconds kLongestWriting = 300;
+/// Of that time: what is left to a checkpoint however late it is.
+inline constexpr double kLeastWritingTime = 0.1;
+/// A snapshot gives way to a resize for this long, and no save is called late sooner.
+inline constexpr Seconds kGivesWay = 30;
+/// A drained leaver writes for this long before it asks for a deputy, as it may be nearly done.
+inline constexpr Seconds kLeaversTry = 5;
+/// With this left, a leaver that is still writing a snapshot goes without it.
+inline constexpr Seconds kTimeToLeave = 3;
+/// Under way at once. Each is in every order.
+inline constexpr int kMostSnapshots = 8;
+/// Of the state: what snapshots may hold in memory, unless that is a trifle.
+inline constexpr double kSnapshotMemory = 0.25;
+inline constexpr double kTrifleBytes = 64 << 20;
+/// Of a snapshot's file: less is not worth another node's opening it for.
+inline constexpr std::uint64_t kLeastShareBytes = 1 << 20;
+/// The queue that a part's pieces may make: half of what a switch with short queues holds.
+inline constexpr Seconds kPieceDelay = 0.01;
+/// Less than seeds tolerate, so that on a shared uplink it is the checkpoint that gives way.
+inline constexpr Seconds kPieceDelayInResize = 0.0025;
+/// A piece that takes longer says nothing of how large the next must be.
+inline constexpr Seconds kSlowestServer = 0.25;
+/// The quickest of so many shows the queue, and the rest is the disk's noise.
+inline constexpr int kPiecesInRound = 4;
+/// A page, and what a fast link carries in a moment.
+inline constexpr double kLeastPieceBytes = 4 << 10;
+inline constexpr double kMostPieceBytes = 256 << 20;
+/// Between two rounds of reading the kept save, and the share of a thread that one may take.
+inline constexpr Seconds kScrubRest = 20;
+inline constexpr double kScrubShare = 0.01;
+
+// ---- Costs.
+
+/// In nodes. A census brings every tile's cost to one node, so a larger job takes them less often.
+inline constexpr double kLargeJob = 256;
+/// How long a new coordinator's first plan waits for its census.
+inline constexpr Seconds kCensusPatience = 0.3;
+/// Of a link's nominal rate, or of its best half second: what it keeps up.
+inline constexpr double kSustained = 0.9;
+/// Until a link has been measured, if no option says: a gigabit.
+inline constexpr double kAssumedLinkBytesPerS = 125e6;
+/// Supersteps. Costs are averages, and the first few of a layout are not like the rest.
+inline constexpr Step kStepsToTellCosts = 12;
+/// A tile bounds the superstep if it takes this many times a thread's even share.
+inline constexpr double kBottleneck = 1.25;
+/// A kernel that only loses its core for a moment does not average this much.
+inline constexpr Seconds kLeastBottleneck = 0.01;
+
+// ---- Computing.
+
+/// Shorter kernels make no stall that matters, in whatever order they run, so they may be queued.
+inline constexpr Seconds kShortKernel = 0.1;
+/// For each thread, in a resize, so that none waits for the protocol's.
+inline constexpr std::size_t kMostQueuedKernels = 8;
+/// Faces for one node are sent once they come to this, so that no message is huge.
+inline constexpr std::size_t kFaceBatchBytes = 1 << 20;
 
 }  // namespace tuning
 }  // namespace bellows::protocol

@@ -6,6 +6,8 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -13,10 +15,9 @@ namespace {
 /// than another child does. So a larger job has a wider tree, of three levels at most. Its tiles
 /// never change, and are a better guide than its nodes: a new width gives each new connections.
 std::size_t fan_out_for(const wire::Record& record) {
-  constexpr int kLeast = 8;
   const auto tiles = static_cast<unsigned>(record.layout().owners_size());
   const auto working = std::ranges::count_if(record.members(), &wire::Member::working);
-  int width = std::max(kLeast, static_cast<int>(std::bit_width(tiles)) * 7 / 5 - 7);
+  int width = std::max(tuning::kLeastFanOut, static_cast<int>(std::bit_width(tiles)) * 7 / 5 - 7);
   while (1 + width * (1 + width * (1 + width)) < working) ++width;
   return width;
 }

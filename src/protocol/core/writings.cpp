@@ -13,7 +13,7 @@ namespace {
 
 /// Calls `visit(tile, owner)` for the tiles that are `wanted(owner)`. A slice leaves most out.
 template <class Wanted, class Visit>
-void for_each_tile(const Context& context, const wire::CheckpointOrder& writing, Wanted wanted,
+void for_each_tile(const Context& context, const wire::Writing& writing, Wanted wanted,
                    Visit visit) {
   const auto layout = context.layout(writing.layout());
   if (!layout) return;
@@ -27,13 +27,13 @@ void for_each_tile(const Context& context, const wire::CheckpointOrder& writing,
 
 }  // namespace
 
-const wire::CheckpointOrder& writing_named(const wire::Order& order, const std::string& name) {
+const wire::Writing& writing_named(const wire::Order& order, const std::string& name) {
   if (order.checkpoint().name() == name) return order.checkpoint();
-  const auto found = std::ranges::find(order.snapshots(), name, &wire::CheckpointOrder::name);
-  return found == order.snapshots().end() ? wire::CheckpointOrder::default_instance() : *found;
+  const auto found = std::ranges::find(order.snapshots(), name, &wire::Writing::name);
+  return found == order.snapshots().end() ? wire::Writing::default_instance() : *found;
 }
 
-wire::CheckpointOrder& writing_named(wire::Order* order, const std::string& name) {
+wire::Writing& writing_named(wire::Order* order, const std::string& name) {
   for (auto& snapshot : *order->mutable_snapshots()) {
     if (snapshot.name() == name) return snapshot;
   }
@@ -43,16 +43,16 @@ wire::CheckpointOrder& writing_named(wire::Order* order, const std::string& name
 
 bool is_written_under(const wire::Order& order, std::uint64_t layout) {
   return order.checkpoint().layout() == layout ||
-         std::ranges::count(order.snapshots(), layout, &wire::CheckpointOrder::layout) > 0;
+         std::ranges::count(order.snapshots(), layout, &wire::Writing::layout) > 0;
 }
 
-store::PartSet parts_of(const Context& context, const wire::CheckpointOrder& writing) {
+store::PartSet parts_of(const Context& context, const wire::Writing& writing) {
   const auto& disk = context.config().job_disk;
   return writing.has_snapshot() ? store::Snapshots(disk).parts(writing.name())
                                 : store::Checkpoints(disk).parts(writing.name());
 }
 
-std::vector<TileId> tiles_of_part(const Context& context, const wire::CheckpointOrder& writing,
+std::vector<TileId> tiles_of_part(const Context& context, const wire::Writing& writing,
                                   NodeId owner) {
   std::vector<TileId> tiles;
   for_each_tile(
@@ -61,7 +61,7 @@ std::vector<TileId> tiles_of_part(const Context& context, const wire::Checkpoint
   return tiles;
 }
 
-std::set<NodeId> owners_of_parts(const Context& context, const wire::CheckpointOrder& writing) {
+std::set<NodeId> owners_of_parts(const Context& context, const wire::Writing& writing) {
   std::set<NodeId> owners;
   for_each_tile(
       context, writing, [&](NodeId node) { return !owners.contains(node); },
@@ -69,7 +69,7 @@ std::set<NodeId> owners_of_parts(const Context& context, const wire::CheckpointO
   return owners;
 }
 
-wire::Manifest manifest_of(const Context& context, const wire::CheckpointOrder& writing) {
+wire::Manifest manifest_of(const Context& context, const wire::Writing& writing) {
   wire::Manifest manifest;
   manifest.set_job_id(context.settings().job_id());
   manifest.set_name(writing.name());

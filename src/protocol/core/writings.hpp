@@ -11,25 +11,25 @@
 namespace bellows::protocol {
 
 /// An empty one if the order has none of that name.
-const wire::CheckpointOrder& writing_named(const wire::Order& order, const std::string& name);
+const wire::Writing& writing_named(const wire::Order& order, const std::string& name);
 /// The order must have it.
-wire::CheckpointOrder& writing_named(wire::Order* order, const std::string& name);
+wire::Writing& writing_named(wire::Order* order, const std::string& name);
 
 /// Whether the order still needs that layout to tell who writes what.
 bool is_written_under(const wire::Order& order, std::uint64_t layout);
 
-store::PartSet parts_of(const Context& context, const wire::CheckpointOrder& writing);
+store::PartSet parts_of(const Context& context, const wire::Writing& writing);
 
 /// Those that go into the owner's part.
-std::vector<TileId> tiles_of_part(const Context& context, const wire::CheckpointOrder& writing,
+std::vector<TileId> tiles_of_part(const Context& context, const wire::Writing& writing,
                                   NodeId owner);
-std::set<NodeId> owners_of_parts(const Context& context, const wire::CheckpointOrder& writing);
+std::set<NodeId> owners_of_parts(const Context& context, const wire::Writing& writing);
 
 /// What a node calls a share of an assembly in its report, in place of the owner of a part.
 inline std::uint64_t share_id(const wire::Assembly& assembly, int index) {
   return ~std::uint64_t{assembly.shares(index).tries()} << 32 | static_cast<std::uint32_t>(index);
 }
 
-wire::Manifest manifest_of(const Context& context, const wire::CheckpointOrder& writing);
+wire::Manifest manifest_of(const Context& context, const wire::Writing& writing);
 
 }  // namespace bellows::protocol

@@ -6,15 +6,9 @@
 namespace bellows::protocol {
 namespace {
 
-constexpr std::size_t kWindowBytes = 16 << 10;
-constexpr std::size_t kMaxWaiting = 256;
-/// A child that is paused or dead holds up the others for this long.
-constexpr Seconds kPatience = 0.25;
-
 /// One packet weighs no more than its signature would.
 bool needs_signature(const wire::News& news) {
-  constexpr std::size_t kPacketBytes = 1400;
-  return news.packed().size() > kPacketBytes;
+  return news.packed().size() > tuning::kPacketBytes;
 }
 
 }  // namespace
@@ -39,9 +33,9 @@ void Courier::signed_by(NodeId node) {
 bool Courier::has_room() const {
   std::size_t bytes = 0;
   for (const auto& news : on_its_way_) bytes += news.bytes;
-  const bool may_hold_back =
-      context_.is_stepping() && !has_ended(context_.record()) && waiting_.size() < kMaxWaiting;
-  return bytes < kWindowBytes || !may_hold_back;
+  const bool may_hold_back = context_.is_stepping() && !has_ended(context_.record()) &&
+                             waiting_.size() < tuning::kMaxRemembered;
+  return bytes < tuning::kNewsWindowBytes || !may_hold_back;
 }
 
 void Courier::advance() {
@@ -52,7 +46,8 @@ void Courier::advance() {
     if (context_.view().member(to.id) == nullptr) continue;
     context_.send(to, kNewsLane, *message);
     if (needs_signature(message->news()))
-      on_its_way_.push_back({to.id, message->news().packed().size(), context_.now() + kPatience});
+      on_its_way_.push_back(
+          {to.id, message->news().packed().size(), context_.now() + tuning::kProbeInterval});
   }
   if (!waiting_.empty()) context_.wake_at(on_its_way_.front().give_up_at);
 }

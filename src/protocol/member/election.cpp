@@ -8,15 +8,6 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-constexpr Seconds kRoundInterval = 0.5;
-constexpr int kSuccessionRounds = 5;
-
-/// Enough for a live coordinator to look at the ledger twice.
-constexpr Seconds kKnockPatience = 5;
-
-}  // namespace
 
 Election::Election(Context& context, Contacts& contacts, Hooks hooks)
     : context_(context), contacts_(contacts), hooks_(std::move(hooks)), tasks_(context.world()) {
@@ -37,10 +28,9 @@ Election::Election(Context& context, Contacts& contacts, Hooks hooks)
 
 /// Members act in the order of the tree, so that usually only one stands.
 Seconds Election::stagger() const {
-  constexpr Seconds kPerPosition = 0.15;
   const auto position = context_.view().position(context_.self()).value_or(0);
-  if (position == 0) return kRoundInterval;  // It has just handed over.
-  return kPerPosition * static_cast<double>(std::min<std::size_t>(position - 1, 12));
+  if (position == 0) return tuning::kElectionRound;  // It has just handed over.
+  return tuning::kElectionStagger * static_cast<double>(std::min<std::size_t>(position - 1, 12));
 }
 
 void Election::wait(Seconds delay) {
@@ -68,7 +58,7 @@ void Election::look_up() {
     if (tries_without_ledger) return found(std::nullopt, *files.value);
     context_.world().read_ledger(tasks_.guard(
         [this, files = files.value.value_or(Files{}), asked = context_.now()](const auto& entry) {
-          if (context_.now() > asked + kProbePatience) ledger_was_slow_at_ = context_.now();
+          if (context_.now() > asked + tuning::kProbePatience) ledger_was_slow_at_ = context_.now();
           found(entry, files);
         }));
   });
@@ -102,13 +92,14 @@ void Election::decide(const Files& files) {
              head.coordinator.id != context_.self()) {
     hooks_.admitted(record);
   } else if (head.coordinator.id == context_.self() && !has_claimed_ &&
-             ++awaited_rounds_ < kSuccessionRounds) {
-    wait(kRoundInterval);  // It has been named as successor, and the order is on its way.
+             ++awaited_rounds_ < tuning::kSuccessionRounds) {
+    wait(tuning::kElectionRound);  // It has been named as successor, and the order is on its way.
   } else if (is_joining() && hearsay_.highest_term() <= context_.settings().bygone_term()) {
     claim();  // No coordinator so far was one of this job as it is now.
   } else if (head.term == 0 && hearsay_.highest_term() > 0 &&
-             context_.now() < knocked_at_ + kKnockPatience) {
-    knocked_at_ == kNever ? knock() : wait(kRoundInterval);  // There was one, and nothing names it.
+             context_.now() < knocked_at_ + tuning::kKnockPatience) {
+    knocked_at_ == kNever ? knock()
+                          : wait(tuning::kElectionRound);  // There was one, and nothing names it.
   } else if (head.term == 0 || head.coordinator.id == context_.self() ||
              (files.final_status && files.final_status->term() == head.term)) {
     claim();  // A new job, a claim of ours whose answer was lost, or a suspended job.
@@ -153,20 +144,20 @@ void Election::judge() {
   const NodeId coordinator = hearsay_.head().coordinator.id;
   if (contacts_.coordinated_at(coordinator) >= asked_at_) {
     unanswered_since_ = knocked_at_ = kNever;
-    wait(is_joining() ? 2 * kRoundInterval : 4 * kRoundInterval);
+    wait(is_joining() ? 2 * tuning::kElectionRound : 4 * tuning::kElectionRound);
   } else if (is_joining() && contacts_.answered_at(coordinator) >= asked_at_ && !sample_) {
-    wait(kRoundInterval / 10);  // It is about to take office.
+    wait(tuning::kElectionRound / 10);  // It is about to take office.
   } else if (!may_depose()) {
-    if (context_.due(asked_at_ + kProbePatience) &&
-        context_.due(asked_at_ + kProbePatience + 0.01)) {
-      wait(is_joining() ? kRoundInterval : stagger() / 4);
+    if (context_.due(asked_at_ + tuning::kProbePatience) &&
+        context_.due(asked_at_ + tuning::kProbePatience + 0.01)) {
+      wait(is_joining() ? tuning::kElectionRound : stagger() / 4);
     }
-  } else if (is_sure() || asked_at_ > knocked_at_ + kKnockPatience) {
+  } else if (is_sure() || asked_at_ > knocked_at_ + tuning::kKnockPatience) {
     claim();
   } else if (knocked_at_ == kNever) {
     knock();
   } else {
-    wait(kRoundInterval);
+    wait(tuning::kElectionRound);
   }
 }
 
@@ -181,7 +172,7 @@ bool Election::may_depose() {
   // A ledger that has gone back may not list the members that there are.
   const bool knows_members = hearsay_.record().term() >= hearsay_.highest_term();
   if (is_gone && knows_members && std::ranges::all_of(sample_->nodes, dead)) return true;
-  if (!context_.has_passed(asked_at_ + kProbePatience)) return false;
+  if (!context_.has_passed(asked_at_ + tuning::kProbePatience)) return false;
 
   const Seconds silence = context_.now() - std::max(unanswered_since_, contacts_.running_since());
   const Seconds timeout = context_.failure_timeout();
@@ -210,18 +201,18 @@ bool Election::is_sure() const {
 
 /// Changes the ledger's stamp and nothing else. A live coordinator answers with a new version.
 void Election::knock() {
-  if (!hearsay_.ledger_stamp() || is_blind_) return wait(kRoundInterval);
+  if (!hearsay_.ledger_stamp() || is_blind_) return wait(tuning::kElectionRound);
   // One knock serves all who are waiting, unless it comes from one who knows nothing of them.
   if (is_knock(*hearsay_.ledger_stamp()) && !hearsay_.is_ledger_behind()) {
     knocked_at_ = context_.now();
-    return wait(kRoundInterval);
+    return wait(tuning::kElectionRound);
   }
   stage_ = Stage::kBusy;
   const LedgerEntry entry{fmt::format("knock.{:x}.{}", context_.self(), context_.unique_number()),
                           wire::pack_record(hearsay_.record())};
   const auto swapped = [this](std::optional<LedgerEntry> now) {
     if (now && is_knock(now->stamp)) knocked_at_ = context_.now();
-    wait(kRoundInterval);
+    wait(tuning::kElectionRound);
   };
   context_.world().swap_ledger(*hearsay_.ledger_stamp(), entry, tasks_.guard(swapped));
 }
@@ -232,7 +223,7 @@ void Election::claim() {
   if (is_suspended &&
       std::exchange(rechecked_term_, hearsay_.record().term()) != hearsay_.record().term())
     return wait(0);
-  if (!hearsay_.ledger_stamp() || is_blind_) return wait(kRoundInterval);
+  if (!hearsay_.ledger_stamp() || is_blind_) return wait(tuning::kElectionRound);
   stage_ = Stage::kBusy;
   claiming_ = true;
   has_claimed_ = true;
@@ -244,7 +235,7 @@ void Election::claim() {
     if (now && now->stamp == stamp_of(record)) {
       hooks_.won(record);
     }
-    wait(now ? 0.02 : kRoundInterval);
+    wait(now ? 0.02 : tuning::kElectionRound);
   };
   context_.world().swap_ledger(*hearsay_.ledger_stamp(), entry, tasks_.guard(swapped));
 }

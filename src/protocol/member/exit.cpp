@@ -11,9 +11,7 @@ void Exit::demand_release(Seconds within) {
 void Exit::advance(bool is_coordinating, bool is_awaited) {
   if (leave_by_ == kNever) return;
   if (!context_.has_view()) {
-    // It holds nothing. But a join cannot be taken back, and it should not be counted as lost.
-    constexpr Seconds kExitMargin = 1;
-    if (!is_awaited || context_.due(leave_by_ - kExitMargin)) {
+    if (!is_awaited || context_.due(leave_by_ - tuning::kExitMargin)) {
       if (!is_coordinating) context_.stop(Outcome::Kind::kDone, "released before it had joined");
     }
     return;

@@ -97,8 +97,8 @@ wire::Record Hearsay::claim() const {
   if (may_have_forgotten()) {
     // By the term, which the history's file names keep even on a full disk.
     const std::uint64_t floor = 10'000 * record.term();
-    record.set_last_number(std::max(record.last_number() + 1000, floor));
-    record.set_era(std::max(record.era() + 1000, floor));
+    record.set_last_number(std::max(record.last_number() + tuning::kLeap, floor));
+    record.set_era(std::max(record.era() + tuning::kLeap, floor));
     record.set_receipts_since(record.term());
   }
   record.clear_support();

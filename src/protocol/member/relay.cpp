@@ -3,9 +3,6 @@
 namespace bellows::protocol {
 namespace {
 
-/// Reports that arrive within this time go up together.
-constexpr Seconds kBatch = 0.005;
-
 bool has_news(const wire::Report& report) {
   return report.has_inventory() || report.has_seeding() || report.has_leave_by() || report.idle() ||
          report.has_fault() || !report.cannot_restore().empty() || !report.parts().empty() ||
@@ -44,7 +41,7 @@ void Relay::send(NodeId parent) {
     *message.mutable_reports()->add_reports() = std::move(report);
   }
   context_.send(parent, wire::Lane::kControl, std::move(message));
-  next_batch_ = context_.now() + kBatch;
+  next_batch_ = context_.now() + tuning::kReportBatch;
 }
 
 std::map<NodeId, wire::Report> Relay::take_reports() {

@@ -10,22 +10,6 @@
 #include "base/check.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// A link crawls if it takes this many times as long as the witnesses' would for the same bytes.
-/// That leaves room for traffic that the post does not count, such as checkpoints.
-constexpr double kSlowdown = 4;
-
-/// A sample is a part of the faces that are late: enough to be late itself on a link that crawls,
-/// and little enough to add no stall to a link that is only full.
-constexpr std::uint64_t kSamplesInBacklog = 16;
-constexpr std::uint64_t kLeastSampleBytes = 32 << 10;  // More than a link lets pass in a burst.
-constexpr std::uint64_t kMostSampleBytes = 8 << 20;
-
-/// In failure timeouts. Witnesses that cannot reach each other then make way for others.
-constexpr int kLongestTest = 4;
-
-}  // namespace
 
 // ---- Answering.
 
@@ -57,7 +41,7 @@ void SpeedTest::receive(const wire::Peer& from, wire::Echo echo) {
 void SpeedTest::receive(NodeId from, const wire::Timing& timing) {
   if (!context_.has_view()) return;
   if (!timing.has_seconds()) {
-    if (timing.other() != context_.self() && timing.bytes() <= kMostSampleBytes)
+    if (timing.other() != context_.self() && timing.bytes() <= tuning::kMostSampleBytes)
       send_echo(timing.other(), timing.bytes(), from);
   } else if (test_ && from == test_->witnesses[0].id && timing.other() == test_->witnesses[1].id &&
              timing.bytes() == test_->sample_bytes) {
@@ -83,8 +67,9 @@ void SpeedTest::advance() {
   const auto has_left = [&](const Witness& witness) {
     return context_.view().member(witness.id) == nullptr;
   };
-  const bool is_stuck = test_->slow_since == kNever &&
-                        context_.due(test_->began_at + kLongestTest * context_.failure_timeout());
+  const bool is_stuck =
+      test_->slow_since == kNever &&
+      context_.due(test_->began_at + tuning::kLongestSpeedTest * context_.failure_timeout());
   const bool was_paused = contacts_.running_since() > test_->began_at;
   if (is_stuck || was_paused || std::ranges::any_of(test_->witnesses, has_left)) return end();
   // A silence either way is no crawl, though no sample comes back in it. It is for the detector.
@@ -120,9 +105,9 @@ void SpeedTest::begin() {
   BELLOWS_CHECK(!test_);
   const auto witnesses = choose_witnesses();
   if (!witnesses) return end();
-  const auto share = context_.post().backlog(wire::Lane::kHalo).bytes / kSamplesInBacklog;
+  const auto share = context_.post().backlog(wire::Lane::kHalo).bytes / tuning::kSamplesInBacklog;
   test_ = {.witnesses = *witnesses,
-           .sample_bytes = std::clamp(share, kLeastSampleBytes, kMostSampleBytes),
+           .sample_bytes = std::clamp(share, tuning::kLeastSampleBytes, tuning::kMostSampleBytes),
            .began_at = context_.now(),
            .looked_at = context_.now()};
   for (auto& witness : test_->witnesses) send_sample(witness);
@@ -192,7 +177,7 @@ bool SpeedTest::is_slow(const Lap& lap) const {
   const double crossings =
       static_cast<double>(lap.bytes) / static_cast<double>(2 * test_->sample_bytes);
   const Seconds for_witnesses = crossings * test_->reference_s.value_or(0);
-  return lap.seconds > std::max(kProbePatience, kSlowdown * for_witnesses);
+  return lap.seconds > std::max(tuning::kProbePatience, tuning::kCrawlingLink * for_witnesses);
 }
 
 /// A crawl is given as long to pass as a silence is. Later timings can still clear this node, but
@@ -204,7 +189,7 @@ void SpeedTest::judge(Seconds reference_s) {
   });
   // The timing may itself have crawled here. The crawl is older by that much, but is still left
   // half its time to show that it has passed.
-  const Seconds age = context_.now() - test_->began_at - kProbePatience;
+  const Seconds age = context_.now() - test_->began_at - tuning::kProbePatience;
   const Seconds since = context_.now() - std::clamp(age / 2, 0.0, context_.failure_timeout() / 2);
   test_->slow_since = crawls ? std::min(test_->slow_since, since) : kNever;
 }

@@ -52,7 +52,7 @@ Watch::Suspects Watch::find_suspects() {
 void Watch::advance() {
   const auto before = std::exchange(suspects_, find_suspects());
   if (suspects_.empty()) return;
-  const bool repeats = context_.every(kAccusationInterval, next_accusation_);
+  const bool repeats = context_.every(tuning::kProbeInterval, next_accusation_);
   for (const auto& [node, sign] : suspects_) {
     if (!repeats && before.contains(node) && before.at(node) == sign) continue;
     wire::Suspicion suspicion;

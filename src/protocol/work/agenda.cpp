@@ -42,10 +42,12 @@ void Agenda::begin() {
   });
   // Costliest first is nearly always best. But not always, and at first no cost is known.
   keeps_order_ = (count > 0 && sum == 0) ||
-                 (longest > kShort && load.in_order() < load.costliest_first() - 2 * kShort);
-  long_cost_ = keeps_order_ || count < 4 * threads
-                   ? 0
-                   : std::min(1.3 * sum / static_cast<double>(count), cheapest + 3 * kShort);
+                 (longest > tuning::kShortKernel &&
+                  load.in_order() < load.costliest_first() - 2 * tuning::kShortKernel);
+  long_cost_ =
+      keeps_order_ || count < 4 * threads
+          ? 0
+          : std::min(1.3 * sum / static_cast<double>(count), cheapest + 3 * tuning::kShortKernel);
 }
 
 // ---- In what order.
@@ -98,7 +100,7 @@ std::int64_t Agenda::place_among_long(const Replica& replica) const {
 
 bool Agenda::may_start(const Replica& replica, const Run& run) const {
   if (run.as_owner || duties_.owned.empty() || is_owned(replica.id)) return true;
-  if (replica.cost < kShort) {
+  if (replica.cost < tuning::kShortKernel) {
     // Each goes ahead of this node's own tiles only once.
     return context_.threads() == 1 || replica.step + 1 >= duties_.step || share_.has_all_tiles();
   }
@@ -107,7 +109,8 @@ bool Agenda::may_start(const Replica& replica, const Run& run) const {
   if (context_.order().release_by() > 0)
     replicas_.for_each([&](const Replica& other) { all.add(other.cost); });
   // The same costs, added in another order, may come to a little more.
-return leaves_time_for_own_tiles(replica, std::max(context_.order().steering().longest_step_s(), all.seconds() + kShort));
+  return leaves_time_for_own_tiles(replica, std::max(context_.order().steering().longest_step_s(),
+                                                     all.seconds() + tuning::kShortKernel));
 }
 
 /// Whether they can still finish this superstep, and then the next, each within `step_s`, if the

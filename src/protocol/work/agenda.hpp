@@ -25,8 +25,6 @@ struct Duties {
 /// of its cost.
 class Agenda {
  public:
-  static constexpr Seconds kShort = 0.1;
-
   Agenda(const Context& context, const Duties& duties, const Replicas& replicas, const Feeds& feeds,
          const Shadows& shadows, const Share& share)
       : context_(context),

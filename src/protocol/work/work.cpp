@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "protocol/core/memory.hpp"
-
 #include "protocol/core/tally.hpp"
 
 namespace bellows::protocol {
@@ -103,7 +102,7 @@ bool Work::is_at_rest() const {
   return record.resizes().empty() &&
          record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
          shadows_.size() == 0 && replicas_.size() == duties_.owned.size() &&
-         (context_.threads() <= 1 || replicas_.longest_cost() < Agenda::kShort);
+         (context_.threads() <= 1 || replicas_.longest_cost() < tuning::kShortKernel);
 }
 
 void Work::lend_tiles() {
@@ -275,9 +274,8 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
 // ---- Reporting.
 
 void Work::report_costs() {
-  // They have arrived by now, and would otherwise ride on every later report.
-  constexpr Seconds kDelivery = 2;
-  if (context_.report().has_costs() && context_.now() > costs_reported_at_ + kDelivery)
+  if (context_.report().has_costs() &&
+      context_.now() > costs_reported_at_ + tuning::kReportDelivery)
     context_.drop_reported_costs();
   if (context_.order().census() == census_ || duties_.owned.empty() || !context_.is_stepping())
     return;

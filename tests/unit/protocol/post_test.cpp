@@ -7,6 +7,8 @@
 #include <numeric>
 #include <vector>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -68,7 +70,7 @@ struct Pair {
 
   void run(std::vector<Lane> lanes = {Lane::kControl, Lane::kBulk}) {
     for (int round = 0; round < 8; ++round) {
-      clock += Post::kProbeInterval;
+      clock += tuning::kProbeInterval;
       for (End* end : {&a, &b}) {
         end->post.advance();
         for (const Lane lane : lanes) {
@@ -96,7 +98,7 @@ RC_GTEST_PROP(Post, DeliversAllOnceAndInOrderHoweverConnectionsBreak, ()) {
     } else if (what < 7) {
       pair.deliver_one(end, lane);
     } else if (what == 7) {
-      pair.clock += Post::kProbeInterval;
+      pair.clock += tuning::kProbeInterval;
       end.post.advance();
     } else if (what == 8) {
       // Its sender hears of this only later, and sends on meanwhile.

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 
 namespace bellows::protocol {
 
@@ -21,7 +21,7 @@ void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
     return probe(node);
   // The accuser has waited already, but so must we if the node has answered us since.
   const Seconds silence = office_.context.now() - reached_at(node);
-  open(node, std::max(kProbePatience, office_.context.failure_timeout() - silence));
+  open(node, std::max(tuning::kProbePatience, office_.context.failure_timeout() - silence));
 }
 
 /// Its tiles could leave only over that link, so it is not drained but counted as lost. That must
@@ -72,7 +72,7 @@ void Detector::open(NodeId node, Seconds patience) {
 
 void Detector::review() {
   const auto is_ripe = [&](const auto& entry) {
-    return office_.context.due(entry.second.verdict_at - kProbePatience);
+    return office_.context.due(entry.second.verdict_at - tuning::kProbePatience);
   };
   if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe), is_a_child_overdue())) {
     for (auto& entry : cases_) {
@@ -111,7 +111,7 @@ bool Detector::review(NodeId node, Case& open_case) {
 /// behind if the save can do without it.
 bool Detector::review_the_living(const wire::Member& member, const Case& open_case) {
   const NodeId node = member.info().id();
-  const bool is_quick = office_.context.now() < contacts_.asked_at(node) + kProbePatience;
+  const bool is_quick = office_.context.now() < contacts_.asked_at(node) + tuning::kProbePatience;
   if (is_quick || office_.is_running() || !member.working()) return true;
   if (roll_call_.in_touch_for(open_case.pressed_at) < office_.context.failure_timeout() / 2)
     return false;
@@ -133,7 +133,7 @@ void Detector::press(NodeId node, Case& open_case) {
 }
 
 bool Detector::may_convict(NodeId node, const Case& open_case) const {
-  if (roll_call_.in_touch_for(open_case.pressed_at) >= kProbePatience) return true;
+  if (roll_call_.in_touch_for(open_case.pressed_at) >= tuning::kProbePatience) return true;
   if (roll_call_.is_in_touch()) return false;
   // If we are the ones who are cut off, the others will have replaced us by then. They may not
   // know of a coordinator that has only just joined, so it waits longer.

@@ -8,7 +8,7 @@
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/failure/roll_call.hpp"
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {

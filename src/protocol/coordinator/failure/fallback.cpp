@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 
 namespace bellows::protocol {
 namespace {
-
-constexpr Seconds kRetryInterval = 2;
 
 using Finding = DiskTrial::Finding;
 
@@ -170,7 +168,6 @@ std::optional<std::string> Fallback::judge_reading(const DiskTrial::Verdict& ver
 
 /// A fault that comes and goes may spare the trial each time.
 bool Fallback::has_often_failed_alone(NodeId node) {
-  constexpr int kOften = 3;
   const auto has_failed = [&](NodeId other) {
     return !office_.report_of(other).cannot_restore().empty();
   };
@@ -178,11 +175,11 @@ bool Fallback::has_often_failed_alone(NodeId node) {
   if (office_.report_of(node).read_hangs()) {
     if (office_.context.now() < next_hang_counts_) return false;
     next_hang_counts_ =
-        office_.context.now() + std::max(kDiskPatience, 5 * office_.order().step_s());
+        office_.context.now() + std::max(tuning::kDiskPatience, 5 * office_.order().step_s());
   }
   const auto& nodes = office_.draft().layout().nodes();
   return nodes.size() > 1 && std::ranges::count_if(nodes, has_failed) == 1 &&
-         ++times_failed_alone_[node] >= kOften;
+         ++times_failed_alone_[node] >= tuning::kTrials;
 }
 
 void Fallback::retire_reader(NodeId node, const std::string& evidence) {
@@ -203,7 +200,7 @@ void Fallback::found_damaged(const std::string& checkpoint, bool by_two) {
 
 void Fallback::could_not_read(const std::string& checkpoint, const std::string& why) {
   const Seconds now = office_.context.now();
-  if (now > failing_since_.try_emplace(checkpoint, now).first->second + kDiskPatience) {
+  if (now > failing_since_.try_emplace(checkpoint, now).first->second + tuning::kDiskPatience) {
     given_up_.emplace(checkpoint, why);
     return office_.chronicle.warn("passing over a checkpoint: " + why);
   }
@@ -211,7 +208,7 @@ void Fallback::could_not_read(const std::string& checkpoint, const std::string& 
 }
 
 void Fallback::try_later(const std::string& why) {
-  next_try_ = office_.context.after(kRetryInterval);
+  next_try_ = office_.context.after(tuning::kRetry);
   office_.chronicle.remind(why, "waiting for a checkpoint: " + why);
 }
 

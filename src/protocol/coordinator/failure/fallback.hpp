@@ -12,9 +12,6 @@
 
 namespace bellows::protocol {
 
-/// How long a recovery waits for a file that the shared disk will not give.
-constexpr Seconds kDiskPatience = 60;
-
 /// Chooses the checkpoint that a job goes back to when its save is gone, and deals with one that a
 /// node cannot read. Days of work can be at stake, so nothing is decided on one node's word.
 ///

@@ -6,16 +6,6 @@
 #include <tuple>
 
 namespace bellows::protocol {
-namespace {
-
-/// Enough for a link that has just healed to be dialled, probed and used.
-constexpr Seconds kTrial = 2;
-/// Accusations are repeated while they hold.
-constexpr Seconds kLapse = 4 * kAccusationInterval;
-/// Nothing waits for a newcomer, so it keeps its place for this many failure timeouts.
-constexpr int kNewcomersGrace = 6;
-
-}  // namespace
 
 bool Links::is_working(NodeId node) const {
   const auto* member = find_member(office_.draft(), node);
@@ -40,19 +30,22 @@ std::optional<Links::Sentence> Links::review() {
   std::erase_if(complaints_, [&](const auto& entry) { return now > entry.second + 2 * timeout; });
   std::erase_if(trials_, [&](const auto& entry) {
     const auto& [ends, trial] = entry;
-    return now > trial.accused_at + kLapse || find_member(office_.draft(), ends.first) == nullptr ||
+    // Suspicions are repeated while they hold.
+    return now > trial.accused_at + 4 * tuning::kProbeInterval ||
+           find_member(office_.draft(), ends.first) == nullptr ||
            find_member(office_.draft(), ends.second) == nullptr;
   });
   office_.cut_off.clear();
   std::optional<Ends> worst;
   for (auto& [ends, trial] : trials_) {
     const Seconds failed_for = try_link(ends, trial);
-    if (failed_for < kTrial) continue;
+    if (failed_for < tuning::kLinkTrial) continue;
     for (const NodeId end : {ends.first, ends.second}) {
       if (!is_working(end)) office_.cut_off.insert(end);
     }
     const bool stops_job = is_working(ends.first) && is_working(ends.second);
-    if (stops_job || (failed_for >= kNewcomersGrace * timeout && !is_working(choose_end(ends))))
+    if (stops_job ||
+        (failed_for >= tuning::kNewcomersGrace * timeout && !is_working(choose_end(ends))))
       worst = ends;
   }
   if (!worst || office_.scribe.is_ledger_away()) return std::nullopt;
@@ -61,15 +54,16 @@ std::optional<Links::Sentence> Links::review() {
 
 Seconds Links::try_link(const Ends& ends, Trial& trial) {
   auto& context = office_.context;
-  const bool pings = context.every(kAccusationInterval, trial.next_ping);
+  const bool pings = context.every(tuning::kProbeInterval, trial.next_ping);
   Seconds answered_at = context.now();
   for (const NodeId end : {ends.first, ends.second}) {
     if (end == context.self()) continue;
     if (pings) contacts_.ping(peer_of(*find_member(office_.draft(), end)));
     answered_at = std::min(answered_at, contacts_.asked_at(end));
   }
-  const bool has_gap = context.now() > answered_at + kAccusationInterval + kProbePatience ||
-                       trial.answering_since < contacts_.running_since();
+  const bool has_gap =
+      context.now() > answered_at + tuning::kProbeInterval + tuning::kProbePatience ||
+      trial.answering_since < contacts_.running_since();
   trial.answering_since = has_gap ? kNever : std::min(trial.answering_since, context.now());
   return std::min(answered_at, trial.accused_at) - trial.answering_since;
 }
@@ -93,11 +87,9 @@ NodeId Links::choose_end(const Ends& ends) const {
 Links::Sentence Links::sentence(const Ends& ends) {
   const auto name = [&](NodeId node) { return office_.name_of(node); };
   const NodeId node = choose_end(ends);
-  constexpr int kMaxRejoins = 3;
-  constexpr std::size_t kMaxRemembered = 256;
-  const bool is_hopeless = std::ranges::count(sentenced_, name(node)) >= kMaxRejoins;
+  const bool is_hopeless = std::ranges::count(sentenced_, name(node)) >= tuning::kTrials;
   sentenced_.push_back(name(node));
-  if (sentenced_.size() > kMaxRemembered) sentenced_.pop_front();
+  if (sentenced_.size() > tuning::kMaxRemembered) sentenced_.pop_front();
   return {node,
           fmt::format("the link between {} and {} fails", name(ends.first), name(ends.second)),
           is_hopeless ? wire::Departure::REFUSED : wire::Departure::LOST};

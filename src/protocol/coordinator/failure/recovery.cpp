@@ -12,12 +12,6 @@
 namespace bellows::protocol {
 namespace {
 
-/// A kernel that gets its process killed leaves no evidence but that the job loses a node each time
-/// that it comes to one superstep. That can be bad luck too, so at first the job only gets its save
-/// onto the disk. It stops once bad luck is past belief.
-constexpr std::uint32_t kSetbacksToCheckpoint = 3;
-constexpr std::uint32_t kSetbacksToStop = 8;
-
 bool has_working_members(const wire::Record& record) {
   return std::ranges::any_of(record.members(), &wire::Member::working);
 }
@@ -55,7 +49,10 @@ void Recovery::begin(const std::string& why) {
   office_.changes.begin_era(why);
 }
 
-/// By the order that this node has heard, since the coordinator may be the one that was lost.
+/// A kernel that gets its process killed leaves no evidence but that the job loses a node each time
+/// that it comes to one superstep. That can be bad luck too, so at first the job only gets its save
+/// onto the disk. This goes by the order that this node has heard, since the coordinator may be the
+/// one that was lost.
 void Recovery::count_setback() {
   const auto& order = office_.context.order();
   const auto& draft = office_.draft();
@@ -78,10 +75,10 @@ void Recovery::count_setback() {
       "its process "
       "killed, for want of memory say",
       now.count(), now.first_step());
-  if (now.count() >= kSetbacksToStop) {
+  if (now.count() >= tuning::kSetbacksToStop) {
     office_.changes.set_halt(wire::FAILED, why);
     now.Clear();
-  } else if (now.count() >= kSetbacksToCheckpoint) {
+  } else if (now.count() >= tuning::kTrials) {
     office_.chronicle.warn(why);
   }
   office_.changes.set_setbacks(now);
@@ -90,7 +87,7 @@ void Recovery::count_setback() {
 /// No leaver is kept waiting for the disk on so little evidence.
 bool Recovery::should_write_first(const wire::Restore& restore) const {
   const auto& record = office_.draft();
-  return record.setbacks().count() >= kSetbacksToCheckpoint &&
+  return record.setbacks().count() >= tuning::kTrials &&
          restore.source() == wire::Restore::MEMORY && !is_on_disk(restore.cursor()) &&
          !salvage_.has_given_up() &&
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
@@ -105,10 +102,10 @@ bool Recovery::can_do_without(const wire::Member& member) const {
   const auto& [save, kept] = std::tie(order.save(), order.kept());
   const bool is_whole = !order.has_kept() || kept.level() == wire::SAVE_WHOLE;
   if (!is_whole && kept.repair()) return false;
-  const auto may_have_a_part = [&](const wire::CheckpointOrder& snapshot) {
+  const auto may_have_a_part = [&](const wire::Writing& snapshot) {
     return !snapshot.has_manifest() &&
            (office_.may_be_in(snapshot.layout(), node) ||
-            std::ranges::count(snapshot.deputies(), node, &wire::CheckpointOrder::Deputy::to) > 0);
+            std::ranges::count(snapshot.deputies(), node, &wire::Writing::Deputy::to) > 0);
   };
   if (std::ranges::any_of(order.snapshots(), may_have_a_part)) return false;
   const std::uint64_t layouts[] = {office_.context.record().layout().number(),
@@ -189,12 +186,11 @@ void Recovery::start_when_enough_have_joined() {
     last_arrival = std::max(last_arrival, member.joined_at());
   }
   if (staying == 0) return office_.end_job(wire::SUSPENDED, "all its nodes were released");
-  // A job that has run before resumes on any number of nodes that can hold it.
-  constexpr Seconds kSettle = 3;
-  // So does one for which all have come, if some of them were refused.
+  // A job that has run before resumes on any number of nodes that can hold it. So does one for
+  // which all have come, if some of them were refused.
   const bool have_all_come = staying + office_.unfit.size() >= office_.context.settings().nodes();
   const bool may_resume = (record.has_layout() || have_all_come) &&
-                          office_.context.job_time() > last_arrival + kSettle &&
+                          office_.context.job_time() > last_arrival + tuning::kArrivalsSettle &&
                           plan::fits(survey_.situation().problem);
   if (staying < office_.context.settings().nodes() && !may_resume) return;
   begin("the job is starting");
@@ -237,7 +233,7 @@ bool Recovery::knows_the_last_save() {
     kept = std::max(kept, inventory.kept_step());
     for (const auto& save : inventory.saves()) newest = std::max(newest, save.step());
   }
-  return newest <= kept || office_.context.has_passed(began_at_ + kDiskPatience);
+  return newest <= kept || office_.context.has_passed(began_at_ + tuning::kDiskPatience);
 }
 
 /// The last save, if every tile still has a copy of it. An older one that happens to be complete

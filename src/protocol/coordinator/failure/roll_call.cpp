@@ -15,7 +15,7 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
   if (working > std::exchange(working_, working) || office_.scribe.is_ledger_away())
     upset_at_ = context.now();
 
-  const bool has_failed = sample_ && context.due(asked_at_ + kProbePatience);
+  const bool has_failed = sample_ && context.due(asked_at_ + tuning::kProbePatience);
   if (sample_ && !has_failed && is_answered()) {
     first_answered_at_ = std::min(first_answered_at_, context.now());
     last_asked_at_ = asked_at_;
@@ -32,7 +32,7 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
     first_answered_at_ = kNever;
     sample_.reset();
   }
-  if (!wanted || sample_ || !context.due(asked_at_ + kAccusationInterval)) return false;
+  if (!wanted || sample_ || !context.due(asked_at_ + tuning::kProbeInterval)) return false;
   begin_round();
   return true;
 }

@@ -13,16 +13,15 @@ bool Salvage::review() {
   over_at_ = kNever;
   checkpointer_.request([this, era](Step /*step*/, const std::string& error) {
     if (era != asked_in_) return;
-    constexpr Seconds kBetweenTries = 10;
     failing_since_ = error.empty() ? kNever : std::min(failing_since_, office_.context.now());
-    over_at_ = office_.context.after(error.empty() ? 0 : kBetweenTries);
+    over_at_ = office_.context.after(error.empty() ? 0 : tuning::kLongestRetry);
     office_.needs_review = true;
   });
   return false;
 }
 
 bool Salvage::has_given_up() const {
-  return office_.context.now() > failing_since_ + kDiskPatience;
+  return office_.context.now() > failing_since_ + tuning::kDiskPatience;
 }
 
 }  // namespace bellows::protocol

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
 

@@ -6,25 +6,11 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 #include "store/last_words.hpp"
 
 namespace bellows::protocol {
 namespace {
-
-constexpr Seconds kDefaultKernelTimeout = 90;
-
-/// With this share of the timeout, a leaver that was asked for as the hang began still has nearly
-/// half of its two minutes for the recovery and its drain.
-constexpr double kShareWhileLeaversWait = 0.75;
-
-/// A call is not overdue until it has taken this many times a node's usual work in a superstep. A
-/// node that is merely slow is for the planner to deal with. Nothing waits for a newcomer, and its
-/// machine may be a slower one, so it is given twice as long.
-constexpr double kTimesUsualWork = 10;
-
-/// A second node that needs this share of what the first had used shows the call to be long.
-constexpr double kShareThatAcquits = 0.25;
 
 bool is_unexplained(const wire::Departure& gone) {
   return gone.why() == wire::Departure::LOST || gone.why() == wire::Departure::RECLAIMED;
@@ -160,7 +146,7 @@ void Trials::compare_long_calls(std::vector<Suspect> suspects) {
       count > retirements_left(office_) || 2 * count > office_.draft().members_size();
   if (are_many && known_long_.step != second.step()) known_long_ = {second.step(), 0};
   if (known_long_.step == second.step())
-    known_long_.up_to = std::max(known_long_.up_to, second.running_s() / kShareThatAcquits);
+    known_long_.up_to = std::max(known_long_.up_to, second.running_s() / tuning::kShareThatAcquits);
 }
 
 /// Returns how many nodes have been set aside for the same call.
@@ -172,7 +158,7 @@ int Trials::hear_second_opinion(const Suspect& suspect) {
     if (tried.running_s() == 0 || tried.step() != fault.step() || tried.tile() != fault.tile())
       continue;
     ++earlier;
-    if (fault.running_s() < kShareThatAcquits * tried.running_s()) continue;
+    if (fault.running_s() < tuning::kShareThatAcquits * tried.running_s()) continue;
     if (std::exchange(seconded_, fault.step()) == fault.step()) continue;
     office_.chronicle.warn(fmt::format(
         "{} on {} either, so the job waits; if it should not take this long, `bellows suspend` "
@@ -182,17 +168,19 @@ int Trials::hear_second_opinion(const Suspect& suspect) {
   return earlier;
 }
 
+/// Nothing waits for a newcomer, and its machine may be a slower one, so it is given twice as long.
 Seconds Trials::timeout(const Suspect& suspect) const {
   const Seconds chosen = office_.context.settings().kernel_timeout_s();
-  Seconds timeout = chosen > 0 ? chosen : kDefaultKernelTimeout;
+  Seconds timeout = chosen > 0 ? chosen : tuning::kKernelTimeout;
   if (std::ranges::any_of(office_.draft().members(), &wire::Member::has_deadline))
-    timeout *= kShareWhileLeaversWait;
+    timeout *= tuning::kKernelTimeoutForLeavers;
   // One long superstep says little about the next. A new coordinator has seen none.
   const Seconds last = busy_s_ > 0 ? busy_s_ : office_.order().step_s();
   const Seconds usual = busy_before_s_ > 0 ? std::min(last, busy_before_s_) : last;
   const Seconds longest =
       std::max(longest_busy_s_, suspect.fault.has_tile() ? 0 : office_.tempo.longest_decision_s());
-  return std::max({timeout, (suspect.is_working ? 1 : 2) * kTimesUsualWork * usual, 2 * longest});
+  return std::max(
+      {timeout, (suspect.is_working ? 1 : 2) * tuning::kStepsToDoubtCall * usual, 2 * longest});
 }
 
 void Trials::give_verdicts() {

@@ -7,16 +7,6 @@
 #include <utility>
 
 namespace bellows::protocol {
-namespace {
-
-/// Costs are averages, and the first few supersteps of a layout are not like the rest.
-constexpr Step kStepsToTell = 12;
-/// The tile must take this many times what a thread would, if the work could be spread evenly.
-constexpr double kOverEven = 1.25;
-/// A kernel that only loses its core for a moment does not average this much.
-constexpr Seconds kLeast = 0.01;
-
-}  // namespace
 
 void Bottleneck::census_begun() {
   const auto& cursor = office_.order().cursor();
@@ -37,10 +27,11 @@ void Bottleneck::observe(NodeId node, const wire::Costs& costs) {
 }
 
 void Bottleneck::census_ended() {
-  if (office_.order().cursor().step() < layout_since_ + kStepsToTell) return;
+  if (office_.order().cursor().step() < layout_since_ + tuning::kStepsToTellCosts) return;
   const Seconds seconds = costliest_.seconds();
   const Seconds even = all_tiles_s_ / static_cast<double>(threads_);
-  if (seconds < std::max({kOverEven * even, kLeast, office_.tempo.mean_busiest_s() / kOverEven})) {
+  if (seconds < std::max({tuning::kBottleneck * even, tuning::kLeastBottleneck,
+                          office_.tempo.mean_busiest_s() / tuning::kBottleneck})) {
     return found_.reset();
   }
   costliest_.set_useful_threads(static_cast<std::uint32_t>(std::ceil(all_tiles_s_ / seconds)));

@@ -14,17 +14,6 @@ namespace {
 
 using wire::is_for_output;
 
-constexpr std::size_t kMaxPending = 100'000;
-constexpr std::size_t kSyncEvery = 1000;  // Events.
-
-/// Events that nobody waits for are gathered: a write costs as much as a short superstep's barrier.
-constexpr Seconds kWriteEvery = 0.05;
-
-/// With a superstep's more, this still fits in the message that hands the role over.
-constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
-
-constexpr std::ptrdiff_t kMaxEntrustedNotes = 100;
-
 /// Such as `rollback` or `warning`. It is no decision, but no later event makes up for it.
 bool is_note(const wire::Event& event) {
   return !event.has_version() && !is_for_output(event) && event.event() != "saved";
@@ -62,7 +51,8 @@ void Chronicle::log(wire::Event event) {
   latest_t_ = std::max(latest_t_, event.t());
   // Output is bounded by holding the job instead. It counts only after its `step` event.
   const bool is_output = event.event() == "output";
-  if (!is_output && failing_ && pending_.size() >= (is_note(event) ? 2 : 1) * kMaxPending) {
+  if (!is_output && failing_ &&
+      pending_.size() >= (is_note(event) ? 2 : 1) * tuning::kMaxPendingEvents) {
     if (event.event() == "step") skipped_step_ = std::move(event);
     return;
   }
@@ -84,7 +74,8 @@ void Chronicle::remember(const wire::Event& event) {
   if (is_output) unsynced_output_bytes_ += event.ByteSizeLong();
   // A successor must not go back behind a save that a client has heard of.
   const bool is_promise = event.has_version() || event.event() == "saved";
-  wants_sync_ = wants_sync_ || is_promise || unsynced_.size() >= kSyncEvery || is_full();
+  wants_sync_ =
+      wants_sync_ || is_promise || unsynced_.size() >= tuning::kSyncEveryEvents || is_full();
 }
 
 void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const {
@@ -101,7 +92,7 @@ void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const
   const auto newest = std::exchange(*record.mutable_events(), {});
   auto notes_left = std::ranges::count_if(unsynced_, is_note);
   for (auto event = unsynced_.begin(); event != unsynced_.end(); ++event) {
-    const bool goes = is_note(*event) ? notes_left-- <= kMaxEntrustedNotes && in_doubt_
+    const bool goes = is_note(*event) ? notes_left-- <= tuning::kMaxNotesInLedger && in_doubt_
                                       : event->has_version() || event < end_of_output;
     if (goes) *record.add_events() = *event;
   }
@@ -114,14 +105,14 @@ bool Chronicle::can_secure_output(Step step) {
     if (!is_for_output(event)) continue;
     if (event.step() > step) break;
     bytes += event.ByteSizeLong();
-    if (bytes > kRoomInLedger) break;
+    if (bytes > tuning::kOutputInLedgerBytes) break;
   }
-  wants_sync_ = wants_sync_ || bytes > kRoomInLedger;
-  return bytes <= kRoomInLedger;
+  wants_sync_ = wants_sync_ || bytes > tuning::kOutputInLedgerBytes;
+  return bytes <= tuning::kOutputInLedgerBytes;
 }
 
 bool Chronicle::is_full() const {
-  return unsynced_output_bytes_ > kMaxUnsyncedOutputBytes;
+  return unsynced_output_bytes_ > tuning::kMaxUnsyncedOutputBytes;
 }
 
 bool Chronicle::is_output_at_risk() const {
@@ -136,10 +127,10 @@ void Chronicle::warn(std::string why) {
 }
 
 void Chronicle::remind(const std::string& topic, std::string why) {
-  constexpr Seconds kBetweenWarnings = 300;
   std::erase_if(silent_until_,
                 [&](const auto& entry) { return context_.has_passed(entry.second); });
-  if (silent_until_.emplace(topic, context_.now() + kBetweenWarnings).second) warn(std::move(why));
+  if (silent_until_.emplace(topic, context_.now() + tuning::kBetweenWarnings).second)
+    warn(std::move(why));
 }
 
 void Chronicle::after_writing(bool durably, std::function<void()> callback) {
@@ -165,7 +156,7 @@ void Chronicle::advance() {
       open();
     } else if (!extras_.empty() || wants_sync_ ||
                (!pending_.empty() &&
-                (!waiters_.empty() || context_.due(written_at_ + kWriteEvery)))) {
+                (!waiters_.empty() || context_.due(written_at_ + tuning::kBusyReview)))) {
       write();
     }
   }

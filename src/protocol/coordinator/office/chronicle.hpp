@@ -21,9 +21,6 @@ class Chronicle {
  public:
   using Extra = std::function<void(store::HistoryWriter&)>;
 
-  /// For the program's output, in bytes. It is well under the most that etcd takes.
-  static constexpr std::size_t kRoomInLedger = 512 << 10;
-
   /// `record` is the first of this term. Whatever the history lacks of its events is logged first.
   Chronicle(Context& context, const wire::Record& record);
 

@@ -9,8 +9,6 @@
 namespace bellows::protocol {
 namespace {
 
-constexpr int kMaxReceipts = 16;
-
 wire::Member& edit_member(wire::Record& record, NodeId node) {
   auto* member = find_member(record, node);
   BELLOWS_CHECK(member != nullptr);
@@ -152,7 +150,7 @@ void Draft::refuse(NodeId departed) {
 void Draft::keep(wire::Receipt receipt) {
   auto& kept = *edit().mutable_receipts();
   erase_if(kept, [&](const auto& earlier) { return earlier.request() == receipt.request(); });
-  if (kept.size() >= kMaxReceipts) kept.DeleteSubrange(0, 1);
+  if (kept.size() >= tuning::kMaxReceipts) kept.DeleteSubrange(0, 1);
   *kept.Add() = std::move(receipt);
 }
 
@@ -271,12 +269,11 @@ void Draft::end(wire::JobState state, const std::string& outcome, Step step, boo
 
 void Draft::catch_up(const wire::Record& inherited, const store::Summary& history,
                      const store::LooseEnds& ends) {
-  constexpr std::uint64_t kLeap = 1000;
-  edit().set_version(history.version + kLeap);
+  edit().set_version(history.version + tuning::kLeap);
   record_.set_era(record_.era() + record_.version());
   record_.set_shape(record_.shape() + record_.version());
-  record_.set_last_number(std::max(record_.last_number(), history.layout) + kLeap);
-  record_.set_last_resize(std::max(record_.last_resize(), history.resize) + kLeap);
+  record_.set_last_number(std::max(record_.last_number(), history.layout) + tuning::kLeap);
+  record_.set_last_resize(std::max(record_.last_resize(), history.resize) + tuning::kLeap);
   record_.clear_resizes();
   for (const auto& member : inherited.members()) {
     const auto& info = member.info();

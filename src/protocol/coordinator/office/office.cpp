@@ -10,7 +10,7 @@ namespace {
 
 /// What every order keeps to. `record` is the one that the nodes have been sent.
 void check(const wire::Order& order, const wire::Record& record) {
-  BELLOWS_CHECK(std::ranges::is_sorted(order.snapshots(), {}, &wire::CheckpointOrder::step));
+  BELLOWS_CHECK(std::ranges::is_sorted(order.snapshots(), {}, &wire::Writing::step));
   if (!order.has_cursor()) return;
   // Nothing is computed under a layout that has not been committed.
   BELLOWS_CHECK(order.cursor().layout() > 0 && order.cursor().layout() <= record.layout().number());

@@ -52,14 +52,12 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) 
 
 bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now,
                    Seconds age_s) {
-  // Its age has grown a little on the way here.
-  constexpr Seconds kTransit = 0.05;
   for (const auto& receipt : record.receipts()) {
     for (int i = 0; i < receipt.ids_size(); ++i) {
       if (receipt.ids(i) == node.id()) return true;
       // One from the future was timed by an earlier coordinator's clock.
       const bool was_running = receipt.names(i) == node.name() && receipt.at() <= now &&
-                               now - age_s < receipt.at() + kTransit;
+                               now - age_s < receipt.at() + tuning::kTransit;
       if (was_running && why_departed(record, receipt.ids(i)) == wire::Departure::RECLAIMED)
         return true;
     }

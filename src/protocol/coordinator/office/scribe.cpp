@@ -6,11 +6,6 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-constexpr Seconds kAuditInterval = 2;
-
-}  // namespace
 
 Scribe::Scribe(Context& context, Chronicle& chronicle, Draft& draft, wire::Record record,
                Hooks hooks)
@@ -25,7 +20,7 @@ Scribe::Scribe(Context& context, Chronicle& chronicle, Draft& draft, wire::Recor
       confirmed_(written_.version()),
       published_(written_.version()),
       kept_layout_(written_.layout().number()),
-      next_audit_(context.now() + kAuditInterval) {}
+      next_audit_(context.now() + tuning::kAuditInterval) {}
 
 /// The ledger may have taken that write, or may yet. Then the next one goes over it, and as it was
 /// never published nothing rests on it.
@@ -73,13 +68,12 @@ void Scribe::advance() {
 
 /// Every member reads every version, so in a large job comings and goings wait for company.
 Seconds Scribe::next_write_at() const {
-  constexpr Seconds kGapPerMember = 1e-4;
   const auto gist = [](const wire::Record& record) {
     return std::tuple(record.term(), record.era(), record.state(), record.layout().number(),
                       record.last_resize());
   };
   if (gist(draft_.record()) != gist(written_)) return -kNever;
-  return began_writing_at_ + kGapPerMember * draft_.record().members_size();
+  return began_writing_at_ + tuning::kWriteGapForEach * draft_.record().members_size();
 }
 
 void Scribe::begin_write() {
@@ -88,7 +82,7 @@ void Scribe::begin_write() {
   next_try_ = 0;
   written_ = draft_.next_version(written_);
   chronicle_.entrust(written_, has_ended(written_) || chronicle_.is_output_at_risk()
-                                   ? Chronicle::kRoomInLedger
+                                   ? tuning::kOutputInLedgerBytes
                                    : 0);
 }
 
@@ -104,7 +98,7 @@ void Scribe::write() {
 void Scribe::audit() {
   next_audit_ = kNever;
   const auto read = [this, version = written_.version()](std::optional<LedgerEntry> entry) {
-    next_audit_ = context_.after(kAuditInterval);
+    next_audit_ = context_.after(tuning::kAuditInterval);
     if (writing_ || version != written_.version()) return;
     away_ = !entry;
     if (entry && entry->stamp != ledger_stamp_) draft_.touch();

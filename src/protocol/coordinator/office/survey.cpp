@@ -12,8 +12,6 @@
 namespace bellows::protocol {
 namespace {
 
-constexpr double kSustained = 0.9;  // Of a receiver's best half second.
-
 std::uint32_t number_of(std::map<std::string, std::uint32_t>& numbers, const std::string& name) {
   return numbers.try_emplace(name, static_cast<std::uint32_t>(numbers.size())).first->second;
 }
@@ -93,9 +91,7 @@ void Survey::step_ended(const wire::StepTally& tally) {
   const Seconds mean = tally.busy_sum_s() / layout->nodes_size();
   const bool looks_uneven = tally.busy_max_s() > 1.06 * mean + 0.01;
   const Seconds age = office_.context.now() - census_at_;
-  // A census brings every tile's cost to this node, so a large job takes them less often.
-  constexpr double kLargeJob = 256;
-  const double spacing = std::max(1.0, layout->nodes_size() / kLargeJob);
+  const double spacing = std::max(1.0, layout->nodes_size() / tuning::kLargeJob);
   const auto steps = static_cast<double>(tally.step()) - static_cast<double>(census_step_);
   const bool is_stale = age > 60 * spacing || (looks_uneven && age > 2 && steps >= 4 * spacing);
   if (layout->number() != census_layout_ || is_stale) take_census();
@@ -179,11 +175,12 @@ plan::Pulse Survey::pulse() const {
   const Seconds into_step = office_.context.job_time() - order.cursor().issued_at();
   // In a save, nodes share uplinks, hosts and processors. Most have never had their link to
   // themselves, as a few survivors will.
-  return {.link_bytes_per_s = std::max(link_bytes_per_s(), kSustained * best_link_bytes_per_s_),
-          .step_s = step_s,
-          .step_left_s = std::clamp(step_s - into_step, 0.0, step_s),
-          .saves = office_.are_saves_on(),
-          .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size())};
+  return {
+      .link_bytes_per_s = std::max(link_bytes_per_s(), tuning::kSustained * best_link_bytes_per_s_),
+      .step_s = step_s,
+      .step_left_s = std::clamp(step_s - into_step, 0.0, step_s),
+      .saves = office_.are_saves_on(),
+      .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size())};
 }
 
 bool Survey::has_room_for_saves() const {
@@ -203,10 +200,9 @@ bool Survey::has_room_for_saves() const {
 }
 
 bool Survey::is_informed() const {
-  constexpr Seconds kPatience = 0.3;
   if (censuses_ > 0) return true;
   return !prices_.is_learning() &&
-         (awaited_ == 0 || office_.context.has_passed(census_at_ + kPatience));
+         (awaited_ == 0 || office_.context.has_passed(census_at_ + tuning::kCensusPatience));
 }
 
 bool Survey::is_current() const {
@@ -223,11 +219,9 @@ double Survey::handicap(NodeId node, double factor) {
 }
 
 double Survey::link_bytes_per_s() const {
-  if (link_bytes_per_s_ > 0) return kSustained * link_bytes_per_s_;
-  constexpr double kGoodput = 0.9;
-  constexpr double kGigabit = 125e6;
+  if (link_bytes_per_s_ > 0) return tuning::kSustained * link_bytes_per_s_;
   const double hint = office_.context.config().info.link_bytes_per_s();
-  return kGoodput * (hint > 0 ? hint : kGigabit);
+  return tuning::kSustained * (hint > 0 ? hint : tuning::kAssumedLinkBytesPerS);
 }
 
 }  // namespace bellows::protocol

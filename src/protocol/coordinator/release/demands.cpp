@@ -7,8 +7,8 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
-#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/tuning.hpp"
 #include "wire/record_codec.hpp"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "protocol/coordinator/office/retirement.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/coordinator/save/saver.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
 

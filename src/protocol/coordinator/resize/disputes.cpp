@@ -4,14 +4,11 @@
 
 #include <algorithm>
 
-#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
-
-/// Enough for a rack of odd nodes. With an impure kernel there is no end of them.
-constexpr int kMaxDisputes = 256;
 
 std::string name_of(const wire::Record& record, NodeId node) {
   const auto* member = find_member(record, node);
@@ -82,7 +79,8 @@ void note_dispute(Office& office, NodeId shadow, NodeId owner, const std::string
   });
   if (known == record.disputes().end()) {
     auto& disputes = office.changes.edit_disputes();
-    if (disputes.size() >= kMaxDisputes) disputes.DeleteSubrange(0, 1);
+    if (std::cmp_greater_equal(disputes.size(), tuning::kMaxRemembered))
+      disputes.DeleteSubrange(0, 1);
     *disputes.Add() = std::move(dispute);
   } else if (known->has_matched_another()) {
     return stop_for(office, dispute.owner(), what);

@@ -33,10 +33,9 @@ std::string Lateness::late_save() {
   if (order.save().replicate() && order.save().step() != kept_step_)
     save_awaited_since_ = std::min(save_awaited_since_, now);
   // A save is meant to wait behind the tiles that are moving, but not for ever.
-  constexpr Seconds kLeastPatience = 30;
   const bool is_moving = !office_.draft().resizes().empty() || !office_.has_switched();
   has_met_resize_ = save_awaited_since_ != kNever && (has_met_resize_ || is_moving);
-  const Seconds allowed = std::max({kLeastPatience, 3 * usual_save_s_, 3 * order.step_s()}) +
+  const Seconds allowed = std::max({tuning::kGivesWay, 3 * usual_save_s_, 3 * order.step_s()}) +
                           (has_met_resize_ ? release_within(office_.context.settings()) : 0);
   const Seconds waited = now - save_awaited_since_;
   if (waited < allowed) return "";

@@ -3,8 +3,8 @@
 #include <string>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
-#include "protocol/coordinator/save/snapshotter.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
+#include "protocol/coordinator/writing/snapshotter.hpp"
 
 namespace bellows::protocol {
 

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/checkpointer.hpp"
 #include "protocol/coordinator/save/save_budget.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
 

@@ -5,16 +5,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// For the others to try once more, and to say so if they fail too.
-constexpr Seconds kSecondOpinion = 3;
-
-}  // namespace
 
 void Triage::review() {
   review_disk();
@@ -45,7 +39,7 @@ void Triage::review_chores() {
   std::ranges::sort(failing);
   // Reports come one by one, both when a fault of the site begins and when it ends.
   if (std::exchange(failing_, failing) != failing) failing_since_ = office_.context.now();
-  if (failing.empty() || !office_.context.due(failing_since_ + kSecondOpinion)) return;
+  if (failing.empty() || !office_.context.due(failing_since_ + tuning::kLasting)) return;
   const bool are_few = failing.size() <= witnesses && survey_.has_room_for_saves();
   for (const NodeId node : failing) {
     const auto& report = office_.report_of(node);
@@ -103,23 +97,6 @@ bool Triage::doubts_own_disk() const {
   const bool has_trouble =
       office_.chronicle.is_in_trouble() || !office_.context.shared_disk().trouble().empty();
   return retirement_of(office_.draft(), self) != nullptr || (has_trouble && is_to_be_tried(self));
-}
-
-/// Some faults spare a write as small as a trial's. Several writings that were under way together
-/// have met one fault, and count as one.
-void Triage::written(const std::map<NodeId, std::string>& outdone, Seconds began_at) {
-  if (began_at < counted_at_) return;
-  std::erase_if(times_outdone_, [&](const auto& entry) { return !outdone.contains(entry.first); });
-  for (const auto& [node, trouble] : outdone) {
-    counted_at_ = office_.context.job_time();
-    const auto* member = find_member(office_.draft(), node);
-    if (member == nullptr) continue;
-    office_.chronicle.warn(
-        fmt::format("another node has written node {}'s part of a checkpoint or a snapshot: {}",
-                    member->info().name(), trouble));
-    if (++times_outdone_[node] >= tuning::kTrials)
-      retire_writer(node, trouble + "; others have had to write its part time after time");
-  }
 }
 
 void Triage::retire_writer(NodeId node, const std::string& evidence) {

@@ -20,9 +20,6 @@ class Triage {
 
   void review();
 
-  /// All the parts of something begun at that job time are written: those of the `outdone` nodes,
-  /// each with its trouble, by deputies.
-  void written(const std::map<NodeId, std::string>& outdone, Seconds began_at);
   /// The shared disk fails this node, the coordinator, and that may be its own fault.
   bool doubts_own_disk() const;
 
@@ -40,8 +37,6 @@ class Triage {
   DiskTrial trial_{office_};
   std::map<NodeId, Seconds> next_trial_;
   Seconds history_was_well_at_ = office_.context.now();
-  std::map<NodeId, int> times_outdone_;
-  Seconds counted_at_ = -kNever;  ///< Job time.
 };
 
 }  // namespace bellows::protocol

@@ -15,7 +15,7 @@ void DiskWork::order_changed() {
   }
 }
 
-void DiskWork::add(const wire::CheckpointOrder& order) {
+void DiskWork::add(const wire::Writing& order) {
   const auto [entry, is_new] = writings_.try_emplace(order.name(), *this, order.name());
   if (is_new && order.has_snapshot() && !order.has_manifest())
     entry->second.taking.emplace(context_, replicas_, order);

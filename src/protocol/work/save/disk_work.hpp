@@ -37,21 +37,21 @@ class DiskWork : public Supply {
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
 
  private:
-  struct Writing {
-    Writing(DiskWork& work, const std::string& name)
+  struct InHand {
+    InHand(DiskWork& work, const std::string& name)
         : parts(work.context_, work.copies_, work.receiver_, work.tasks_, name) {}
     std::optional<SnapshotTaking> taking;
     PartWriting parts;
   };
 
-  void add(const wire::CheckpointOrder& order);
+  void add(const wire::Writing& order);
 
   Context& context_;
   Copies& copies_;
   Replicas& replicas_;
   Receiver& receiver_;
   Tasks tasks_;
-  std::map<std::string, Writing> writings_;
+  std::map<std::string, InHand> writings_;
 };
 
 }  // namespace bellows::protocol

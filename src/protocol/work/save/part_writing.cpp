@@ -10,13 +10,8 @@
 namespace bellows::protocol {
 namespace {
 
-using Deputy = wire::CheckpointOrder::Deputy;
+using Deputy = wire::Writing::Deputy;
 using Report = wire::PartReport;
-
-/// A drained leaver writes for this long before it asks for a deputy. If it is nearly done, that is
-/// the cheaper way.
-constexpr Seconds kLeaversTry = 5;
-constexpr Seconds kBetweenTries = 2;
 
 }  // namespace
 
@@ -194,7 +189,8 @@ void PartWriting::advance(Part& part, const LinkUse& link) {
   } else if (part.is_busy && context_.shared_disk().hangs()) {
     set_state(part, Report::SLOW, context_.shared_disk().trouble());
   } else {
-    set_state(part, context_.due(part.hurried_since + kLeaversTry) ? Report::SLOW : Report::BUSY);
+    set_state(part,
+              context_.due(part.hurried_since + tuning::kLeaversTry) ? Report::SLOW : Report::BUSY);
   }
   if (part.is_busy) return;
   // A job that has stopped for this has no halos to protect, and nor has a leaver.
@@ -234,7 +230,7 @@ void PartWriting::failed(Part& part, const Result<bool>& result) {
   if (part.writer && result.is_damage) forget_damaged_copy(part, result.error);
   // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
   if (part.writer && order().has_snapshot() && !result.is_damage)
-    part.retry_at = context_.after(kBetweenTries);
+    part.retry_at = context_.after(tuning::kRetry);
   part.report.set_is_out_of_room(result.is_out_of_room);
   set_state(part, result.is_damage ? Report::SPOILT : Report::FAILED, result.error);
 }

@@ -72,8 +72,8 @@ class PartWriting : public Supply {
   };
   using Parts = std::map<NodeId, Part>;
 
-  const wire::CheckpointOrder& order() const { return writing_named(context_.order(), name_); }
-  void fetch(const wire::CheckpointOrder::Deputy& deputy);
+  const wire::Writing& order() const { return writing_named(context_.order(), name_); }
+  void fetch(const wire::Writing::Deputy& deputy);
   void fetched(NodeId owner, Result<store::Copy> copy);
   void start_writing(Part& part);
   void start_assembling(int share);

@@ -5,39 +5,27 @@
 #include <utility>
 
 namespace bellows::protocol {
-namespace {
-
-/// Half of what a switch with short queues holds.
-constexpr Seconds kTargetDelay = 0.01;
-/// Less than seeds tolerate, so that on a shared uplink it is the checkpoint that gives way.
-constexpr Seconds kYieldingDelay = 0.0025;
-
-constexpr Seconds kSlowestServer = 0.25;
-
-constexpr int kRound = 4;
-constexpr double kLargest = 256 << 20;
-
-}  // namespace
 
 PieceSize::PieceSize(std::uint64_t part_bytes, Seconds within)
-    : least_rate_(std::max(static_cast<double>(part_bytes), kSmallest) / within) {}
+    : least_rate_(std::max(static_cast<double>(part_bytes), tuning::kLeastPieceBytes) / within) {}
 
 std::uint64_t PieceSize::next(double link_bytes_per_s) const {
-  const double most = link_bytes_per_s > 0 ? link_bytes_per_s * kTargetDelay : kLargest;
-  return static_cast<std::uint64_t>(std::max(std::min(bytes_, most), kSmallest));
+  const double most =
+      link_bytes_per_s > 0 ? link_bytes_per_s * tuning::kPieceDelay : tuning::kMostPieceBytes;
+  return static_cast<std::uint64_t>(std::max(std::min(bytes_, most), tuning::kLeastPieceBytes));
 }
 
 void PieceSize::arrived(std::uint64_t bytes, Seconds took, bool is_resizing) {
   base_ = std::min(base_, took);
   // The least of a round is the standing queue. The rest is the disk's noise.
   least_of_round_ = std::min(least_of_round_, took);
-  if (++pieces_ % kRound != 0) return;
+  if (++pieces_ % tuning::kPiecesInRound != 0) return;
   const Seconds usual = std::exchange(least_of_round_, kUnknown);
-  const Seconds target = is_resizing ? kYieldingDelay : kTargetDelay;
+  const Seconds target = is_resizing ? tuning::kPieceDelayInResize : tuning::kPieceDelay;
   // Going only half way avoids oscillation when others share the queue.
   const double factor = std::sqrt(target / std::max(usual - base_, 1e-6));
   bytes_ = std::max(static_cast<double>(bytes) * std::clamp(factor, 0.5, 2.0),
-                    least_rate_ * std::min(usual, kSlowestServer));
+                    least_rate_ * std::min(usual, tuning::kSlowestServer));
 }
 
 }  // namespace bellows::protocol

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/types.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -25,11 +26,10 @@ class PieceSize {
   }
 
  private:
-  static constexpr double kSmallest = 4 << 10;
   static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
 
   double least_rate_;
-  double bytes_ = kSmallest;
+  double bytes_ = tuning::kLeastPieceBytes;
   Seconds base_ = kUnknown;
   Seconds least_of_round_ = kUnknown;
   int pieces_ = 0;

@@ -6,12 +6,6 @@
 #include "protocol/work/save/shelving.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-constexpr Seconds kBetweenRounds = 20;
-constexpr double kShareOfTime = 0.01;  // Of one thread, and of the scratch disk.
-
-}  // namespace
 
 void Scrubber::advance() {
   if (!context_.is_stepping() || !context_.order().has_kept() || !context_.due(next_check_)) return;
@@ -24,7 +18,7 @@ void Scrubber::advance() {
   if (copy != nullptr && copies_.damage(kept).empty()) return check(*copy);
   up_to_version_ = kept;
   next_tile_ = 0;
-  next_check_ = context_.after(kBetweenRounds);
+  next_check_ = context_.after(tuning::kScrubRest);
 }
 
 void Scrubber::check(const store::Copy& copy) {
@@ -37,7 +31,7 @@ void Scrubber::check(const store::Copy& copy) {
   };
   tasks_.run(Pool::kCopy, "scrub", copy.tile, work,
              [this, step = copy.step, tile = copy.tile](auto checked) {
-               next_check_ = context_.after(checked.took / kShareOfTime);
+               next_check_ = context_.after(checked.took / tuning::kScrubShare);
                if (checked.is_damage) copies_.remove(step, tile);
                if (!checked.value) copies_.distrust(checked.error);
              });

@@ -8,8 +8,7 @@
 
 namespace bellows::protocol {
 
-SnapshotTaking::SnapshotTaking(Context& context, Replicas& replicas,
-                               const wire::CheckpointOrder& order)
+SnapshotTaking::SnapshotTaking(Context& context, Replicas& replicas, const wire::Writing& order)
     : context_(context),
       replicas_(replicas),
       step_(order.step()),

@@ -14,7 +14,7 @@ namespace bellows::protocol {
 /// Copies what a snapshot wants of this node's tiles, each before it computes again.
 class SnapshotTaking {
  public:
-  SnapshotTaking(Context& context, Replicas& replicas, const wire::CheckpointOrder& order);
+  SnapshotTaking(Context& context, Replicas& replicas, const wire::Writing& order);
 
   /// To be called whenever a replica reaches a step.
   void take_if_wanted(const Replica& replica);

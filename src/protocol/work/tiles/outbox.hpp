@@ -56,8 +56,6 @@ class Outbox {
   }
 
  private:
-  static constexpr std::size_t kBatchBytes = 1 << 20;
-
   struct Pending {
     wire::Message message;
     std::size_t bytes = 0;
@@ -69,7 +67,7 @@ class Outbox {
     listed.set_side(face.side);
     listed.set_step(face.step);
     listed.set_cells(unshare(std::move(face.cells)));
-    if ((pending_[node].bytes += listed.cells().size()) >= kBatchBytes) flush(node);
+    if ((pending_[node].bytes += listed.cells().size()) >= tuning::kFaceBatchBytes) flush(node);
   }
 
   void flush(NodeId node) {

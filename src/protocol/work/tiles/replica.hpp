@@ -30,8 +30,7 @@ struct Replica {
 
   /// It has run one more superstep.
   void advance(Seconds took) {
-    constexpr std::uint32_t kAveragedSteps = 16;
-    samples = std::min(samples + 1, kAveragedSteps);
+    samples = std::min<std::uint32_t>(samples + 1, tuning::kAveragedSteps);
     cost = averaged(cost, samples, took, samples > 1 ? latest[0] : 0);
     latest = {took, latest[0]};
     running_since = kNever;

@@ -133,11 +133,10 @@ bool Replicas::start_visit(Slot& slot) {
 /// Short tasks are queued ahead, so that no thread waits for this one. Long ones are not, so that
 /// the next is chosen as late as possible.
 bool Replicas::has_free_thread() const {
-  constexpr Seconds kAhead = 0.1;
-  constexpr std::size_t kMaxAhead = 8;
   const std::size_t threads = context_.threads();
   return running_ < threads ||
-         (running_ < kMaxAhead * threads && running_cost_ < kAhead * static_cast<double>(threads));
+         (running_ < tuning::kMostQueuedKernels * threads &&
+          running_cost_ < tuning::kShortKernel * static_cast<double>(threads));
 }
 
 void Replicas::add_face(const grid::Face& face) {

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/save/snapshotter.hpp"
+#include "protocol/coordinator/writing/snapshotter.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -8,22 +8,10 @@
 #include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-using Progress = SnapshotMaking::Progress;
-
-constexpr int kMostUnderWay = 8;
-/// Of the state: what nodes may hold in copies that are not on disk yet, if that is several.
-constexpr double kShareOfState = 0.25;
-/// How long a part may give way to a resize.
-constexpr Seconds kGivesWay = 30;
-constexpr Seconds kBetweenTries = 2;
-
-}  // namespace
 
 void Snapshotter::inherit() {
   for (const auto& snapshot : office_.order().snapshots())
-    makings_.emplace_back(office_, triage_, snapshot.name());
+    makings_.emplace_back(office_, snapshot.name());
   tell_office();
 }
 
@@ -54,12 +42,11 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
   for (const auto& making : makings_) {
     if (!making.order().has_manifest()) held += bytes_of(making.order().snapshot());
   }
-  if (std::ssize(makings_) >= kMostUnderWay) return false;
+  if (std::ssize(makings_) >= tuning::kMostSnapshots) return false;
   if (held == 0) return true;
   for (const auto& snapshot : cursor.snapshots()) held += bytes_of(snapshot);
   const auto state = static_cast<double>(context.engine().packed_bytes(0) * context.tile_count());
-  constexpr double kTrifle = 64 << 20;
-  return held <= std::max(kTrifle, kShareOfState * state);
+  return held <= std::max(tuning::kTrifleBytes, tuning::kSnapshotMemory * state);
 }
 
 /// A leaver needs supersteps and a save. Once half its time has gone, nothing may hold those up.
@@ -77,7 +64,7 @@ bool Snapshotter::holds_the_job() const {
     return false;
   // With a disk that works, room comes soon enough.
   const Seconds waited = office_.context.job_time() - office_.order().cursor().issued_at();
-  return (waited < office_.order().step_s() + kBetweenTries && trouble_.empty()) || !is_pressed();
+  return (waited < office_.order().step_s() + tuning::kRetry && trouble_.empty()) || !is_pressed();
 }
 
 void Snapshotter::begin() {
@@ -99,9 +86,9 @@ void Snapshotter::begin() {
     order.mutable_cursor()->set_step(cursor.step());
     order.mutable_cursor()->set_globals(cursor.globals());
     order.set_began_at(context.job_time());
-    order.set_within_s(kGivesWay);
+    order.set_within_s(tuning::kGivesWay);
     *order.mutable_snapshot() = snapshot;
-    makings_.emplace_back(office_, triage_, order.name());
+    makings_.emplace_back(office_, order.name());
   }
   tell_office();
 }
@@ -117,18 +104,19 @@ Snapshotter::Needs Snapshotter::review() {
   Step first_unassembled = kNoStep;
   for (auto next = makings_.begin(); next != makings_.end();) {
     auto& making = *next++;
-    auto [kind, trouble] = making.review();
+    const Headway headway = making.review();
+    const auto& [kind, trouble] = headway;
     const auto& order = making.order();
     const bool cannot_be_replayed =
-        kind == Progress::kUntaken && order.step() < office_.order().kept().step();
-    if (kind == Progress::kDamaged || cannot_be_replayed || keeps_leaver_too_long(making)) {
+        headway.is_gone() && order.step() < office_.order().kept().step();
+    if (kind == Headway::kDamaged || cannot_be_replayed || keeps_leaver_too_long(making)) {
       give_up(order.snapshot(), order.step(), trouble.empty() ? "a node is due back" : trouble);
       remove(std::string(order.name()));
       continue;
     }
-    if (kind != Progress::kAssembled) first_unassembled = std::min(first_unassembled, order.step());
-    if (kind == Progress::kUntaken) needs.replay = "a snapshot must be taken again: " + trouble;
-    if (kind == Progress::kUntaken || kind == Progress::kFailing) failure = trouble;
+    if (kind != Headway::kWritten) first_unassembled = std::min(first_unassembled, order.step());
+    if (headway.is_gone()) needs.replay = "a snapshot must be taken again: " + trouble;
+    if (headway.is_gone() || headway.is_refused()) failure = trouble;
     if (trouble_.empty()) trouble_ = trouble;
   }
   if (has_looked_ && !makings_.empty() && makings_.front().order().step() < first_unassembled)
@@ -139,12 +127,12 @@ Snapshotter::Needs Snapshotter::review() {
 }
 
 bool Snapshotter::keeps_leaver_too_long(const SnapshotMaking& making) const {
-  constexpr Seconds kToLeave = 3;
   return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
     const NodeId node = member.info().id();
-    return member.has_deadline() && office_.context.job_time() > member.deadline() - kToLeave &&
+    return member.has_deadline() &&
+           office_.context.job_time() > member.deadline() - tuning::kTimeToLeave &&
            !office_.may_be_in(office_.order().cursor().layout(), node) && making.depends_on(node) &&
-           office_.context.job_time() > making.order().began_at() + kToLeave;
+           office_.context.job_time() > making.order().began_at() + tuning::kTimeToLeave;
   });
 }
 
@@ -163,7 +151,7 @@ void Snapshotter::tell_office() {
   const Step step = unsafe == makings_.end() ? kNoStep : unsafe->order().step();
   const bool is_in_the_way =
       office_.order().save().step() > step && is_pressed() &&
-      office_.context.job_time() > unsafe->order().began_at() + kBetweenTries;
+      office_.context.job_time() > unsafe->order().began_at() + tuning::kRetry;
   if (is_in_the_way) {
     office_.chronicle.remind(fmt::format("snapshot {} is in the way", step),
                              fmt::format("a node is due back, so saves go ahead of the snapshots "
@@ -190,7 +178,7 @@ void Snapshotter::look_for_unfinished() {
   const Step until = office_.order().cursor().step();
   const auto next =
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
-  const bool believes_damage = task_->times_damaged() >= DiskTask::kTriesAtDamage;
+  const bool believes_damage = task_->times_damaged() >= tuning::kTrials;
   const auto work = [disk = office_.context.config().job_disk, own, until, next, believes_damage] {
     const store::Snapshots snapshots(disk);
     const auto checkpoints = store::Checkpoints(disk).list();
@@ -221,7 +209,7 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
   auto& orders = *office_.edit_order().mutable_snapshots();
   for (const auto& manifest : manifests) {
     const Step step = manifest.cursor().step();
-    const auto is_the_same = [&](const wire::CheckpointOrder& other) {
+    const auto is_the_same = [&](const wire::Writing& other) {
       return other.step() == step && other.snapshot().series() == manifest.snapshot().series();
     };
     // Only its manifest said which fields and cells it has, so it cannot be finished.
@@ -243,7 +231,7 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
     order.set_began_at(office_.context.job_time());
     *order.mutable_snapshot() = manifest.snapshot();
     order.set_has_manifest(true);
-    makings_.emplace_back(office_, triage_, order.name());
+    makings_.emplace_back(office_, order.name());
   }
   std::stable_sort(orders.pointer_begin(), orders.pointer_end(),
                    [](auto* a, auto* b) { return a->step() < b->step(); });
@@ -291,9 +279,7 @@ void Snapshotter::give_up(const wire::Snapshot& snapshot, Step step, const std::
   event.set_file(store::Snapshots(office_.context.config().job_disk).path(snapshot, step));
   event.set_why(why);
   office_.chronicle.warn(fmt::format("{} will be missing: {}", event.file(), why));
-  // The history is on the disk that is failing, and the ledger has room for only so many.
-  constexpr int kMostInLedger = 200;
-  if (lost_in_a_row_++ < kMostInLedger)
+  if (lost_in_a_row_++ < tuning::kMaxLostSnapshotsInLedger)
     return void(office_.changes.announce("snapshot_lost") = event);
   office_.chronicle.log(std::move(event));
 }
@@ -302,7 +288,7 @@ void Snapshotter::give_up(const wire::Snapshot& snapshot, Step step, const std::
 void Snapshotter::remove(const std::string& name) {
   makings_.remove_if([&](const auto& making) { return making.order().name() == name; });
   auto& orders = *office_.edit_order().mutable_snapshots();
-  const auto found = std::ranges::find(std::as_const(orders), name, &wire::CheckpointOrder::name);
+  const auto found = std::ranges::find(std::as_const(orders), name, &wire::Writing::name);
   if (found != orders.cend()) orders.erase(found);
   ++clearing_up_;
   office_.chronicle.after_writing(false, [this, name] {

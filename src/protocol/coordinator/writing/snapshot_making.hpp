@@ -5,9 +5,8 @@
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/disk_task.hpp"
-#include "protocol/coordinator/save/parts.hpp"
-#include "protocol/coordinator/sickness/triage.hpp"
+#include "protocol/coordinator/writing/disk_task.hpp"
+#include "protocol/coordinator/writing/parts.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -17,33 +16,21 @@ namespace bellows::protocol {
 /// into it. How far it has come is all in the order, so a successor can go on.
 class SnapshotMaking {
  public:
-  struct Progress {
-    enum Kind : std::uint8_t {
-      kUnderWay,
-      kFailing,  ///< But it is tried again.
-      kUntaken,  ///< Some tile's cells are gone, and only a replay can bring them back.
-      kDamaged,  ///< On the disk.
-      kAssembled,
-    };
-    Kind kind = kUnderWay;
-    std::string trouble;
-  };
+  SnapshotMaking(Office& office, std::string name);
 
-  SnapshotMaking(Office& office, Triage& triage, std::string name);
+  Headway review();
 
-  Progress review();
-
-  const wire::CheckpointOrder& order() const { return writing_named(office_.order(), name_); }
+  const wire::Writing& order() const { return writing_named(office_.order(), name_); }
   bool depends_on(NodeId node) const { return parts_ && parts_->depend_on(node); }
 
  private:
-  wire::CheckpointOrder& edit_order() { return writing_named(&office_.edit_order(), name_); }
-  Progress follow_parts();
-  Progress progress() const;
+  wire::Writing& edit_order() { return writing_named(&office_.edit_order(), name_); }
+  Headway follow_parts();
+  Headway headway() const;
   void share_out(std::vector<std::uint64_t> offsets);
   std::vector<NodeId> assemblers() const;
-  Progress follow_shares();
-  Progress follow_share(int index);
+  Headway follow_shares();
+  Headway follow_share(int index);
   void pass_on(int index);
 
   Office& office_;

@@ -12,10 +12,6 @@ namespace bellows::protocol {
 /// at every review, until it has succeeded.
 class DiskTask {
  public:
-  static constexpr Seconds kBetweenTries = 2;
-  /// A file is believed to be damaged once it has been found so this often.
-  static constexpr int kTriesAtDamage = 3;
-
   explicit DiskTask(Office& office) : office_(office) {}
 
   /// Of the last try.
@@ -42,7 +38,7 @@ class DiskTask {
       error_ = result.error;
       if (result.is_damage) ++times_damaged_;
       if (result.value) return done(std::move(*result.value));
-      next_try_ = office_.context.after(kBetweenTries);
+      next_try_ = office_.context.after(tuning::kRetry);
     });
   }
 

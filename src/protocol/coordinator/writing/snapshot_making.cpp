@@ -1,4 +1,4 @@
-#include "protocol/coordinator/save/snapshot_making.hpp"
+#include "protocol/coordinator/writing/snapshot_making.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -11,20 +11,16 @@ namespace {
 
 using Report = wire::PartReport;
 
-constexpr Seconds kBetweenTries = 2;
-/// Less is not worth another node's opening the files for.
-constexpr std::uint64_t kLeastShareBytes = 1 << 20;
-
 }  // namespace
 
-SnapshotMaking::SnapshotMaking(Office& office, Triage& triage, std::string name)
+SnapshotMaking::SnapshotMaking(Office& office, std::string name)
     : office_(office), name_(std::move(name)) {
-  if (!order().has_manifest()) parts_.emplace(office, triage, name_);
+  if (!order().has_manifest()) parts_.emplace(office, name_);
 }
 
-SnapshotMaking::Progress SnapshotMaking::review() {
-  if (found_damaged_ + task_.times_damaged() >= DiskTask::kTriesAtDamage)
-    return {Progress::kDamaged, progress().trouble};
+Headway SnapshotMaking::review() {
+  if (found_damaged_ + task_.times_damaged() >= tuning::kTrials)
+    return {Headway::kDamaged, headway().trouble};
   if (!order().has_manifest()) return follow_parts();
   if (order().has_assembly()) return follow_shares();
   const auto& context = office_.context;
@@ -37,16 +33,12 @@ SnapshotMaking::Progress SnapshotMaking::review() {
     return skeleton.offsets;
   };
   task_.run("lay out snapshot", lay_out, [this](auto offsets) { share_out(std::move(offsets)); });
-  return progress();
+  return headway();
 }
 
-SnapshotMaking::Progress SnapshotMaking::follow_parts() {
+Headway SnapshotMaking::follow_parts() {
   if (parts_) {
-    const auto [kind, trouble] = parts_->review();
-    if (kind == Parts::Progress::kLost) return {Progress::kUntaken, "a node was lost"};
-    if (kind == Parts::Progress::kSpoilt) return {Progress::kUntaken, trouble};
-    if (kind == Parts::Progress::kUnderWay) return {Progress::kUnderWay, trouble};
-    if (kind != Parts::Progress::kWritten) return {Progress::kFailing, trouble};
+    if (auto parts = parts_->review(); parts.kind != Headway::kWritten) return parts;
     parts_.reset();
   }
   const auto& context = office_.context;
@@ -58,12 +50,12 @@ SnapshotMaking::Progress SnapshotMaking::follow_parts() {
     edit_order().clear_layout();
     edit_order().mutable_cursor()->clear_globals();
   });
-  return progress();
+  return headway();
 }
 
-SnapshotMaking::Progress SnapshotMaking::progress() const {
+Headway SnapshotMaking::headway() const {
   const auto& error = error_.empty() ? task_.error() : error_;
-  return {error.empty() ? Progress::kUnderWay : Progress::kFailing, error};
+  return {error.empty() ? Headway::kUnderWay : Headway::kFailed, error};
 }
 
 // ---- Shares.
@@ -82,8 +74,9 @@ void SnapshotMaking::share_out(std::vector<std::uint64_t> offsets) {
   auto& context = office_.context;
   const auto nodes = assemblers();
   const auto bytes = grid::Selection(context.settings().schema(), order().snapshot()).bytes();
-  const auto count = std::min<std::uint64_t>(
-      {(bytes + kLeastShareBytes - 1) / kLeastShareBytes, nodes.size(), context.tile_count()});
+  const auto count =
+      std::min<std::uint64_t>({(bytes + tuning::kLeastShareBytes - 1) / tuning::kLeastShareBytes,
+                               nodes.size(), context.tile_count()});
   auto& assembly = *edit_order().mutable_assembly();
   assembly.set_file(store::Snapshots(context.config().job_disk).draft(name_, context.self()));
   assembly.mutable_offsets()->Assign(offsets.begin(), offsets.end());
@@ -92,21 +85,21 @@ void SnapshotMaking::share_out(std::vector<std::uint64_t> offsets) {
     assembly.add_shares()->set_node(nodes[(first + share) % nodes.size()]);
 }
 
-SnapshotMaking::Progress SnapshotMaking::follow_shares() {
+Headway SnapshotMaking::follow_shares() {
   const int count = order().assembly().shares_size();
   shared_at_.resize(count, office_.context.now());
-  Progress all{Progress::kAssembled};
+  Headway all{Headway::kWritten};
   for (int index = 0; index < count; ++index) {
     auto one = follow_share(index);
-    if (one.kind != Progress::kAssembled && all.trouble.empty()) all = std::move(one);
+    if (one.kind != Headway::kWritten && all.trouble.empty()) all = std::move(one);
   }
   return all;
 }
 
-SnapshotMaking::Progress SnapshotMaking::follow_share(int index) {
+Headway SnapshotMaking::follow_share(int index) {
   const auto& assembly = order().assembly();
   const NodeId node = assembly.shares(index).node();
-  if (node == 0) return {Progress::kAssembled};
+  if (node == 0) return {Headway::kWritten};
   const auto* member = find_member(office_.draft(), node);
   if (member == nullptr) {
     pass_on(index);
@@ -116,24 +109,24 @@ SnapshotMaking::Progress SnapshotMaking::follow_share(int index) {
   const auto report = std::ranges::find_if(reports, [&](const Report& one) {
     return one.checkpoint() == name_ && one.part() == share_id(assembly, index);
   });
-  if (report == reports.end() || report->state() == Report::BUSY) return progress();
+  if (report == reports.end() || report->state() == Report::BUSY) return headway();
   if (report->state() == Report::WRITTEN) {
     edit_order().mutable_assembly()->mutable_shares(index)->clear_node();
     error_.clear();
-    return {Progress::kAssembled};
+    return {Headway::kWritten};
   }
   const auto trouble = fmt::format("node {}: {}", member->info().name(), report->trouble());
   const bool hangs = report->state() == Report::SLOW;
   // On a disk that is slow for all, some try must be given long enough.
   const int tries = static_cast<int>(assembly.shares(index).tries());
   const Seconds patience =
-      hangs ? std::ldexp(office_.context.shared_disk().hang_time(), tries) : kBetweenTries;
+      hangs ? std::ldexp(office_.context.shared_disk().hang_time(), tries) : tuning::kRetry;
   if (!hangs) error_ = trouble;
   if (office_.context.due(shared_at_[index] + patience)) {
     if (report->state() == Report::SPOILT) ++found_damaged_;
     pass_on(index);
   }
-  return {hangs ? Progress::kUnderWay : Progress::kFailing, trouble};
+  return {hangs ? Headway::kUnderWay : Headway::kFailed, trouble};
 }
 
 void SnapshotMaking::pass_on(int index) {

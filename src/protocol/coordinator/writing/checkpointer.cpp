@@ -1,4 +1,4 @@
-#include "protocol/coordinator/save/checkpointer.hpp"
+#include "protocol/coordinator/writing/checkpointer.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -7,9 +7,9 @@
 
 namespace bellows::protocol {
 
-Checkpointer::Attempt::Attempt(Office& office, Triage& triage, const wire::CheckpointOrder& order)
+Checkpointer::Attempt::Attempt(Office& office, const wire::Writing& order)
     : manifest(manifest_of(office.context, order)),
-      parts(office, triage, order.name()),
+      parts(office, order.name()),
       began_at(order.began_at()) {}
 
 // ---- Beginning one.
@@ -56,19 +56,17 @@ bool Checkpointer::is_wanted_at_boundary() {
 /// Time that earlier attempts have lost comes off that, so that crashes cannot keep it off for
 /// ever.
 Seconds Checkpointer::time_allowed() const {
-  constexpr Seconds kLongest = 300;
-  constexpr double kLeastShare = 0.1;
   const Seconds every = office_.context.settings().checkpoint_every_s();
-  if (every <= 0) return kLongest;
-  const Seconds usual = std::min(kLongest, every / 2);
+  if (every <= 0) return tuning::kLongestWriting;
+  const Seconds usual = std::min(tuning::kLongestWriting, every / 2);
   const Seconds late = office_.context.job_time() - office_.order().checkpointed_at() - every;
-  return std::clamp(usual - late, kLeastShare * usual, usual);
+  return std::clamp(usual - late, tuning::kLeastWritingTime * usual, usual);
 }
 
 void Checkpointer::ride_on(wire::SaveOrder& save) {
   BELLOWS_CHECK(!attempt_ && save.layout() == save.source_layout());
   auto& context = office_.context;
-  wire::CheckpointOrder order;
+  wire::Writing order;
   order.set_name(
       store::checkpoint_name(save.step(), office_.order().term(), context.unique_number()));
   order.set_step(save.step());
@@ -76,7 +74,7 @@ void Checkpointer::ride_on(wire::SaveOrder& save) {
   order.set_began_at(context.job_time());
   order.set_within_s(time_allowed());
   *office_.edit_order().mutable_checkpoint() = order;
-  auto& waiting = attempt_.emplace(office_, triage_, order).waiting = std::exchange(waiting_, {});
+  auto& waiting = attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
   if (is_between_iterations()) {
     for (auto& done : std::exchange(exports_, {})) waiting.push_back(std::move(done));
   }
@@ -99,7 +97,7 @@ void Checkpointer::save_dropped(const wire::SaveOrder& save) {
 void Checkpointer::inherit() {
   const auto& order = office_.order().checkpoint();
   if (order.has_cursor() && office_.context.layout(order.layout())) {
-    attempt_.emplace(office_, triage_, order);
+    attempt_.emplace(office_, order);
   } else {
     office_.edit_order().clear_checkpoint();
   }
@@ -190,10 +188,10 @@ void Checkpointer::review() {
 void Checkpointer::follow_parts() {
   const auto [kind, trouble] = attempt_->parts.review();
   attempt_->trouble = trouble;
-  if (kind == Parts::Progress::kLost) return abandon();
-  if (kind == Parts::Progress::kFailed || kind == Parts::Progress::kSpoilt) return fail(trouble);
-  if (kind == Parts::Progress::kOutOfRoom) return run_out_of_room(trouble);
-  if (kind == Parts::Progress::kUnderWay) return;
+  if (kind == Headway::kLost) return abandon();
+  if (kind == Headway::kFailed || kind == Headway::kSpoilt) return fail(trouble);
+  if (kind == Headway::kOutOfRoom) return run_out_of_room(trouble);
+  if (kind == Headway::kUnderWay) return;
   // A job that goes on from here will not come by the earlier snapshots again.
   if (attempt_->manifest.cursor().step() > office_.first_unsafe_snapshot) return;
   const bool is_last = office_.is_ending() || office_.draft().restore().packed();

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/office/retirement.hpp"
+#include "protocol/coordinator/sickness/retirement.hpp"
 
 #include <fmt/core.h>
 
@@ -11,21 +11,9 @@
 namespace bellows::protocol {
 namespace {
 
-/// For this long a retirement counts against the bound, and keeps its node's name out.
-constexpr Seconds kRemembered = 600;
-
-/// Nodes fall sick one by one. When many seem to at once, the fault is more likely the site's or
-/// the program's. Many is more than one in twenty and more than a handful, or else half of the job.
-constexpr int kNodesPerRetirement = 20;
-constexpr int kHandful = 8;
-
-/// A drain that has used this share of a leaver's time is given up. Nearer the deadline it would
-/// begin to cost the job stalls and second copies, which are for the scheduler's sake alone.
-constexpr double kShareOfDeadline = 0.75;
-
 /// Job time may jump when a job has lost all its nodes, so one from the future is as good as old.
 bool is_remembered(const Office& office, const wire::Retirement& retirement) {
-  return std::abs(office.context.job_time() - retirement.at()) < kRemembered ||
+  return std::abs(office.context.job_time() - retirement.at()) < tuning::kRetirementMemory ||
          retirement.has_on_trial() || find_member(office.draft(), retirement.id()) != nullptr;
 }
 
@@ -131,7 +119,7 @@ int retirements_left(const Office& office) {
   }
   // Those that were replaced have not made the job any smaller.
   const int gone = std::max(0, used - came_since);
-  const int most = std::max(kHandful, (well + used) / kNodesPerRetirement);
+  const int most = std::max(tuning::kHandful, (well + used) / tuning::kNodesPerRetirement);
   return std::max(0, std::min(most - used, (well + gone + 1) / 2 - gone));
 }
 
@@ -140,7 +128,7 @@ std::vector<wire::Retirement> overdue_retirements(const Office& office) {
   for (const auto& retirement : office.draft().retirements()) {
     const Seconds age = office.context.job_time() - retirement.at();
     const bool is_due = retirement.how() == wire::Retirement::LOSE ||
-                        age > kShareOfDeadline * release_within(office.context.settings());
+                        age > tuning::kSickDrain * release_within(office.context.settings());
     if (is_due && find_member(office.draft(), retirement.id()) != nullptr)
       overdue.push_back(retirement);
   }

@@ -1,4 +1,4 @@
-#include "protocol/coordinator/save/parts.hpp"
+#include "protocol/coordinator/writing/parts.hpp"
 
 #include <fmt/core.h>
 
@@ -10,14 +10,10 @@ namespace {
 
 using Report = wire::PartReport;
 
-/// A part's tiles come last on the links, but a whole drain is over in less than this.
-constexpr Seconds kLongestFetch = 300;
-
 }  // namespace
 
 /// For a successor, a part is written if its node has been released without a deputy.
-Parts::Parts(Office& office, Triage& triage, std::string name)
-    : office_(office), triage_(triage), name_(std::move(name)) {
+Parts::Parts(Office& office, std::string name) : office_(office), name_(std::move(name)) {
   for (const NodeId owner : owners_of_parts(office.context, order())) {
     ++count_;
     if (find_member(office.draft(), owner) != nullptr) unwritten_.insert(owner);
@@ -58,27 +54,23 @@ bool Parts::depend_on(NodeId node) const {
                              [&](NodeId part) { return carriers(part).back() == node; });
 }
 
-Parts::Progress Parts::review() {
-  if (unwritten_.empty()) return {Progress::kWritten};
+Headway Parts::review() {
   for (const NodeId part : std::set(unwritten_)) {
     follow_fetch(part);
     note_if_written(part);
   }
-  if (unwritten_.empty()) {
-    triage_.written(outdone_, order().began_at());
-    return {Progress::kWritten};
-  }
+  if (unwritten_.empty()) return {Headway::kWritten};
   if (2 * unwritten_.size() <= count_)
     half_written_at_ = std::min(half_written_at_, office_.context.job_time());
   // Two nodes that find no room are opinions enough, and no tiles need be fetched for a third.
   const auto is_out_of_room = [&](NodeId part) { return report_of(part, part).is_out_of_room(); };
   const bool is_full = std::ranges::count_if(unwritten_, is_out_of_room) > 1;
-  Progress all;
+  Headway all;
   for (const NodeId part : unwritten_) {
     if (is_full && !is_out_of_room(part)) continue;
-    if (is_full) return {Progress::kOutOfRoom, report_of(part, part).trouble()};
+    if (is_full) return {Headway::kOutOfRoom, report_of(part, part).trouble()};
     auto one = review(part);
-    if (one.kind != Progress::kUnderWay) return one;
+    if (one.kind != Headway::kUnderWay) return one;
     if (!one.trouble.empty()) all = std::move(one);
   }
   return all;
@@ -106,7 +98,12 @@ void Parts::note_if_written(NodeId part) {
   unwritten_.erase(part);
   for (const NodeId node : nodes) {
     const auto& trouble = report_of(node, part).trouble();
-    if (!trouble.empty()) outdone_.emplace(node, trouble);
+    if (trouble.empty() || find_member(office_.draft(), node) == nullptr) continue;
+    unfit_.insert(node);
+    office_.chronicle.remind(
+        fmt::format("{} was outdone", node),
+        fmt::format("another node has written node {}'s part of a checkpoint or a snapshot: {}",
+                    office_.name_of(node), trouble));
   }
   if (nodes.size() == 1 && fetching(part) < 0) return;
   for (auto& deputy : *edit_order().mutable_deputies()) {
@@ -116,21 +113,20 @@ void Parts::note_if_written(NodeId part) {
   }
 }
 
-Parts::Progress Parts::review(NodeId part) {
+Headway Parts::review(NodeId part) {
   const auto nodes = carriers(part);
   const auto* carrier = find_member(office_.draft(), nodes.back());
-  if (carrier == nullptr) return {Progress::kLost};
+  if (carrier == nullptr) return {Headway::kLost, "a node was lost"};
   const auto& report = report_of(nodes.back(), part);
   if (report.state() == Report::BUSY) return {};
   const auto trouble = report.trouble().empty()
                            ? ""
                            : fmt::format("node {}: {}", carrier->info().name(), report.trouble());
-  const Progress failure{report.is_out_of_room() ? Progress::kOutOfRoom : Progress::kFailed,
-                         trouble};
-  if (report.state() == Report::SPOILT) return {Progress::kSpoilt, trouble};
+  const Headway failure{report.is_out_of_room() ? Headway::kOutOfRoom : Headway::kFailed, trouble};
+  if (report.state() == Report::SPOILT) return {Headway::kSpoilt, trouble};
   if (const int index = fetching(part); index >= 0) {
     const Seconds since = order().deputies(index).since();
-    const bool is_stuck = office_.context.job_time() > since + kLongestFetch;
+    const bool is_stuck = office_.context.job_time() > since + tuning::kLongestWriting;
     if (is_stuck && report.state() == Report::FAILED) return failure;
   } else if (report.state() == Report::FAILED) {
     const auto has_failed = [&](NodeId node) {
@@ -141,7 +137,7 @@ Parts::Progress Parts::review(NodeId part) {
   } else if (carrier->has_deadline() || (nodes.size() == 1 && is_far_behind())) {
     appoint_deputy(part, nodes.back());
   }
-  return {Progress::kUnderWay, report.state() == Report::SLOW ? trouble : ""};
+  return {Headway::kUnderWay, report.state() == Report::SLOW ? trouble : ""};
 }
 
 /// On a disk that is slow for all, a deputy would be no quicker.
@@ -188,7 +184,6 @@ bool Parts::is_fit(const wire::Member& member) const {
            (report.state() == Report::FAILED || report.state() == Report::SPOILT);
   };
   return member.working() && !is_draining(member) && !unfit_.contains(node) &&
-         !outdone_.contains(node) &&
          std::ranges::none_of(office_.report_of(node).parts(), has_failed);
 }
 

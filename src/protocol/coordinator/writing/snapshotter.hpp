@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/snapshot_making.hpp"
+#include "protocol/coordinator/writing/snapshot_making.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -26,7 +26,7 @@ class Snapshotter {
     std::string suspension;
   };
 
-  Snapshotter(Office& office, Triage& triage) : office_(office), triage_(triage) {}
+  explicit Snapshotter(Office& office) : office_(office) {}
 
   /// Takes up those that a predecessor left in the order.
   void inherit();
@@ -57,7 +57,6 @@ class Snapshotter {
   std::string judge_failure(const std::string& failure);
 
   Office& office_;
-  Triage& triage_;
   std::optional<DiskTask> task_{std::in_place, office_};  ///< Of this era.
   std::list<SnapshotMaking> makings_;                     ///< As in the order.
   bool has_looked_ = false;                  ///< For those that an earlier era left on the disk.

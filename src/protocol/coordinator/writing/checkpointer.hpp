@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/parts.hpp"
 #include "protocol/coordinator/sickness/triage.hpp"
+#include "protocol/coordinator/writing/parts.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -53,7 +53,7 @@ class Checkpointer {
 
  private:
   struct Attempt {
-    Attempt(Office& office, Triage& triage, const wire::CheckpointOrder& order);
+    Attempt(Office& office, const wire::Writing& order);
 
     wire::Manifest manifest;
     Parts parts;
