@@ -82,3 +82,11 @@ Eight simulated clusters in a million retired a healthy node as a crawler. We fi
 followed one another. The witnesses' timing got through in the moment between them, and the samples, which were simply cut off, then looked slow. The test's clock now
 stands still while the first witness, whose heartbeats a crawling link does pass, is silent. Ending the test at such a silence would be simpler, but
 at 0.1 Mbit/s heartbeats have gaps too. In one of the eight a witness had also dropped the sample, as it had yet to hear that its sender was a member.
+
+## A coordinator that left without being named
+
+The first run of the fault tests on two busy cores found this one. A crawling coordinator stopped as it should, but the history said only
+that it was lost, and not why. It can take its `sick` event back from the ledger, to write it to the history itself, only between two calls
+of the ledger: 0.2 s in every 1.7 s. It looked once a second, and so could miss them all.
+That was rare, since it usually knows beforehand that the ledger is out of reach, and then begins no call: 20 more runs of the same code all passed. A coordinator with a retirement to see to now looks every 0.05 s,
+as it does for a verdict, and always before it calls again.

@@ -62,6 +62,22 @@ TEST_P(Crawls, TheCoordinatorIsRetired) {
   expect_retired(0);
 }
 
+// It can take its announcement back from the ledger only in the moment between two calls.
+TEST_P(Crawls, TheCoordinatorIsNamedThoughEachWriteToTheLedgerTimesOut) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.fabric.face_scale = 100;
+    scenario.settings.set_failure_timeout_s(10);
+  };
+  begin(5);
+  run_for(0.13 * GetParam());
+  machine(0).swaps_time_out = 2.2;  // Between two heartbeats.
+  crawl(0, kCrawl);
+  run_until_event("lost");
+  EXPECT_THAT(events("sick"), ElementsAre("n0"));
+  crawl(0, 0);
+  machine(0).swaps_time_out.reset();
+}
+
 TEST_P(Crawls, OneThatPassesSoonCostsNothing) {
   begin_with_heavy_faces(5);
   crawl(GetParam() % 2, kCrawl);

@@ -273,6 +273,7 @@ bool Coordinator::has_business() const {
   };
   return !office_.is_running() || office_.draft().restore().packed() || !detector_.is_idle() ||
          !office_.draft().resizes().empty() || office_.is_ending() ||
+         !overdue_retirements(office_).empty() ||
          std::ranges::any_of(office_.draft().members(), is_in_transit);
 }
 

@@ -386,6 +386,10 @@ void Process::read_ledger(protocol::LedgerCallback callback) {
 void Process::swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
                           protocol::LedgerCallback callback) {
   if (!alive_) return;
+  if (const auto wait = machine_.swaps_time_out) {
+    cluster_.timeline().after(*wait, [answer = entering(std::move(callback))] { answer({}); });
+    return;
+  }
   cluster_.ledger().swap(machine_.ledger_cuts == 0, std::move(expected_stamp), std::move(next),
                          entering(std::move(callback)));
 }

@@ -35,6 +35,7 @@ struct Machine {
   std::function<std::optional<Ailment>(TileId, Step)> poison;
   Seconds clock_skew = 0;
   int ledger_cuts = 0;
+  std::optional<Seconds> swaps_time_out;  ///< After so long, while reads are answered.
   MountHealth mount;
 };
 
