@@ -180,7 +180,7 @@ void iterate(const Recipe& recipe, std::uint64_t iteration, Globals& globals, Ru
     course = mix(course, left);
     globals.salt += course;
     run(course % recipe.phases.size());
-    if (left != 1 + course % 2 || iteration % recipe.checks_every != 0) continue;
+    if (left > 1 + course % 2 || iteration % recipe.checks_every != 0) continue;
     globals.salt = check();
     emit(std::to_string(iteration) + " " + std::to_string(globals.salt));
   }
