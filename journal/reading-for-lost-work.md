@@ -2,7 +2,7 @@
 
 The simulator and the fault campaigns strike a job while it runs, and have become good at that. They do not rename its folder, amend it at a bad moment or
 give it an odd path. So two people who had not written the code read it for ways to lose work or get a wrong answer, and tried each suspicion on real processes.
-They confirmed fourteen bugs, and none was in the moving, saving or restoring of tiles. All are mended, and each has a test that fails without the mend.
+They confirmed fifteen bugs, and none was in the moving, saving or restoring of tiles. All are mended, and each has a test that fails without the mend.
 
 ## What was found
 
@@ -21,12 +21,13 @@ They confirmed fourteen bugs, and none was in the moving, saving or restoring of
 | Has a umask of 002, and lets a colleague watch | The colleague could replace the program | Nobody else can write anything in JOB |
 | Keeps JOB in a folder that others can write | Another user could swap it between the check and the read | The file that is checked is the one that was opened |
 | Grows a job that has a faulty node, by two nodes | Both differed from it, agreed with another node and began to work. The job went on, with the faulty node | The owner is judged again when a newcomer gains its vote |
+| Meets Slurm's time limit during the last checkpoint | The ledger still said that the job was to suspend. So the next core did, at once, and asked for no other | A node that finds all members dead drops the suspension |
 | Exports a job whose results are in doubt | No word of that | A warning |
 
-The last but one was not found by reading. It turned up when we wrote the first test on real processes of a working node that is outvoted, in order to try the last.
-The rule had been tested with newcomers that come one after the other.
+The faulty node was not found by reading. It turned up when we wrote the first test on real processes of a working node that is outvoted, in order to try the export.
+The time limit did have a test, but that paused the nodes before the request to suspend could reach the ledger.
 
-Six of the fourteen involve `amend`. It changes the computation from outside while nothing runs, and every place that remembers the past (checkpoints, the history, the ledger,
+Six of the fifteen involve `amend`. It changes the computation from outside while nothing runs, and every place that remembers the past (checkpoints, the history, the ledger,
 sleeping nodes) has to be told. The simulator does not amend.
 
 ## Reading each change as it lands
@@ -55,4 +56,5 @@ whole arrays, without the runtime. `tests/e2e/medleys.py` runs it on real nodes 
 - One difference between a working node and a newcomer that then agrees with another node is only a warning. It could be a passing fault of the newcomer's,
   and to stop the job for that would lose more than it saves. Nothing orders the second comparison that would settle it.
 - Reductions have no names. An amended program that declares two of one phase in the other order, and takes over inside an iteration, gets each one's result for the other.
+- A job that resumes from a checkpoint beyond its last rollback warns that the history lacks `step` events, though it has them from the first time round.
 - Two commands that rewrite `settings.json` at the same moment, such as two of `amend`, can leave it naming a program that is gone. Nodes then refuse to start until `amend` is given again.

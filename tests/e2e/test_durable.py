@@ -120,3 +120,23 @@ def test_an_export_holds_on_to_its_checkpoint(job):
     export.signal(signal.SIGCONT)
     assert export.wait() == 0 and f"step {held} " in export.stdout, export.stderr
     wait_until(lambda: held not in on_disk(job), "the checkpoint to go once it is let go of")
+
+
+def test_a_suspension_that_was_cut_short_does_not_stop_the_next_run(job, assert_exact):
+    """As when a time limit kills every node during the last checkpoint."""
+    job.create(1, GAUNTLET.command(pace=0.05))
+    job.ledger()
+    control = start_sick_node(job)
+    job.events.wait("step")
+    step = int(job.command("checkpoint").split()[-1])
+    control.write_text("stuck")
+    suspender = job.spawn("suspend")
+    wait_until(lambda: list(job.path.glob("checkpoints/*/part-*.tmp")), "the last checkpoint")
+    suspender.kill()
+    job.nodes["sick"].kill()
+
+    mark = job.events.mark()
+    job.node("next")
+    job.events.wait("step", after=mark, step=step + 20)
+    assert not job.events.all("suspended")
+    assert_exact(job)

@@ -81,6 +81,12 @@ wire::Record Hearsay::claim() const {
   // Output that the old program left here would be taken for the new one's.
   if (is_amended) erase_if(*record.mutable_events(), wire::is_for_output);
   if (is_amended && !has_ended(record)) note_members_lost(record, context_.world().unix_time());
+  // A suspension that all members died in has nothing left to write, and this node came to compute.
+  if (is_amended || (record.suspending() && !context_.has_view())) {
+    record.clear_suspending();
+    record.clear_outcome();
+    record.clear_halt();
+  }
   if (is_amended || (wire::is_resumable(record) && !context_.has_view())) {
     record.clear_members();
     record.set_state(wire::STARTING);
