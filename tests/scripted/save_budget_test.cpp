@@ -59,11 +59,11 @@ TEST_P(Budget, ButNoMoreThanThreeMinutesOfWorkAreAtRisk) {
   EXPECT_NEAR(interval_when_a_save_costs(3, 0.5), 175, 5);
 }
 
-// A newcomer comes every 20 s, and needs longer than that for its seeds, so the links never rest.
+// Every 20 s a newcomer takes the place of one whose seeds are still crossing, so no link rests.
 TEST_P(Budget, GrowsInARowDoNotKeepASaveFromFinishing) {
   constexpr int kNewcomers = 20;
   adjust_ = [](Scenario& scenario) {
-    scenario.fabric.chunk_scale *= 40;
+    scenario.fabric.chunk_scale *= 25;
     scenario.settings.clear_save_every();
   };
   begin(2, kNewcomers);
@@ -72,6 +72,7 @@ TEST_P(Budget, GrowsInARowDoNotKeepASaveFromFinishing) {
   auto saves = events("saved").size();
   for (int second = 0; second < 20 * kNewcomers; ++second) {
     if (second % 20 == 0) start(2 + second / 20);
+    if (second % 20 == 0 && second > 0) node(1 + second / 20).demand_release(120);
     run_for(1);
     longest = std::max(longest, cluster().now() - saved_at);
     const auto before = std::exchange(saves, events("saved").size());

@@ -45,7 +45,9 @@ void SaveBudget::began(Seconds waited) {
 }
 
 void SaveBudget::succeeded() {
-  if (began_at_ > -kNever) took_ = since_last();
+  if (began_at_ == -kNever) return;
+  took_ = since_last();
+  at_risk_since_ = began_at_;
 }
 
 /// The middle one of three, since a single hiccup may have nothing to do with saving. Noise can

@@ -27,6 +27,8 @@ class SaveBudget {
   /// From the order of one save to that of the next.
   Seconds interval() const;
   Seconds since_last() const { return office_.context.now() - began_at_; }
+  /// Resizes may put a save off until half of the ceiling is at risk.
+  bool is_overdue() const { return office_.context.now() > at_risk_since_ + kMostAtRisk / 2; }
 
  private:
   void superstep_ended(std::uint32_t phase, Seconds took, double supersteps);
@@ -38,6 +40,7 @@ class SaveBudget {
   bool is_moving_ = false;
   std::map<std::uint32_t, Seconds> undisturbed_;  ///< A superstep of each phase.
   Seconds began_at_ = -kNever;
+  Seconds at_risk_since_ = office_.context.now();  ///< When the last good save was ordered.
   Seconds took_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::array<Seconds, 3> lost_{};  ///< To each of the last saves, the latest first.

@@ -54,6 +54,8 @@ void Saver::follow() {
   if (!order.has_save() || keeping_) return;
   const auto& save = order.save();
   if (is_for_aborted_plan(save)) return drop();
+  if (save.replicate() && !save.urgent() && is_urgent(save))
+    office_.edit_order().mutable_save()->set_urgent(true);
   const auto& latest = office_.next_cursor ? *office_.next_cursor : order.cursor();
   if (!save.has_cursor() && latest.step() == save.step()) {
     *office_.edit_order().mutable_save()->mutable_cursor() = latest;
@@ -124,7 +126,6 @@ void Saver::keep(wire::SaveLevel level) {
   failures_ = 0;
   if (!save.repair()) budget_.succeeded();
   keeping_ = true;
-  kept_at_ = office_.context.now();
   const auto replace_kept = [this, save] {
     keeping_ = false;
     if (office_.order().save().id() != save.id()) return;
@@ -249,11 +250,13 @@ std::optional<std::uint64_t> Saver::layout_to_drain_into() const {
   return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
 }
 
-/// Leavers wait for the next save, or resizes have put it off for as long as they may.
-bool Saver::is_urgent() const {
+/// Leavers wait for it, or resizes have held it up for as long as they may. But leavers that still
+/// have tiles would be killed with them, so only their own save is the equal of their seeds.
+bool Saver::is_urgent(const wire::SaveOrder& save) const {
   const auto& order = office_.order();
-  return office_.context.has_passed(kept_at_ + SaveBudget::kMostAtRisk) ||
-         (order.has_kept() && has_leavers(order.kept().layout()));
+  if (has_leavers(order.cursor().layout())) return save.layout() != order.cursor().layout();
+  if (order.has_kept() && has_leavers(order.kept().layout())) return true;
+  return !office_.context.record().resizes().empty() && budget_.is_overdue();
 }
 
 bool Saver::is_due() const {
@@ -269,9 +272,7 @@ bool Saver::is_due() const {
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
-  const Seconds interval = budget_.interval();
-  return budget_.since_last() >=
-         (is_moving ? std::min(2 * interval, SaveBudget::kMostAtRisk) : interval);
+  return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
 }
 
 void Saver::review() {
@@ -310,10 +311,8 @@ void Saver::order_if_called_for(bool may_wait) {
   const bool holds_up_leavers = current.has_save() && save.replicate() &&
                                 save.layout() != in_force &&
                                 save.layout() == save.source_layout() && has_leavers(save.layout());
-  const bool is_held_up = save.replicate() && !save.urgent() && !is_kept(save) && is_urgent() &&
-                          !office_.context.record().resizes().empty();
-  if (current.has_save() && !holds_up_leavers && !is_held_up) return;
-  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_held_up || is_due()) &&
+  if (current.has_save() && !holds_up_leavers) return;
+  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due()) &&
                          !would_expose_needlessly(in_force);
   if (!replicate && !checkpointer_.is_wanted()) return;
   if (!may_wait || !wait_for_room()) order(in_force, replicate);
@@ -381,9 +380,6 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   save.set_layout(layout);
   save.set_source_layout(cursor.layout());
   save.set_replicate(replicate);
-  // Leavers that still have tiles would be killed with them, so only their own save is their equal.
-  save.set_urgent(replicate &&
-                  (has_leavers(cursor.layout()) ? layout != cursor.layout() : is_urgent()));
   // If no node can be blamed for the failures, the last checkpoint must do without the shelves.
   const bool has_stopped = cursor.finished() || office_.context.record().suspending();
   save.set_in_place(has_stopped && failures_ >= kTriesToRetire);

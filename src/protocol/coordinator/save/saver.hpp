@@ -60,7 +60,7 @@ class Saver {
 
   bool has_leavers(std::uint64_t layout) const;
   std::optional<std::uint64_t> layout_to_drain_into() const;
-  bool is_urgent() const;
+  bool is_urgent(const wire::SaveOrder& save) const;
   bool is_due() const;
 
   Seconds waited_for_room() const;
@@ -77,7 +77,6 @@ class Saver {
   wire::Flaw flaw_;
 
   SaveBudget budget_{office_};
-  Seconds kept_at_ = office_.context.now();
   bool lacks_room_ = false;
   bool is_near_ = false;
   Seconds near_since_ = 0;

@@ -11,6 +11,10 @@
 namespace bellows::protocol {
 namespace {
 
+wire::Purpose purpose_of(const wire::SaveOrder& save) {
+  return save.repair() ? wire::REPAIR : save.urgent() ? wire::RECLAIM : wire::SAVE;
+}
+
 std::optional<Step> step_of(bool exists, const wire::SaveOrder& save) {
   return exists ? std::optional(save.step()) : std::nullopt;
 }
@@ -172,9 +176,7 @@ void Saves::pull(TileId tile) {
   Errand errand;
   errand.pull.set_tile(tile);
   errand.pull.set_step(duty.order.step());
-  errand.pull.set_purpose(duty.order.repair()   ? wire::REPAIR
-                          : duty.order.urgent() ? wire::RECLAIM
-                                                : wire::SAVE);
+  errand.pull.set_purpose(purpose_of(duty.order));
   errand.frees_source = duty.missing.at(tile) == wire::SAVE_WHOLE;
   errand.sources = sources_of(tile, errand.frees_source);
   if (errand.sources.empty()) {
@@ -182,7 +184,8 @@ void Saves::pull(TileId tile) {
     return;
   }
   const auto earlier = copies_.newest(tile);
-  errand.prepare = [earlier](wire::Pull& pull) {
+  errand.prepare = [this, earlier](wire::Pull& pull) {
+    pull.set_purpose(purpose_of(context_.order().save()));
     for (const auto& field : earlier.fields) pull.add_have(field.version + 1);
   };
   errand.deliver = [this, tile, earlier, save = duty.order.id()](Cargo cargo, auto done) {
