@@ -46,10 +46,35 @@ work and had one local disk, so both of two runs are given. All six had the same
 Exporting all of it took 2.3 s and 1.6 s. ParaView 5.11 read the movies, with their times, bounds and ranges, through all three of its XDMF
 readers. Only the plain "XDMF Reader" shows a field whose width comes last.
 
+That check had missed one case. For a field with its width last on a grid of two dimensions, the index named four indices where the file has three, and
+ParaView showed whatever was in its memory. We found it by porting a new code from the documents, and rendering its movies. They now match the files
+for whole grids, slices, lines and coarsenings. The reader called "Xdmf3 Reader S" draws nothing when fields are staggered differently, so the documents name the plain one.
+
+## Exports that many processes write
+
+One process exported at 490 MB/s, which is 3.4 hours for 6 TB. Threads help only until that machine's link is full.
+
+| Way | Why not, or why |
+|---|---|
+| Make an export a snapshot that the user asks for | The nodes already write those. But a job that is suspended or finished has no nodes, and a slow disk under the user's file would hold the job. |
+| Deal the shares out to the nodes, and watch them | A second copy of what snapshots do about slow, dead and leaving nodes. |
+| **Shares are empty files in a folder, and any process takes one by renaming it** | Chosen. A share is the same bytes whoever writes it, so nobody needs watching: the command writes whatever is left at the end. The protocol knows nothing of it, and `--with 'srun -N 32'` serves a job that is not running. |
+
+`bench/export.py` exports 2.1 GB, with one core for each process. These are the worst and best of three runs, in MB/s, and every file was compared with the first.
+[The runs](../bench/results/round2-export.txt).
+
+| Where the file goes | 1 process | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| Each process held to 100 MB/s by sleeps, as by a link of its own | 100 | 199 to 201 | 391 to 399 | 780 to 786 |
+| One local disk | 276 to 693 | | 599 to 788 | 718 to 879 |
+| Memory | 862 to 909 | 1,312 to 1,501 | 1,272 to 1,730 | 517 to 1,236 |
+
+So writers add up where each has a limit of its own. On one machine they gain little, and we believe that is because Linux lets only one process at a time write to a local
+file. **It has not been measured on a parallel filesystem,** which is what it is for. In a running job of 16 nodes the nodes wrote three quarters of the file, and it had the same bytes when one
+of them was killed part-way. The command's 16 threads take 16 shares at once, so up to half a GB waits for its one link however many nodes there are.
+
 ## Left undone
 
-
-- `export` writes on the threads of one machine, and not on the nodes.
 - Shares are not paced, so on a network filesystem they compete with faces.
 - `.every` picks cells and does not average them.
 
