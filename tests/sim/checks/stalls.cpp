@@ -94,7 +94,7 @@ class StallCheck : public Watcher {
   void on_put_to_work(const Process& process, bool by_resize) {
     const auto struck = struck_.find(&process.machine());
     if (struck == struck_.end()) return;
-    const bool is_over = process.alive() && !process.is_sick() &&
+    const bool is_over = process.alive() && !process.has_ailing_kernel() &&
                          std::max(struck->second.until, process.crawl().until) < cluster_.now();
     const bool is_recent = cluster_.now() - struck->second.from < 2 * baseline_.nominal() + 2;
     if (!is_over && (is_recent || !by_resize)) excused_ = true;

@@ -62,7 +62,8 @@ class Process : public protocol::World, public Endpoint {
   void pause(Seconds duration);
   /// Strikes the next kernel that it starts.
   void ail(Ailment ailment) { ailment_ = ailment; }
-  bool is_sick() const { return ailment_.has_value() || seems_hung_; }
+  bool has_ailing_kernel() const { return ailment_.has_value(); }
+  bool is_sick() const { return has_ailing_kernel() || seems_hung_; }
   bool has_crashed() const { return stuck_ != nullptr && ailment_ == Ailment::kCrash; }
   void crash();
   void cut_power();
