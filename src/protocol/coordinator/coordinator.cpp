@@ -84,6 +84,7 @@ void Coordinator::take_office() {
     office_.changes.admit(context_.config().info, 0);
   if (const auto& sick = context_.order().resignation(); sick.id() != 0)
     retire(office_, sick.id(), sick.evidence(), wire::Retirement::LOSE);
+  recovery_.count_setback();
   recovery_.begin("the coordinator was lost");
   for (const auto& member : office_.draft().members()) {
     if (tree_.contacts.is_gone(member.info().id())) detector_.probe(member.info().id());

@@ -220,6 +220,8 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   office_.changes.announce(may_rejoin ? "set_aside" : "lost", member.info().name(), why);
   if (checkpointer_.is_written_by(node)) checkpointer_.abandon();
   if (!recovery_.can_do_without(member)) {
+    if (contacts_.is_gone(node) || contacts_.is_overdue(contacts_.heard_at(node)))
+      recovery_.count_setback();
     recovery_.begin(fmt::format("node {} was lost", member.info().name()));
   }
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;

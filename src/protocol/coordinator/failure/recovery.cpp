@@ -45,7 +45,6 @@ void Recovery::stop(wire::JobState state, const std::string& why) {
 void Recovery::begin(const std::string& why) {
   if (has_ended(office_.draft())) return;
   began_at_ = office_.context.now();
-  count_setback();
   office_.changes.begin_era(why);
 }
 
@@ -57,7 +56,7 @@ void Recovery::count_setback() {
   const auto& order = office_.context.order();
   const auto& draft = office_.draft();
   const bool was_stepping = order.has_cursor() && order.era() == draft.era();
-  if (!was_stepping || draft.restore().packed() || draft.has_halt()) return;
+  if (!was_stepping || has_ended(draft) || draft.restore().packed() || draft.has_halt()) return;
   // Nodes may have run ahead, or have heard an order of the last coordinator's that this one has
   // not.
   wire::Setbacks now;

@@ -25,6 +25,8 @@ class Recovery {
 
   /// Stops the job, and starts a new era.
   void begin(const std::string& why);
+  /// Before that, if the cause may be a kernel that had its process killed.
+  void count_setback();
 
   /// Ends the job as SUSPENDED or FAILED, once the last save has been written as a checkpoint. No
   /// tile has to compute for that, so it works when kernels hang or crash.
@@ -47,7 +49,6 @@ class Recovery {
     std::vector<std::vector<plan::NodeIndex>> holders;
   };
 
-  void count_setback();
   bool should_write_first(const wire::Restore& restore) const;
   void start_when_enough_have_joined();
   bool enlist_everyone();
