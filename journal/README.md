@@ -24,7 +24,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 - [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
 - [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
 - [A doubling, second by second](doubling.md): where its 6 s go, a head start that has since been removed, and costly tiles.
-- [Thin uplinks](uplinks.md): a grow in many small waves, onto racks whose tiles adjoin.
+- [Thin uplinks](uplinks.md): a grow in many small waves, onto racks whose tiles adjoin, and a stall that was BBR's.
 - [One rule for debt](debt.md): what the shadows that fell behind had in common, and what replaced the special cases.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.

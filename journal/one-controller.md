@@ -67,7 +67,7 @@ then the time until the nodes were in use or released, in seconds.
 - With skewed costs the larger tiles leave an imbalance of 1.57, where it was 1.12.
 - Behind 8:1 uplinks a save in flight depressed the first rate that the ration saw, so it doubled twice and let every newcomer in. It is now held against
   the links' own rate too. Without any ration that grow never ended, in two runs of two, so the ration stays. At 2:1 it made no difference.
-  One of the two runs at `16c7218` still stalled for 3.4 s there, which breaks the promise.
+  One of the two runs at `16c7218` still stalled for 3.4 s there, which breaks the promise. [The cause was TCP's](uplinks.md#the-stall-of-34-s), and the ration has been mended again.
 - At `16c7218` supersteps jitter at rest by more than the stalls that we are trying to measure. We take that for the cost of saves, and have not proved it.
 
 ## What had to come back

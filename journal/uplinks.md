@@ -149,3 +149,38 @@ After `churn`, halo traffic was 1.09 to 1.13 times the first layout's. None of t
 One like it came again, when too many newcomers had been let in. It was not a slow superstep: a connection had
 broken, and the job had rolled back. That was before `e4fa465` and `ef8b48c`, since which a full queue does
 not break a connection and a broken one costs no rollback. It has not been seen since.
+
+## The stall of 3.4 s
+
+With the one controller this grow took 126 to 158 s at half size, where the first version took 102 to 117, and one superstep stalled for 3.4 s.
+There were four causes, and none was the controller, which we had suspected. The runs below are at half size and paced by sleeps, most
+of them two at a time on a virtual machine with 8 cores.
+
+**The stall came from TCP.** Two runs in twenty had it. We logged when each message of faces was sent and received. In every run, 6 to 34
+of them came over 2 s late, and the worst 7.9 s. A face has most of a superstep to arrive, so only the worst showed. The kernel's own
+figures for those connections then told why. Faces come in bursts, the uplink's queue of 20 ms cuts a burst short, and BBR takes that
+for a policer. It then holds the connection to the rate that got through, for 48 round trips. That was 0.1 to 0.6 Mbit/s on a link of 72,
+while the same connection's packets were being delivered at 2.
+
+| Congestion control | Runs | Faces over 2 s late, in a run | Packets dropped | Worst stall, s |
+|---|---|---|---|---|
+| BBR for all | 13 | 6 to 34 | 36,000 to 72,000 | 1.66, and 2.28 in one of four runs without the log |
+| CUBIC for all but tiles, which keep BBR | 3 | 0 in the two that were logged | 18,000 to 36,000 | 0.29 |
+| CUBIC for all of ours | 4 | 0 | 17,000 to 29,000 | 0.28 |
+| Reno for all of ours | 2 | 0 | 21,000 and 35,000 | 0.33 |
+
+So a connection for faces or orders that finds itself on BBR now asks for CUBIC, or for Reno if it may not have that. Tiles keep the site's choice: their
+window keeps the queue short, and BBR is the better on a path that loses packets at random. Faces on such a path will be slower than
+they were. We have not measured by how much. CUBIC is Linux's default, so most sites never had this stall.
+
+**Saves kept a floor.** A save that gives way to a resize had a tenth of a link whatever the delay. On the old racks' uplinks that was 5 to 8 MB a
+superstep, beside 45 of seeds, where the first version's saves took 0.7. It now has no floor, as an overdue save goes first in any case.
+That took four runs to 106 to 124 s, from 119 to 122 in three.
+
+**The ration overshot,** in 6 runs of 18, which then took 122 to 142 s. Its first look at the newcomers' rate often came while their windows were still
+opening: one series read 1.8, 3.3, 3.3 MB/s. Against the first of those, twice as many newcomers seemed to keep up, and it doubled again. We had tried to
+catch that by comparing with the links' own rate, but that is learned from saves, which cross the same uplinks. Now no look counts while the rate is still rising, and
+the comparison is gone. None of six runs overshot, and they took 109 to 117 s. At 2:1 a doubling took 14 to 16 s, as before.
+
+**Tiles now have longer rows,** which compute faster. The 64 nodes then exchange 113 to 120 MB of faces in a superstep, against 101, and seeds get that much
+less of the uplinks. We left that as it is. [The benchmarks](../docs/benchmarks.md#many-small-nodes-this-version-against-the-first) have the last runs.
