@@ -1,17 +1,26 @@
 #!/usr/bin/python3
-"""Checks rules of src/protocol: each part of the order and of the record has one writer, and no
-predicate arms a timer."""
+"""Checks rules of src/protocol: each piece of shared state has one writer, no predicate arms a
+timer, and the numbers that steer it are in core/tuning.hpp."""
 
 import collections
 import re
 import sys
 from pathlib import Path
 
-EDIT = re.compile(r"edit_order\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(\)?(->\w+_deputies)?")
-# The compiler keeps the rest of the record to office/draft.
-EDIT_OF_RECORD = re.compile(r"changes\.edit_(\w+)\(")
-# A recovery rewinds these before the era's order has a cursor. Their writers start only after it.
-REWOUND = {"failure/recovery.cpp", "failure/fallback.cpp"}
+# What writes each kind of shared state. The compiler keeps the rest of the record to office/draft.
+EDITS = {
+    "order": r"edit_order\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(\)?(?:->\w+(_deputies))?",
+    "record": r"changes\.edit_(\w+)\(()",
+    "report": r"edit_report\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(()",
+    # Anyone may ask for a review.
+    "office": r"office_?\.(?!needs_review)(\w+)(?: =\s|\.(?:insert|erase|clear|reset|\w+_back))()",
+}
+# These set the state up before a term or an era has a cursor. Its writers start only after that.
+OPENERS = {"recovery.cpp", "fallback.cpp", "succession.cpp"}
+
+CONSTANT = re.compile(r"constexpr [\w:]+ (k\w+) = [-\d]")
+# These describe a format or the hardware, and steer nothing.
+FACTS = {"kTermShift", "kTick", "kLevelsInDoubling", "kHighestLevel", "kLeastCost", "kCacheLine"}
 
 PREDICATE = re.compile(
     r"^ {0,2}bool (?:\w+::)?((?:is|are|has|may|can|should|knows|do)_\w+)\(", re.M
@@ -22,11 +31,9 @@ ARMING = re.compile(r"\.(due|after|wake_at)\(")
 def writers(folder):
     found = collections.defaultdict(set)
     for file in sorted(folder.rglob("*.cpp")):
-        name = str(file.relative_to(folder))
-        for field, deputies in EDIT.findall(file.read_text()) if name not in REWOUND else []:
-            found["order's " + field + ".deputies" * bool(deputies)].add(name)
-        for field in EDIT_OF_RECORD.findall(file.read_text()):
-            found["record's " + field].add(name)
+        for state, edit in EDITS.items() if file.name not in OPENERS else []:
+            for field in re.findall(edit, file.read_text()):
+                found[f"{state}'s {''.join(field)}"].add(file.name)
     for field, files in found.items():
         if len(files) > 1:
             yield f"the {field} is written by {' and '.join(sorted(files))}"
@@ -51,9 +58,16 @@ def predicates(folder):
                 yield f"{file.name}: {match[1]}() arms a timer; let it ask has_passed()"
 
 
+def constants(folder):
+    for file in sorted(folder.rglob("*.?pp")):
+        for name in CONSTANT.findall(file.read_text()) if file.name != "tuning.hpp" else []:
+            if name not in FACTS:
+                yield f"{file.name}: put {name} in core/tuning.hpp, with its unit and its reason"
+
+
 def main():
     folder = Path(__file__).resolve().parent.parent / "src/protocol"
-    objections = [*writers(folder / "coordinator"), *predicates(folder)]
+    objections = [*writers(folder), *predicates(folder), *constants(folder)]
     print(*objections, sep="\n", end="\n" * bool(objections))
     return bool(objections)
 

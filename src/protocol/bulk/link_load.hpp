@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/types.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -18,9 +18,9 @@ class LinkLoad {
   /// `total_bytes` is all that it has carried so far.
   void note(std::uint64_t total_bytes, Seconds now) {
     if (!mark_) mark_ = {now, total_bytes};
-    if (now < mark_->at + kSample) return;
+    if (now < mark_->at + tuning::kRateSample) return;
     load_ = static_cast<double>(total_bytes - mark_->bytes) / (now - mark_->at);
-    peak_ = std::max(kForgetting * peak_, load_);
+    peak_ = std::max(tuning::kPeakForgetting * peak_, load_);
     mark_ = {now, total_bytes};
   }
 
@@ -30,16 +30,12 @@ class LinkLoad {
   /// How many tiles cross in the time that it takes to ask for one, load it and check it. That many
   /// more must be under way, or a fast link would stand idle between them.
   std::size_t tiles_in_a_moment(std::uint64_t tile_bytes) const {
-    constexpr Seconds kMoment = 0.04;
-    constexpr double kMost = 128;
-    return static_cast<std::size_t>(
-        std::min(kMost, kMoment * peak_ / static_cast<double>(tile_bytes + kTileOverhead)));
+    return static_cast<std::size_t>(std::min(
+        tuning::kMostTransfers,
+        tuning::kMoment * peak_ / static_cast<double>(tile_bytes + tuning::kTileOverheadBytes)));
   }
 
  private:
-  static constexpr Seconds kSample = 0.5;
-  static constexpr double kForgetting = 0.998;
-  static constexpr std::uint64_t kTileOverhead = 64 << 10;  ///< Its messages cost as much as this.
   struct Mark {
     Seconds at = 0;
     std::uint64_t bytes = 0;

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
-#include "base/types.hpp"
+#include "protocol/bulk/link_load.hpp"
 
 namespace bellows::protocol {
 
@@ -23,19 +22,13 @@ class LinkMeter {
   /// Whether the last sample came near the best.
   bool is_at_its_best() const;
   /// In the last half second, rests included; zero before that.
-  double recent_bytes_per_s() const { return recent_rate_; }
+  double recent_bytes_per_s() const { return recent_.bytes_per_s(); }
 
  private:
-  struct Mark {
-    Seconds at = 0;
-    std::uint64_t bytes = 0;
-  };
-
   std::uint64_t bytes_ = 0;
   Seconds last_arrival_ = 0;
   Seconds shortest_round_trip_ = 0;
-  std::optional<Mark> mark_;
-  double recent_rate_ = 0;
+  LinkLoad recent_{0};
   // A sample counts only the time in which some chunk was awaited.
   std::uint64_t samples_ = 0;
   double sample_bytes_ = 0;

@@ -5,22 +5,6 @@
 #include <string_view>
 
 namespace bellows::protocol {
-namespace {
-
-/// Well under the 20 ms or so that a switch with short queues holds.
-constexpr Seconds kTargetDelay = 0.005;
-constexpr Seconds kSlowLinkDelay = 0.03;
-/// The share of a link that tiles keep, however much the halos would like. When halos fill the
-/// link, a save then takes two and a half times what it would alone, and a superstep two thirds
-/// longer.
-constexpr double kFloor = 0.4;
-/// The floor rises to this while a leaver's deadline comes from the first of these times to the
-/// second.
-constexpr double kHurriedFloor = 0.8;
-constexpr Seconds kAmpleTime = 120;
-constexpr Seconds kScantTime = 30;
-
-}  // namespace
 
 bool is_in_other_rack(const Context& context, NodeId node) {
   const auto* member = context.view().member(node);
@@ -87,9 +71,6 @@ std::uint64_t Pacer::grant(std::uint64_t transfer, std::uint64_t most_bytes) {
 /// all flows together are held to what the link carries in a moment. A grant that is long overdue
 /// is held up elsewhere.
 Seconds Pacer::link_full_until() const {
-  constexpr Seconds kMoment = 0.04;
-  constexpr Seconds kOverdue = 0.3;
-  constexpr double kLeast = 6 << 10;
   const double rate = std::max(meter_.bytes_per_s(), context_.config().info.link_bytes_per_s());
   if (rate == 0) return 0;
   const Seconds now = context_.now();
@@ -97,13 +78,14 @@ Seconds Pacer::link_full_until() const {
   Seconds oldest = kNever;
   for (const auto& [id, transfer] : transfers_) {
     for (const auto& [offset, bytes, at] : transfer.grants) {
-      if (now >= at + kOverdue) continue;
+      if (now >= at + tuning::kOverdueGrant) continue;
       coming += static_cast<double>(bytes);
       oldest = std::min(oldest, at);
     }
   }
-  const double limit = std::max(kLeast, rate * (kMoment + 2 * meter_.shortest_round_trip()));
-  return coming > limit ? oldest + kOverdue : 0;
+  const double limit = std::max(tuning::kLeastGrantedBytes,
+                                rate * (tuning::kMoment + 2 * meter_.shortest_round_trip()));
+  return coming > limit ? oldest + tuning::kOverdueGrant : 0;
 }
 
 // ---- Learning from what arrives.
@@ -128,10 +110,10 @@ bool Pacer::arrived(std::uint64_t transfer, const wire::Chunk& chunk) {
 double Pacer::floor_share(wire::Purpose purpose) const {
   if (purpose == wire::SAVE && !context_.record().resizes().empty()) return 0;
   const Seconds deadline = context_.order().release_by();
-  if (deadline == 0) return kFloor;
-  const double nearness =
-      (kAmpleTime - (deadline - context_.job_time())) / (kAmpleTime - kScantTime);
-  return std::lerp(kFloor, kHurriedFloor, std::clamp(nearness, 0.0, 1.0));
+  if (deadline == 0) return tuning::kFloor;
+  const double left = (deadline - context_.job_time()) / release_within(context_.settings());
+  const double nearness = (1 - left) / (1 - tuning::kScantTime);
+  return std::lerp(tuning::kFloor, tuning::kHurriedFloor, std::clamp(nearness, 0.0, 1.0));
 }
 
 /// The floor is divided among the flows at whichever end has more, so that at no link do they add
@@ -158,8 +140,9 @@ Window::Aim Pacer::aim_of(const Flow& flow, bool is_oldest, const wire::Chunk& c
 /// On a slow link a few small chunks are a longer queue than the target, and to stay below that it
 /// would have to stand idle. A slow flow over an uplink says nothing of how fast its queue moves.
 Seconds Pacer::usual_delay(NodeId source) const {
-  if (meter_.samples() == 0 || is_in_other_rack(context_, source)) return kTargetDelay;
-  return std::clamp(4 * Window::kMinChunk / meter_.bytes_per_s(), kTargetDelay, kSlowLinkDelay);
+  if (meter_.samples() == 0 || is_in_other_rack(context_, source)) return tuning::kTargetDelay;
+  return std::clamp(4 * tuning::kMinChunkBytes / meter_.bytes_per_s(), tuning::kTargetDelay,
+                    tuning::kSlowLinkDelay);
 }
 
 /// Of the flows that share a queue, those that tolerate the least delay give way. That is how a
@@ -182,7 +165,7 @@ Seconds Pacer::common_queue() const {
     if (window.is_new() || !window.is_in_use(context_.now())) continue;
     least = std::min(least, window.queueing());
   }
-  return least == kNever ? 0 : std::min(least, kTargetDelay / 2);
+  return least == kNever ? 0 : std::min(least, tuning::kTargetDelay / 2);
 }
 
 }  // namespace bellows::protocol

@@ -6,16 +6,6 @@
 #include "base/check.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// Enough to ask all of a keeper's sources at once. With fewer, some sit idle while others are
-/// busy.
-constexpr std::size_t kMaxTransfers = 12;
-/// The second is prepared while the first crosses.
-constexpr std::size_t kMaxFromOneSource = 2;
-constexpr std::size_t kMaxFreeing = 3 * kMaxFromOneSource;
-
-}  // namespace
 
 Receiver::~Receiver() {
   for (const auto& [id, transfer] : transfers_) context_.config().carrier->forget(id);
@@ -87,7 +77,7 @@ void Receiver::start_pulls() {
 /// Also moves the errand on from any source that has left.
 Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& full) {
   const Errand& errand = queued.errand;
-  if (transfers_.size() + delivering_ >= kMaxTransfers + 2 * more_for_speed())
+  if (transfers_.size() + delivering_ >= tuning::kTransfers + 2 * more_for_speed())
     return Verdict::kAllWait;
   if (std::ranges::find(full, queued.source()) != full.end()) return Verdict::kWaits;
   // Those that free their sources come last, but for any that are being tried again.
@@ -115,28 +105,28 @@ bool Receiver::is_uplink_taken(const Queued& queued) const {
     const auto* source = context_.view().member(entry.second.queued.source());
     return !entry.second.verifying && source != nullptr && source->info().rack() == rack;
   });
-  constexpr Seconds kAhead = 0.25;
   const auto bytes = static_cast<double>(coming * context_.engine().packed_bytes(pull.tile()));
-  return std::cmp_greater_equal(coming, kMaxFromOneSource) &&
-         bytes > kAhead * meter().recent_bytes_per_s();
+  return std::cmp_greater_equal(coming, tuning::kFromOneSource) &&
+         bytes > tuning::kSeedsAheadOfUplink * meter().recent_bytes_per_s();
 }
 
 /// While others are under way, one is enough to fill the gaps that they leave. Even that would take
 /// half the link, as it comes from an idle node, so there must be a gap.
 bool Receiver::has_room_to_free_sources() const {
-  constexpr Seconds kOfferDue = 0.5;
   std::size_t freeing = 0;
   bool any_other = false;
   for (const auto& [id, transfer] : transfers_) {
     if (transfer.verifying) continue;
     const bool frees = transfer.queued.errand.frees_source;
     // Its tile has yet to be computed, which may take the rest of a long superstep.
-    if (!frees && !transfer.is_offered && context_.now() > transfer.pulled_at + kOfferDue) continue;
+    if (!frees && !transfer.is_offered &&
+        context_.now() > transfer.pulled_at + tuning::kIdleTransfer)
+      continue;
     if (!frees && transfer.is_offered && meter().is_at_its_best()) return false;
     any_other = any_other || !frees;
     if (frees) ++freeing;
   }
-  return freeing < (any_other ? 1 : kMaxFreeing + more_for_speed());
+  return freeing < (any_other ? 1 : 3 * tuning::kFromOneSource + more_for_speed());
 }
 
 bool Receiver::has_room_at(const Queued& next) const {
@@ -151,7 +141,7 @@ bool Receiver::has_room_at(const Queued& next) const {
   });
   // What is on the wire cannot give way to a seed, so a save keeps less there while tiles move.
   const bool yields = purpose == wire::SAVE && !context_.record().resizes().empty();
-  return std::cmp_less(count, (yields ? 1 : kMaxFromOneSource) + more_for_speed());
+  return std::cmp_less(count, (yields ? 1 : tuning::kFromOneSource) + more_for_speed());
 }
 
 std::size_t Receiver::more_for_speed() const {
@@ -240,9 +230,7 @@ void Receiver::verify(Transfers::iterator transfer) {
   tasks_.run(Pool::kCopy, "verify", tile, std::move(work), [this, tile, id = id](auto checked) {
     const auto found = transfers_.find(id);
     if (found == transfers_.end()) return;
-    // Damage may come from anywhere on the way. Only if it never stops is this node suspect.
-    constexpr int kBadLuck = 10;
-    if (!checked.is_damage || ++found->second.queued.times_damaged > kBadLuck)
+    if (!checked.is_damage || ++found->second.queued.times_damaged > tuning::kBadLuck)
       context_.tried_to(Chore::kReceive, checked.error);
     if (!checked.value) {
       context_.world().log(

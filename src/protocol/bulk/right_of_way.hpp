@@ -3,7 +3,7 @@
 #include <array>
 #include <cstdint>
 
-#include "base/types.hpp"
+#include "protocol/core/tuning.hpp"
 #include "wire/message.pb.h"
 
 namespace bellows::protocol {

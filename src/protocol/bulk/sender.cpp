@@ -6,11 +6,6 @@
 namespace bellows::protocol {
 namespace {
 
-constexpr std::size_t kSlots = 12;
-
-/// A transfer that has been idle this long gives up its slot, so a hung receiver blocks nobody.
-constexpr Seconds kIdle = 0.5;
-
 wire::Message missing(std::uint64_t transfer) {
   wire::Message message;
   message.mutable_offer()->set_transfer(transfer);
@@ -70,12 +65,12 @@ Seconds Sender::next_slot_for(wire::Purpose purpose) const {
   std::size_t busy = 0;
   Seconds first_idle = kNever;
   for (const auto& [key, transfer] : transfers_) {
-    const Seconds idle_at = transfer.active_at + kIdle;
+    const Seconds idle_at = transfer.active_at + tuning::kIdleTransfer;
     if (transfer.pull.purpose() > purpose || context_.has_passed(idle_at)) continue;
     ++busy;
     first_idle = std::min(first_idle, idle_at);
   }
-  const auto slots = kSlots + load_.tiles_in_a_moment(tile_bytes_);
+  const auto slots = tuning::kTransfers + load_.tiles_in_a_moment(tile_bytes_);
   const bool has_slot = busy < slots && transfers_.size() < 2 * slots;
   return std::max(right_of_way_.waits_until(purpose), has_slot ? 0 : first_idle);
 }
@@ -137,13 +132,15 @@ std::uint32_t Sender::receivers() const {
   std::uint32_t count = 0;
   NodeId last = 0;
   for (const auto& [key, transfer] : transfers_) {
-    if (context_.now() < transfer.active_at + kIdle && std::exchange(last, key.first) != key.first)
+    if (context_.now() < transfer.active_at + tuning::kIdleTransfer &&
+        std::exchange(last, key.first) != key.first)
       ++count;
   }
   return count;
 }
 
 void Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t size) {
+  BELLOWS_CHECK(transfer.sent + size <= transfer.size);
   wire::Message header;
   header.set_era(context_.record().era());
   auto& chunk = *header.mutable_chunk();

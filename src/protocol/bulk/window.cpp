@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/check.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -18,12 +20,11 @@ Seconds longest_rest(Window::Path path) {
 
 std::uint64_t Window::room(std::uint64_t all_windows, double link_bytes_per_s) const {
   // Each chunk costs both ends a wake-up, so its size follows all that the node is receiving. It
-  // would otherwise shrink with every further sender. Its limit is a time, so that a faster link
-  // means larger chunks, and not more of them.
-  constexpr Seconds kLongestChunk = 0.002;
+  // would otherwise shrink with every further sender.
   const double wanted = std::min(static_cast<double>(all_windows) / 3, 4 * bytes_);
   const double chunk =
-      std::clamp(wanted, kMinChunk, std::max(8 * kMinChunk, kLongestChunk * link_bytes_per_s));
+      std::clamp(wanted, tuning::kMinChunkBytes,
+                 std::max(8 * tuning::kMinChunkBytes, tuning::kLongestChunk * link_bytes_per_s));
   const bool fits = in_flight_ == 0 || static_cast<double>(in_flight_) + chunk / 2 <= bytes_;
   return fits ? static_cast<std::uint64_t>(chunk) : 0;
 }
@@ -31,7 +32,7 @@ std::uint64_t Window::room(std::uint64_t all_windows, double link_bytes_per_s) c
 void Window::granted(std::uint64_t bytes, Seconds now) {
   // Others have taken up the path in the meantime, and a burst would overflow its queue.
   if (!is_in_use(now)) {
-    bytes_ = std::min(bytes_, kInitial);
+    bytes_ = std::min(bytes_, tuning::kMinChunkBytes);
     mean_round_trip_ = floor_bytes_ = 0;
   }
   in_flight_ += bytes;
@@ -40,15 +41,15 @@ void Window::granted(std::uint64_t bytes, Seconds now) {
 
 void Window::arrived(const Arrival& chunk, const Aim& aim) {
   const auto [bytes, granted_at, sent_at, now, crossing_s] = chunk;
+  BELLOWS_CHECK(bytes <= in_flight_);
   in_flight_ -= bytes;
   const Seconds transit = now - crossing_s - sent_at;
   if (is_new()) {
     base_transit_ = transit - queueing_;
     last_arrival_ = now;
   }
-  constexpr double kClockDrift = 5e-5;
   const Seconds passed = now - std::exchange(last_arrival_, now);
-  base_transit_ = std::min(base_transit_ + kClockDrift * passed, transit);
+  base_transit_ = std::min(base_transit_ + tuning::kClockDrift * passed, transit);
   // The least of a round is the standing queue. The rest is noise, such as a busy processor.
   round_trip_ = std::min(round_trip_, now - granted_at);
   wait_ = std::min(wait_, now - crossing_s - granted_at);
@@ -69,16 +70,13 @@ void Window::arrived(const Arrival& chunk, const Aim& aim) {
 /// on would then only fill its queue without end. That shows as a long delay while neither link is
 /// busy, and the floor then gives way until it is a share of what the path does carry.
 void Window::keep_floor(const Aim& aim, Seconds passed) {
-  constexpr Seconds kOverfull = 0.1;
-  constexpr Seconds kToGiveWay = 0.2;
-  constexpr Seconds kToRecover = 60;
-  constexpr double kLeastReach = 0.01;
-  constexpr Seconds kLongestRoundTrip = 0.25;
-  const Seconds time = std::min(passed, kToGiveWay);
-  reach_ *= std::exp(queueing_ > kOverfull ? -time / kToGiveWay : time / kToRecover);
-  reach_ = std::min(1.0, std::max({reach_, aim.links_use, kLeastReach}));
-  floor_bytes_ = reach_ * aim.floor_bytes_per_s * std::min(mean_round_trip_, kLongestRoundTrip);
-  bytes_ = std::min(std::max(bytes_, floor_bytes_), kMax);
+  const Seconds time = std::min(passed, tuning::kToGiveWay);
+  reach_ *= std::exp(queueing_ > tuning::kOverfull ? -time / tuning::kToGiveWay
+                                                   : time / tuning::kPathMemory);
+  reach_ = std::min(1.0, std::max({reach_, aim.links_use, tuning::kLeastReach}));
+  floor_bytes_ =
+      reach_ * aim.floor_bytes_per_s * std::min(mean_round_trip_, tuning::kLongestRoundTrip);
+  bytes_ = std::min(std::max(bytes_, floor_bytes_), tuning::kMaxWindowBytes);
 }
 
 void Window::end_round(Seconds now, Seconds target_delay) {
@@ -99,9 +97,10 @@ void Window::end_round(Seconds now, Seconds target_delay) {
   const double ratio =
       std::max(round_trip_ - queueing + target_delay, 0.0) / std::max(round_trip_, 1e-6);
   const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + step;
-  if (next < bytes_ || was_full_) bytes_ = std::clamp(next, kMin, kMax);
+  if (next < bytes_ || was_full_)
+    bytes_ = std::clamp(next, tuning::kMinWindowBytes, tuning::kMaxWindowBytes);
   round_began_ = now;
-  round_trip_ = wait_ = transit_ = kUnknown;
+  round_trip_ = wait_ = transit_ = kNever;
   was_full_ = false;
 }
 

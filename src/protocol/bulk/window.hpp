@@ -1,9 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 
-#include "base/types.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -15,8 +14,6 @@ namespace bellows::protocol {
 /// room. So it has a *floor*: a rate that it keeps whatever the delay.
 class Window {
  public:
-  static constexpr double kMinChunk = 4 << 10;
-
   struct Arrival {
     std::uint64_t bytes = 0;
     Seconds granted_at = 0;
@@ -40,7 +37,9 @@ class Window {
   explicit Window(Path path = Path::kLinks) : path_(path) {}
 
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(bytes_); }
-  bool is_in_use(Seconds now) const { return in_flight_ > 0 || now - last_arrival_ <= kIdle; }
+  bool is_in_use(Seconds now) const {
+    return in_flight_ > 0 || now - last_arrival_ <= tuning::kIdleWindow;
+  }
 
   /// The size of the next grant, or zero if the window is full. `all_windows` is the sum of those
   /// that the receiver is using, and `link_bytes_per_s` what they have been seen to bring.
@@ -49,7 +48,7 @@ class Window {
   /// No grant may be made before this.
   Seconds resting_until() const { return resting_until_; }
 
-  bool is_new() const { return base_transit_ == kUnknown; }
+  bool is_new() const { return base_transit_ == kNever; }
   Seconds queueing() const { return queueing_; }
   /// The first chunk will have met a queue of this length.
   void assume_queue(Seconds delay) { queueing_ = delay; }
@@ -61,28 +60,23 @@ class Window {
  private:
   void end_round(Seconds now, Seconds target_delay);
   void keep_floor(const Aim& aim, Seconds passed);
-  static constexpr double kInitial = kMinChunk;
-  static constexpr double kMin = kMinChunk / 512;
-  static constexpr double kMax = 1 << 30;
-  static constexpr Seconds kIdle = 0.05;
-  static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
 
   Path path_;
-  double bytes_ = kInitial;
+  double bytes_ = tuning::kMinChunkBytes;
   std::uint64_t in_flight_ = 0;
-  Seconds base_round_trip_ = kUnknown;
-  Seconds base_transit_ = kUnknown;  ///< Includes the difference between the two clocks.
-  Seconds queueing_ = 0;             ///< On the way here, in the last round.
-  Seconds mean_round_trip_ = 0;      ///< Zero after a pause.
+  Seconds base_round_trip_ = kNever;
+  Seconds base_transit_ = kNever;  ///< Includes the difference between the two clocks.
+  Seconds queueing_ = 0;           ///< On the way here, in the last round.
+  Seconds mean_round_trip_ = 0;    ///< Zero after a pause.
   double reach_ = 1;  ///< From 0 to 1: how much of its floor the path is taken to allow.
   double floor_bytes_ = 0;
   Seconds last_arrival_ = 0;
   Seconds resting_until_ = 0;
   // A round ends when a chunk arrives that was granted after it began.
   Seconds round_began_ = 0;
-  Seconds round_trip_ = kUnknown;
-  Seconds wait_ = kUnknown;  ///< For the first byte.
-  Seconds transit_ = kUnknown;
+  Seconds round_trip_ = kNever;
+  Seconds wait_ = kNever;  ///< For the first byte.
+  Seconds transit_ = kNever;
   bool was_full_ = false;
 };
 

@@ -48,7 +48,6 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       detector_(office_, tree.contacts, recovery_, checkpointer_),
       desk_({office_, tree.contacts, survey_, detector_, resizer_.planning(), demands_,
              checkpointer_}) {
-  office_.saved_step = office_.order().saved_step();
   if (succession != nullptr) inherit(office_, *succession);
   checkpointer_.inherit();
   snapshotter_.inherit();
@@ -72,11 +71,8 @@ void Coordinator::take_office() {
   const auto& history = office_.chronicle.inherited();
   office_.scribe.reconcile(history);
   demands_.recall(office_.chronicle.loose_ends().receipts);
-  if (inherits_order_) {
-    office_.saved_step = std::max(office_.saved_step, history.saved.value_or(0));
-    return;
-  }
-  office_.saved_step = history.saved.value_or(history.last_step ? 0 : office_.saved_step);
+  recovery_.learn_saved_step(inherits_order_);
+  if (inherits_order_) return;
   auto& order = office_.edit_order();
   order.set_checkpoint_step(std::max(order.checkpoint_step(), history.checkpoint));
   office_.changes.touch();  // A job that has ended is wound up by this version.

@@ -8,9 +8,6 @@
 namespace bellows::protocol {
 namespace {
 
-/// Every order and every heartbeat carries the stretch's cursors.
-constexpr std::size_t kMostBytes = 32 << 10;
-
 /// If not, the coordinator has to act on it, and so there is a barrier.
 bool is_routine(const grid::Decision& decision) {
   return decision.phase && decision.output.empty() && decision.snapshots.empty();
@@ -20,7 +17,7 @@ bool is_routine(const grid::Decision& decision) {
 
 Seconds Lookahead::time_of(std::uint32_t phase) const {
   const auto found = phase_s_.find(phase);
-  return found == phase_s_.end() ? kLongest : found->second + deciding_s_;
+  return found == phase_s_.end() ? tuning::kLongestStretch : found->second + deciding_s_;
 }
 
 grid::Decision Lookahead::decide(const grid::Engine& engine, Step step,
@@ -41,10 +38,11 @@ grid::Decision Lookahead::decide(const grid::Engine& engine, Step step,
 void Lookahead::look_ahead(const grid::Engine& engine, Step step, const grid::Decision& next) {
   const grid::Decision* last = &next;
   Seconds length = 0;
-  for (std::size_t ahead = 0; ahead < kMostSteps && last->phase; last = &early_[ahead++]) {
+  for (std::size_t ahead = 0; ahead < tuning::kStepsInStretch && last->phase;
+       last = &early_[ahead++]) {
     const std::uint32_t phase = *last->phase;
     length += time_of(phase);
-    if (length >= kLongest || engine.has_reductions(phase)) return;
+    if (length >= tuning::kLongestStretch || engine.has_reductions(phase)) return;
     if (ahead > 0 && !is_routine(*last)) return;
     if (ahead < early_.size()) continue;
     try {
@@ -63,8 +61,8 @@ std::size_t Lookahead::stretch(std::uint32_t phase, std::size_t most) const {
   for (const grid::Decision& decision : early_) {
     length += time_of(decision.phase.value_or(0));
     bytes += decision.globals.size() + decision.trail.size();
-    if (!is_routine(decision) || steps >= std::min(most, kMostSteps) || length > kLongest ||
-        bytes > kMostBytes)
+    if (!is_routine(decision) || steps >= std::min(most, tuning::kStepsInStretch) ||
+        length > tuning::kLongestStretch || bytes > tuning::kStretchBytes)
       break;
     ++steps;
   }

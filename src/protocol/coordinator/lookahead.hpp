@@ -6,6 +6,7 @@
 #include <map>
 
 #include "grid/engine.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -17,11 +18,6 @@ namespace bellows::protocol {
 /// it can be lent to the thread that decides.
 class Lookahead {
  public:
-  /// A stretch cannot be cut short, as some tiles may be at its end already. So if supersteps
-  /// suddenly grow long, a release waits for this many. More would gain 4% at most.
-  static constexpr std::size_t kMostSteps = 4;
-  static constexpr Seconds kLongest = 0.1;
-
   /// A superstep of that phase has just taken so long.
   void timed(std::uint32_t phase, Seconds took) { phase_s_[phase] = took; }
   void timed_deciding(Seconds took) {

@@ -201,7 +201,7 @@ std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
                           office_.draft().layout().number() == order.cursor().layout();
   if (!is_at_rest || cursor.finished()) return 1;
   const Step every = office_.context.settings().save_every();
-  if (every == 0) return Lookahead::kMostSteps;
+  if (every == 0) return tuning::kStepsInStretch;
   const Step due = std::max(order.kept().step(), order.save().step()) + every;
   return due > cursor.step() ? due - cursor.step() : every;
 }

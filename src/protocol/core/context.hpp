@@ -17,9 +17,6 @@
 
 namespace bellows::protocol {
 
-inline constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
-inline constexpr Step kNoStep = std::numeric_limits<Step>::max();
-
 /// What every part of a node shares: the world, the clocks, and the latest record and order.
 ///
 /// Parts act on state, not on events: each has an advance() that does whatever is now possible, and

@@ -1,7 +1,6 @@
 #include "protocol/core/post.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "base/check.hpp"
@@ -125,7 +124,7 @@ Seconds Post::advance() {
   for (const Key& key : std::exchange(owed_acks_, {})) {
     if (lines_.contains(key)) send_ack(lines_.at(key), wire::Ack::ASKED);
   }
-  Seconds alarm = std::numeric_limits<Seconds>::infinity();
+  Seconds alarm = kNever;
   for (auto& [key, trouble] : troubles_) {
     if (world_.now() >= trouble.next_probe) {
       send_ack(lines_.at(key), wire::Ack::PROBE);

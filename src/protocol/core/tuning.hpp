@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "base/types.hpp"
 #include "wire/promises.hpp"
 
@@ -12,6 +14,9 @@ namespace bellows::protocol {
 
 using wire::release_within;
 using wire::stall_budget;
+
+inline constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
+inline constexpr Step kNoStep = std::numeric_limits<Step>::max();
 
 namespace tuning {
 
@@ -51,6 +56,8 @@ inline constexpr double kTimeInHand = 1.0 / 3;
 /// A drain's rate says little until it has run this long. Nor is it worth telling deadlines apart
 /// that differ by less, and with less left a deadline comes before all else.
 inline constexpr double kTimeToTell = 1.0 / 8;
+/// With this left, tiles take all of a link that they ever may.
+inline constexpr double kScantTime = 0.25;
 /// However little a leaver holds, its drain is not put off with less left: a fault may yet come.
 inline constexpr double kLeastTimeToDrain = 0.6;
 /// The longest that a save waits for room. With leavers, it is a share of the time that is left.
@@ -335,6 +342,113 @@ inline constexpr Seconds kShortKernel = 0.1;
 inline constexpr std::size_t kMostQueuedKernels = 8;
 /// Faces for one node are sent once they come to this, so that no message is huge.
 inline constexpr std::size_t kFaceBatchBytes = 1 << 20;
+/// Two supersteps in a row that take so many times a tile's average cost are no hiccup.
+inline constexpr double kCostLeap = 4;
+/// A stretch cannot be cut short, as some tiles may be at its end already. So if supersteps
+/// suddenly grow long, a release waits for so many. More would gain 4% at most.
+inline constexpr Seconds kLongestStretch = 0.1;
+inline constexpr std::size_t kStepsInStretch = 4;
+/// Of a stretch's cursors, which every order and every heartbeat carries.
+inline constexpr std::size_t kStretchBytes = 32 << 10;
+/// A thread takes tiles until they come to this long, so that the lock is seldom taken.
+inline constexpr Seconds kTurn = 40e-6;
+/// Faces wait this long for the rest of the border, as each message costs both ends 0.1 ms.
+inline constexpr Seconds kFaceGathering = 0.02;
+/// Times the mean cost. Begun late, such a tile would keep one thread busy and the others idle.
+inline constexpr double kCostlyTile = 3;
+/// Supersteps over which tiles' memory is moved to their threads' sockets, so that none is held up,
+/// and after which it is looked at again, since saves give tiles new buffers.
+inline constexpr Step kStepsToPlaceAll = 32;
+inline constexpr Step kStepsBetweenPlacings = 512;
+/// The memory that logging a face for a shadow takes, beyond its cells.
+inline constexpr std::uint64_t kFaceOverheadBytes = 128;
+
+// ---- Saves.
+
+/// Of the job's time, unless it says otherwise, and the most work that this may put at risk.
+inline constexpr double kSaveBudgetPercent = 2;
+inline constexpr Seconds kMostAtRisk = 180;
+/// However cheap saves are, they are no closer than this, nor than so many supersteps.
+inline constexpr Seconds kLeastSaveInterval = 0.5;
+inline constexpr double kLeastStepsBetweenSaves = 4;
+/// Supersteps that are averaged, to hold those that meet a save against.
+inline constexpr double kUndisturbedSteps = 8;
+/// The least that a save is taken to cost, since noise can hide a cost.
+inline constexpr Seconds kCoreSecondsPerByte = 2e-9;
+/// Supersteps from the order of a save to a leaver's release.
+inline constexpr double kStepsToSave = 3;
+/// Failed saves in which a sick node would have been retired. After more, there is no hope of that.
+inline constexpr int kSavesToRetire = 6;
+/// Between two looks for shadows that have passed a save's step unpinned.
+inline constexpr Seconds kPinReview = 0.2;
+/// Times that a leaver is asked for a tile before its new owner is: it may be late to hear of the
+/// save.
+inline constexpr std::size_t kTriesToFree = 5;
+
+// ---- The bulk lane: transfers.
+
+/// At each end: enough to ask all of a keeper's sources at once, so that none sits idle.
+inline constexpr std::size_t kTransfers = 12;
+/// Transfers: the second is prepared while the first crosses.
+inline constexpr std::size_t kFromOneSource = 2;
+/// That a fast link may have beyond those, to cover the time that each takes to set up.
+inline constexpr double kMostTransfers = 128;
+/// A transfer's messages cost as much as this.
+inline constexpr std::uint64_t kTileOverheadBytes = 64 << 10;
+/// To ask for a tile, load it and check it. No more is granted than a link carries in this time.
+inline constexpr Seconds kMoment = 0.04;
+/// But on the thinnest link, more than one chunk is.
+inline constexpr double kLeastGrantedBytes = 6 << 10;
+/// Of seeds from one other rack, at the rate that they come. More would only grow old.
+inline constexpr Seconds kSeedsAheadOfUplink = 0.25;
+/// One that has been idle this long gives up its place, so that a hung peer blocks nobody.
+inline constexpr Seconds kIdleTransfer = 0.5;
+/// An older grant is held up elsewhere, and takes no room on this link.
+inline constexpr Seconds kOverdueGrant = 0.3;
+/// Damage may come from anywhere on the way. Only after so many times is the receiver suspect.
+inline constexpr int kBadLuck = 10;
+/// An urgent transfer keeps its right of way for this long after it starts or sends.
+inline constexpr Seconds kRightOfWay = 0.1;
+/// Of what the link can carry: one that sends less only trickles, and holds nothing up.
+inline constexpr double kRealUse = 0.25;
+
+// ---- The bulk lane: rates and windows.
+
+/// A link's rate is measured over this long: many chunks, and part of a superstep.
+inline constexpr Seconds kRateSample = 0.5;
+/// What is left of the best rate after each sample: of all a link's traffic, and of its chunks.
+inline constexpr double kPeakForgetting = 0.998;
+inline constexpr double kBestForgetting = 0.995;
+/// What a path was seen to carry, or not to, is forgotten over this long.
+inline constexpr Seconds kPathMemory = 60;
+/// Of the best rate: a link that brings this much is full.
+inline constexpr double kNearTheBest = 0.85;
+/// The queue that chunks may make: well under the 20 ms that a switch with short queues holds. On a
+/// slow link, where a few chunks take longer, up to the second.
+inline constexpr Seconds kTargetDelay = 0.005;
+inline constexpr Seconds kSlowLinkDelay = 0.03;
+/// Of a link: what tiles keep, however much the halos would like. When halos fill it, a save then
+/// takes two and a half times what it would alone, and a superstep two thirds longer.
+inline constexpr double kFloor = 0.4;
+inline constexpr double kHurriedFloor = 0.8;
+/// A longer queue shows a narrow path between the two links. The floor then gives way, by a factor
+/// of e in the second time, but not below the third, which is a share of it.
+inline constexpr Seconds kOverfull = 0.1;
+inline constexpr Seconds kToGiveWay = 0.2;
+inline constexpr double kLeastReach = 0.01;
+/// No more than this much of the floor is kept in flight, or it would feed its own queue.
+inline constexpr Seconds kLongestRoundTrip = 0.25;
+/// A page. And the most that a chunk takes: a time, so that a faster link has larger ones, not
+/// more.
+inline constexpr double kMinChunkBytes = 4 << 10;
+inline constexpr Seconds kLongestChunk = 0.002;
+/// A window smaller than a chunk is kept by resting. The largest is only a bound.
+inline constexpr double kMinWindowBytes = kMinChunkBytes / 512;
+inline constexpr double kMaxWindowBytes = 1 << 30;
+/// After so long a pause others have taken up the path, and a window begins afresh.
+inline constexpr Seconds kIdleWindow = 0.05;
+/// Seconds a second, between two machines' clocks.
+inline constexpr double kClockDrift = 5e-5;
 
 }  // namespace tuning
 }  // namespace bellows::protocol

@@ -59,6 +59,15 @@ inline bool is_draining(const wire::Member& member) {
   return member.has_deadline() && !member.queued();
 }
 
+/// A drain or balancing has its target layout from the start, and comes before any wave.
+inline bool has_target(const wire::Record& record) {
+  return !record.resizes().empty() && !record.resizes(0).wave();
+}
+/// That target, or else the committed layout.
+inline const wire::Layout& next_layout(const wire::Record& record) {
+  return has_target(record) ? record.resizes(0).target() : record.layout();
+}
+
 bool has_ended(const wire::Record& record);
 const wire::Member* find_member(const wire::Record& record, NodeId node);
 const wire::Member* member_named(const wire::Record& record, const std::string& name);

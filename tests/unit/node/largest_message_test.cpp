@@ -26,7 +26,7 @@ TEST(LargestMessage, AFrameHoldsTheLargestTallyThatAProgramCanCause) {
   wire::Message message;
   auto& tally = *message.mutable_tally()->mutable_step();
   tally.set_partial(last.encode());
-  for (std::size_t step = 1; step < protocol::Lookahead::kMostSteps; ++step)
+  for (std::size_t step = 1; step < protocol::tuning::kStepsInStretch; ++step)
     tally.add_earlier()->set_partial(grid::Partial(0, {}, {line}).encode());
   EXPECT_GT(tally.partial().size(), 2 * line.size());
   EXPECT_LT(message.ByteSizeLong() + (1 << 20), net::kMaxFrameBytes);

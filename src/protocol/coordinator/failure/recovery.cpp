@@ -36,6 +36,13 @@ bool fits(const plan::Problem& problem, const plan::Assignment& owners,
 
 }  // namespace
 
+void Recovery::learn_saved_step(bool inherits_order) {
+  const auto& history = office_.chronicle.inherited();
+  office_.saved_step = inherits_order
+                           ? std::max(office_.saved_step, history.saved.value_or(0))
+                           : history.saved.value_or(history.last_step ? 0 : office_.saved_step);
+}
+
 void Recovery::stop(wire::JobState state, const std::string& why) {
   if (has_ended(office_.draft()) || office_.draft().has_halt()) return;
   office_.changes.set_halt(state, why);

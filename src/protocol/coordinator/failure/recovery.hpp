@@ -23,6 +23,8 @@ class Recovery {
         salvage_(office, checkpointer),
         tasks_(office.context.world()) {}
 
+  /// From the history, as a term opens.
+  void learn_saved_step(bool inherits_order);
   /// Stops the job, and starts a new era.
   void begin(const std::string& why);
   /// Before that, if the cause may be a kernel that had its process killed.

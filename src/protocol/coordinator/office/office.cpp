@@ -34,6 +34,7 @@ Office::Office(Context& context, wire::Record record, wire::Order order, Scribe:
       scribe(context, chronicle, changes, std::move(record), std::move(hooks)),
       order_(std::move(order)) {
   order_.set_term(draft().term());
+  saved_step = order_.saved_step();
 }
 
 wire::Order& Office::edit_order() {

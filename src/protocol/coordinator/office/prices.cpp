@@ -22,8 +22,8 @@ bool has_few_tiles(const wire::Record& record) {
 void note_costs(const grid::Tiling& tiling, const std::vector<double>& work, wire::Layout& layout) {
   std::vector<double> per_cell;
   for (TileId tile = 0; tile < work.size(); ++tile) {
-    constexpr double kLeast = 1e-15;  // A kernel can be too short to time.
-    per_cell.push_back(std::max(kLeast, work[tile] / static_cast<double>(tiling.cells(tile))));
+    constexpr double kLeastCost = 1e-15;  // A kernel can be too short to time.
+    per_cell.push_back(std::max(kLeastCost, work[tile] / static_cast<double>(tiling.cells(tile))));
   }
   const double range = std::exp2(kHighestLevel / kLevelsInDoubling);
   const double cheapest = std::max(std::ranges::min(per_cell), std::ranges::max(per_cell) / range);

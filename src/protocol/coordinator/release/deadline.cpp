@@ -93,9 +93,8 @@ void Deadline::review(bool are_more_coming) {
 /// An estimate that has passed says nothing more.
 bool Deadline::is_at_risk(Seconds deadline) const {
   const Seconds now = office_.context.job_time();
-  const auto& resizes = office_.context.record().resizes();
-  if (!resizes.empty() && !resizes[0].wave() &&
-      office_.seeded_at(resizes[0]).value_or(0) > deadline)
+  const auto& record = office_.context.record();
+  if (has_target(record) && office_.seeded_at(record.resizes(0)).value_or(0) > deadline)
     return true;
   return expected_at_ && (*expected_at_ > deadline ||
                           (now > *expected_at_ && now > deadline - office_.last_moments()));

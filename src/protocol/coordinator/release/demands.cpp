@@ -88,12 +88,11 @@ wire::Receipt Demands::choose(const wire::Request::Release& release) const {
     receipt.add_names(name);
   };
   for (const auto& name : std::set(release.names().begin(), release.names().end())) {
-    const auto member = std::ranges::find_if(
-        record.members(), [&](const auto& other) { return other.info().name() == name; });
+    const auto* member = member_named(record, name);
     const auto released = std::ranges::find_if(record.departures(), [&](const auto& other) {
       return other.name() == name && other.why() == wire::Departure::RELEASED;
     });
-    if (member != record.members().end()) {
+    if (member != nullptr) {
       add(member->info().id(), name);
     } else if (released != record.departures().end()) {
       add(released->id(), name);
@@ -128,7 +127,7 @@ void Demands::review() {
   }
   for (const auto& retirement : office_.draft().retirements()) {
     if (retirement.how() == wire::Retirement::DRAIN)
-      set_deadline(retirement.id(), retirement.at() + wire::kReleaseWithin);
+      set_deadline(retirement.id(), retirement.at() + release_within(office_.context.settings()));
   }
   review_queue();
 }
@@ -193,7 +192,7 @@ bool Demands::can_wait_until(Seconds deadline) {
     if (member.has_deadline()) (member.queued() ? queued : leavers).insert(member.info().id());
   }
   Seconds free_at = office_.context.job_time();
-  if (!record.resizes().empty() && !record.resizes(0).wave()) {
+  if (has_target(record)) {
     const auto& drain = record.resizes(0);
     if (const auto seeded_at = office_.seeded_at(drain);
         seeded_at && office_.bytes_done(drain) < drain.bytes()) {
@@ -202,9 +201,7 @@ bool Demands::can_wait_until(Seconds deadline) {
                 busiest_link(drain.tiles_size(), leavers.size(), drain.nodes_size());
     }
   }
-  const auto& layout = record.resizes().empty() || record.resizes(0).wave()
-                           ? record.layout()
-                           : record.resizes(0).target();
+  const auto& layout = next_layout(record);
   const auto is_queued = [&](auto owner) {
     return queued.contains(layout.nodes(static_cast<int>(owner)));
   };
@@ -232,9 +229,7 @@ void Demands::review_queue() {
   if (is_anyone_ahead && office_.is_running()) {
     // A job that stands still for a drain would go on standing for all that were added to it.
     if (pace_.holds_the_job()) return;
-    if (!office_.context.due(next_queue_estimate_)) return;
-    next_queue_estimate_ = office_.context.after(1);
-    if (can_wait_until(earliest)) return;
+    if (!office_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)) return;
   }
   office_.changes.call_up_queue();
   deadline_.leavers_changed();

@@ -41,7 +41,7 @@ Baseline baseline_of(const Conditions& job, std::span<const Follower> followers)
     baseline.now_s = std::max(baseline.now_s, follower.load_s);
     baseline.settled_s = std::max(baseline.settled_s, follower.settled_load_s);
   }
-  const Seconds planned = is_timed ? 0 : job.planned_step_s > 0 ? job.planned_step_s : job.kNone;
+  const Seconds planned = is_timed ? 0 : job.planned_step_s > 0 ? job.planned_step_s : kNever;
   const Seconds expected = std::max({job.step_s, job.mean_busiest_s, baseline.settled_s, planned});
   baseline.affordable_s = (1 + 2 * kNoise) * expected + kUnnoticed * job.stall_budget_s;
   return baseline;
@@ -62,7 +62,7 @@ bool is_too_slow(const Conditions& job, const Baseline& baseline, const Follower
   if (job.step_s == 0) return crawls(job, follower) && !follower.is_needed;
   // Until the switch a node computes both what it gives and what it gets.
   if (!follower.is_newcomer)
-    return job.time_left_s == job.kNone && follower.is_checked &&
+    return job.time_left_s == kNever && follower.is_checked &&
            follower.load_s > ceiling_of(job, baseline);
   if (sets_the_pace(job, follower)) return false;
   return crawls(job, follower) ||
@@ -76,7 +76,7 @@ Seconds debt_after(const Conditions& job, const Baseline& baseline, const Follow
   const Seconds usual_s = job.is_layout_new ? 0 : std::min(job.step_s, baseline.settled_s);
   const Seconds spare = std::max(0.0, usual_s - follower.settled_load_s);
   // Only a deadline makes it worth slowing the job for a seed, which may never arrive.
-  const Seconds missed = job.time_left_s < job.kNone ? follower.missed_s : 0;
+  const Seconds missed = job.time_left_s < kNever ? follower.missed_s : 0;
   const Seconds late = std::max(0.0, follower.finish_s - step_s) + missed;
   return std::max({0.0, late - more * spare, follower.lag_s});
 }
@@ -105,10 +105,9 @@ Seconds moment_for_commit(const Conditions& job, const Baseline& baseline) {
 /// that one, and that brings the commit a superstep sooner. A drain's last superstep is as long as
 /// those after it, so leavers can spend the difference waiting for their seeds to be taken.
 void time_the_seeds(const Conditions& job, const Baseline& baseline, Ruling& ruling) {
-  const bool is_drain = job.time_left_s < job.kNone;
+  const bool is_drain = job.time_left_s < kNever;
   const Seconds step_s = is_drain ? std::max(baseline.settled_s, job.planned_step_s) : job.step_s;
-  const Seconds left =
-      job.seeding_left_s < job.kNone ? job.seeding_left_s : job.least_seeding_left_s;
+  const Seconds left = job.seeding_left_s < kNever ? job.seeding_left_s : job.least_seeding_left_s;
   // Every tile of a leaver is to move, so it has run some in the superstep of the plan.
   ruling.seeding_outlasts_step = left > 0 && (job.elapsed_s + kHope * left > step_s ||
                                               (is_drain && job.age_s < job.elapsed_s));
@@ -171,8 +170,7 @@ Seconds time_the_step(const Conditions& job, const Baseline& baseline,
   for (const auto& follower : followers) {
     if (!is_waited_for(job, baseline, follower)) continue;
     const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, steps);
-    const Seconds most =
-        job.is_wave && !follower.is_seeded ? kMostWaitForSeeds * budget : job.kNone;
+    const Seconds most = job.is_wave && !follower.is_seeded ? kMostWaitForSeeds * budget : kNever;
     wait = std::max(wait, std::min(instalment(job, debt, steps), most));
     const bool is_done = follower.is_current && follower.is_caught_up && debt == 0;
     if (!is_done && (sets_the_pace(job, follower) || debt > 0 || is_seeded)) ruling.waits = true;
@@ -217,7 +215,7 @@ bool is_suspect(const Follower& follower) {
 
 Ruling rule(const Conditions& job, std::span<const Follower> followers) {
   BELLOWS_CHECK(job.stall_budget_s > 0 && !followers.empty());
-  BELLOWS_CHECK(!job.is_wave || job.time_left_s == job.kNone);
+  BELLOWS_CHECK(!job.is_wave || job.time_left_s == kNever);
   const Seconds budget = job.stall_budget_s;
   const Baseline baseline = baseline_of(job, followers);
   Ruling ruling{.may_seed_again = may_seed_again(job), .affordable_load_s = baseline.affordable_s};

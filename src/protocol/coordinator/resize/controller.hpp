@@ -1,11 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <span>
 #include <vector>
 
-#include "base/types.hpp"
+#include "protocol/core/tuning.hpp"
 
 // The one rule by which a resize is steered. It is a pure function of what has been measured.
 //
@@ -36,8 +35,6 @@ struct Follower {
 
 /// The job and the resize, as far as the rule needs to know them.
 struct Conditions {
-  static constexpr Seconds kNone = std::numeric_limits<Seconds>::infinity();
-
   Seconds stall_budget_s = 0;
   Seconds release_within_s = 0;
   Seconds step_s = 0;                ///< Until the barrier, usually.
@@ -49,10 +46,10 @@ struct Conditions {
   bool has_time_to_spare = false;    ///< By the plan, the receivers will.
   Seconds planned_step_s = 0;        ///< Zero if the plan was made before any tile was timed.
   Seconds age_s = 0;                 ///< Since the resize began.
-  Seconds seeding_left_s = kNone;    ///< At the rate so far, once that can be told.
+  Seconds seeding_left_s = kNever;   ///< At the rate so far, once that can be told.
   Seconds least_seeding_left_s = 0;  ///< If the links were full.
   Seconds seeded_for_s = 0;          ///< Since the last seed came; zero until then.
-  Seconds time_left_s = kNone;       ///< Until a leaver whose tiles these are is due.
+  Seconds time_left_s = kNever;      ///< Until a leaver whose tiles these are is due.
   bool stands_still = false;         ///< The job has stopped at a boundary for this resize.
   Seconds recent_lag_s = 0;          ///< The most that any follower has had of late.
 };

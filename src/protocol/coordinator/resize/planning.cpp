@@ -27,10 +27,7 @@ void Planning::recovered() {
 // ---- What to plan next.
 
 bool Planning::are_leavers_left_with_tiles() const {
-  const auto& record = office_.draft();
-  const bool has_target = !record.resizes().empty() && !record.resizes(0).wave();
-  return has_tiles_on_leavers(office_.context.view(),
-                              has_target ? record.resizes(0).target() : record.layout());
+  return has_tiles_on_leavers(office_.context.view(), next_layout(office_.draft()));
 }
 
 std::set<NodeId> Planning::waiting_newcomers() const {

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
+
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -18,7 +19,7 @@ bool are_receivers_staying(const wire::Record& record, const wire::Resize& resiz
 }
 
 bool is_behind_a_drain(const wire::Record& record, const wire::Resize& resize) {
-  return resize.wave() && !record.resizes(0).wave();
+  return resize.wave() && has_target(record);
 }
 
 bool is_ahead(const wire::Record& record, const wire::Member& member) {
@@ -32,7 +33,7 @@ bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
 }
 
 Seconds first_deadline(const View& view, const wire::Layout& layout) {
-  Seconds first = std::numeric_limits<Seconds>::infinity();
+  Seconds first = kNever;
   for (const NodeId node : layout.nodes()) {
     const auto* member = view.member(node);
     if (member != nullptr && is_draining(*member)) first = std::min(first, member->deadline());

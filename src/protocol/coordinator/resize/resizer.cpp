@@ -16,7 +16,7 @@ Resizer::Resizer(Office& office, Survey& survey)
 
 void Resizer::review() {
   pace_.review();
-  if (office_.order().cursor().finished() || office_.draft().suspending()) return;
+  if (office_.is_ending()) return;
   uplinks_.review();
   // From here on the view can stand for the draft.
   if (is_busy() || !office_.scribe.is_settled()) return;

@@ -27,14 +27,13 @@ void SaveBudget::watch() {
 }
 
 void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double supersteps) {
-  constexpr double kAveraged = 8;
   const auto usual = undisturbed_.find(phase);
   if (usual == undisturbed_.end()) {
     if (!is_saving_) undisturbed_[phase] = took / supersteps;
   } else if (is_saving_) {
     lost_[0] += took - supersteps * usual->second;
   } else {
-    usual->second += (took / supersteps - usual->second) / kAveraged;
+    usual->second += (took / supersteps - usual->second) / tuning::kUndisturbedSteps;
   }
 }
 
@@ -53,29 +52,27 @@ void SaveBudget::succeeded() {
 /// The middle one of three, since a single hiccup may have nothing to do with saving. Noise can
 /// also hide a cost, so it is never taken for less than the processor time that the bytes needed.
 Seconds SaveBudget::cost() const {
-  constexpr Seconds kCoreSecondsPerByte = 2e-9;
   double threads = 0;
   for (const auto& member : office_.context.record().members()) {
     if (member.working()) threads += member.info().threads();
   }
   auto lost = lost_;
   std::ranges::sort(lost);
-  return std::max(lost[1],
-                  kCoreSecondsPerByte * static_cast<double>(sent_bytes_) / std::max(threads, 1.0));
+  return std::max(lost[1], tuning::kCoreSecondsPerByte * static_cast<double>(sent_bytes_) /
+                               std::max(threads, 1.0));
 }
 
 /// Even saves that cost this job nothing leave the network to others for half of the time.
 Seconds SaveBudget::interval() const {
-  constexpr Seconds kLeast = 0.5;
-  constexpr double kLeastSupersteps = 4;
   const auto& settings = office_.context.settings();
-  const double percent =
-      settings.save_budget_percent() > 0 ? settings.save_budget_percent() : kDefaultPercent;
-  const Seconds wanted = std::max(
-      {cost() * 100 / percent, 2 * took_, kLeastSupersteps * office_.order().step_s(), kLeast});
+  const double percent = settings.save_budget_percent() > 0 ? settings.save_budget_percent()
+                                                            : tuning::kSaveBudgetPercent;
+  const Seconds wanted = std::max({cost() * 100 / percent, 2 * took_,
+                                   tuning::kLeastStepsBetweenSaves * office_.order().step_s(),
+                                   tuning::kLeastSaveInterval});
   // The last save counts until the next is whole. What it cost is not known until the superstep
   // that it ended in is over.
-  return std::min(is_saving_ ? kNever : wanted, kMostAtRisk - took_);
+  return std::min(is_saving_ ? kNever : wanted, tuning::kMostAtRisk - took_);
 }
 
 }  // namespace bellows::protocol

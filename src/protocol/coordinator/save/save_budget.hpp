@@ -13,9 +13,6 @@ namespace bellows::protocol {
 /// price is the work that a loss would take back, and that has a ceiling.
 class SaveBudget {
  public:
-  static constexpr double kDefaultPercent = 2;
-  static constexpr Seconds kMostAtRisk = 180;
-
   explicit SaveBudget(const Office& office) : office_(office) {}
 
   /// To be called whenever the order may have changed.
@@ -28,7 +25,9 @@ class SaveBudget {
   Seconds interval() const;
   Seconds since_last() const { return office_.context.now() - began_at_; }
   /// Resizes may put a save off until half of the ceiling is at risk.
-  bool is_overdue() const { return office_.context.now() > at_risk_since_ + kMostAtRisk / 2; }
+  bool is_overdue() const {
+    return office_.context.now() > at_risk_since_ + tuning::kMostAtRisk / 2;
+  }
 
  private:
   void superstep_ended(std::uint32_t phase, Seconds took, double supersteps);

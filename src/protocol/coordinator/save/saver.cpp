@@ -7,11 +7,6 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-constexpr int kTriesToRetire = 6;
-
-}  // namespace
 
 void Saver::reset() {
   final_digest_.reset();
@@ -76,15 +71,14 @@ void Saver::follow() {
 /// the first to fail is not taken for the only one. A checkpoint that rode on it waits for the
 /// next, for as long as there is hope: the node at fault may yet mend, or be retired.
 void Saver::failed(const std::string& error) {
-  constexpr Seconds kBetweenTries = 2;
   office_.chronicle.warn("a save failed on " + error);
   const auto& record = office_.draft();
   const bool is_retiring = std::ranges::any_of(record.members(), [&](const wire::Member& member) {
     return retirement_of(record, member.info().id()) != nullptr;
   });
-  const bool is_hopeless = ++failures_ > kTriesToRetire && !is_retiring;
+  const bool is_hopeless = ++failures_ > tuning::kSavesToRetire && !is_retiring;
   if (is_hopeless && !office_.order().save().checkpoint().empty()) checkpointer_.fail(error);
-  retry_at_ = office_.context.after(kBetweenTries);
+  retry_at_ = office_.context.after(tuning::kRetry);
   failed_ = office_.order().save().id();
 }
 
@@ -125,6 +119,7 @@ void Saver::keep(wire::SaveLevel level) {
   if (level >= wire::SAVE_SAFE) report_saved(save);
   failures_ = 0;
   if (!save.repair()) budget_.succeeded();
+  BELLOWS_CHECK(!keeping_ && save.has_cursor() && save.replicate());
   keeping_ = true;
   const auto replace_kept = [this, save] {
     keeping_ = false;
@@ -169,13 +164,13 @@ bool Saver::would_expose_needlessly(std::uint64_t layout) const {
 }
 
 bool Saver::is_last_chance_to_save(Seconds deadline) const {
-  constexpr double kStepsToSave = 3;
-  const Seconds needed = office_.last_moments() + kStepsToSave * office_.order().step_s();
+  const Seconds needed = office_.last_moments() + tuning::kStepsToSave * office_.order().step_s();
   return office_.context.job_time() + needed >= deadline;
 }
 
 void Saver::report_saved(const wire::SaveOrder& save) {
   if (!is_on_two_nodes(save.layout()) || save.step() <= office_.saved_step) return;
+  BELLOWS_CHECK(save.has_cursor() && save.layout() <= office_.order().cursor().layout());
   office_.saved_step = save.step();
   auto event = office_.chronicle.event("saved");
   event.set_step(save.step());
@@ -243,7 +238,7 @@ std::optional<std::uint64_t> Saver::layout_to_drain_into() const {
     const auto committed = record.layout().number();
     return has_leavers(committed) ? std::nullopt : std::optional(committed);
   }
-  if (record.resizes().empty() || record.resizes(0).wave()) return std::nullopt;
+  if (!has_target(record)) return std::nullopt;
   const auto& resize = record.resizes(0);
   const bool is_seeded = std::ranges::all_of(
       resize.nodes(), [&](NodeId node) { return office_.seeding_of(resize, node).seeded(); });
@@ -382,7 +377,7 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   save.set_replicate(replicate);
   // If no node can be blamed for the failures, the last checkpoint must do without the shelves.
   const bool has_stopped = cursor.finished() || office_.context.record().suspending();
-  save.set_in_place(has_stopped && failures_ >= kTriesToRetire);
+  save.set_in_place(has_stopped && failures_ >= tuning::kSavesToRetire);
   if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
   *office_.edit_order().mutable_save() = std::move(save);
 

@@ -11,8 +11,7 @@ namespace bellows::protocol {
 namespace {
 
 std::uint64_t weight(const grid::Face& face) {
-  constexpr std::uint64_t kBookkeeping = 128;
-  return face.cells->size() + kBookkeeping;
+  return face.cells->size() + tuning::kFaceOverheadBytes;
 }
 
 }  // namespace
@@ -88,7 +87,7 @@ void Feeds::review_waiting() {
   bool may_wait = order.steering().seeds_first_s() > 0 && !moves_.empty();
   if (may_wait && (std::exchange(reviewed_order_, order.serial()) != order.serial() ||
                    context_.due(wait_until_))) {
-    Load left(context_.config().info.threads());
+    Load left(context_.threads());
     replicas_.for_each([&](const Replica& replica) {
       if (replica.step == cursor.step()) left.add(replica.cost);
     });
@@ -252,8 +251,7 @@ void Feeds::limit_logs() {
       return entry.second.feed ? entry.second.feed->step : kNoStep;
     };
     auto& last = *std::ranges::min_element(moves_, {}, reached);
-    constexpr Step kUsualLag = 3;
-    if (step < kUsualLag || reached(last) > step - kUsualLag) return;
+    if (step < tuning::kStepsOfLag || reached(last) > step - tuning::kStepsOfLag) return;
     close(last.second, true);
   }
 }

@@ -42,18 +42,16 @@ Seconds Workload::cost_of(TileId tile) const {
 }
 
 Seconds Workload::load() const {
-  Load load(threads());
+  Load load(context_.threads());
   replicas_.for_each([&](const Replica& replica) { load.add(cost_of(replica.id)); });
   return load.seconds();
 }
 
 /// It excuses a longer superstep, so it errs low: an average remembers a crawl for long.
 Seconds Workload::settled_load() const {
-  const auto& record = context_.record();
-  const bool has_target = !record.resizes().empty() && !record.resizes(0).wave();
-  const auto& target = has_target ? record.resizes(0).target() : record.layout();
-  Load before(threads());
-  Load after(threads());
+  const auto& target = next_layout(context_.record());
+  Load before(context_.threads());
+  Load after(context_.threads());
   replicas_.for_each([&](const Replica& replica) {
     const bool is_shadow = shadows_.contains(replica.id);
     const Seconds cost = std::min(cost_of(replica.id), std::ranges::max(replica.latest));
@@ -75,7 +73,7 @@ Seconds Workload::backlog(Step step) const {
   });
   Seconds sum = 0;
   for (auto stage = stages.begin(); std::next(stage) != stages.end(); ++stage) {
-    Load load(threads());
+    Load load(context_.threads());
     replicas_.for_each([&](const Replica& replica) {
       if (replica.step > *stage) return;
       const Seconds cost = cost_of(replica.id);
@@ -88,7 +86,7 @@ Seconds Workload::backlog(Step step) const {
 }
 
 Seconds Workload::missed_by_seeds(Step step) const {
-  Load missed(threads());
+  Load missed(context_.threads());
   for (const auto& [tile, shadow] : shadows_) {
     if (replicas_.find(tile) != nullptr) continue;
     const auto steps = comparisons_.open_before(tile, step);

@@ -37,8 +37,6 @@ class Workload {
     double ratio() const { return there > 0 ? here / there : 0; }
   };
 
-  std::uint32_t threads() const { return context_.config().info.threads(); }
-
   const Context& context_;
   const ShadowMap& shadows_;
   const Comparisons& comparisons_;

@@ -12,7 +12,7 @@ void Headroom::advance(bool awaits_copies) {
   const auto& shelf = context_.config().shelf;
   const std::tuple now_for(context_.shared_view(), order.cursor().layout(), order.kept().id());
   if (std::exchange(expected_for_, now_for) != now_for) expect_copies();
-  const std::uint32_t threads = std::max(1U, context_.config().info.threads());
+  const std::uint32_t threads = context_.threads();
   shelf->keep_room(order.save_is_near() || awaits_copies);
   is_lacking_ = !has_failed_ && shelf->lacking_bytes() > threads * tuning::kRoomAtOnceBytes;
 
@@ -36,7 +36,7 @@ void Headroom::expect_copies() {
   const auto& record = context_.record();
   if (!record.has_restore()) return;
   const auto in_force = context_.layout_in_force();
-  const bool is_draining = !record.resizes().empty() && !record.resizes(0).wave();
+  const bool is_draining = has_target(record);
   const auto& next = is_draining ? record.resizes(0).target() : record.layout();
   const NodeId self = context_.self();
   const auto& settings = context_.settings();

@@ -20,7 +20,7 @@ void PieceSize::arrived(std::uint64_t bytes, Seconds took, bool is_resizing) {
   // The least of a round is the standing queue. The rest is the disk's noise.
   least_of_round_ = std::min(least_of_round_, took);
   if (++pieces_ % tuning::kPiecesInRound != 0) return;
-  const Seconds usual = std::exchange(least_of_round_, kUnknown);
+  const Seconds usual = std::exchange(least_of_round_, kNever);
   const Seconds target = is_resizing ? tuning::kPieceDelayInResize : tuning::kPieceDelay;
   // Going only half way avoids oscillation when others share the queue.
   const double factor = std::sqrt(target / std::max(usual - base_, 1e-6));

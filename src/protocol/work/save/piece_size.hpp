@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 
 #include "base/types.hpp"
 #include "protocol/core/tuning.hpp"
@@ -26,12 +25,10 @@ class PieceSize {
   }
 
  private:
-  static constexpr Seconds kUnknown = std::numeric_limits<Seconds>::infinity();
-
   double least_rate_;
   double bytes_ = tuning::kLeastPieceBytes;
-  Seconds base_ = kUnknown;
-  Seconds least_of_round_ = kUnknown;
+  Seconds base_ = kNever;
+  Seconds least_of_round_ = kNever;
   int pieces_ = 0;
 };
 

@@ -104,9 +104,8 @@ void Saves::advance(const LinkUse& link) {
     context_.send(node, wire::Lane::kBulk, std::move(message));
   }
   if (!duty_) return;
-  constexpr Seconds kReviewInterval = 0.2;
-  if (!duty_->to_pin.empty() && duty_->source != duty_->target && context_.due(next_review_)) {
-    next_review_ = context_.after(kReviewInterval);
+  if (!duty_->to_pin.empty() && duty_->source != duty_->target &&
+      context_.every(tuning::kPinReview, next_review_)) {
     pull_what_cannot_be_pinned();
   }
   limit_waiting();
@@ -164,8 +163,8 @@ void Saves::pull_in_order(std::vector<TileId> tiles) {
 /// The old owner comes first: if it is leaving, its link is idle. It may be a moment late in
 /// hearing of the save, and the new owner a superstep late with the tile.
 std::vector<NodeId> Saves::sources_of(TileId tile, bool frees_old_owner) const {
-  constexpr std::size_t kTriesToFree = 5;
-  std::vector<NodeId> sources(frees_old_owner ? kTriesToFree : 1, owner_of(*duty_->source, tile));
+  std::vector<NodeId> sources(frees_old_owner ? tuning::kTriesToFree : 1,
+                              owner_of(*duty_->source, tile));
   sources.push_back(owner_of(*duty_->target, tile));
   std::erase(sources, context_.self());
   return sources;

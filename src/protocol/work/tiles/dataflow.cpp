@@ -11,25 +11,6 @@
 namespace bellows::protocol {
 namespace {
 
-/// A thread takes several tiles at once until they come to this long, so that the lock is seldom
-/// taken.
-constexpr Seconds kTurn = 40e-6;
-
-/// Faces are gathered into few messages, since each costs both ends a tenth of a millisecond. They
-/// wait for the rest of the border, unless there are so many that the link had better begin.
-constexpr Seconds kGathering = 0.02;
-constexpr std::size_t kGatheredBytes = 1 << 20;
-
-/// A tile that costs this many times the mean goes first, on any thread. Begun late, it would keep
-/// one thread busy while the others had nothing to do.
-constexpr double kCostly = 3;
-
-/// On a machine with several sockets, tiles' memory is moved a few at a time, so that no superstep
-/// is held up. It is looked at again now and then, since saves and other threads give it new
-/// buffers.
-constexpr Step kStepsToPlaceAll = 32;
-constexpr Step kStepsBetweenPlacings = 512;
-
 constexpr grid::SideSet bit(grid::Side side) {
   return grid::SideSet{1} << side;
 }
@@ -50,7 +31,7 @@ Dataflow::Dataflow(const grid::Engine& engine, std::vector<Member> members, std:
     BELLOWS_CHECK(replica.step == first_step_ && (ids_.empty() || ids_.back() < replica.id));
     tiles_[index].home =
         static_cast<std::uint32_t>(std::uint64_t{index} * threads / members.size());
-    tiles_[index].place_at = first_step_ + index % kStepsToPlaceAll;
+    tiles_[index].place_at = first_step_ + index % tuning::kStepsToPlaceAll;
     mean_cost_ += replica.cost / static_cast<double>(members.size());
     ids_.push_back(replica.id);
     cells_.push_back(std::move(members[index].tile));
@@ -160,7 +141,8 @@ void Dataflow::queue_if_ready(Index index) {
   tile.is_queued = true;
   ++(replica.step < horizon_ ? ready_ : waiting_);
   if (tile.is_border()) ++stage_at(replica.step).borders;
-  if (turns_.size() > 1 && replica.cost > std::max(kCostly * mean_cost_, kTurn)) {
+  if (turns_.size() > 1 &&
+      replica.cost > std::max(tuning::kCostlyTile * mean_cost_, tuning::kTurn)) {
     queues_.push_for_any({replica.step, static_cast<float>(-replica.cost), index});
   } else {
     queues_.push({replica.step, tile.is_border() ? 0.0F : 1.0F, index}, tile.home);
@@ -175,12 +157,12 @@ std::span<const TileId> Dataflow::take(std::uint32_t thread) {
     ReadyTiles::Queue& queue = *queues_.next_for(thread, horizon_);
     const ReadyTiles::Entry first = queue.top();
     turn.cursor = stage_at(first.step).cursor;
-    for (Seconds length = 0; length < kTurn && !queue.empty();) {
+    for (Seconds length = 0; length < tuning::kTurn && !queue.empty();) {
       const ReadyTiles::Entry next = queue.top();
       if (next.step != first.step || next.rank != first.rank) break;
       queue.pop();
       const Replica& replica = tiles_[next.tile].replica;
-      length += replica.samples > 0 ? replica.cost : kTurn;
+      length += replica.samples > 0 ? replica.cost : tuning::kTurn;
       begin(next.tile, turn);
     }
   }
@@ -207,7 +189,7 @@ void Dataflow::begin(Index index, Turn& turn) {
                         std::exchange(tile.faces[step % 2], {})});
   if (step < tile.place_at || &turn != &turns_[tile.home]) return;
   turn.items.back().is_to_be_placed = true;
-  tile.place_at = step + kStepsBetweenPlacings;
+  tile.place_at = step + tuning::kStepsBetweenPlacings;
 }
 
 bool Dataflow::copy_pinned(std::uint32_t thread, std::size_t nth) {
@@ -250,8 +232,8 @@ void Dataflow::computed(std::uint32_t thread, std::span<const Seconds> took, Sec
     for (const Seconds seconds : took) unreported_s_ += seconds;
     const bool are_faces_complete =
         !news_.faces.empty() && stage_at(turn.cursor->step()).borders == 0;
-    alarm_ |= are_faces_complete || ready_ == 0 || unreported_s_ >= kGathering ||
-              unreported_bytes_ >= kGatheredBytes;
+    alarm_ |= are_faces_complete || ready_ == 0 || unreported_s_ >= tuning::kFaceGathering ||
+              unreported_bytes_ >= tuning::kFaceBatchBytes;
   }
   alarm_ |= at_horizon_ == tiles_.size() || is_stopped_;
 }

@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/check.hpp"
+
 namespace bellows::protocol {
 
-Load::Load(std::uint32_t threads) : threads_(std::max(1U, threads)) {}
+Load::Load(std::uint32_t threads) : threads_(threads) {
+  BELLOWS_CHECK(threads > 0);
+}
 
 Seconds Load::in_order() const {
   return finish(waiting_);

@@ -11,9 +11,9 @@ namespace bellows::protocol {
 /// A tile's average cost, after one more superstep. Two in a row that are far above it are no
 /// hiccup, and a drain that waited for the average to learn that would be late.
 inline Seconds averaged(Seconds cost, double samples, Seconds took, Seconds took_before) {
-  constexpr double kLeap = 4;
   const Seconds least = std::min(took, took_before);
-  return least < kNever && least > kLeap * cost ? least : cost + (took - cost) / samples;
+  return least < kNever && least > tuning::kCostLeap * cost ? least
+                                                            : cost + (took - cost) / samples;
 }
 
 /// A tile that is live on this node: owned, a shadow, or handed over a moment ago.

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <limits>
 
 #include "grid/reduce/partial.hpp"
+
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -14,7 +15,7 @@ struct Sums {
   grid::Partial partial;
   Seconds cost = 0;
   Seconds longest = 0;
-  Seconds ended_at = -std::numeric_limits<Seconds>::infinity();  ///< By the node's own clock.
+  Seconds ended_at = -kNever;  ///< By the node's own clock.
 
   void count(Seconds took, Seconds now) {
     ++tiles;
