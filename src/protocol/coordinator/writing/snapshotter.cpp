@@ -263,7 +263,8 @@ void Snapshotter::published(Step step) {
     event.set_step(step);
     event.set_file(snapshots.path(order.snapshot(), step));
     event.set_took_s(event.t() - order.began_at());
-    office_.chronicle.log(std::move(event));
+    // The history may have been unreadable when this one was begun.
+    if (!is_done_already(step)) office_.chronicle.log(std::move(event));
     remove(std::string(order.name()));
   }
   while (!spares_.empty() && spares_.begin()->first <= step)
