@@ -3,7 +3,7 @@
 import json
 import math
 import statistics
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
@@ -140,9 +140,9 @@ def reclaim(site):
     share_mib, link_bytes_per_s = site.node_mib // 4, 25e9 / 8
     arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 160]
     lanes = ["--lanes", 16] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
-    digest = _answer(replace(site, threads=3), 9, *arguments)
+    digest = _answer(site, 9, *arguments)
     with Job(site.programs, 9, arguments) as job:
-        job.start(9, "--threads", 3, *lanes)
+        job.start(9, "--threads", site.threads, *lanes)
         job.wait("saved")
         job.release(7)
         released = job.wait("released", 7)
@@ -174,32 +174,38 @@ def _added_by_saves(job, plain):
     return max(ours - theirs for ours, theirs in zip(_durations(job.of("step")), _durations(plain)))
 
 
-def _beyond_usual(steps):
-    """The share by which supersteps outlast the usual one near them. Machines drift, so two runs'
-    own times cannot be compared to a percent."""
-    durations, reach = _durations(steps), 200
-    usual = [
-        statistics.median(durations[max(0, at - reach) : at + reach])
-        for at in range(len(durations))
-    ]
-    return sum(durations) / sum(usual) - 1
+def _lost_to(job, saved):
+    """Seconds by which the supersteps of a save outlast those on either side of it. A machine
+    drifts, so the times of two whole runs cannot be compared to a percent."""
+    longest_save_s, calm_s = 15, 15
+
+    def durations(start, length):
+        return _durations(
+            _between(job, {"t": saved["t"] + start}, {"t": saved["t"] + start + length})
+        )
+
+    during = durations(-longest_save_s, longest_save_s + 1)
+    calm = durations(-longest_save_s - calm_s, calm_s) + durations(1, calm_s)
+    return sum(during) - len(during) * statistics.mean(calm)
 
 
 def budget(site):
     """Two nodes save as often as they do by default"""
-    arguments = site.kestrel(2, 2500)
+    arguments = site.kestrel(2, 3500)
     digest, plain = _undisturbed(site, 2, arguments)
     with Job(site.programs, 2, arguments) as job:
         job.start(2, "--threads", site.threads)
         memory = job.watch_memory()
         _check(job, digest)
-    # From one save to another, so that each is counted with the whole of the rest before it.
-    first, last = job.wait("saved"), job.wait("saved", max(2, len(job.of("saved"))))
-    cost = _beyond_usual(_between(job, first, last)) - _beyond_usual(plain)
+    # The job knows what saves cost once it has made three.
+    first, last = job.wait("saved", 3), job.wait("saved", max(4, len(job.of("saved"))))
+    every_s = (last["t"] - first["t"]) / (len(job.of("saved")) - 3)
+    lost_s = statistics.mean(_lost_to(job, saved) for saved in job.of("saved")[1:])
     held = statistics.median(size for at, size in memory if first["t"] < at < last["t"])
     return [
-        Row("every_s", "between saves, s", (last["t"] - first["t"]) / (len(job.of("saved")) - 1)),
-        Row("cost_percent", "what they cost, %", 100 * cost, 0, at_most=2),
+        Row("every_s", "between saves, s", every_s),
+        Row("lost_s", "lost to each, s", lost_s),
+        Row("cost_percent", "what they cost, %", 100 * lost_s / every_s, at_most=2),
         Row(
             "added_s", "the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5
         ),
