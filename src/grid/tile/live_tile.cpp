@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "grid/call.hpp"
 #include "grid/tile/edges.hpp"
 #include "grid/tile/seams.hpp"
 
@@ -52,7 +53,10 @@ void LiveTile::start() {
 }
 
 bool LiveTile::copy_pinned(std::uint32_t phase) {
-  return phase < blueprint_->phases.size() && pins_.copy_out(blueprint_->phases[phase].changed);
+  if (pins_.empty() || phase >= blueprint_->phases.size()) return false;
+  // The superstep waits for this, so a hang here must be found as a kernel's is.
+  const InCall call({.function = "the copy for a save or a move", .tile = id_, .step = step_ + 1});
+  return pins_.copy_out(blueprint_->phases[phase].changed);
 }
 
 Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {

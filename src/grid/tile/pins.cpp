@@ -22,7 +22,7 @@ std::shared_ptr<const LazyBuffer> Pins::add(std::uint32_t field, const ArrayShap
 
 bool Pins::copy_out(std::span<const std::uint32_t> fields) {
   const auto copied = std::erase_if(pins_, [&](const Pin& pin) {
-    if (std::ranges::find(fields, pin.field) == fields.end()) return false;
+    if (std::ranges::find(fields, pin.field) == fields.end()) return pin.copy.expired();
     if (const auto copy = pin.copy.lock()) copy->make();
     return true;
   });

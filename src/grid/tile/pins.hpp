@@ -22,6 +22,7 @@ class Pins {
   /// Returns once these fields may be changed, and says whether any was pinned. A copy that fails
   /// is a matter for its holder.
   bool copy_out(std::span<const std::uint32_t> fields);
+  bool empty() const { return pins_.empty(); }
 
  private:
   struct Pin {
