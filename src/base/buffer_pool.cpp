@@ -110,9 +110,12 @@ std::uint64_t BufferPool::shortfall(const BlockCounts& wanted) const {
 
 std::size_t BufferPool::add_spare(const BlockCounts& wanted) {
   std::unique_lock lock(mutex_);
-  const auto is_short = [&](const auto& entry) { return missing(entry.first, entry.second) > 0; };
-  const auto found = std::ranges::find_if(wanted, is_short);
-  if (found == wanted.end()) return 0;
+  // There may be no room for all, and then each size must have its share.
+  const auto found = std::ranges::max_element(wanted, {}, [&](const auto& entry) {
+    const auto [size, count] = entry;
+    return static_cast<double>(missing(size, count)) / static_cast<double>(count + 1);
+  });
+  if (found == wanted.end() || missing(found->first, found->second) == 0) return 0;
   const std::size_t size = found->first;
   std::byte* block = take_unbacked(size);
   lock.unlock();

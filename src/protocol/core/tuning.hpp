@@ -101,7 +101,7 @@ inline constexpr int kTrials = 3;
 inline constexpr int kWaves = 16;
 
 /// The bytes of fresh memory that a thread can take without notice: 0.1 s on the slowest machines.
-inline constexpr std::uint64_t kRoomAtOnceBytes = 32 << 20;
+inline constexpr std::uint64_t kRoomAtOnceBytes = 16 << 20;
 
 // ---- In supersteps.
 

@@ -21,7 +21,6 @@ class Shelf::Store {
   Key add(Buffer bytes) {
     const std::lock_guard lock(mutex_);
     memory_bytes_ += bytes.size();
-    expected_bytes_ = excess(expected_bytes_, bytes.size());
     resident_.emplace(next_key_, std::move(bytes));
     return next_key_++;
   }
@@ -60,24 +59,23 @@ class Shelf::Store {
     live_bytes_ = bytes;
   }
 
-  void expect(BlockCounts copies) {
+  void expect(BlockCounts copies, std::uint64_t pin_bytes) {
     const std::lock_guard lock(mutex_);
     next_save_ = std::move(copies);
-    next_save_bytes_ = 0;
-    for (const auto& [size, count] : next_save_) next_save_bytes_ += size * count;
-    if (is_room_kept_) keep(next_save_, next_save_bytes_);
+    pin_bytes_ = pin_bytes;
+    if (is_room_kept_) keep(next_save_, pin_bytes_);
   }
 
   void keep_room(bool is_kept) {
     const std::lock_guard lock(mutex_);
     if (std::exchange(is_room_kept_, is_kept) == is_kept) return;
-    is_kept ? keep(next_save_, next_save_bytes_) : keep({}, 0);
+    is_kept ? keep(next_save_, pin_bytes_) : keep({}, 0);
   }
 
   std::uint64_t lacking_bytes() const {
     const std::uint64_t room = excess(room_for_spares(), buffer_pool().spare_bytes());
     const std::lock_guard lock(mutex_);
-    const std::uint64_t wanted = memory_bytes_ + live_bytes_ + claimed_bytes_ + next_save_bytes_;
+    const std::uint64_t wanted = memory_bytes_ + live_bytes_ + claimed_bytes_ + pin_bytes_;
     return std::min(memory_bytes_, excess(wanted, budget_bytes_)) +
            std::min(room, buffer_pool().shortfall(next_save_));
   }
@@ -87,7 +85,7 @@ class Shelf::Store {
     constexpr std::uint64_t kSomeBytes = 4 << 20;
     std::unique_lock lock(mutex_);
     const BlockCounts copies = next_save_;
-    expected_bytes_ = next_save_bytes_;
+    expected_bytes_ = pin_bytes_;
     lock.unlock();
     for (std::uint64_t made = 0, more = 1; made < kSomeBytes && more > 0; made += more) {
       more = spill_oldest(true);
@@ -98,6 +96,7 @@ class Shelf::Store {
 
   bool claim(std::uint64_t bytes) {
     const std::lock_guard lock(mutex_);
+    expected_bytes_ = excess(expected_bytes_, bytes);
     if (memory_bytes_ + live_bytes_ + claimed_bytes_ + bytes > budget_bytes_) return false;
     claimed_bytes_ += bytes;
     return true;
@@ -183,8 +182,7 @@ class Shelf::Store {
   /// fits in the budget.
   std::uint64_t spill_oldest(bool is_ahead) {
     std::unique_lock lock(mutex_);
-    const std::uint64_t others =
-        live_bytes_ + std::max(claimed_bytes_, is_ahead ? expected_bytes_ : 0);
+    const std::uint64_t others = live_bytes_ + claimed_bytes_ + (is_ahead ? expected_bytes_ : 0);
     if (resident_.empty() || staying_bytes() + others <= budget_bytes_) return 0;
     const auto [key, bytes] = *resident_.begin();
     spilling_.insert(resident_.extract(key));
@@ -258,9 +256,9 @@ class Shelf::Store {
   std::uint64_t live_bytes_ = 0;
   std::uint64_t claimed_bytes_ = 0;
   BlockCounts next_save_;
-  std::uint64_t next_save_bytes_ = 0;
+  std::uint64_t pin_bytes_ = 0;
   bool is_room_kept_ = false;
-  std::uint64_t expected_bytes_ = 0;  ///< Of the room that is kept: not yet filled.
+  std::uint64_t expected_bytes_ = 0;  ///< Of the room that is kept: not yet claimed.
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
 };
@@ -307,8 +305,8 @@ std::shared_ptr<const Blob> Shelf::put_anyway(Buffer bytes, std::uint64_t hash) 
   return blob;
 }
 
-void Shelf::expect(BlockCounts copies) {
-  store_->expect(std::move(copies));
+void Shelf::expect(BlockCounts copies, std::uint64_t pin_bytes) {
+  store_->expect(std::move(copies), pin_bytes);
 }
 
 std::uint64_t Shelf::lacking_bytes() const {

@@ -63,8 +63,8 @@ class Shelf {
 
   /// A tile that is pinned for a save must have room at once, or its superstep would wait for the
   /// disk, or for fresh pages. So the next save's copies are announced, and room is made
-  /// beforehand.
-  void expect(BlockCounts copies);
+  /// beforehand. Only for the `pin_bytes` among them is anything spilled so early.
+  void expect(BlockCounts copies, std::uint64_t pin_bytes);
   /// How much has yet to be spilled or touched for them, as far as the budget allows.
   std::uint64_t lacking_bytes() const;
   /// Does a few megabytes of that. May block, and throws if the disk or the memory fails.

@@ -63,6 +63,12 @@ TEST_F(Pool, MakesSparesAheadOfTimeAndKeepsThemWhileTheyAreWanted) {
   EXPECT_EQ(pool_.spare_bytes() + pool_.used_bytes(), 0);
 }
 
+TEST_F(Pool, MakesSparesOfEachSizeInProportion) {
+  const BlockCounts wanted{{32 << 10, 20}, {48 << 10, 10}};
+  for (int made = 0; made < 15; ++made) pool_.add_spare(wanted);
+  EXPECT_EQ(pool_.shortfall({{32 << 10, 9}, {48 << 10, 4}}), 0);
+}
+
 TEST(Buffer, IsNotRecycledWhileAnotherHoldsIt) {
   Buffer live = Buffer::copy_of("cells");
   const Buffer pinned = live;

@@ -48,7 +48,7 @@ TEST(Shelf, MakesRoomAheadOfTimeForThePinsOfTheNextSave) {
   Shelf shelf(std::make_shared<FakeDisk>(), 350);
   const std::array blobs{put(shelf, 'a'), put(shelf, 'b'), put(shelf, 'c')};
   EXPECT_EQ(shelf.claim(100), nullptr);
-  shelf.expect({{100, 2}});
+  shelf.expect({{100, 4}}, 200);
   EXPECT_EQ(shelf.lacking_bytes(), 150);
   shelf.make_some_room();
   EXPECT_EQ(shelf.lacking_bytes(), 0);

@@ -42,17 +42,19 @@ void Headroom::expect_copies() {
   const auto& settings = context_.settings();
   const bool are_saves_on = !settings.has_save_every() || settings.save_every() > 0;
   BlockCounts copies;
+  std::uint64_t pin_bytes = 0;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
-    const bool is_computed_here = in_force && owner_of(*in_force, tile) == self;
-    const bool is_kept_here = are_saves_on && keeper_of(next, tile) == self;
-    if (!is_computed_here && !is_kept_here && owner_of(next, tile) != self) continue;
+    const bool is_pinned_here =
+        owner_of(next, tile) == self || (in_force && owner_of(*in_force, tile) == self);
+    if (!is_pinned_here && !(are_saves_on && keeper_of(next, tile) == self)) continue;
+    if (is_pinned_here) pin_bytes += context_.engine().packed_bytes(tile);
     const auto earlier = copies_.newest(tile).fields;
     for (std::uint32_t field = 0; field < context_.engine().field_count(); ++field) {
       if (earlier.empty() || earlier[field].version > 0)
         ++copies[context_.engine().field_bytes(tile, field)];
     }
   }
-  context_.config().shelf->expect(std::move(copies));
+  context_.config().shelf->expect(std::move(copies), pin_bytes);
   has_failed_ = false;
 }
 
