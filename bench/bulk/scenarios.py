@@ -191,7 +191,7 @@ def _lost_to(job, saved):
 
 def budget(site):
     """Two nodes save as often as they do by default"""
-    arguments = site.kestrel(2, 3500)
+    arguments = site.kestrel(2, 5000)
     digest, plain = _undisturbed(site, 2, arguments)
     with Job(site.programs, 2, arguments) as job:
         job.start(2, "--threads", site.threads)

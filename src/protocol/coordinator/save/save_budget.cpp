@@ -1,6 +1,7 @@
 #include "protocol/coordinator/save/save_budget.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace bellows::protocol {
 
@@ -31,7 +32,7 @@ void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double super
   if (usual == undisturbed_.end()) {
     if (!is_saving_) undisturbed_[phase] = took / supersteps;
   } else if (is_saving_) {
-    lost_[0] += took - supersteps * usual->second;
+    (office_.order().save_is_near() ? lost_ahead_ : lost_[0]) += took - supersteps * usual->second;
   } else {
     usual->second += (took / supersteps - usual->second) / tuning::kUndisturbedSteps;
   }
@@ -40,7 +41,7 @@ void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double super
 void SaveBudget::began(Seconds waited) {
   began_at_ = office_.context.now() - waited;
   sent_bytes_ = 0;
-  lost_ = {0, lost_[0], lost_[1]};
+  lost_ = {std::exchange(lost_ahead_, 0), lost_[0], lost_[1]};
 }
 
 void SaveBudget::succeeded() {

@@ -43,6 +43,7 @@ class SaveBudget {
   Seconds took_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::array<Seconds, 3> lost_{};  ///< To each of the last saves, the latest first.
+  Seconds lost_ahead_ = 0;         ///< To making room for the next.
 };
 
 }  // namespace bellows::protocol
