@@ -21,6 +21,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 
 - [The shape of the protocol](protocol-shape.md): messages that carry state, one record, and no leases.
 - [One controller](one-controller.md): two dozen mechanisms replaced by one rule, and the three that had to come back.
+- [Fewer ideas](fewer-ideas.md): 58 mechanisms switched off in turn, the six that went, and why the protocol is larger all the same.
 - [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
 - [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
 - [A doubling, second by second](doubling.md): where its 6 s go, a head start that has since been removed, and costly tiles.

@@ -22,7 +22,7 @@ These were weighed on paper; only the last two were built.
 "It failed here and worked there" blames a healthy node whenever a fault of the site ends between the two. So the accused tries
 again, at the same time as all the others, and twice. With sick mounts among the simulator's faults, and its full disks as
 before, 12,000 seeds retired no healthy node. A fault that spares the trial's small file is caught by counting: three
-checkpoints in a row that needed a deputy.
+checkpoints in a row that needed a deputy. (That count has since [been removed](fewer-ideas.md).)
 
 A lone node has nobody to ask. Before it believes that a checkpoint is damaged it writes a small file and reads it back. If that
 differs, its word is worth nothing and the job suspends. Otherwise the checkpoint is passed over, but kept until it is overtaken.

@@ -23,7 +23,7 @@ ours had over 2%. Restoring is probably slow because the news shares those thin 
 
 One thing did grow with the job. If stock had not been taken in 1 s, the coordinator dialled and pinged every node that had yet to report,
 and looked over all of them again for each answer. On cores so busy that this happens, hundreds of handshakes on one link make the
-reports later still. It now asks only those whose parent has reported. None of our runs was slow enough to set this off.
+reports later still. It then asked only those whose parent had reported, and has since [stopped asking](fewer-ideas.md). None of our runs was slow enough to set this off.
 
 ## Machines that are switched off
 

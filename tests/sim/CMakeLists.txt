@@ -34,6 +34,9 @@ add_test(NAME sim_regressions_short_steps
          COMMAND bellows-sim --short-steps
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-short-steps.txt)
 add_test(NAME sim_snapshots COMMAND bellows-sim --seeds 1..1000 --snapshots)
+# A snapshot is begun while the history cannot be read.
+add_test(NAME sim_snapshot_reported_once
+         COMMAND bellows-sim --seed 26038 --weather storm --snapshots --sick-nodes --failing-disk)
 add_test(NAME sim_followed COMMAND bellows-sim --seeds 1..500 --weather storm --followed)
 # Each of these hangs if a leaver goes before its last faces have arrived.
 foreach(seed 254 404 441)
