@@ -74,3 +74,8 @@ the same superstep each time. A parent process could see the signal, but not who
 ordinary losses into a failed job. So the evidence buys what is harmless first: the third time, the last save is written to disk before the job tries again. The job stops at the eighth.
 The count is in the record, since the coordinator is as likely a victim as any. A successor may not have heard the last order, so each setback counts as a range of
 supersteps, and the ranges must overlap. Without that the count began again whenever the coordinator died, and a job of 11 nodes lost them all.
+
+The second victim is no ordinary one: it is the keeper, which has just inherited the deadly tile and holds its only saved copy. If the replay outran the repair, the save died with it, and the job
+went back to its checkpoint. With supersteps of half a millisecond that happened in 3 runs of 45. Now the job waits before that superstep until the repair is done. An ordinary loss seldom waits, since
+the save had been finished by then the first time round. The wait cannot cover a superstep that directly follows the save, because nodes repair only once they have a cursor. So with saves that take less than a
+superstep the loss still happens: again in 3 runs of 45, all of them with a save of the very last superstep. To hold that one too would lengthen every recovery of a job that saves in each superstep.

@@ -50,6 +50,29 @@ class Trial : public Script {
   }
 };
 
+/// As when a kernel gets its process killed, and then that of the node which inherits its tile.
+TEST_P(Trial, TwoLossesInOneSuperstepCostNoSave) {
+  begin(4);
+  const auto kill_owner = [&] {
+    const NodeId owner = protocol::owner_of(cluster().record().layout(), GetParam());
+    for (Machine& machine : cluster().machines()) {
+      if (machine.process && machine.process->id() == owner) machine.process->crash();
+    }
+  };
+  const auto latest_step = [&] { return cluster().alive().front()->gauges().step; };
+  const Step deadly = latest_step() + 1;
+  run_until([&] { return latest_step() == deadly; });
+  kill_owner();
+  // The replay is to outrun the repair.
+  for (Seconds& each : cluster().scenario().kernel_s) each /= 10;
+  run_until_event("rollback");
+  run_until([&] { return latest_step() < deadly; });
+  run_until([&] { return latest_step() >= deadly; });
+  kill_owner();
+  run_until([&] { return events("rollback").size() == 2; });
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+}
+
 TEST_P(Trial, ACrashOnOneNodeRetiresThatNode) {
   begin(4);
   const int victim = GetParam() % 4;

@@ -210,11 +210,12 @@ void Coordinator::step() {
       saver_.review_at_boundary();
     const bool suspends =
         context_.record().suspending() && !checkpointer_.awaits_end_of_iteration();
-    const bool is_held = !is_restoring && !office_.next_cursor->finished() &&
-                         (suspends || resizer_.pace().holds_the_job() ||
-                          office_.chronicle.is_full() || snapshotter_.holds_the_job());
+    const bool is_held =
+        !is_restoring && !office_.next_cursor->finished() &&
+        (suspends || resizer_.pace().holds_the_job() || recovery_.holds_the_job() ||
+         office_.chronicle.is_full() || snapshotter_.holds_the_job());
     if (!is_held) {
-      stepper_.start_step(checkpointer_.needs_every_boundary());
+      stepper_.start_step(checkpointer_.needs_every_boundary() || recovery_.is_wary());
       snapshotter_.begin();
     }
   }

@@ -244,6 +244,8 @@ inline constexpr Seconds kKnockPatience = 5;
 
 // ---- Sick nodes.
 
+/// How long after a loss the job keeps out of that superstep, for the sake of the second copies.
+inline constexpr Seconds kLongestWaitForRepair = 60;
 /// A fault lasts once it has gone on this long, and the others then get as long to fail too.
 inline constexpr Seconds kLasting = 3;
 /// A full disk fails only the saves that spill, so it takes so many to make up for a failure.

@@ -99,6 +99,19 @@ bool Recovery::should_write_first(const wire::Restore& restore) const {
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
 }
 
+/// A resize needs supersteps, and leavers cannot wait. Nor is a link that crawls found without
+/// them.
+bool Recovery::is_wary() const {
+  const auto& order = office_.order();
+  return order.save().repair() && order.kept().level() < wire::SAVE_SAFE &&
+         office_.draft().resizes().empty() && order.release_by() == 0 &&
+         !office_.context.has_passed(began_at_ + tuning::kLongestWaitForRepair);
+}
+
+bool Recovery::holds_the_job() const {
+  return is_wary() && office_.next_cursor->step() + 1 >= office_.draft().setbacks().first_step();
+}
+
 bool Recovery::can_do_without(const wire::Member& member) const {
   const NodeId node = member.info().id();
   if (!member.working()) return true;

@@ -40,6 +40,11 @@ class Recovery {
   /// Whether the last save is known to have a copy of every tile on some other member.
   bool is_save_whole_without(NodeId node) const;
 
+  /// If a kernel got its node killed, it will next kill the node with the only copy of its tile. So
+  /// the job does not come to that superstep again while the save is being repaired.
+  bool is_wary() const;
+  bool holds_the_job() const;
+
   void review();
 
   /// Every tile is live again.
