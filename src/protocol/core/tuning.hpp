@@ -348,7 +348,9 @@ inline constexpr std::size_t kFaceBatchBytes = 1 << 20;
 inline constexpr double kCostLeap = 4;
 /// A stretch cannot be cut short, as some tiles may be at its end already. So if supersteps
 /// suddenly grow long, a release waits for so many. More would gain 4% at most.
-inline constexpr Seconds kLongestStretch = 0.1;
+/// And the history hears of a stretch only at its end, which hides how far a job that hangs has
+/// come. That is not worth it for supersteps of over 30 ms, beside which a barrier is short.
+inline constexpr Seconds kLongestStretch = 0.06;
 inline constexpr std::size_t kStepsInStretch = 4;
 /// Of a stretch's cursors, which every order and every heartbeat carries.
 inline constexpr std::size_t kStretchBytes = 32 << 10;
