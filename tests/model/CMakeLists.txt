@@ -14,6 +14,9 @@ check_model(loss_and_deposed kept LAST_STEP=1)
 check_model(two_tiles kept TILES=2 ELECTIONS=0 LAST_STEP=1)
 
 check_model(steering kept STEERING=1 ELECTIONS=0)
+set(wave WAVES=1 TILES=2 LEAVERS=1 ELECTIONS=0 LOSSES=0)
+check_model(wave kept ${wave})
+check_model(wave_commits witness WAVE_WITNESS ${wave})
 
 check_model(reaches_the_end witness WITNESS LAST_STEP=1)
 check_model(early_release releases BUG_EARLY_RELEASE ELECTIONS=0 LOSSES=0)

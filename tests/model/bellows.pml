@@ -10,6 +10,9 @@
 #ifndef STEERING
 #define STEERING 0
 #endif
+#ifndef WAVES
+#define WAVES 0 /* Or 1, with two tiles and node 0 as the only leaver. */
+#endif
 #ifndef LOSSES
 #define LOSSES 1
 #endif
@@ -57,6 +60,9 @@ init {
   timeout;
 #ifndef SAFETY_ONLY
   PROMISE(progress, job_finishes);
+#endif
+#ifdef WAVE_WITNESS
+  PROMISE(witness, !(has_waved && ledger.layout == 2 && !IN(ledger.members, 0)));
 #endif
 #ifdef WITNESS
   /* A model in which nothing happens keeps every promise. This one must be able to fail. */

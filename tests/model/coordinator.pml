@@ -63,6 +63,25 @@ inline plan() {
   };
 }
 
+/* A wave moves a tile that the drain did not, and commits after it. Its seed may have crossed
+   meanwhile, which is the same here as crossing at once. So it may commit before the drain's switch,
+   and while the drain's save is under way. */
+#define MAY_PLAN_WAVE \
+  (WAVES && !has_waved && R.target == NONE && R.leavers != 0 && !HAS_LEAVERS(R.layout) && \
+   OWNER(O.layout, TILES - 1) == OWNER(R.layout, TILES - 1) && SIZE(STAYERS) >= 2 && \
+   last_layout + 1 + (LOSSES - SIZE(lost)) + (ELECTIONS - ledger.term) < LAYOUTS)
+
+inline plan_wave() {
+  has_waved = 1;
+  last_layout++;
+  R.target = last_layout;
+  OWNER(R.target, 0) = OWNER(R.layout, 0);
+  KEEPER(R.target, 0) = KEEPER(R.layout, 0);
+  next_of(STAYERS, OWNER(R.layout, TILES - 1), pick);
+  OWNER(R.target, TILES - 1) = pick;
+  next_of(STAYERS, pick, KEEPER(R.target, TILES - 1))
+}
+
 #define IS_SEEDED(tile, layout) (nodes[OWNER(layout, tile)].has[tile])
 #ifdef BUG_EARLY_COMMIT
 #define IS_READY (R.target != NONE)
@@ -268,6 +287,7 @@ end:
   :: d_step { RUNS && MAY_STAND_STILL -> has_stood = 1; stands_for = R.target; stands_term = term }
 
   :: d_step { RUNS && MAY_SWAP && MAY_PLAN -> plan(); swap() }
+  :: d_step { RUNS && MAY_SWAP && MAY_PLAN_WAVE -> plan_wave(); swap() }
   :: d_step { RUNS && MAY_SWAP && IS_READY -> R.layout = R.target; R.target = NONE; swap() }
 
   :: d_step {

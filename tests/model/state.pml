@@ -2,7 +2,7 @@
 
 #define NODES 4
 #define TERMS 2
-#define LAYOUTS (2 + ELECTIONS + LOSSES)
+#define LAYOUTS (2 + WAVES + ELECTIONS + LOSSES)
 #define NONE 7 /* As a step or a layout. */
 
 typedef Record {
@@ -120,3 +120,4 @@ inline forget_first_coordinator() {
 /* The controller stands the job still once at most, and has a shadow start afresh once. */
 bit has_stood, has_started_afresh, stands_term;
 byte stands_for = NONE;
+bit has_waved;
