@@ -67,7 +67,7 @@ the doubtful ran 21 simulated resizes of 16 to 58 nodes, and larger sweeps, some
 
 | Removed | Failures without it | What does its work |
 |---|---|---|
-| A thread stood idle for a costlier tile that was nearly ready | 4 of 50,000 | Costly tiles still go first once they are ready |
+| A thread stood idle for a costlier tile that was nearly ready | 4 of 50,000 | Nothing, as it turned out: five seeds in a million stalled for 2.0 to 2.5 s, so it is back, in `work/agenda` |
 | Unchecked shadows computed before checked ones | 5 of 50,000, with the next and the courier | The oldest go first |
 | Connections were opened ahead of a switch | The same. With handshakes of 0.3 s, 500 nodes stalled 0.35 s either way | Faces have most of a superstep to arrive |
 | A handover waited for the beginning of a superstep | 7 of 50,000, with the rule for few tiles, which stays | It costs a write to the ledger at worst, as it always did with short supersteps |

@@ -340,6 +340,9 @@ inline constexpr Seconds kLeastBottleneck = 0.01;
 
 /// Shorter kernels make no stall that matters, in whatever order they run, so they may be queued.
 inline constexpr Seconds kShortKernel = 0.1;
+/// A thread is kept free for a costlier tile if that saves this much, and for no longer than that.
+inline constexpr Seconds kWorthAThread = 4 * kShortKernel;
+inline constexpr Seconds kWaitForAFace = 0.25;
 /// For each thread, in a resize, so that none waits for the protocol's.
 inline constexpr std::size_t kMostQueuedKernels = 8;
 /// Faces for one node are sent once they come to this, so that no message is huge.

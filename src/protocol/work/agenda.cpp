@@ -31,18 +31,18 @@ void Agenda::begin() {
   std::size_t count = 0;
   Seconds sum = 0;
   Seconds cheapest = kNever;
-  Seconds longest = 0;
+  longest_ = 0;
   replicas_.for_each([&](const Replica& replica) {
     if (!is_owned(replica.id) && !shadows_.contains(replica.id)) return;
     load.add(replica.cost);
     ++count;
     sum += replica.cost;
     cheapest = std::min(cheapest, replica.cost);
-    longest = std::max(longest, replica.cost);
+    longest_ = std::max(longest_, replica.cost);
   });
   // Costliest first is nearly always best. But not always, and at first no cost is known.
   keeps_order_ = (count > 0 && sum == 0) ||
-                 (longest > tuning::kShortKernel &&
+                 (longest_ > tuning::kShortKernel &&
                   load.in_order() < load.costliest_first() - 2 * tuning::kShortKernel);
   long_cost_ =
       keeps_order_ || count < 4 * threads
@@ -96,7 +96,33 @@ std::int64_t Agenda::place_among_long(const Replica& replica) const {
   return UINT32_MAX - static_cast<std::int64_t>(std::min<double>(1e6 * replica.cost, UINT32_MAX));
 }
 
-// ---- Whether a shadow may take a thread.
+// ---- When a tile may take a thread.
+
+Seconds Agenda::earliest_start(const Replica& replica, const Run& run) const {
+  const Seconds until = replica.step >= duties_.step ? yields_until(replica) : 0;
+  return !context_.has_passed(until) || may_start(replica, run) ? until : kNever;
+}
+
+/// A costlier tile whose last face is a moment late keeps its claim to a thread.
+Seconds Agenda::yields_until(const Replica& replica) const {
+  if (longest_ < tuning::kWorthAThread) return 0;
+  std::size_t claims = 0;
+  Seconds until = kNever;
+  replicas_.for_each([&](const Replica& other) {
+    if (other.is_running()) return void(++claims);
+    const bool is_due =
+        other.step == duties_.step && (is_owned(other.id) || shadows_.contains(other.id));
+    if (!is_due || other.cost < long_cost_ || place_among_long(other) >= place_among_long(replica))
+      return;
+    const Seconds at_stake = keeps_order_ ? other.cost : other.cost - replica.cost;
+    const Seconds patient_until =
+        std::max(duties_.began_at, other.ran_until) + std::min(at_stake / 4, tuning::kWaitForAFace);
+    if (at_stake < tuning::kWorthAThread || context_.now() >= patient_until) return;
+    ++claims;
+    until = std::min(until, patient_until);
+  });
+  return claims >= context_.threads() && until != kNever ? until : 0;
+}
 
 bool Agenda::may_start(const Replica& replica, const Run& run) const {
   if (run.as_owner || duties_.owned.empty() || is_owned(replica.id)) return true;

@@ -38,7 +38,7 @@ class Agenda {
   void begin();
   /// As Replicas::Rules.
   std::optional<Run> next_run(const Replica& replica) const;
-  bool may_start(const Replica& replica, const Run& run) const;
+  Seconds earliest_start(const Replica& replica, const Run& run) const;
 
  private:
   bool is_owned(TileId tile) const {
@@ -47,6 +47,8 @@ class Agenda {
   std::int64_t rank_as_owner(const Replica& replica) const;
   std::int64_t rank_as_shadow(const Replica& replica) const;
   std::int64_t place_among_long(const Replica& replica) const;
+  Seconds yields_until(const Replica& replica) const;
+  bool may_start(const Replica& replica, const Run& run) const;
   bool leaves_time_for_own_tiles(const Replica& shadow, Seconds step_s) const;
 
   const Context& context_;
@@ -56,6 +58,7 @@ class Agenda {
   const Shadows& shadows_;
   const Share& share_;
   Seconds long_cost_ = kNever;
+  Seconds longest_ = 0;
   bool keeps_order_ = false;
 };
 

@@ -42,8 +42,8 @@ class Work : private Replicas::Rules {
   std::optional<Run> next_run(const Replica& replica) const override {
     return agenda_.next_run(replica);
   }
-  bool may_start(const Replica& replica, const Run& run) const override {
-    return agenda_.may_start(replica, run);
+  Seconds earliest_start(const Replica& replica, const Run& run) const override {
+    return agenda_.earliest_start(replica, run);
   }
   void computed(const Replica& replica, Computed computed) override;
   void threw(TileId tile, const Run& run, const std::string& error) override;

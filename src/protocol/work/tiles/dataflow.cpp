@@ -249,7 +249,7 @@ void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
     return;
   }
   tile.is_running = false;
-  tile.replica.advance(took);
+  tile.replica.advance(took, now);
   stage.sums.count(took, now);
   for (const grid::Face& face : item.faces) unreported_bytes_ += face.cells->size();
   std::ranges::move(item.faces, std::back_inserter(news_.faces));

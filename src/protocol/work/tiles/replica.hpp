@@ -24,16 +24,18 @@ struct Replica {
   std::uint32_t samples = 0;  ///< With none, `cost` is a guess.
   std::array<Seconds, 2> latest{kNever, kNever};  ///< What its last two supersteps took.
   Seconds running_since = kNever;
+  Seconds ran_until = -kNever;
 
   bool is_running() const { return running_since != kNever; }
   Seconds time_left(Seconds now) const { return std::max(0.0, running_since + cost - now); }
 
   /// It has run one more superstep.
-  void advance(Seconds took) {
+  void advance(Seconds took, Seconds now) {
     samples = std::min<std::uint32_t>(samples + 1, tuning::kAveragedSteps);
     cost = averaged(cost, samples, took, samples > 1 ? latest[0] : 0);
     latest = {took, latest[0]};
     running_since = kNever;
+    ran_until = now;
     ++step;
   }
 };

@@ -150,7 +150,7 @@ void Replicas::advance(bool wants_each) {
   for (auto next = runnable_.begin(); next != runnable_.end() && has_free_thread();) {
     auto& slot = slots_.at((next++)->second);
     const auto run = rules_.next_run(slot.replica);
-    if (run && !rules_.may_start(slot.replica, *run)) continue;
+    if (run && !context_.due(rules_.earliest_start(slot.replica, *run))) continue;
     runnable_.erase(*std::exchange(slot.place, std::nullopt));
     if (run) compute(slot, *run);
   }
@@ -187,7 +187,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
     auto& replica = returned->replica;
     result.value->took += result.took;
-    replica.advance(result.value->took);
+    replica.advance(result.value->took, context_.now());
     BELLOWS_CHECK(replica.step == tile->step());
     result.value->began_at = began_at;
     rules_.computed(replica, std::move(*result.value));

@@ -44,8 +44,8 @@ class Replicas {
     virtual ~Rules() = default;
     /// Faces apart, whether and how the replica may compute.
     virtual std::optional<Run> next_run(const Replica& replica) const = 0;
-    /// Whether it should take a free thread now. If not, it is asked again at every advance().
-    virtual bool may_start(const Replica& replica, const Run& run) const = 0;
+    /// When it should take a free thread. Until then it is asked again at every advance().
+    virtual Seconds earliest_start(const Replica& replica, const Run& run) const = 0;
     virtual void computed(const Replica& replica, Computed computed) = 0;
     virtual void threw(TileId tile, const Run& run, const std::string& error) = 0;
 
