@@ -113,6 +113,15 @@ TEST(Controller, NothingWaitsForOneThatIsSilent) {
   EXPECT_EQ(ruling.followers[0].verdict, Verdict::kSilent);
 }
 
+TEST(Controller, AGrowJudgesOnlyACrawlerWhileItsSeedsAreComing) {
+  const auto while_seeding = [](Follower follower) {
+    follower.is_seeded = follower.is_checked = false;
+    return rule_on(wave(), {follower}).followers[0].verdict;
+  };
+  EXPECT_EQ(while_seeding(newcomer(8, 0, 2)), Verdict::kSeeding);
+  EXPECT_EQ(while_seeding(newcomer(20, 0, 5)), Verdict::kTooSlow);
+}
+
 TEST(Controller, ANewcomerThatWouldSlowTheJobIsTooSlow) {
   EXPECT_EQ(rule_on(wave(), {newcomer(5, 0, 1.25)}).followers[0].verdict, Verdict::kTooSlow);
   EXPECT_EQ(rule_on(wave(), {newcomer(1, 0, 5)}).followers[0].verdict, Verdict::kTooSlow);

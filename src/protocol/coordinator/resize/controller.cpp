@@ -65,8 +65,10 @@ bool is_too_slow(const Conditions& job, const Baseline& baseline, const Follower
     return job.time_left_s == kNever && follower.is_checked &&
            follower.load_s > ceiling_of(job, baseline);
   if (sets_the_pace(job, follower)) return false;
-  return crawls(job, follower) ||
-         (follower.slowdown > 0 && follower.settled_load_s > baseline.affordable_s);
+  // Seeds that pour in, and their fresh memory, can halve a machine's speed. A grow can wait to
+  // see.
+  const bool is_timed = follower.slowdown > 0 && (follower.is_seeded || !job.is_wave);
+  return crawls(job, follower) || (is_timed && follower.settled_load_s > baseline.affordable_s);
 }
 
 /// What is left of its debt after a superstep of `step_s`, and so many `more` that wait for
