@@ -51,14 +51,21 @@ class SecurityTest : public NetTest {
     tcp::socket near = relay.accept();
     near.non_blocking(true);
     tcp::socket far = intrude(b, "");
+    relay.non_blocking(true);
     Bytes seen;
     EXPECT_TRUE(run_until({&a, &b}, [&] {
+      // On a busy machine the sender may lose patience, and dial again.
+      asio::error_code none;
+      if (tcp::socket again = relay.accept(none); !none) {
+        (near = std::move(again)).non_blocking(true);
+        far = intrude(b, "");
+      }
       Bytes out;
       Bytes back;
       read_into(out, near);
       read_into(back, far);
-      asio::write(far, asio::buffer(out));
-      asio::write(near, asio::buffer(back));
+      asio::write(far, asio::buffer(out), none);
+      asio::write(near, asio::buffer(back), none);
       seen += out;
       return !b.arrivals.empty();
     }));
