@@ -122,6 +122,9 @@ std::optional<Aim> Planning::choose_aim() {
   if (std::ranges::any_of(record.members(), &wire::Member::queued) &&
       std::ranges::none_of(record.members(), holds_up_queue))
     return {};
+  // A shadow that differs aborts every resize, and with it any drain.
+  const bool is_draining = has_tiles_on_leavers(office_.context.view(), record.layout());
+  if (is_draining && is_a_newcomer_in_dispute(record)) return {};
   if (has_room_for_wave() && !waiting_newcomers().empty()) {
     return uplinks_.may_have_room() ? std::optional(Aim::kWave) : std::nullopt;
   }
