@@ -77,5 +77,5 @@ supersteps, and the ranges must overlap. Without that the count began again when
 
 The second victim is no ordinary one: it is the keeper, which has just inherited the deadly tile and holds its only saved copy. If the replay outran the repair, the save died with it, and the job
 went back to its checkpoint. With supersteps of half a millisecond that happened in 3 runs of 45. Now the job waits before that superstep until the repair is done. An ordinary loss seldom waits, since
-the save had been finished by then the first time round. The wait cannot cover a superstep that directly follows the save, because nodes repair only once they have a cursor. So with saves that take less than a
-superstep the loss still happens: again in 3 runs of 45, all of them with a save of the very last superstep. To hold that one too would lengthen every recovery of a job that saves in each superstep.
+the save had been finished by then the first time round. At first the wait could not cover a superstep that directly follows the save, because nodes repair only once they have a cursor, and 3 runs
+of 45 still lost the save. So that cursor now comes with word to wait. It lengthens such a recovery by the repair, but this case arises only where a whole save takes less than a superstep.

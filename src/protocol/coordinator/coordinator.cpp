@@ -215,10 +215,13 @@ void Coordinator::step() {
         (suspends || resizer_.pace().holds_the_job() || recovery_.holds_the_job() ||
          office_.chronicle.is_full() || snapshotter_.holds_the_job());
     if (!is_held) {
+      // Nodes repair only once they have a cursor, so an era's first is issued all the same.
+      if (!office_.next_cursor->finished() && recovery_.holds_the_job()) stepper_.hold();
       stepper_.start_step(checkpointer_.needs_every_boundary() || recovery_.is_wary());
       snapshotter_.begin();
     }
   }
+  if (!recovery_.is_wary()) stepper_.let_go();
   if (!office_.is_running()) return;
   const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());
   saver_.follow();

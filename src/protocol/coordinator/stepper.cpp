@@ -206,6 +206,17 @@ std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
   return due > cursor.step() ? due - cursor.step() : every;
 }
 
+void Stepper::hold() {
+  office_.edit_order().set_is_held(true);
+}
+
+void Stepper::let_go() {
+  if (!office_.order().is_held()) return;
+  auto& order = office_.edit_order();
+  order.set_is_held(false);
+  if (order.has_cursor()) order.mutable_cursor()->set_issued_at(office_.context.job_time());
+}
+
 void Stepper::start_step(bool needs_every_boundary) {
   BELLOWS_CHECK(office_.next_cursor.has_value());
   BELLOWS_CHECK(!office_.order().has_cursor() ||

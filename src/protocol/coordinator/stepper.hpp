@@ -31,6 +31,9 @@ class Stepper {
   /// Issues Office::next_cursor, under the committed layout if all have heard of it. Short
   /// supersteps go several at a time, unless something `needs_every_boundary`.
   void start_step(bool needs_every_boundary);
+  /// Nodes do not begin the superstep that they are told of next, until they are let go.
+  void hold();
+  void let_go();
 
  private:
   using Lines = std::vector<std::string>;

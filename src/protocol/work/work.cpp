@@ -75,7 +75,7 @@ void Work::follow_record_and_order() {
   const bool new_step = order.cursor().step() != duties_.step;
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
-  if (!new_view && !new_step) return;
+  if ((!new_view && !new_step) || order.is_held()) return;
   if (replicas_.are_all_lent() && !is_at_rest()) {
     replicas_.recall();
     agenda_.begin();
