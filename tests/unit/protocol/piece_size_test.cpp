@@ -62,6 +62,13 @@ TEST(PieceSize, GivesWayToSeedsButStillGetsDone) {
   EXPECT_LT(outcome.took, 310);
 }
 
+TEST(PieceSize, IsDoneInTimeThoughTheServerIsSlowToAnswer) {
+  const auto outcome =
+      write({.bytes_per_s = 1e8, .part_bytes = 6e9, .latency = 0.15, .rate_known = true});
+  EXPECT_LT(outcome.took, 310);
+  EXPECT_LT(outcome.longest_queue, 0.07);
+}
+
 TEST(PieceSize, IsNotStarvedByAnErraticServer) {
   EXPECT_LT(write({.latency = 0.02, .jitter = 0.2}).took, 700);
 }

@@ -10,8 +10,12 @@ PieceSize::PieceSize(std::uint64_t part_bytes, Seconds within)
     : least_rate_(std::max(static_cast<double>(part_bytes), tuning::kLeastPieceBytes) / within) {}
 
 std::uint64_t PieceSize::next(double link_bytes_per_s) const {
-  const double most =
-      link_bytes_per_s > 0 ? link_bytes_per_s * tuning::kPieceDelay : tuning::kMostPieceBytes;
+  // Where the server is slow to answer even a small piece, short queues would mean no end.
+  const Seconds answer = pieces_ == 0 ? 0 : std::min(base_, tuning::kSlowestServer);
+  const double needed = std::min(2 * least_rate_, link_bytes_per_s) * answer;
+  const double most = link_bytes_per_s > 0
+                          ? std::max(link_bytes_per_s * tuning::kPieceDelay, needed)
+                          : tuning::kMostPieceBytes;
   return static_cast<std::uint64_t>(std::max(std::min(bytes_, most), tuning::kLeastPieceBytes));
 }
 
