@@ -39,13 +39,13 @@ def storm(job, dice):
     memory = dice.choice([None, None, "48M"])
     staying = []
 
-    def add():
+    def add(memory=memory):
         staying.append(job.node(next(names), threads=dice.randint(1, 4), memory=memory))
 
     def take(how):
         staying.pop(dice.randrange(len(staying))).signal(how)
 
-    add(), add()
+    add(None), add(None)  # The largest grids would not fit on two small nodes.
     job.events.wait("step")
     until = time.monotonic() + STORM_S
     while time.monotonic() < until:
