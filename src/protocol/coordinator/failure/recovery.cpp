@@ -109,7 +109,9 @@ bool Recovery::is_wary() const {
 }
 
 bool Recovery::holds_the_job() const {
-  return is_wary() && office_.next_cursor->step() + 1 >= office_.draft().setbacks().first_step();
+  const Step next = office_.next_cursor->step() + 1;
+  const auto& setbacks = office_.draft().setbacks();
+  return is_wary() && next >= setbacks.first_step() && next <= setbacks.last_step();
 }
 
 bool Recovery::can_do_without(const wire::Member& member) const {
