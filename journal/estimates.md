@@ -85,7 +85,16 @@ half an old superstep.
 Timing both halves of simulated drains also showed that the estimate had two errors which cancelled. It had the seeds up to
 50% too slow, and the save 2 to 4 s too fast. Each half now loses what a plain save does to its stragglers.
 
+## A constant that was tuned to a test
+
+Faces and seeds hinder each other, and the estimate learns by how much from the saves. That figure was capped by `kMostHindrance`, whose value had been chosen so that one test passed.
+It is gone. Without racks, the cap is now the time that the save would take alone. With racks, it is the unevenness that sizing already allows for.
+
+We checked this on 110 simulated releases at 11 sites, seven of which no test uses, and 107 were within 25%. The others were estimated at 0.68 and 0.74 of what they took (one node of 32,
+with supersteps of 1 s) and at 1.31 (fast links behind 2:1 uplinks). A model of the racks, with no hindrance at all, was simpler but gave 0.73 in a test.
+
 ## Still wrong
 
 Before the first save nothing is known of the links. And a release that takes two or three supersteps can
 always be one out, if noise makes it miss a boundary.
+A second request that comes 10 s into a drain is estimated at about 0.7 of what it takes.

@@ -102,7 +102,43 @@ for a deadline that fresh seeds would have met. It is now one comparison in the 
 ## The other cures
 
 - **Newcomers waited** for balancing, for a queue of leavers, and for a drain to end. Balancing now gives way, a queue holds up no wave, and a drain that is
-  short of receivers takes them on. They still wait for a drain that is more than half done, and in a deep shrink that can exceed 20 s.
+  short of receivers takes them on. [The next section](#grants-among-reclaims) has what we did about the rest.
 - **Estimates were too high** because they took the last superstep as the job's own, when an earlier drain had already lengthened it, and multiplied that again.
 - **One drain waited for another** until 70 s were left, whatever it needed. It now goes by the rate that the drain ahead is getting. That cured 8 of the 8 such seeds that we had.
 - **Balancing** is done only once what it would have saved, over censuses that agree, exceeds its cost. This is the rule for renting or buying skis.
+
+## Grants among reclaims
+
+A newcomer is to have work within 20 s, and one that came during a drain waited for all of it. Three rules changed that.
+
+- **A wave is seeded beside a drain** that has receivers enough and time in hand. It commits after the drain, which never waits for it. The model has this case.
+- **A leaver queues** if the drain under way is more than 2 s old while newcomers wait. Before, it had the drain planned again, and the newcomers' seeds went with it.
+- **The queue waits for the waves,** while its deadline allows.
+
+The stories are the testbed's model with 32 nodes, to which 16 come while 8 or 20 go, within 40 or 90 s. A cell has the least, the median and the most of 24 stories, for the
+newcomer that waited longest in each.
+
+| Costs | Before, s | After, s | The slowest release, median, s |
+|---|---|---|---|
+| Even | 26.1, 37.3, 48.8 | 18.5, 21.3, 34.2 | 46 before, 70 after |
+| Skewed | 22.5, 28.7, 38.5 | 15.6, 19.7, 27.9 | 48 before, 72 after |
+
+**So about half of such stories still miss the 20 s, and releases pay for the gain.** The slowest took 81 s of its 120. Over eight stories, the first rule alone gave 26 to 40 s,
+the second alone 29 to 48, both 18 to 28, and all three 17 to 24. Keeping waves off the tiles of a drain's receivers was worse, at 18 to 37.
+
+**Saves among grows.** A save gives way to seeds, so grows in a row left a job without one for 254 to 287 s. A save that has left work at risk for 90 s now
+takes the right of way, and the gap is 119 to 143 s. Beginning it again as an urgent one threw away what had crossed, and was worse than doing nothing (244 s against 214).
+Drains without end, each shorter than a save, can still starve it. Our cure for that left jobs exposed, and we dropped it.
+
+## What the sweeps said of the rest
+
+We switched off 16 mechanisms of resizing, one at a time, each against the scripted tests and 120,000 seeds, of which 2 failed with all on. We hoped to delete some, and deleted none.
+
+| Without | Result |
+|---|---|
+| The waiting that a resize is still owed between its commit and its switch | 2,410 seeds fail |
+| The bound on standing still | 2,270 |
+| Allowing for machines that were measured as slower | 100 |
+| Four that no test and no such sweep missed, together | 16 of 500,000 calm seeds, against 9 |
+
+**A sweep of 100,000 cannot see what a million is judged by.** A mechanism that was removed on such evidence cost five stalls in a million, and [came back](fewer-ideas.md#what-was-removed).
