@@ -346,7 +346,11 @@ BREACHES = {
     "the_sick_are_named": [
         lambda s: s.history.remove(retire(s).naming),
         lambda s: sicken(s, "e", "failing_writes", since=40),
-        lambda s: sicken(s, "stranger", "hung_mount", since=40),
+        lambda s: sicken(s, "stranger", "failing_allocations", since=40),
+        lambda s: (
+            sicken(s, "stranger", "odd_rounding", since=40),
+            s.note(41, "node_exit", node="stranger", code=1),
+        ),
     ],
     "the_sick_leave_with_an_error": [
         lambda s: retire(s).retired.update(code=0),

@@ -33,6 +33,13 @@ def _when_due(record, met):
     return max(met + NAMED_WITHIN_S, again["t"] + record.failure_timeout if again else 0)
 
 
+def _had_no_memory_to_join(record, sickness, ended):
+    """The job never heard of such a node, and so cannot name it."""
+    has_joined = record.events("joined", node=ended["node"])
+    is_starved = sickness.details["ailment"] == "failing_allocations"
+    return is_starved and ended["code"] > 0 and not has_joined
+
+
 def only_the_sick_are_blamed(record):
     """A node is named only for a sickness that it has met, a spoilt copy or a poor link."""
     for naming in record.events(*_NAMINGS):
@@ -61,8 +68,8 @@ def the_sick_are_named(record):
             _was_asked_for(record, node, gone) or _was_struck(record, node, 0, gone)
         ):
             continue
-        if gone < due and ended["code"] > 0 and not record.events("joined", node=node):
-            continue  # It failed as it started, and the job never heard of it.
+        if gone < due and _had_no_memory_to_join(record, sickness, ended):
+            continue
         yield f"{node} had {sickness.details['ailment']} {record.when(met)}, and was not named"
 
 
