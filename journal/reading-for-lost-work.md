@@ -35,12 +35,18 @@ sleeping nodes) has to be told. The simulator does not amend.
 - **Exports written by the nodes** let whoever may steer a job name a folder for them to write in. With a link in the draft's place, a colleague who could only read
   JOB overwrote a file of the owner's with 400 MB of cells. A node now writes only in a folder of its owner's, which it keeps open. A colleague who ran a node of their own could
   have done the like through the names of checkpoints, drafts and machines. So no path leaves its disk's folder any more, and only a file named as a draft is written in place.
+- **A kernel that gets its process killed** went on to kill the only holder of its tile, which a test showed now and then. [The job now waits for the repair](second-opinion.md#a-kernel-that-gets-its-process-killed).
+- We found nothing wrong in pins that are copied on demand, in faces that are moved rather than copied, or in threads that wait awake.
 
 ## A different program for each seed
 
 The other test programs were written by people who knew what the runtime does. `tests/programs/medley.cpp` draws one from a seed: one to three dimensions, periodic or not, staggered
 and wide fields, a different halo on each side in each phase, edge rules, swaps, scratch in the margins, and a time loop that follows its own reductions. It also computes the same on
 whole arrays, without the runtime. `tests/e2e/medleys.py` runs it on real nodes of up to four threads, which join, leave or are killed about twice a second, and then suspends, amends and resumes it.
+
+It found no bug. In one process, 200 programs matched their references. On nodes, 276 did, over 1.3 million supersteps, 2,259 resizes and 770 rollbacks, on the commits of one morning.
+Of those, 27 ran under ThreadSanitizer and 12 under AddressSanitizer, with no report. Five more runs failed by the driver's own fault. Two counted output from beyond an amendment, one amended the job to
+an iteration that it had passed, and two gave it too little memory to start.
 
 ## Suspicions that proved false
 
@@ -49,6 +55,7 @@ whole arrays, without the runtime. `tests/e2e/medleys.py` runs it on real nodes 
 - *A chunk lands in a buffer that has been used again.* The connection holds the buffer until the chunk has ended, and the tile is checked against its hash.
 - *A rejoining node overwrites the files that its earlier self spilled.* They are created exclusively, and checked when they are read.
 - *An amended job's movie keeps the old program's later frames.* The first new frame cuts them off. Their files stay.
+- *A thread that makes room at the lowest priority starves while it holds a lock.* It is only made nice, and holds no lock while it touches pages or spills. We read this, and did not provoke it.
 - *Fortran's large local arrays are shared between threads.* Programs are built with `-frecursive`.
 
 ## What is left
