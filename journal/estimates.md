@@ -93,8 +93,11 @@ It is gone. Without racks, the cap is now the time that the save would take alon
 We checked this on 110 simulated releases at 11 sites, seven of which no test uses, and 107 were within 25%. The others were estimated at 0.68 and 0.74 of what they took (one node of 32,
 with supersteps of 1 s) and at 1.31 (fast links behind 2:1 uplinks). A model of the racks, with no hindrance at all, was simpler but gave 0.73 in a test.
 
+**A test timed the wrong nodes.** It held the estimate for a request that comes 10 s into a drain against the slowest leaver's time, which ran from a signal
+10 s before that request. So an estimate of 33.3 s failed against 44.6 s, when the last node went 36.7 s after the request. It now times from the request, to the same 25%.
+
 ## Still wrong
 
 Before the first save nothing is known of the links. And a release that takes two or three supersteps can
 always be one out, if noise makes it miss a boundary.
-A second request that comes 10 s into a drain is estimated at about 0.7 of what it takes.
+A request that has to queue behind a skewed drain was estimated at 1.27 and 1.46 of what it took.

@@ -143,6 +143,7 @@ void Director::on_exit(const Process& process, const protocol::Outcome& outcome)
   }
   if (resting_) return;
   scene_->held_node_s += held_s(process);
+  scene_->figures["all_gone_s"] = cluster_.now() - scene_->began_at;
   const auto signalled = scene_->signalled_at.find(&process);
   const bool was_signalled = signalled != scene_->signalled_at.end();
   scene_->releases.push_back(cluster_.now() -

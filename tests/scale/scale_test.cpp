@@ -119,7 +119,8 @@ TEST(Scale, ARequestDuringADrainGetsNoFalseWarning) {
                              .rest_steps = 12,
                              .acts = {{.release = 8, .sigterm = 20, .wait_s = 10, .over_s = 2}}});
   ASSERT_EQ(figures["failure"], "");
-  const Seconds took = figures["acts"][0]["release_s"];
+  // From the request, as the estimate is. The others were signalled ten seconds before it.
+  const Seconds took = figures["acts"][0]["all_gone_s"];
   EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, took / 4);
   EXPECT_EQ(figures["acts"][0]["warnings"], 0);
 }
