@@ -233,12 +233,18 @@ def spills(site):
     ]
 
 
+@cache
+def _testbed(link_mbit):
+    """A process can make only one."""
+    return Testbed(Scenario("floor", "", 0, nodes=8, link_mbit=link_mbit))
+
+
 def floor(site):
     """Four nodes become eight, on links that halos fill in supersteps of about 60 ms"""
     node_mib, link_mbit = 48, 100
     wire = link_mbit * 125_000 * PAYLOAD_SHARE
     arguments = ["--state-mib", 4 * node_mib, "--noise", 7, "--steps", 400]
-    testbed = Testbed(Scenario("floor", "", 0, nodes=8, link_mbit=link_mbit))
+    testbed = _testbed(link_mbit)
     digest = _answer(site, 4, *arguments)
     options = ["--save-every", 100_000]
     with Job(site.programs, 4, arguments, options, testbed.hosts, testbed.driver_address) as job:
