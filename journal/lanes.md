@@ -2,13 +2,12 @@
 
 Every byte of a save or a seed used to pass through Protocol Buffers on the protocol's one thread. Now the protocol hands a transfer to a
 `Carrier`, whose lane threads send from pinned tile memory and receive into its final place. The first save of 4 GiB a node took 4.3 s,
-where the review of the old path had found 68 s. This still stands. The lines are in `bench/results/round2-bulk.txt`.
+where the review of the old path had found 68 s. This still stands. The lines are in `bench/results/bulk.txt` and `round2-bulk.txt`.
 
 ## Pins
 
-A save takes a reference to a tile's buffer. Whichever thread is about to rewrite a pinned buffer takes another from the pool first, so
-the boundary copies nothing. The pool matters more than we expected: a fresh page costs about 0.9 core-seconds a GB to zero here, and 3 s
-on the benchmark machine.
+A save at first took a reference to a tile's buffer, and whichever thread was about to rewrite it took another from the pool. That stalled
+supersteps where fresh memory is slow. [Making room for a save](room.md) tells what replaced it.
 
 ## The floor
 
@@ -28,20 +27,20 @@ hide a cost, so it is never taken for less than the processor time that the byte
 
 | Target | Measured | Bottleneck |
 |---|---|---|
-| Saves at 80% of plain TLS streams | 58% at 4 GiB a node, 86% at 768 MiB | The lanes idle for a quarter of the time: the next save is ordered once the last is whole, and pinned a superstep later. |
-| 1.5 core-seconds a GB seeded | 2.8 and 4.6, where plain streams took 1.6 and 2.2 | Fresh pages at the newcomer, and hashing in a pass of its own. |
-| 200 of 256 back in 90 s | 189 s, projected from 9 nodes of 1 GiB | Fresh pages, and fixed pauses that the projection multiplies. |
+| Saves at 80% of plain TLS streams | 66 to 78% at 4 GiB a node | The lanes idle for a fifth of the time. The next save is ordered once the last is whole, and little crosses until most tiles have been copied. |
+| 1.5 core-seconds a GB seeded | 2.3 to 4.6, where plain streams took 1.4 to 1.6 | The streams alone use the whole allowance, and touch no fresh page. |
+| 200 of 256 back in 90 s | 155 to 239 s, projected from 9 nodes of 1 GiB | The projection multiplies a release of 7 s, pauses and all, by 22. |
 
-On a busy machine, four lanes carried 8.3 Gbit/s and one lane 2.7. A node of 512 MiB held 3.3 to 3.35 shares at rest, and 5.35 for about
-4 s around each save. That machine was too noisy to show what default saves cost, and no full-size run of that has finished.
+**More lanes carry more.** At 4 GiB and 8 threads, 4 lanes carried 7.6 Gbit/s each way, 8 carried 11 and 16 carried 14, in one short run each whose
+answer was not checked. So the default rose from 5 lanes to 8, one for each thread. Sixteen would meet the aim on that machine, but only by using cores that a real
+node of 8 threads does not have.
 
-A save still holds up a superstep when the pool is cold, because the threads that compute then touch fresh pages: 3.1 s was seen once on a
-virtual machine with 1 GiB a node. Filling the pool in the background before the pin would hide that. Behind uplinks at 8:1, a doubling no
-longer stalls for saves, but it took 148 s where `9af6f78` took 102 to 117, and no save became whole during it or in the 30 s after.
+**Where the processor time goes.** In a profile of saves on 8 cores, a GB took 1.85 core-seconds at both ends together: 0.6 for the cipher, about 0.45 in the kernel's
+sockets, 0.3 for copies, 0.1 for hashes, and the rest in TLS and the protocol. Decrypting straight into place would save perhaps 0.05, so we left it. In a doubling that cost 4.5, fresh pages were 2.6
+and all else 1.9. On the 32-core machine, whose memory had been touched beforehand, a doubling cost 4.4 all the same, and we could not profile there.
+Sixteen threads of kernels were streaming through memory beside it, and the plain streams run alone, but that is a guess.
 
-**A wrong guess: that keeping the spares would cure it.** We ran the `tour` scenario at half size on six 8-core virtual machines, three with spares
-kept for 3 s and three for 5 minutes. Each node had one core. On 3 nodes of 0.7 GB, the worst superstep of a save at rest took 6.4, 6.5 and 8.2 s in the first
-case, and 5.1, 8.8 and 8.9 s in the second, against a usual 2.2 to 2.8 s. So the spares still go after 3 s. The likely reason is that each of those saves
-needed more memory than its node had ever held, so that there were no spares to keep. We have not profiled it.
+**The deep reclaim** took 5.8 s in a run whose supersteps we looked at. Seeds crossed for 2.8 s, at a rate that rose from 3 to 18 Gbit/s. Nothing crossed for about a second, and then the save came in at up to
+28 Gbit/s. A full-size reclaim would spend most of its time at the higher rates, but we have no machine on which to show that.
 
 The sender's right of way and the size of a checkpoint's pieces are still apart from the window and its floor.
