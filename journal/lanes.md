@@ -43,4 +43,7 @@ Sixteen threads of kernels were streaming through memory beside it, and the plai
 **The deep reclaim** took 5.8 s in a run whose supersteps we looked at. Seeds crossed for 2.8 s, at a rate that rose from 3 to 18 Gbit/s. Nothing crossed for about a second, and then the save came in at up to
 28 Gbit/s. A full-size reclaim would spend most of its time at the higher rates, but we have no machine on which to show that.
 
+**The floor got worse, and we do not know why.** Run in turn on one machine, `306b46d` saved in 2.4 to 2.6 times the wire's need and `556c010` in 2.8 to 4.2. Between them, faces
+moved from BBR to CUBIC while tiles stayed on BBR, which is our first suspect.
+
 The sender's right of way and the size of a checkpoint's pieces are still apart from the window and its floor.

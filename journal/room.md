@@ -38,8 +38,12 @@ for the cost of encrypting and sending on the one core, but have not profiled it
   core. Beyond its allowance, the work now goes on at the lowest priority.
 - **The wrong sizes were made ready.** With memory for 2.5 shares there is room for only half of a save's copies, and the pool filled its
   sizes one after another. The saves also spilled early for copies that no superstep waits for. A save added 0.6 to 0.8 s. With both mended, it added 0.3 s in the same test.
-- **The budget charged the room to the save before.** Saves then cost 2.3 and 4.4% in two runs, where 2% was allowed.
+- **The budget charged the room to the save before.** Saves then cost 2.3 and 4.4% in two runs, where 2% was allowed. Since that was mended they have cost 1.1 to 2.9%,
+  so the job still takes them for a little cheaper than they are.
 - **Two whole runs cannot be compared to a percent.** The machines drift by more: that method once gave a cost of minus 3%. The scenario now compares a
   save's supersteps with those on either side.
+
+Room is memory held early. Nine nodes that shared a machine of 32 GB, each with leave to use all of it, ran it out in a deep shrink in 4 runs of 7. The job rolled back, and the one
+answer that we compared after that was right.
 
 A job knows what saves cost only once it has made three. Until then they are spaced by their bytes alone, so a short job can pay 5%.
