@@ -19,6 +19,9 @@ on 32 cores. The log of one run showed that most cores were idle for most of it,
 | fuzz | 123 s | 97 s for the history's target, on one core | it runs beside `unit` and `e2e` at a low priority |
 | lint | 85 s | clang-tidy | the same, and so do the sanitizers' builds |
 
+The tests then grew, to 17 minutes. Two more waits were taken out: the fuzzers now run beside the linter and not before it, as one of
+them keeps a single core for a minute and a half, and `asan` runs beside `tsan`.
+
 `faults` shares the machine with no other stage, as before. Below 16 cores nothing overlaps, since no core is idle.
 
 ## What we did not do
@@ -40,5 +43,8 @@ All on a machine whose cores other work was using too, so the times are upper bo
 | The same, anew | `c7b04a5` | both demos and `faults` passed. Lint failed for one line's format | |
 | 2 cores | `db5bf6b` | `unit`, `e2e` and `faults`: all passed | 6, 9 and 11 min |
 | 16 cores | `640938d` | every stage, with the overlap. Five simulated tests failed for a change to the protocol, and lint for one line | 18 min |
+| 2 cores, with the builds made beforehand | `a4a642e` | `unit`, `e2e`, `asan`, `tsan` and `fuzz` passed. `faults` found [a real bug](crawling-links.md#a-coordinator-that-left-without-being-named), in one test of 263 | 16, 19, 22, 5, 1 and 15 min |
+| The same, with that mended | `6c7405a`, `c9bf575` | `faults`, `e2e` and `lint` passed. In `unit` one simulated test failed, as it did on any number of cores until `3095f5c` | 14, 17, 22 and 16 min |
+| 32 cores, with a warm compiler cache and a load of about 100 | `102ae02` | every stage, once. That test and one of `faults` failed | 15 min |
 
 The tutorial was followed in that root too, but for its Slurm command, and gave what it says.
