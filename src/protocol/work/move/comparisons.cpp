@@ -25,12 +25,15 @@ void Comparisons::remove(TileId tile) {
 }
 
 void Comparisons::seeded(TileId tile, Step step) {
-  auto& open = tiles_.at(tile).open;
-  open.erase(open.begin(), open.upper_bound(step));
+  auto& entry = tiles_.at(tile);
+  entry.seed_step = step;
+  entry.open.erase(entry.open.begin(), entry.open.upper_bound(step));
 }
 
 void Comparisons::add_owners(TileId tile, Step step, Outcome outcome) {
   auto& entry = tiles_.at(tile);
+  // A seed can overtake what was sent for an earlier one, and that will never be replayed.
+  if (step <= entry.seed_step) return;
   entry.open[step].owners = outcome;
   // The cost that it was told at first may include a pause of the owner's.
   const int samples = entry.owners_cost > 0 ? tuning::kAveragedSteps : 1;

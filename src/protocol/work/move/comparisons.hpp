@@ -60,6 +60,7 @@ class Comparisons {
   };
   struct Entry : Standing {
     std::map<Step, Pair> open;  ///< By the step that it led to.
+    Step seed_step = 0;
   };
 
   void compare(TileId tile, Step step);
