@@ -3,12 +3,14 @@
 
 A page has `<!-- table NAME -->` and `<!-- end -->`. Between them goes bench/results/tables/NAME.md,
 in which each `{FILE; START; KEY}` becomes the range of KEY over the lines of bench/results/FILE.txt
-that begin with START. A fourth part, `%`, shows a ratio as a percentage.
+that begin with START. A fourth part, `%`, shows a ratio as a percentage. With `median` before it,
+the range follows the median.
 
 With --check it writes nothing, and fails if a page is out of date.
 """
 
 import re
+import statistics
 import sys
 from pathlib import Path
 
@@ -26,6 +28,8 @@ def rounded(value):
 
 def figure(match):
     file, start, key, *unit = (part.strip() for part in match[1].split(";"))
+    has_median = unit[:1] == ["median"]
+    unit = unit[has_median:]
     lines = (RESULTS / f"{file}.txt").read_text().splitlines()
     values = [
         float(found[1]) * (100 if unit else 1)
@@ -34,7 +38,9 @@ def figure(match):
     ]
     if not values:
         sys.exit(f"bench/results/{file}.txt has no line of '{start}' with {key}")
-    return "-".join(dict.fromkeys([rounded(min(values)), rounded(max(values))])) + "".join(unit)
+    span = "-".join(dict.fromkeys([rounded(min(values)), rounded(max(values))]))
+    sign = "".join(unit)
+    return f"{rounded(statistics.median(values))}{sign} ({span})" if has_median else span + sign
 
 
 def table(match):

@@ -7,14 +7,22 @@ import argparse
 import tempfile
 from pathlib import Path
 
-from limits.compute import kestrel_forward, light_stencil, many_threads, tile_cost
+from limits.compute import kestrel_forward, kestrel_longer, light_stencil, many_threads, tile_cost
 from limits.rig import Rig, Setup
 from limits.twins import elastic_twin, flow_twin
 
 ROOT = Path(__file__).resolve().parents[1]
 SCENARIOS = {
     each.__name__.replace("_", "-"): each
-    for each in (kestrel_forward, light_stencil, tile_cost, flow_twin, elastic_twin, many_threads)
+    for each in (
+        kestrel_forward,
+        kestrel_longer,
+        light_stencil,
+        tile_cost,
+        flow_twin,
+        elastic_twin,
+        many_threads,
+    )
 }
 
 

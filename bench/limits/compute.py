@@ -55,6 +55,11 @@ def kestrel_forward(rig):
     return kestrel_on(rig, [(1, 8), (4, 2)], steps=60)
 
 
+def kestrel_longer(rig):
+    """The same for 300 supersteps, since the first save takes up much of the first 60"""
+    return kestrel_on(rig, [(1, 8), (4, 2)], steps=300)
+
+
 def many_threads(rig):
     """The same on one node of 16 and 32 threads, and on two of 16"""
     shapes = [(1, 16), (1, 32), (2, 16)]
