@@ -38,6 +38,7 @@ and the machine that the entry names; the current ones are on [the page of bench
 
 - [Tiles](tiles.md): what they cost against one block a core, and their shape.
 - [Threads take the tiles](threads-take-tiles.md): getting the protocol out of the compute path, and running ahead of the barrier.
+- [Catching up with MPI](catching-mpi.md): a checksum that slowed kernels, cores that must not sleep, and how far to run ahead.
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
 - [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.

@@ -11,7 +11,7 @@ thread's time. With larger tiles and a fused kernel, Kestrel went from 43% of a 
 - **Of two neighbours, the second to finish fills both halos**, straight from the other's memory. Neither is being computed at that
   moment, so no face has to be kept.
 - **Border tiles go first.** The threads pack their faces into a few messages for each peer, and merge the partial results.
-- **An order covers a stretch** of up to 16 supersteps or 50 ms. The coordinator can decide that far ahead when the phases have no
+- **An order covers a stretch** of up to 16 supersteps or 50 ms, and later of four or 60 ms. The coordinator can decide that far ahead when the phases have no
   reductions. A decision that emits output or takes a snapshot ends the stretch.
 - **History writes are gathered** for 50 ms, unless something waits for them.
 
@@ -34,20 +34,7 @@ These are the medians and ranges of the [runs](../bench/results/round2-compute.t
 
 The figures above 100% are mostly noise: MPI's own time varied by up to 65% between two runs of the same size.
 
-## What is still missed
-
-**Kestrel on four nodes.** Its supersteps moved between plateaus of about 80 and 115 ms with no event in the history, and the best of
-them equalled those of one node. Four plain loops, each on a quarter of the grid and two cores of its own, differed by up to a factor of two.
-So we think that these virtual cores are unequal from second to second. One node shares its tiles among all threads, as the plain
-loop does, but four nodes wait for the slowest. We have not shown that this is the whole gap.
-
-**Heavy halos on nodes of one core.** `examples/elastic` ran at 95% of MPI as one node of 8 threads, but at 53% as 8 nodes of one.
-Other tile shapes gave 54 to 63%, and turning saves off gained a tenth. The likely cost is encrypting faces and passing them through
-sockets on the computing core, where MPI copies them through shared memory. We did not profile it. Run one node on each machine.
-
-**Many threads, and several sockets.** The scenario `many-threads` has not been run on a quiet machine. On a busy one, a tiny tile took
-0.9 µs of wall time on 32 threads, against 0.4 µs on 8: they share one lock. Threads and their tiles are kept to one socket, but we had
-no machine with several to measure on.
+Several nodes on one machine were still well short of their aims. [Catching up with MPI](catching-mpi.md) found why.
 
 ## Wrong guesses
 

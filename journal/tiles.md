@@ -51,4 +51,13 @@ sixteen times in two dimensions. The order of a floating-point sum depends on th
 Only `--max-nodes` refines it. At first that gave 16 tiles to a node, and only to one that would have had fewer than 8. But where some cells cost
 40 times the rest, one such tile took 1.57 times an even share of the superstep, and no layout could help. A node now gets 64, while they stay at 1 MiB or more.
 
+That has a price for a job whose load is even. Kestrel on 4 GiB and 8 threads took 66 to 68 ms a superstep with `--max-nodes 8`, and 67 to 73 with 16 (tiles of 4 MiB).
+With 32 (2 MiB) it took 72 to 78 ms, and with 64 (1 MiB) 74 to 92. Only a job with under 256 MiB for each of its most nodes pays it, so we kept the rule.
+
+**Counts that divide.** With 7 by 7 tiles, one node of eight has a seventh more than the mean. Counts along each dimension are now 1, 2, 3, 4, 6, 8, 12, 16 or a multiple of 8.
+
+**Short rows.** As four nodes, Kestrel took 99 ms with tiles of 155 x 29 x 29, and 87 ms with as many of 232 x 29 x 19, as means of eight runs. Part of that is a better cut between the
+nodes. As one node, 232 x 29 x 29 gained 3 to 12%. On 8 GiB, rows of 292 were no better than rows of 146. So tiles now have 8 MiB, and rows of under 256 cells are left seven times as long as the
+other edges. To do that for long rows too would have given the tiles of 6 TB a sixth more faces, which every move has to forward.
+
 Halos are now also [copied straight from tile to tile](threads-take-tiles.md).
