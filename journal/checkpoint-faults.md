@@ -43,3 +43,11 @@ outlive any expiry. Open descriptors do not protect a file from another NFS clie
 - Deputies were first chosen only among nodes with no trouble of their own. On a disk that is slow for all there are none, and the
   leaver waited for its deadline. A leaver's deputy needs only memory.
 - Clients repeat a request while they wait, and each repeat asked for one more checkpoint. Nobody had noticed, until a test counted them.
+
+## Found later, on real processes
+
+- **The floor on a part's rate was no floor.** A piece was never larger than 10 ms of the link, so a server that needs 150 ms to answer got a fifteenth of it. A job of 6.7 GB over `sshfs` finished no
+  periodic checkpoint in 348 s, though one took 49 s unpaced. A piece may now be as long as the server's answer, if the part's time calls for that.
+- **A sick coordinator could not hand over.** Its hung mount held up the snapshots, the job waited for those between two supersteps, and the role changes hands only within one. That lasted 60 s and cost nine
+  snapshots. A coordinator that has been retired now lets twice as many wait.
+- **Left:** on a disk that is all but full, one node lost the race for the last bytes in five trials running, and was retired though healthy. That was one round in about 330.

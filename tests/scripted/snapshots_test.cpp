@@ -30,5 +30,17 @@ TEST_P(Snapshots, ACoordinatorThatMisreadsAManifestNeitherSpoilsNorLosesOne) {
   EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
 }
 
+TEST_P(Snapshots, ACoordinatorWhoseMountHangsHandsOverThoughTheJobWaitsForThem) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(2); };
+  begin(4);
+  run_for(0.37 * GetParam());
+  const Seconds began = cluster().now();
+  machine(0).mount = {.kind = MountHealth::kHangs, .hangs_until = 1e5, .hangs_history = true};
+  run_until([&] { return cluster().record().term() > 1; });
+  EXPECT_LT(cluster().now() - began, 40);
+  run_until([&] { return machine(0).process == nullptr; });
+  EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace bellows::sim

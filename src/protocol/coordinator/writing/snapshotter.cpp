@@ -42,11 +42,13 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
   for (const auto& making : makings_) {
     if (!making.order().has_manifest()) held += bytes_of(making.order().snapshot());
   }
-  if (std::ssize(makings_) >= tuning::kMostSnapshots) return false;
-  if (held == 0) return true;
+  // A sick coordinator may be what holds them up, and it can hand over only within a superstep.
+  const int times = retirement_of(office_.draft(), context.self()) != nullptr ? 2 : 1;
+  if (std::ssize(makings_) >= times * tuning::kMostSnapshots) return false;
+  if (held == 0 || std::ssize(makings_) < times) return true;
   for (const auto& snapshot : cursor.snapshots()) held += bytes_of(snapshot);
   const auto state = static_cast<double>(context.engine().packed_bytes(0) * context.tile_count());
-  return held <= std::max(tuning::kTrifleBytes, tuning::kSnapshotMemory * state);
+  return held <= times * std::max(tuning::kTrifleBytes, tuning::kSnapshotMemory * state);
 }
 
 /// A leaver needs supersteps and a save. Once half its time has gone, nothing may hold those up.
