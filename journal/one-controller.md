@@ -90,6 +90,8 @@ for a deadline that fresh seeds would have met. It is now one comparison in the 
 - **Paying lag like any other debt.** With supersteps of 1 ms there are 8,000 to pay in, so 8 s of lag earned 1 ms of waiting. Two tests with real
   processes failed, and no seed did. A third of the lag in each superstep then swung between 0.4 s and full speed, as the job outran the reports.
   A lag is now forgotten only by degrees. Those two tests take 12 s together.
+- **Leaving it to the receivers to report lag.** Once, with real processes, a leaver queued 15 MB of faces for a link of 1 MB/s in 3 s before it was slowed, and was 4 s late.
+  We did not see that again, and infer that orders or reports were stuck behind the faces. Pausing the receivers has the same effect, and is now a test. The coordinator counts overdue reports as lag.
 - **A check that lasts.** A newcomer that matched, and then began to crawl, was committed on its old checks: 21 of 128,000 seeds with faulty newcomers.
 - **Waiting for every slow receiver,** once the others could not hold the tiles, paced a drain by a crawler when a merely slow machine would have done.
 - **One slow kernel as a verdict.** Simulated kernels vary by 2%. On a loaded machine healthy newcomers were set aside 0.1 s after their plan, again and

@@ -113,3 +113,21 @@ def test_a_leaver_whose_supersteps_outrun_its_link_keeps_its_deadline(new_job):
     job.release([leaver], "--within", 30)
     job.client.wait("released", node=leaver)
     job.settle()
+
+
+def test_such_a_leaver_keeps_its_deadline_though_its_receivers_fall_silent(new_job):
+    """They report no lag meanwhile, as when its orders are stuck behind its faces."""
+    job = new_job("converge", mbit=8)
+    job.create(1)
+    (leaver,) = job.grant(1)
+    job.client.wait("step")
+    receivers = job.grant(6)
+    job.client.wait("joined", node=receivers[-1])
+    job.release([leaver], "--within", 30)
+    time.sleep(1.5)
+    heals = [job.faults.pause(name) for name in receivers]
+    time.sleep(5)
+    for heal in heals:
+        heal()
+    job.client.wait("released", node=leaver)
+    job.settle()

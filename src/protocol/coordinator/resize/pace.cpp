@@ -80,7 +80,12 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   Conditions conditions = conditions_of(resize);
   // Short supersteps outrun the reports, so a lag that has just gone is forgotten only by degrees.
   const Step step = office_.order().cursor().step();
-  if (std::exchange(course.step, step) != step) course.lag_s *= 1 - 1 / (tuning::kStepsOfLag + 1);
+  if (std::exchange(course.step, step) != step) {
+    course.lag_s *= 1 - 1 / (tuning::kStepsOfLag + 1);
+    if (!resize.wave())
+      course.lag_s = std::max(course.lag_s, overdue_word(resize, course.issued_at));
+    course.issued_at = office_.order().cursor().issued_at();
+  }
   for (const auto& follower : followers) {
     if (follower.is_heard) course.lag_s = std::max(course.lag_s, follower.lag_s);
   }
@@ -93,6 +98,16 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
   return course.ruling;
+}
+
+/// A full link holds up orders and reports too, and a node that hears of no superstep sees no lag.
+Seconds Pace::overdue_word(const wire::Resize& drain, Seconds previous_issued_at) const {
+  Seconds oldest = previous_issued_at;
+  for (const NodeId node : drain.nodes()) {
+    const auto& seeding = office_.seeding_of(drain, node);
+    if (seeding.as_of() > 0) oldest = std::min(oldest, seeding.as_of());
+  }
+  return previous_issued_at - oldest;
 }
 
 const Ruling& Pace::ruling_on(const wire::Resize& resize) const {

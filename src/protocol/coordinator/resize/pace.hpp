@@ -39,6 +39,7 @@ class Pace {
     Ruling ruling;
     Seconds seeded_at = kNever;
     Step step = 0;
+    Seconds issued_at = 0;  ///< Of that superstep.
     Seconds lag_s = 0;
     std::map<std::size_t, bool> suffice;  ///< Whether so many of the best nodes hold the tiles.
   };
@@ -60,6 +61,7 @@ class Pace {
   bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
   void tell_the_nodes();
+  Seconds overdue_word(const wire::Resize& drain, Seconds previous_issued_at) const;
   bool is_promise_open() const;
   void stand_still();
 
