@@ -38,8 +38,8 @@ for the cost of encrypting and sending on the one core, but have not profiled it
   core. Beyond its allowance, the work now goes on at the lowest priority.
 - **The wrong sizes were made ready.** With memory for 2.5 shares there is room for only half of a save's copies, and the pool filled its
   sizes one after another. The saves also spilled early for copies that no superstep waits for. A save added 0.6 to 0.8 s. With both mended, it added 0.3 s in the same test.
-- **The budget charged the room to the save before.** Saves then cost 2.3 and 4.4% in two runs, where 2% was allowed. Since that was mended they have cost 1.1 to 2.9%,
-  so the job still takes them for a little cheaper than they are.
+- **The budget charged the room to the save before.** Saves then cost 2.3 and 4.4% in two runs, where 2% was allowed. Since that was mended they have cost 1.1 to 3.0%,
+  so the job still takes them for cheaper than they are.
 - **Two whole runs cannot be compared to a percent.** The machines drift by more: that method once gave a cost of minus 3%. The scenario now compares a
   save's supersteps with those on either side.
 
