@@ -48,6 +48,8 @@ outlive any expiry. Open descriptors do not protect a file from another NFS clie
 
 - **The floor on a part's rate was no floor.** A piece was never larger than 10 ms of the link, so a server that needs 150 ms to answer got a fifteenth of it. A job of 6.7 GB over `sshfs` finished no
   periodic checkpoint in 348 s, though one took 49 s unpaced. A piece may now be as long as the server's answer, if the part's time calls for that.
+  **That did not cure this job.** Its snapshots of 11 MB took 28 to 65 s each, so the store was never idle, and a node makes one call to it at a time. We now suspect that a checkpoint gets
+  one small piece for each long call of a snapshot's. That is untested.
 - **A sick coordinator could not hand over.** Its hung mount held up the snapshots, the job waited for those between two supersteps, and the role changes hands only within one. That lasted 60 s and cost nine
   snapshots. A coordinator that has been retired now lets twice as many wait.
 - **Left:** on a disk that is all but full, one node lost the race for the last bytes in five trials running, and was retired though healthy. That was one round in about 330.
