@@ -5,7 +5,7 @@ partitions and wrong clocks, and all sixteen ended on the right answer. They sho
 that delayed halos by up to 4.8 s, and predictions of a release that were half the truth. The fixes stand. The figures are of
 the first version, with small nodes that slept instead of computing.
 
-There were two rounds. [The second](#the-second-round) has the newer figures.
+There were three rounds. [The third](#the-third-round) is of the present version, with real compute.
 
 Until the first, all nodes had shared one kernel, one clock and one disk. Six jobs were run on virtual machines,
 once each. **All six ended on the digest of one undisturbed process.** The history checker, with
@@ -176,3 +176,26 @@ and we do not know whether it was.
 - Pruning after a checkpoint still shares the thread that a recovery needs.
 - Not run again: nodes of 2 GiB, a release under skewed clocks, a partition with the coordinator in it, and going
   on from a whole checkpoint after a power cut.
+
+## The third round
+
+`bench/apart/real-story.toml` has real compute, 1 GiB a node, and one node on each of 33 machines. [The benchmarks](../docs/benchmarks.md#the-whole-story-on-33-machines)
+have the figures. A rehearsal and one run came before the three that count, and they found three faults that no single machine had shown.
+
+**Healthy newcomers were found slow.** Two in each of those were planned for again with less. One kept 47 tiles where the others had 110, though at rest it
+took 27 ms for a tile and they took 20 to 27. While seeds pour in, a shadow's kernel shares its core with TLS and touches fresh memory. The verdict was meant to outlast such
+noise, by lasting two supersteps, but seeding takes three. In a grow a newcomer is now judged only once its seeds have come, unless it crawls. A machine that really is slow is so
+found a superstep or two later. None was found slow in the last three runs, and 14,000 simulated seeds passed before and after.
+
+**`layout` named released nodes as holders,** for the 0.4 s that the file server took over the history. It was the second round's fault with lost nodes over again. The checker
+found 16 such answers in the rehearsal, and the simulator, once it was told to look, found the same. Two answers were still flagged in the last three runs. They were asked for
+25 and 27 ms after the event, by another machine's clock. `status` seemed to trail `step` events by 20 and 43 ms in those runs, so we take it for the clocks, and have not proved it.
+
+**The first save came after 63 s,** so that the kill took the job back to its start. It had waited for room, which was made slowly so as to spare
+the kernels. Room is now made on idle cores without that limit, and the first save is done 19 s after the start. On these machines an idle core is not free, though: that save
+adds up to 3 s to a superstep.
+
+**What is left.** In one run of three the shrink had three supersteps of 12.8 to 13.7 s, where 9.8 was usual. One survivor's kernels took 12.3 s and the others'
+9.4 to 10.0. Its host had taken more time from it than from any other survivor, and it was still the slowest a minute later, when a round of balancing relieved it. We cannot say how much
+was the host and how much the move. The rule bounds only how long a superstep waits for shadows. It does not slow a transfer that slows the kernels.
+The checker counted those three supersteps as breaches, and found none in these runs but them and the two above. All three runs ended on the digest of a run on one node.

@@ -36,3 +36,10 @@ That costs a second write to the ledger, and one trip down and up the tree. Near
 Every node also drops its connections to a released one: in one run they had logged 2,000 timeouts, though none held anything up.
 
 A released node still sends heartbeats until its dismissal comes, which is a few hundred bytes a second.
+
+## Both together, as a scenario
+
+`power-cut` has both faults, on 8 cores. In three runs each, the superstep after the cut ended after 21 to 24 s and the release took 56 to 63 s, in this version and in the first alike.
+No superstep waited for a machine that had been switched off. But the one in which the drain's save ran stalled for 2.4 to 5.5 s, against the first version's 1.4 to 2.3.
+With no floor for the bulk lane, two runs stalled for 1.5 and 1.7 s, and released in 64 and 65 s. So the floor is most of the difference, on links of 4.5 Mbit/s. We kept it,
+since without it saves starve where halos fill the links. A floor that gave way when supersteps ran late has not been tried.
