@@ -2,7 +2,7 @@
 
 The promises must hold whichever fault meets whichever moment, and failures of real processes are rare and do not repeat. So
 we run the shipped protocol in one thread, under a simulated network, clock, disk and etcd, all drawn from a seed. Of the
-first 1,000 seeds 161 failed, and by the end of the first version 8 in a million did, none on a wrong answer. After the second version's changes 35 do. This still
+first 1,000 seeds 161 failed, and by the end of the first version 8 in a million did, none on a wrong answer. After the second version's changes 35 did, and now 4 do. This still
 stands, and it has found more bugs than anything else that we built.
 
 **The problem.** The promises must hold when a fault meets any phase. Real processes give a few faults
@@ -97,15 +97,17 @@ They once allowed much more. [The audit](audit.md) counted how often that was us
 
 | Bug | Seeds that failed | By |
 |---|---|---|
-| early release | 10 of 423 | saves, releases |
-| a save reported with one copy | 10 of 213 | saves |
-| no fencing of a deposed coordinator | 10 of 748 | evictions, checkpoints, progress |
-| no fencing of tile traffic from an earlier era | 7 of 1,000 | answer |
-| what a broken connection lost is not sent again | 10 of 1,000 | progress, evictions |
-| a halo dropped on its way to a shadow | 14 of 26 | progress, releases |
-| a halo dropped on its way to an owner | 13 of 35 | answer |
-| a superstep applied twice after a resume | 14 of 24 | checkpoints, which sees it before the digest can |
-| a checkpoint published before fsync | 10 of 258 | checkpoints |
+| early release | 11 of 94 | saves 8, releases 3 |
+| a save reported with one copy | 10 of 318 | saves 10 |
+| no fencing of a deposed coordinator | 6 of 1,000 | evictions 5, died 1 |
+| no fencing of tile traffic from an earlier era | 8 of 1,000 | answer 5, progress 2, evictions 1 |
+| what a broken connection lost is not sent again | 9 of 1,000 | progress 6, evictions 3 |
+| a halo dropped on its way to a shadow | 13 of 99 | progress 8, releases 5 |
+| a halo dropped on its way to an owner | 14 of 33 | answer 14 |
+| a superstep applied twice after a resume | 11 of 35 | checkpoints 11 |
+| a boundary that waits for all of a debt | 10 of 420 | stalls 10 |
+| a commit that leaves any debt | 10 of 545 | stalls 10 |
+| a checkpoint published before fsync | 10 of 186 | checkpoints 8, died 2 |
 
 Dropping the check of a message's era was at first *not* caught in 500 seeds. A face's content follows from its
 tile, side and step, so with pure kernels one from an earlier era is still right. The fence matters when an era
@@ -125,11 +127,33 @@ Each began at seed 1. The checks grew stricter from one to the next, so the coun
 | `9377e33` | 1,000,000 | 17,107 | 15 |
 | `8aaa239` | 1,000,000 | 16,955 | 8 |
 | `16c7218` | 1,000,000 | 16,679 | 35 |
+| `32b66ad` | 1,000,000 | 16,577 | 4 |
 
-A million seeds take about ten core-hours. Up to `8aaa239` none failed on the answer, a save, a layout, a checkpoint or an eviction.
+The last lacked `5c8e348`, which changes only snapshots. A million seeds take about ten core-hours. Up to `8aaa239` none failed on the answer, a save, a layout, a checkpoint or an eviction.
 
-**These 35 fail at `16c7218`,** after [the controller](one-controller.md), the bulk lanes and the handling of sick nodes were all new. That is worse
-than before. None gives a wrong answer. `./run test` runs them from `tests/sim/known-failures.txt`. We read only those that have a cause below.
+**These fail now.** `./run test` runs them from `tests/sim/known-failures.txt`. We mended what the first million showed, so its 4 flatter us:
+seeds 1,000,001 to 2,000,000, which we looked at less, had 9 at about `48d9ced`. None ends on a wrong digest.
+
+| Seeds | What happens |
+|---|---|
+| 264801, 497683; 1125529, 1562420, 1670326, 1989709 | A release is late, with a warning. A job of 1 to 12 tiles has links on which each takes tens of seconds |
+| 282360, 581356 | **The job starts again from step 0.** The disk had been full, so only the furthest checkpoint was kept. That one was damaged, and a loss or a suspension then needed it |
+| 1511885, 1578462, 1694270 | A leaver is restarted within 50 ms of the request, and the new process is released too |
+| 1418865 | A stall of 2.7 s |
+| 1439814 | One kernel, on a node that had crawled for 11 s, has not returned after 68 s. Its node is evicted, and the check calls that node healthy |
+
+Other mixes, at about `48d9ced`:
+
+| Options | Seeds | Failed | Open |
+|---|--:|--:|---|
+| `--weather storm --failing-disk` | 24,000 | 0 | |
+| `--short-steps` | 6,000 | 0 | |
+| `--weather rough --sick-nodes` | 48,000 | 1 | A kernel crashes on the only node, and the job fails, as it has none for a second try |
+| `--snapshots` | 24,000 | 3 | A stall of 2.03 s. A node leaves unasked. A snapshot that is given up while the ledger is away has a warning, but no `snapshot_lost` event |
+| `--snapshots --sick-nodes` | 24,000 | 7 | Five stalls of 2.0 to 6.7 s, a rollback with nobody lost, and a job that fails as above |
+
+**These 35 failed at `16c7218`,** after [the controller](one-controller.md), the bulk lanes and the handling of sick nodes were all new. None gave a wrong
+answer, and all pass now. A seed tells another story after any change, so that alone proves little; [the controller's entry](one-controller.md) has the rules that changed.
 
 | Seeds | What happens |
 |---|---|
@@ -184,23 +208,28 @@ How often each fault met each phase, in the last million. Several phases can hol
 
 | fault | steady | starting | seeding | following | committed | releasing | saving | checkpointing | recovering |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| crash | 48319 | 5476 | 116106 | 138763 | 58927 | 189939 | 230965 | 78244 | 42056 |
-| power cut | 24201 | 3137 | 74719 | 84853 | 32702 | 115762 | 130677 | 48780 | 32882 |
-| host power cut | 6467 | 846 | 15068 | 17698 | 7722 | 27150 | 30837 | 11386 | 9845 |
-| blackout | 6237 | 722 | 13873 | 16652 | 7679 | 24906 | 29909 | 9270 | 8329 |
-| pause | 7250 | 942 | 32948 | 36106 | 11004 | 39125 | 46829 | 16584 | 7036 |
-| crawl | 6878 | 771 | 34486 | 36736 | 11443 | 41556 | 47480 | 17701 | 5565 |
-| long kernel | 6585 | 831 | 16551 | 18468 | 8935 | 30127 | 33018 | 12824 | 5691 |
-| cut link | 4854 | 790 | 15401 | 18362 | 8638 | 28511 | 31751 | 11540 | 6221 |
-| isolation | 7143 | 977 | 15226 | 18330 | 8304 | 28360 | 31755 | 12105 | 7244 |
-| partition | 6928 | 981 | 15290 | 18016 | 8250 | 28010 | 31715 | 12037 | 7212 |
-| reset | 5201 | 617 | 15036 | 18992 | 8924 | 28417 | 32516 | 10962 | 4788 |
-| bit flip | 7256 | 785 | 15546 | 19259 | 8902 | 29095 | 33748 | 11461 | 5433 |
-| ledger away | 6879 | 820 | 14051 | 19627 | 8059 | 28524 | 32690 | 11135 | 5356 |
-| ledger failing | 7088 | 1023 | 15015 | 18928 | 8971 | 29360 | 33055 | 11608 | 5630 |
-| ledger restored | 7206 | 857 | 15215 | 19033 | 8947 | 28937 | 33559 | 11719 | 5412 |
-| ledger wiped | 7246 | 828 | 15158 | 18940 | 8991 | 29020 | 33810 | 11441 | 5419 |
-| disk full | 7506 | 708 | 15026 | 18744 | 8736 | 29064 | 32787 | 11321 | 5445 |
-| checkpoint damage | 3825 | 661 | 5712 | 7453 | 3557 | 11596 | 13028 | 6551 | 1846 |
-| spill damage | 870 | 1 | 1596 | 2025 | 1014 | 3676 | 4140 | 1465 | 543 |
-| clock jump | 7169 | 849 | 15086 | 19331 | 9021 | 28823 | 33649 | 11619 | 5545 |
+| crash | 50472 | 5380 | 114548 | 133172 | 51699 | 192185 | 232671 | 75081 | 41672 |
+| power cut | 24956 | 3135 | 74212 | 81607 | 28411 | 116941 | 130514 | 46283 | 32542 |
+| host power cut | 6733 | 814 | 14786 | 16527 | 6990 | 27147 | 31000 | 10647 | 9753 |
+| blackout | 6541 | 765 | 13580 | 15899 | 6736 | 25275 | 30361 | 8903 | 8534 |
+| pause | 7424 | 985 | 32932 | 35011 | 9124 | 39081 | 46657 | 15398 | 6857 |
+| crawl | 7226 | 800 | 34371 | 35325 | 9500 | 41073 | 47837 | 16412 | 5758 |
+| long kernel | 7147 | 854 | 16456 | 17633 | 7930 | 30329 | 33360 | 11926 | 5590 |
+| cut link | 5388 | 798 | 15306 | 17323 | 7609 | 28643 | 31430 | 10930 | 6177 |
+| isolation | 7397 | 1000 | 15174 | 17361 | 7359 | 28683 | 31828 | 11651 | 6851 |
+| partition | 7353 | 955 | 15111 | 17465 | 7292 | 28554 | 31983 | 11393 | 6863 |
+| reset | 5665 | 669 | 14546 | 18122 | 8003 | 28690 | 32836 | 10248 | 4988 |
+| bit flip | 7669 | 815 | 15030 | 18528 | 7822 | 29526 | 33810 | 10957 | 5317 |
+| ledger away | 7410 | 866 | 13837 | 18557 | 7027 | 28765 | 32399 | 10532 | 5426 |
+| ledger failing | 7529 | 1021 | 14762 | 18002 | 7814 | 29552 | 32856 | 10703 | 5645 |
+| ledger restored | 7590 | 789 | 14705 | 17970 | 7997 | 29093 | 33715 | 10836 | 5473 |
+| ledger wiped | 7673 | 851 | 14842 | 17996 | 8018 | 29161 | 33615 | 11017 | 5632 |
+| disk full | 7573 | 778 | 14598 | 18010 | 7756 | 29695 | 32608 | 11504 | 5434 |
+| checkpoint damage | 4078 | 715 | 5669 | 7188 | 3244 | 11765 | 13403 | 6246 | 1887 |
+| spill damage | 936 | 1 | 1487 | 1928 | 911 | 3757 | 4148 | 1417 | 530 |
+| clock jump | 7762 | 827 | 14826 | 17956 | 7909 | 28889 | 33527 | 10872 | 5363 |
+| kernel crash | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| kernel hang | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| full scratch | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| crawling link | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| sick mount | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
