@@ -275,7 +275,10 @@ BREACHES = {
         lambda s: s.event(250, "amended", step=2),
         lambda s: (s.snapshots.clear(), s.history.remove(s.snapshot)),
     ],
-    "a_snapshot_is_lost_only_for_cause": [lambda s: s.snapshot.update(event="snapshot_lost")],
+    "a_snapshot_is_lost_only_for_cause": [
+        lambda s: s.snapshot.update(event="snapshot_lost"),
+        lambda s: s.snapshot.update(event="snapshot_lost", t=45),
+    ],
     "supersteps_run_in_order": [
         lambda s: s.history.remove(s.last_steps[3]),
         lambda s: s.history.remove(s.rollback),

@@ -49,5 +49,7 @@ def a_snapshot_is_lost_only_for_cause(record):
         t = lost["t"]
         if any(f.details["ailment"] in _SPOILING for f in record.landed("sickness", before=t)):
             continue
-        if not any(-SLACK_S < d.deadline - t < _DEADLINE_IS_NEAR_S for d in demands(record)):
+        gone = {e["node"] for e in record.events("released", "lost", before=t - SLACK_S)}
+        waiting = (demand for demand in demands(record) if demand.node not in gone)
+        if not any(-SLACK_S < d.deadline - t < _DEADLINE_IS_NEAR_S for d in waiting):
             yield f"snapshot {lost['step']} was given up {record.when(t)}: {lost.get('why')}"
