@@ -195,3 +195,24 @@ those changes up to `ee971c5`, and wrote four records that break a promise and s
 
 `tests/sim/known-failures.txt` used to take only breaches of a promise of time. It now also lists seeds in which a healthy node is retired or a job rolls back
 without need. That is **wider.** No listed seed gives a wrong answer or loses saved work, and each is shown in every run of the tests.
+
+## The fifth audit
+
+Every change to `tests/` from `c542c8d` to `LASTAUDITED` was read by the author of [the sixth check](promise-check.md#the-sixth-check), who wrote none of the runtime. Most only add tests, checks or
+seeds that once failed. These changed something that was there.
+
+| Change | Outcome |
+|---|---|
+| A simulated node that is asked for after an exposure no longer counts as a leaver that could have waited (`bc794d4`, `3b5cae6`) | as strict: it was no leaver then |
+| A kernel that has crashed or hung is not "a fault that is over" when stalls are excused (`c348d77`) | sent back, as it also covered a node that only seemed hung. Narrowed in `fce925b`, and still slightly **wider,** but only with `--sick-nodes` |
+| The test of a flipped bit in memory that a save shares with its tile (`602b9bf`) | that sharing has gone, and the fault with it. Its successor flips a bit in a copy that later saves share, kills that node and wants the exact answer. As strict |
+| A planted bug's pattern follows the code that it edits, twice | the same bugs |
+| The simulator has two more pools of threads, and no call that only connects | follows the runtime; no bound moved |
+| The tests of the default tiling, of `connect`, of the eavesdropper's relay, and two fixtures of the controller | follow the code; none holds a promise less strictly |
+| A release while supersteps grow long must take 80 s, not 120 s; more files must be private; another input is edited | stricter |
+| The script of grows in a row got another workload, because it passed without its fix (`015286b`) | stricter, on its author's word that it now fails without the fix. Its limit is unchanged |
+| The random programs of `medleys.py` always print, and start on nodes that can hold them | a new test's own mistakes; more lines are compared |
+| Seeds left the list of known failures for the regressions | stricter |
+
+The auditor's own [four changes](promise-check.md#two-passes-while-the-code-changed) were read by someone else. Three were as strict. The fourth excused any sick node that exited before it joined, and so would have
+excused a missing `refused` event. It now covers only a node that cannot allocate, and that record is a test (`cf06851`).

@@ -275,3 +275,55 @@ later. Its successor names it. That costs a rollback to the last save. Our first
 We had read 120041 as a follower that nobody suspected. Run again, it showed something else. The follower was suspected, but the role changed hands twice before its trial, and
 the second time went to that very node. It had joined by way of the history, so its first call to the ledger was still to come, and the first reading of the list
 had no time limit. Every node now reads the list as it starts. A new fault test hands the role to such a node; it gave up after two minutes before the change.
+
+## The sixth check
+
+The list of promises was drawn up again from the requirements and the documents, without reading `src/`. The campaign had never put four things under faults:
+a time loop, snapshots, phases that run ahead of the barrier, and a disk that spoils what it is given and reports success. Its small jobs also all saved every second superstep,
+which no user would.
+
+**A new program.** `marsh` has a loop that branches on reductions, reads a cell, prints and takes snapshots. `reef` had a cheap answer because it is linear, but a linear
+program cannot branch on much. So `marsh` repeats one patch of 143 cells, and NumPy follows that patch alone. A repeating grid would hide a tile that was put in the wrong place,
+so each cell is stored under a key made from its position. The answer for 6.7 GB then takes seconds, and covers every line of output, every export and every snapshot. It agreed with
+the library at the first try.
+
+**New faults and checks.** A node can now flip one bit of each write to a checkpoint or a snapshot. The test lets it write up to three checkpoints, and then kills both holders of a tile, so that the job
+must go back to one. Half the sick jobs of `marsh` keep the default saves. Three new checks hold snapshots to being exact, reported once, and lost only for a cause that the documents name.
+
+### Two passes while the code changed
+
+| Pass | Version | Seeds from | Rounds | Passed as first judged | Wrong answers, or saves lost |
+|---|---|---|--:|--:|--:|
+| First | `a4a642e`, `23b79f6` | 200000 | 231 | 220 | 0 |
+| Second | `20db236` | 210000 | 224 | 220 | 0 |
+
+Each pass also had two jobs on separate machines, like [those of the final pass](#the-final-pass). Seed 120041 was run once more, and passed. This time its hung mount struck
+the coordinator, so that says little about the old case, which has a test of its own.
+
+| Seed | What the record showed | Since |
+|---|---|---|
+| 201325, 202011; 210324, 210609 | **One newcomer with wrong kernels suspended a healthy job,** which blamed the program. The newcomer had spoilt one resize, and was then chosen to receive a leaver's tiles. No work was lost. A first mend did not cover it | SINCE2 |
+| 202010 | Such a newcomer spoilt seven resizes, and was named only after 124 s. It never owned a tile | SINCE4 |
+| 200100 | A node that had been named sick was still draining when the job was suspended, and exited with 0 | SINCE1 |
+| 200101, 211001 | **No periodic checkpoint finished in 350 s,** with one due every 90 s. The store needs 50 to 60 s for one, and also took snapshots. Each job had a rollback and a change of coordinator. It was warned of | SINCE3 |
+| 210515 | **A stall of 2.6 s** on links of 2 Mbit/s, which carried a drain's save and two waves. A partition had healed 7 s before | open |
+
+**False alarms.** Four checks were changed, and someone else [read the changes](audit.md#the-fifth-audit).
+
+| Seeds | The check | Now |
+|---|---|---|
+| 200000 | A bad link costs one end. The other end was retired 7 s after the cure, for failing reads | An end is not counted if the test made it sick and the job named it |
+| 200002, 200308 | A snapshot is reported once. It was written again after `amend` went back before it | Those beyond the amended checkpoint must be written again, once |
+| 202201, 202402 | A leaver stays `leaving`. One that was also sick showed as `sick` | It may, with the same deadline |
+| 202306 | A sick node is named. This one could not allocate 10 ms after it began, and never joined | Unless it never joined, and exited with an error |
+
+Four more alarms were left to stand, because an exemption could hide a real fault.
+
+| Seed | Why we do not blame the runtime |
+|---|---|
+| 201012 | The test sent SIGTERM within milliseconds of starting a node, which died of it before it could have set a handler |
+| 202311 | A node ran out of memory and was named in a `fault` event. The test suspended the job before it had got back to that superstep, so no `sick` event followed |
+| 210503 | A stall of 2.9 s, while the coordinator was cut off. It owned no tiles, so the check took it for a newcomer |
+| 210515 | A new coordinator was announced while the ledger was paused. `status` shows that its term began in the half second between two pauses |
+
+### The final pass
