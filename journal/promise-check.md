@@ -229,7 +229,7 @@ A second auditor [read these changes](audit.md#the-auditors-own-changes), and ti
 ### The last run
 
 At `cd1c9bd`, on eighteen 8-core virtual machines. One ran the 258 fault tests, which all passed. The others ran three to six rounds at once, with `--timed`.
-Each seed was new and ran once. [docs/promises.md](../docs/promises.md#the-last-check) has the figures.
+Each seed was new and ran once. The sixth check has since replaced its figures in the documents.
 
 | Options of `campaign.py` | Seeds from | Rounds | Passed every check |
 |---|---|--:|--:|
@@ -302,10 +302,10 @@ the coordinator, so that says little about the old case, which has a test of its
 
 | Seed | What the record showed | Since |
 |---|---|---|
-| 201325, 202011; 210324, 210609 | **One newcomer with wrong kernels suspended a healthy job,** which blamed the program. The newcomer had spoilt one resize, and was then chosen to receive a leaver's tiles. No work was lost. A first mend did not cover it | SINCE2 |
-| 202010 | Such a newcomer spoilt seven resizes, and was named only after 124 s. It never owned a tile | SINCE4 |
-| 200100 | A node that had been named sick was still draining when the job was suspended, and exited with 0 | SINCE1 |
-| 200101, 211001 | **No periodic checkpoint finished in 350 s,** with one due every 90 s. The store needs 50 to 60 s for one, and also took snapshots. Each job had a rollback and a change of coordinator. It was warned of | SINCE3 |
+| 201325, 202011; 210324, 210609 | **One newcomer with wrong kernels suspended a healthy job,** which blamed the program. The newcomer had spoilt one resize, and was then chosen to receive a leaver's tiles. No work was lost. A first mend did not cover it | mended in `a78811e`; not seen in the 224 sick rounds of the final pass |
+| 202010 | Such a newcomer spoilt seven resizes, and was named only after 124 s. It never owned a tile | open, though not seen again beyond 120 s |
+| 200100 | A node that had been named sick was still draining when the job was suspended, and exited with 0 | mended in `75c33bd` |
+| 200101, 211001 | **No periodic checkpoint finished in 350 s,** with one due every 90 s. The store needs 50 to 60 s for one, and also took snapshots. Each job had a rollback and a change of coordinator. It was warned of | open: `102ae02` did not cure it |
 | 210515 | **A stall of 2.6 s** on links of 2 Mbit/s, which carried a drain's save and two waves. A partition had healed 7 s before | open |
 
 **False alarms.** Four checks were changed, and someone else [read the changes](audit.md#the-fifth-audit).
@@ -327,3 +327,41 @@ Four more alarms were left to stand, because an exemption could hide a real faul
 | 210515 | A new coordinator was announced while the ledger was paused. `status` shows that its term began in the half second between two pauses |
 
 ### The final pass
+
+At `cf06851`, on thirteen 8-core virtual machines, with three to eight rounds at once on each, and `--timed`. Each seed was new and ran once.
+[docs/promises.md](../docs/promises.md#the-last-check) has the figures.
+
+| Options of `campaign.py` | Seeds from | Rounds | Passed every check |
+|---|---|--:|--:|
+| none | 220700 | 40 | 39 |
+| `--rough`, with `glacier` and `highway` | 221000, 221100 | 54 | 53 |
+| `--program marsh`, plain and `--rough` | 220000, 220100 | 45 | 45 |
+| `--sick` | 220200 | 32 | 30 |
+| `--sick --program marsh` | 220300, 220400, 220500, 220600 | 128 | 122 |
+| and `--only odd_kernels odd_kernels full_scratch ordinary` | 220800, 220900 | 40 | 40 |
+| and `--only full_disk slow_store flipped_writes bad_mount ordinary` | 221200 | 24 | 23 |
+
+`apart.py` ran two jobs beside them, on machines of 4 cores. Their links went through tunnels, whose speed was not measured.
+
+```
+apart.py grant sicken:flipped_writes crash reclaim sicken:hung_mount --machines 13 --working 9 --nodes-each 12 \
+    --memory 1200M --marsh 450 60 10 --gap 25 --seed 222000
+apart.py grant crash sicken:flipped_writes reclaim --machines 9 --working 6 --threads 3 \
+    --marsh 1400 40 20 --gap 50 --checkpoint 90 --seed 222001
+```
+
+No check was loosened for any of these.
+
+| Seed | What the record shows |
+|---|---|
+| 220609 | **One sick node cost nine snapshots.** Its mount had hung before it was made coordinator. It was named after 17 s, but kept the role for 60 s, with no checkpoint. The snapshots were then given up for a leaver that had 60 s left. Mended in `5c8e348`. Our new check had let a leaver that was long gone excuse them, and no longer does; no other round lost a snapshot |
+| 222001 | **No periodic checkpoint finished in 350 s,** for the third time. The last one, when the job was suspended, took 74 s |
+| 221005 | **A stall of 2.2 s,** at the switch of a drain, with two waves open, on lossy links of 6 Mbit/s |
+| 221204 | **A healthy node was named sick** while the job's disk was full. Its trial write failed, and another node's fitted |
+| 220425 | A node whose allocations failed before it joined logged that the ledger did not answer, "Out of memory", and was still there 150 s later. The round was given up, so its answer is unknown |
+| 220222 | A full scratch disk that failed a save only now and then was named after 142 s. Saves went on |
+| 220423, 220520 | A node with other arithmetic exited with the right message while there was no ledger or no coordinator, and left no `refused` event |
+| 220313, 220606 | As 202311: the job was suspended before it could try that superstep again |
+| 220229 | As 114112: just after a poison tile had failed the job, `layout` showed a save with no holders. It was on disk |
+| 220721 | As 113209: a leaver exited 1.6 s before its `released` event, while the coordinator was paused |
+| 222000 | A node that started in the instant of `amend` exited with an error, as the old program had gone |
