@@ -198,7 +198,7 @@ without need. That is **wider.** No listed seed gives a wrong answer or loses sa
 
 ## The fifth audit
 
-Every change to `tests/` from `c542c8d` to `LASTAUDITED` was read by the author of [the sixth check](promise-check.md#the-sixth-check), who wrote none of the runtime. Most only add tests, checks or
+Every change to `tests/` from `c542c8d` to `9040c5d` was read by the author of [the sixth check](promise-check.md#the-sixth-check), who wrote none of the runtime. Most only add tests, checks or
 seeds that once failed. These changed something that was there.
 
 | Change | Outcome |
@@ -212,7 +212,13 @@ seeds that once failed. These changed something that was there.
 | A release while supersteps grow long must take 80 s, not 120 s; more files must be private; another input is edited | stricter |
 | The script of grows in a row got another workload, because it passed without its fix (`015286b`) | stricter, on its author's word that it now fails without the fix. Its limit is unchanged |
 | The random programs of `medleys.py` always print, and start on nodes that can hold them | a new test's own mistakes; more lines are compared |
-| Seeds left the list of known failures for the regressions | stricter |
+| A test of an estimate times the release from the request, and not from an earlier signal (`3095f5c`) | the test was wrong. The same story and the same 25% |
+| Over 30 seeds left the list of known failures | stricter |
+| The list of known failures took new kinds of entry (`9040c5d`) | **wider, and objected to:** see below |
+
+**The list of known failures is no longer only about time.** Seeds 282360 and 581356 start again from step 0, when a full disk has left one checkpoint and that is damaged. That is lost work, though after two faults.
+Seed 21106 lacks a snapshot. Seeds 18208 and 10747 are listed under the check of the answer. Today they stop with a crashed kernel and no node to spare for a second try, and give no wrong answer. But their entries
+name only the check, so they would pass a wrong answer too.
 
 The auditor's own [four changes](promise-check.md#two-passes-while-the-code-changed) were read by someone else. Three were as strict. The fourth excused any sick node that exited before it joined, and so would have
-excused a missing `refused` event. It now covers only a node that cannot allocate, and that record is a test (`cf06851`).
+excused a missing `refused` event. It now covers only a node that cannot allocate, and that record is a test (`cf06851`). A last change, which only tightens the check of lost snapshots, had no second reader.

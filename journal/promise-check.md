@@ -365,3 +365,11 @@ No check was loosened for any of these.
 | 220229 | As 114112: just after a poison tile had failed the job, `layout` showed a save with no holders. It was on disk |
 | 220721 | As 113209: a leaver exited 1.6 s before its `released` event, while the coordinator was paused |
 | 222000 | A node that started in the instant of `amend` exited with an error, as the old program had gone |
+
+### After the last fixes
+
+Three changes to the runtime came after `cf06851`: `302e946`, `5c8e348` and `32b66ad`. So 165 more rounds ran on the last of them, with 2,240 faults and new seeds from 230000.
+They were of the same kinds, and 16 aimed at bad mounts. No snapshot was given up without cause, the worst stall was 1.99 s, and the slowest release took 98 s. The jobs on separate machines were not repeated.
+
+164 rounds passed every check. In 230214 a node's mount went stale before it had joined. Like the node of 220425, it took that for a missing ledger, and was still there 150 s later.
+The job went on and wrote its checkpoints, but the round was given up, so its answer is unknown. That is open.
