@@ -82,7 +82,8 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   const Step step = office_.order().cursor().step();
   if (std::exchange(course.step, step) != step) {
     course.lag_s *= 1 - 1 / (tuning::kStepsOfLag + 1);
-    if (!resize.wave())
+    // What a wave queues while leavers wait is in the way of their drain too.
+    if (!resize.wave() || office_.order().release_by() > 0)
       course.lag_s = std::max(course.lag_s, overdue_word(resize, course.issued_at));
     course.issued_at = office_.order().cursor().issued_at();
   }
@@ -101,10 +102,10 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
 }
 
 /// A full link holds up orders and reports too, and a node that hears of no superstep sees no lag.
-Seconds Pace::overdue_word(const wire::Resize& drain, Seconds previous_issued_at) const {
+Seconds Pace::overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const {
   Seconds oldest = previous_issued_at;
-  for (const NodeId node : drain.nodes()) {
-    const auto& seeding = office_.seeding_of(drain, node);
+  for (const NodeId node : resize.nodes()) {
+    const auto& seeding = office_.seeding_of(resize, node);
     if (seeding.as_of() > 0) oldest = std::min(oldest, seeding.as_of());
   }
   return previous_issued_at - oldest;

@@ -61,7 +61,7 @@ class Pace {
   bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
   void tell_the_nodes();
-  Seconds overdue_word(const wire::Resize& drain, Seconds previous_issued_at) const;
+  Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
   bool is_promise_open() const;
   void stand_still();
 
