@@ -10,7 +10,9 @@ cd "$work"
 
 cmake --install "$build" --prefix "$work/first" >/dev/null
 mv first prefix
-if grep -rF --include='*.cmake' --include='*.pc' -e "$root/" -e "$build/" prefix; then
+# A tree at /bellows is not to be taken for the headers' folder.
+if grep -r --include='*.cmake' --include='*.pc' '' prefix | sed 's|include/bellows/||g' |
+  grep -F -e "$root/" -e "$build/"; then
   echo "The installed package points back into the tree."
   exit 1
 fi
