@@ -64,5 +64,22 @@ TEST_P(MuchOutput, ARollbackThatTheDiskRefusedIsLoggedOnceByTheSuccessor) {
   EXPECT_EQ(events("rollback").size(), 1);
 }
 
+TEST_P(MuchOutput, ASickCoordinatorHandsOnItsLastSaveWithIt) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(10); };
+  begin(4);
+  run_for(0.37 * GetParam());
+  machine(0).mount = {.kind = MountHealth::kHangs, .hangs_until = 1e5, .hangs_history = true};
+  run_until([&] { return machine(0).process == nullptr; });
+  run_until_event("saved");
+  // The steps go on without a gap, so nothing else would tell of the saves in between.
+  Step step = 0;
+  Step saved = 0;
+  for (const auto& event : cluster().whole_history()) {
+    if (event.event() == "step") step = event.step();
+    if (event.event() == "saved") saved = event.step();
+    if (event.event() == "coordinator") EXPECT_LE(step, saved + 6);
+  }
+}
+
 }  // namespace
 }  // namespace bellows::sim
