@@ -144,3 +144,13 @@ We switched off 16 mechanisms of resizing, one at a time, each against the scrip
 | Four that no test and no such sweep missed, together | 16 of 500,000 calm seeds, against 9 |
 
 **A sweep of 100,000 cannot see what a million is judged by.** A mechanism that was removed on such evidence cost five stalls in a million, and [came back](fewer-ideas.md#what-was-removed).
+
+## A job that stood still for nothing
+
+The fault test in which a lone leaver makes faces faster than its link carries them failed in 3 runs of 24, with releases of 147 s where 30 were allowed. There were two causes.
+Shadows that had fallen behind were seeded afresh, and the new seeds overtook the owner's hashes for the old ones. Those hashes then waited for a replay that would never come. In a running job
+the next comparison clears them, but this job was standing still for its deadline. They are now ignored. Our first guess had been that a shadow lacked a neighbour's faces.
+
+The other cause was that the job slowed down too late: the full link held up the very reports that should have said so. A late report now counts as lag. At first that applied only to drains, and 1 run
+in 48 still failed, because a grow had filled the queue before the drain was planned. With the rule applied whenever leavers wait, 64 runs of 64 passed, the slowest in 9 s.
+A million seeds at `511ead7` had the same four failures as before.
