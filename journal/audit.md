@@ -221,4 +221,14 @@ Seed 21106 lacks a snapshot. Seeds 18208 and 10747 are listed under the check of
 name only the check, so they would pass a wrong answer too.
 
 The auditor's own [four changes](promise-check.md#two-passes-while-the-code-changed) were read by someone else. Three were as strict. The fourth excused any sick node that exited before it joined, and so would have
-excused a missing `refused` event. It now covers only a node that cannot allocate, and that record is a test (`cf06851`). A last change, which only tightens the check of lost snapshots, had no second reader.
+excused a missing `refused` event. It now covers only a node that cannot allocate, and that record is a test (`cf06851`). A last change, to the check of lost snapshots, is read below.
+
+## The sixth audit
+
+Every change to `tests/` from `9040c5d` to `22a8e53` was read by someone who wrote neither those changes nor the runtime.
+
+| Change | Outcome |
+|---|---|
+| A leaver that has already gone no longer excuses a lost snapshot (`fdcff61`) | stricter: it only takes excuses away. Its new test fails under the old check. In the record of seed 220609 it finds nine breaches, and the old check none |
+| The install test ignores `include/bellows/` when it looks for paths into the tree (`511ead7`) | as strict, but for one case. Four planted paths were each still caught, in trees at `/bellows` and `/home/a/bellows`. In a tree whose own path ends in `include/bellows` it is **wider,** and misses all four |
+| A sick coordinator hands on its last save (`c7926a8`) | a new test; nothing else changed |

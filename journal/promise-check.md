@@ -373,3 +373,29 @@ They were of the same kinds, and 16 aimed at bad mounts. No snapshot was given u
 
 164 rounds passed every check. In 230214 a node's mount went stale before it had joined. Like the node of 220425, it took that for a missing ledger, and was still there 150 s later.
 The job went on and wrote its checkpoints, but the round was given up, so its answer is unknown. That is open.
+
+### After two more fixes
+
+Two further changes to the runtime followed, `f0014b8` and `f23bc0b`. A second person who wrote none of it repeated the check after each, with `--timed`, on six 8-core virtual machines.
+Each seed was new and ran once, and no check was changed. The jobs on separate machines were not repeated.
+
+| Options of `campaign.py` | At `511ead7`: seeds from | Passed | At `22a8e53`: seeds from | Passed |
+|---|---|--:|---|--:|
+| none | 240100 | 27 of 28 | 241100 | 16 of 17 |
+| `--rough --program glacier` | 240600 | 17 of 17 | | |
+| `--rough --program highway` | 240700 | 21 of 21 | 241700 | 12 of 12 |
+| `--program marsh` | 240000 | 13 of 13 | 241000 | 8 of 8 |
+| `--sick` | 240200 | 15 of 16 | 241200 | 10 of 10 |
+| `--sick --program marsh` | 240300 | 16 of 16 | 241300 | 10 of 10 |
+| and `--only bad_mount bad_mount ordinary` | | | 241500 | 8 of 10 |
+| All | 1,776 faults | 109 of 111 | 921 faults | 64 of 67 |
+
+The 176 jobs that ended were exact, no save was lost, and the slowest release took 68 s. These five rounds count as failed, and nothing has been mended for them.
+
+| Seed | What the record shows |
+|---|---|
+| 241106 | **A stall of 2.2 s,** on links of 2 Mbit/s, in a grow from 2 nodes to 8 while others were reclaimed. A partition had healed 7 s before, and the ledger had been killed 3 s before. No other stall passed 2 s |
+| 241506 | **A node with a hung mount was named, but was still there 125 s later.** It exited, with the right error, only once the test had given up on it. Unlike the earlier cases, it had joined. The job went on and wrote checkpoints, but its answer is unknown |
+| 241503 | A node's mount hung 40 ms after it started. It never joined, logged nothing, and was still there 150 s later, much as in 230214. The job went on, but its answer is unknown |
+| 240105 | A coordinator whose link the test had slowed was named sick, and exited with an error. Its successor logged it as `lost` 1.9 s later, and the check allows 1 s. The exit was right; the history trailed it |
+| 240206 | The check charged a poison tile with three processes. Two were leavers that the test itself had killed and wiped on their release, 0.3 s before the poison was met. So the check is at fault here, and not the runtime. It was left as it is |
