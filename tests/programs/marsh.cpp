@@ -5,8 +5,6 @@
 // tests/faults/rig/marsh.py need follow only one patch, whatever the size. Each cell's reeds are
 // stored under a key of its own. So no two tiles look alike, and a misplaced one reads as noise.
 
-#include <dlfcn.h>
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
@@ -14,6 +12,8 @@
 #include <bit>
 #include <cmath>
 #include <string>
+
+#include "sickness_hooks.hpp"
 
 namespace {
 
@@ -31,11 +31,6 @@ struct Globals {
 };
 
 using Tile = bellows::Tile<Globals>;
-
-const auto sickness_in_kernel =
-    reinterpret_cast<Word (*)(Word, bool)>(dlsym(RTLD_DEFAULT, "sickness_in_kernel"));
-const auto sickness_in_between =
-    reinterpret_cast<void (*)()>(dlsym(RTLD_DEFAULT, "sickness_in_between"));
 
 Word stir(Word value) {
   value *= 0x9e3779b97f4a7c15;

@@ -3,8 +3,6 @@
 // tests/faults/rig/oracles.py can leap to any superstep of any size without running those before
 // it. Its kernels and between() fall sick if tests/programs/sickness.cpp is preloaded and says so.
 
-#include <dlfcn.h>
-
 #include <CLI/CLI.hpp>
 #include <bellows/bellows.hpp>
 #include <bit>
@@ -12,6 +10,8 @@
 #include <cmath>
 #include <string>
 #include <thread>
+
+#include "sickness_hooks.hpp"
 
 namespace {
 
@@ -39,11 +39,6 @@ struct Reef {
 
   Word place(Index i, Index j, Index k) const { return (k * edge + j) * edge + i; }
 };
-
-const auto sickness_in_kernel =
-    reinterpret_cast<Word (*)(Word, bool)>(dlsym(RTLD_DEFAULT, "sickness_in_kernel"));
-const auto sickness_in_between =
-    reinterpret_cast<void (*)()>(dlsym(RTLD_DEFAULT, "sickness_in_between"));
 
 Word stir(Word value) {
   value *= 0x9e3779b97f4a7c15;
