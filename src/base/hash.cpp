@@ -16,7 +16,7 @@ namespace {
 
 /// The library can return with the upper halves of the vector registers in use. Until they are
 /// cleared, all code on that thread that was compiled for plain x86-64, as a Fortran kernel usually
-/// is, runs at as little as a third of its speed (journal/threads-take-tiles.md).
+/// is, runs at as little as a third of its speed (journal/catching-mpi.md).
 void clear_wide_vectors() {
 #ifdef __x86_64__
   static constexpr auto kClear = []() __attribute__((target("avx"))) { _mm256_zeroupper(); };
