@@ -4,6 +4,8 @@ Each entry is about one decision or one investigation. It opens with the problem
 whether it still stands. The options, the failures and the wrong guesses follow, in the words of their day. Figures are of the commit
 and the machine that the entry names; the current ones are on [the page of benchmarks](../docs/benchmarks.md).
 
+Each bug that reviewers found has [a page of its own](bugs/README.md).
+
 ## Start with these ten
 
 1. [Four ways to move tiles](moving-tiles.md): why a new owner computes along with the old one, and what the alternatives cost.
