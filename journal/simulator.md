@@ -15,6 +15,9 @@ bellows-sim --seed 42 -v                   one seed's story; -vv adds every mess
 tests/sim/plant_bugs.py                    shows that the checkers can fail
 ```
 
+At first every fault healed, and only one node fell sick. `--refusals`, `--lasting-sickness`, `--several-sick` and `--lasting-full-disk` take those
+comforts away. `--last-copy` looks into the nodes, and fails a run in which any decision loses a save that living processes still had.
+
 ## Choices
 
 - **Tiles of 2 to 8 cells, with dear bytes.** A seed is about a simulated minute and costs 26 ms of CPU;

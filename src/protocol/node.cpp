@@ -31,6 +31,7 @@ class Node::Parts {
   void demand_release(Seconds within) { exit_.demand_release(within); }
   Seconds advance();
   NodeGauges gauges();
+  const Copies& copies() const { return copies_; }
 
  private:
   void dispatch(const wire::Peer& from, wire::Message message);
@@ -249,6 +250,10 @@ Seconds Node::advance() {
 
 NodeGauges Node::gauges() const {
   return parts_->gauges();
+}
+
+const Copies& Node::copies() const {
+  return parts_->copies();
 }
 
 }  // namespace bellows::protocol

@@ -8,6 +8,8 @@
 
 namespace bellows::protocol {
 
+class Copies;
+
 /// One incarnation of a node: the whole protocol, with no socket, clock, thread or disk of its own.
 class Node {
  public:
@@ -29,6 +31,8 @@ class Node {
   Seconds advance();
 
   NodeGauges gauges() const;
+  /// For a simulator, which takes nobody's word for where a save is.
+  const Copies& copies() const;
 
  private:
   class Parts;

@@ -44,6 +44,7 @@ void Script::begin(int nodes, int spare_machines, int rack_size) {
   client_ = std::make_unique<Client>(*cluster_);
   for (const auto check : {check_answer, check_saves, check_layouts, check_snapshots})
     cluster_->add(*checks_.emplace_back(check(*cluster_)));
+  if (checks_last_copy_) cluster_->add(*checks_.emplace_back(check_last_copy(*cluster_)));
   if (is_timed_) {
     auto drains = std::make_unique<DrainClock>(*cluster_);
     cluster_->add(*drains);
@@ -105,6 +106,11 @@ void Script::cut(const std::vector<int>& near, const std::vector<int>& far, Seco
       one_way(machine(b).port, machine(a).port);
     }
   }
+}
+
+void Script::fill_disk(Seconds lasts) {
+  cluster_->job_volume()->set_full(true);
+  cluster_->timeline().after(lasts, [this] { cluster_->job_volume()->set_full(false); });
 }
 
 void Script::take_ledger_away(Seconds lasts) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sim/actors/client.hpp"
+#include "sim/actors/faults.hpp"
 #include "sim/world/cluster.hpp"
 
 namespace bellows::sim {
@@ -41,6 +42,10 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
 
   /// Both ways, between every machine of one list and every one of the other.
   void cut(const std::vector<int>& near, const std::vector<int>& far, Seconds lasts);
+  void refuse(int number, Ways ways, Seconds lasts) {
+    sim::refuse(*cluster_, machine(number), ways, lasts);
+  }
+  void fill_disk(Seconds lasts);
   void take_ledger_away(Seconds lasts);
 
   /// The `node` of each such event so far.
@@ -49,6 +54,7 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
 
   // To be set before begin().
   std::function<void(Scenario&)> adjust_;
+  bool checks_last_copy_ = false;
   bool is_timed_ = false;  ///< Whether stalls and deadlines are judged too.
 
   std::vector<wire::Reply> releases_;

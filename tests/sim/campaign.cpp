@@ -40,7 +40,7 @@ struct Board {
 
 void count(const Campaign& campaign, Board& board, std::uint64_t seed, const std::string& failure) {
   const auto known = campaign.known.find(seed);
-  if (known != campaign.known.end() && failure.starts_with(known->second)) {
+  if (known != campaign.known.end() && !failure.empty() && failure == known->second) {
     fmt::print("known failure, seed {}: {}\n", seed, failure);
   } else if (!failure.empty()) {
     ++board.failures;

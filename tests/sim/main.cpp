@@ -35,16 +35,16 @@ void add_file(const std::string& path, std::vector<std::uint64_t>& seeds) {
   }
 }
 
-/// Each line is a mix, a seed, and the check that it fails.
+/// Each line is a mix, a seed, and its failure word for word.
 void add_known(const std::string& mix, Campaign& campaign) {
   std::ifstream file(BELLOWS_KNOWN_FAILURES);
   BELLOWS_CHECK(file.is_open());
   for (std::string line; std::getline(file, line);) {
     std::string its_mix;
     std::uint64_t seed = 0;
-    std::string check;
-    if (std::istringstream(line) >> its_mix >> seed >> check && its_mix == mix)
-      campaign.known[seed] = check;
+    std::istringstream words(line);
+    if (words >> its_mix >> seed >> std::ws && its_mix == mix)
+      std::getline(words, campaign.known[seed]);
   }
 }
 
@@ -61,6 +61,13 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_flag("--short-steps", overrides.short_steps, "Supersteps so short that nodes run ahead");
   app.add_flag("--snapshots", overrides.snapshots, "The program asks for snapshots");
   app.add_flag("--sick-nodes", overrides.sick_nodes, "A node lives on, and misbehaves");
+  Harshness& harshness = overrides.harshness;
+  app.add_flag("--refusals", harshness.refusals,
+               "Connections to or from a living node are refused");
+  app.add_flag("--lasting-sickness", harshness.lasting_sickness, "A node stays sick until it goes");
+  app.add_flag("--several-sick", harshness.several_sick, "More nodes than one may fall sick");
+  app.add_flag("--lasting-full-disk", harshness.lasting_full_disk, "The disk is full for minutes");
+  app.add_flag("--last-copy", overrides.checks_last_copy, "Check that no decision loses a save");
   app.add_option("--late-faces", overrides.late_faces, "The chance that faces are held up");
   app.add_option_function<std::string>(
          "--weather", [&, weathers](const auto& name) { overrides.weather = weathers.at(name); },
@@ -94,7 +101,7 @@ int simulate(int argc, char** argv) {
   add_overrides(app, campaign.overrides);
   CLI11_PARSE(app, argc, argv);
 
-  for (const auto& [known, check] : campaign.known) {
+  for (const auto& [known, failure] : campaign.known) {
     if (only_known) campaign.seeds.push_back(known);
   }
   if (!seed) return run_campaign(campaign) ? 0 : 1;

@@ -22,6 +22,8 @@ Verdict run_seed(std::uint64_t seed, const Overrides& overrides, Verbosity verbo
                           check_evictions(cluster),        check_progress(cluster, quiet),
                           check_history(cluster),          check_snapshots(cluster)};
   for (const auto& check : checks) cluster.add(*check);
+  const auto last_copy = check_last_copy(cluster);
+  if (overrides.checks_last_copy) cluster.add(*last_copy);
 
   Timeline& timeline = cluster.timeline();
   const auto over = [&] { return cluster.finished() && cluster.alive().empty(); };

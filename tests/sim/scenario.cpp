@@ -107,7 +107,9 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   scenario.fabric.late_faces = overrides.late_faces;
   scenario.followed = overrides.followed;
   scenario.short_steps = overrides.short_steps;
-  scenario.sick_nodes = overrides.sick_nodes;
+  const Harshness& harshness = scenario.harshness = overrides.harshness;
+  scenario.sick_nodes =
+      overrides.sick_nodes || harshness.lasting_sickness || harshness.several_sick;
   if (overrides.snapshots) scenario.workload.snapshot_every(random.between(1, 5));
   scenario.failing_disk = overrides.failing_disk;
   draw_memory(random, scenario);

@@ -20,6 +20,14 @@ enum class Weather : std::uint8_t {
   kStorm,      ///< Many, on top of each other.
 };
 
+/// Faults that a seed meets only if they are asked for.
+struct Harshness {
+  bool refusals = false;           ///< Connections are refused while their nodes live.
+  bool lasting_sickness = false;   ///< A sickness ends only with its process.
+  bool several_sick = false;       ///< More nodes than one may fall sick.
+  bool lasting_full_disk = false;  ///< The shared disk is full for minutes.
+};
+
 /// What the command line fixes in place of the seed.
 struct Overrides {
   std::optional<int> nodes;  ///< How many machines there are.
@@ -31,6 +39,8 @@ struct Overrides {
   bool snapshots = false;             ///< The program asks for some.
   double late_faces = 0;              ///< See Fabric.
   std::optional<double> chunk_scale;  ///< See Fabric.
+  Harshness harshness;
+  bool checks_last_copy = false;
 };
 
 struct MachineSpec {
@@ -61,6 +71,7 @@ struct Scenario {
   bool failing_disk = false;  ///< While the shared disk is full, it refuses reads too.
   bool sick_nodes = false;    ///< One of the faults leaves a node alive, and misbehaving.
   bool short_steps = false;   ///< Milliseconds, and few reductions, so that nodes run ahead.
+  Harshness harshness;
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.

@@ -91,6 +91,13 @@ bool partition(Cluster& cluster, Fault& fault) {
   return true;
 }
 
+bool refuse_connections(Cluster& cluster, Fault& fault) {
+  const auto ways = cluster.random().one_of({Ways::kOutward, Ways::kInward, Ways::kBoth});
+  if (cluster.random().chance(0.2)) fault.lasts *= 3;
+  refuse(cluster, *fault.machines[0], ways, fault.lasts);
+  return true;
+}
+
 bool reset_connection(Cluster& cluster, Fault& fault) {
   const NodeId other = cluster.network().reset_one(fault.machines[0]->process->id());
   if (other != 0) fault.machines.push_back(&cluster.process(other).machine());
@@ -132,6 +139,8 @@ bool upset_ledger(Cluster& cluster, Fault& fault) {
 bool harm_disk(Cluster& cluster, Fault& fault) {
   Volume& shared = *cluster.job_volume();
   if (fault.kind == kDiskFull) {
+    if (cluster.scenario().harshness.lasting_full_disk)
+      fault.lasts = cluster.random().uniform(60, 240);
     shared.set_full(true);
     if (cluster.scenario().failing_disk) shared.set_failing("");
     cluster.timeline().after(fault.lasts, [&shared] {
@@ -148,13 +157,37 @@ bool harm_disk(Cluster& cluster, Fault& fault) {
   return file.has_value();
 }
 
+/// Nothing can be asked of a job that has nowhere else to go, so that heals in the end too.
+void heal_with_process(Cluster& cluster, const Process& process, const std::function<void()>& heal,
+                       Seconds cornered_s = 0) {
+  constexpr Seconds kLongestCornered = 20;
+  if (!process.alive() || cornered_s > kLongestCornered) {
+    cluster.note("{} is well again", process.machine().name);
+    return heal();
+  }
+  const auto is_well = [](Process* other) {
+    return other->machine().mount.kind == MountHealth::kWell && !other->scratch().is_full() &&
+           !other->is_sick();
+  };
+  const bool is_cornered = std::ranges::none_of(cluster.alive(), is_well);
+  cluster.timeline().after(1, [=, &cluster, &process] {
+    heal_with_process(cluster, process, heal, is_cornered ? cornered_s + 1 : 0);
+  });
+}
+
+void heal_later(Cluster& cluster, const Fault& fault, const std::function<void()>& heal) {
+  if (!cluster.scenario().harshness.lasting_sickness)
+    return cluster.timeline().after(fault.lasts, heal);
+  heal_with_process(cluster, *fault.machines[0]->process, heal);
+}
+
 /// Only a node that spills can notice.
 bool fill_scratch(Cluster& cluster, Fault& fault) {
   if (cluster.scenario().shelf_bytes >= cluster.scenario().memory_bytes) return false;
   Process& process = *fault.machines[0]->process;
   process.scratch().set_full(true);
   fault.lasts *= 3;
-  cluster.timeline().after(fault.lasts, [&process] { process.scratch().set_full(false); });
+  heal_later(cluster, fault, [&process] { process.scratch().set_full(false); });
   return true;
 }
 
@@ -163,9 +196,12 @@ bool sicken_mount(Cluster& cluster, Fault& fault) {
   if (mount.kind != MountHealth::kWell) return false;
   mount.kind = static_cast<MountHealth::Kind>(cluster.random().between(1, MountHealth::kHangs));
   fault.lasts *= 2;
-  if (mount.kind == MountHealth::kHangs) mount.hangs_until = cluster.now() + fault.lasts;
+  if (mount.kind == MountHealth::kHangs) {
+    mount.hangs_until_healed = cluster.scenario().harshness.lasting_sickness;
+    if (!mount.hangs_until_healed) mount.hangs_until = cluster.now() + fault.lasts;
+  }
   fault.file = fmt::format("(of kind {})", static_cast<int>(mount.kind));
-  cluster.timeline().after(fault.lasts, [&mount] { mount = {}; });
+  heal_later(cluster, fault, [&mount] { mount = {}; });
   return true;
 }
 
@@ -187,6 +223,8 @@ bool apply(Cluster& cluster, Fault& fault) {
       return partition(cluster, fault);
     case kCrawlingLink:
       return throttle_link(cluster, fault);
+    case kRefusal:
+      return refuse_connections(cluster, fault);
     case kReset:
       return reset_connection(cluster, fault);
     case kBitFlip:
@@ -221,6 +259,22 @@ bool apply(Cluster& cluster, Fault& fault) {
 }
 
 }  // namespace
+
+void refuse(Cluster& cluster, Machine& machine, Ways ways, Seconds lasts) {
+  cluster.note("{} is refused {}", machine.name,
+               ways == Ways::kBoth      ? "both ways"
+               : ways == Ways::kOutward ? "outward"
+                                        : "inward");
+  const auto one_way = [&](Port from, Port to) {
+    cluster.network().refuse(from, to);
+    cluster.timeline().after(lasts, [&cluster, from, to] { cluster.network().admit(from, to); });
+  };
+  for (const Machine& other : cluster.machines()) {
+    if (&other == &machine) continue;
+    if (ways != Ways::kInward) one_way(machine.port, other.port);
+    if (ways != Ways::kOutward) one_way(other.port, machine.port);
+  }
+}
 
 std::optional<Fault> inflict(Cluster& cluster, FaultKind kind, Process& victim) {
   Fault fault{kind, {&victim.machine()}, draw_duration(cluster)};

@@ -26,6 +26,9 @@ Nemesis::Nemesis(Cluster& cluster) : cluster_(cluster), phases_(cluster) {
   if (scenario.weather == Weather::kCalm) return;
   Random& random = cluster.random();
   kinds_ = draw_kinds(random, scenario.weather);
+  if (scenario.harshness.refusals) kinds_.insert(kinds_.end(), 2, kRefusal);
+  if (scenario.harshness.lasting_full_disk && scenario.weather != Weather::kNewcomers)
+    kinds_.push_back(kDiskFull);
   faults_left_ = scenario.weather == Weather::kStorm ? random.between(4, 14) : random.between(1, 4);
   mean_gap_ = scenario.busy_s / (2 * faults_left_ + 1);
   cluster.add(*this);
@@ -47,10 +50,11 @@ void Nemesis::lie_in_wait() {
 Nemesis::Ambush Nemesis::draw_ambush() {
   Random& random = cluster_.random();
   Ambush ambush{random.pick(kinds_), static_cast<Role>(random.between(0, 6))};
-  if (cluster_.scenario().sick_nodes && !has_sickened_ && random.chance(0.6))
-    ambush.kind =
-        static_cast<FaultKind>(kFirstSickness + random.below(kFaultNames.size() - kFirstSickness));
-  if (cluster_.scenario().weather == Weather::kNewcomers) {
+  const Scenario& scenario = cluster_.scenario();
+  const bool may_sicken = has_sickened_ ? scenario.harshness.several_sick : scenario.sick_nodes;
+  if (may_sicken && random.chance(has_sickened_ ? 0.4 : 0.6))
+    ambush.kind = static_cast<FaultKind>(kFirstSickness + random.below(kSicknesses));
+  if (scenario.weather == Weather::kNewcomers) {
     ambush.role = Role::kNewcomer;
     ambush.phase = random.one_of({Phase::kSeeding, Phase::kFollowing});
   } else if (random.chance(0.3)) {
@@ -103,7 +107,7 @@ void Nemesis::strike(const Ambush& ambush) {
   const auto fault = inflict(cluster_, ambush.kind, victim);
   if (!fault) return;
   --faults_left_;
-  has_sickened_ = has_sickened_ || static_cast<std::size_t>(ambush.kind) >= kFirstSickness;
+  has_sickened_ = has_sickened_ || is_sickness(ambush.kind);
   last_victim_ = victim.id();
   quiet_from_ = std::max(quiet_from_, cluster_.now() + fault->lasts);
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {

@@ -15,6 +15,10 @@ std::unique_ptr<Watcher> check_answer(Cluster& cluster);
 /// A reported save survives any one loss, and any release.
 std::unique_ptr<Watcher> check_saves(Cluster& cluster);
 
+/// While every tile of the last reported save is on a living process, no decision but a cancel
+/// loses it. And a step is called saved only while two nodes hold it, or it is on disk.
+std::unique_ptr<Watcher> check_last_copy(Cluster& cluster);
+
 /// Whatever is lost, the job never goes back beyond a reported checkpoint that is undamaged.
 std::unique_ptr<Watcher> check_checkpoints(Cluster& cluster);
 

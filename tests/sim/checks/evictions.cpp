@@ -14,8 +14,7 @@ class EvictionCheck : public Watcher {
   /// Slow kernels, full links, broken connections and a ledger in trouble make nobody suspect.
   void on_fault(const Fault& fault) override {
     using enum FaultKind;
-    if (static_cast<std::size_t>(fault.kind) >= kFirstSickness)
-      sickened_.insert(fault.machines[0]->name);
+    if (is_sickness(fault.kind)) sickened_.insert(fault.machines[0]->name);
     if (fault.kind == kFullScratch) out_of_scratch_.insert(fault.machines[0]->process);
     if (fault.kind == kSpillDamage && cluster_.scenario().workload.takes_snapshots())
       ++spoilt_copies_;
@@ -28,7 +27,7 @@ class EvictionCheck : public Watcher {
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
     verdicts_may_lapse_ = verdicts_may_lapse_ || upsets_ledger || cuts_ledger;
     if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
-        fault.kind != kPartition && fault.kind != kCrawlingLink) {
+        fault.kind != kPartition && fault.kind != kCrawlingLink && fault.kind != kRefusal) {
       return;
     }
     // What was seen during the fault may be acted on a little after it.

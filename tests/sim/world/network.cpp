@@ -188,6 +188,7 @@ void Network::deliver(Connection& connection) {
   if (!connection.open) return;
   const Station& from = *connection.from;
   const Station& to = *connection.to;
+  if (refusals_.contains({from.port, to.port})) return fail(connection, wire::Suspicion::GONE);
   const bool closed = to.state == Station::State::kClosed;
   if (to.state == Station::State::kSilent || is_cut(from, to) || (closed && is_cut(to, from))) {
     return get_stuck(connection);

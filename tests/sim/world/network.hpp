@@ -71,6 +71,11 @@ class Network {
   void cut(Port from, Port to) { cuts_.insert({from, to}); }
   void mend(Port from, Port to);
 
+  /// Connections that way are refused, as by a firewall, so that a living peer looks gone. These
+  /// nest too.
+  void refuse(Port from, Port to) { refusals_.insert({from, to}); }
+  void admit(Port from, Port to) { refusals_.erase(refusals_.find({from, to})); }
+
   /// Each face then takes a connection to this port so long, as behind a thin link.
   void throttle_faces(Port to, Seconds each) { ports_[to].face_s = each; }
 
@@ -146,6 +151,7 @@ class Network {
   std::unordered_map<NodeId, Station> stations_;
   std::map<Key, Connection> connections_;
   std::multiset<std::pair<Port, Port>> cuts_;
+  std::multiset<std::pair<Port, Port>> refusals_;
   int chunks_to_corrupt_ = 0;
 };
 

@@ -145,12 +145,14 @@ void Process::pause(Seconds duration) {
 }
 
 void Process::crash() {
+  cluster_.tell(&Watcher::on_killed, *this);
   die_in_mid_task();
   cluster_.network().close(id_, true);
   end();
 }
 
 void Process::cut_power() {
+  cluster_.tell(&Watcher::on_killed, *this);
   die_in_mid_task();
   cluster_.job_volume()->cut_power(id_, cluster_.random());
   cluster_.network().silence(id_);
@@ -293,7 +295,7 @@ void Process::start_tasks(Pool& pool) {
       crawl_ = {std::max(crawl_.slowdown, machine_.slowdown),
                 std::max(crawl_.until, cluster_.now() + took)};
     }
-    const auto finish = [this, &pool, running, took] {
+    const auto finish = [this, &pool, running](Seconds took) {
       std::erase_if(kernels_, [&](const Kernel& kernel) { return kernel.task == &*running; });
       const protocol::Task task = std::move(*running);
       pool.running.erase(running);
@@ -305,9 +307,28 @@ void Process::start_tasks(Pool& pool) {
       // The decision belongs to the batch that asked for it, and is not charged for a second.
       if (task.pool == protocol::Pool::kDecide) advance();
     };
-    const bool wakes = &pool != &compute_pool() || running->done != nullptr;
-    cluster_.timeline().after(took, [this, finish, wakes] { enter(finish, wakes); });
+    cluster_.timeline().after(took, [=, this] {
+      if (alive_) finish_when_free(*running, took, finish);
+    });
   }
+}
+
+void Process::finish_when_free(const protocol::Task& task, Seconds took,
+                               const std::function<void(Seconds)>& finish) {
+  if (!alive_) return;
+  if (is_held_up(task)) {
+    return cluster_.timeline().after(
+        1, [=, this, &task] { finish_when_free(task, took + 1, finish); });
+  }
+  const bool wakes = task.pool != protocol::Pool::kCompute || task.done != nullptr;
+  enter([finish, took] { finish(took); }, wakes);
+}
+
+bool Process::is_held_up(const protocol::Task& task) const {
+  using enum protocol::Pool;
+  const bool uses_mount = task.pool == kCheckpoint || task.pool == kCleanUp ||
+                          (task.pool == kHistory && machine_.mount.hangs_history);
+  return uses_mount && machine_.mount.hangs_until_healed;
 }
 
 Seconds Process::price(const protocol::Task& task) {

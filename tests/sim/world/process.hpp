@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/node.hpp"
+#include "protocol/work/save/copies.hpp"
 #include "sim/scenario.hpp"
 #include "sim/world/carrier.hpp"
 #include "sim/world/network.hpp"
@@ -49,6 +50,7 @@ class Process : public protocol::World, public Endpoint {
   bool alive() const { return alive_; }
   Seconds started_at() const { return started_at_; }
   protocol::NodeGauges gauges() const { return node_->gauges(); }
+  const protocol::Copies& copies() const { return node_->copies(); }
   Volume& scratch() { return *scratch_; }
 
   /// A task that began in a crawl is slow to its end, which may be long after the fault's.
@@ -109,6 +111,9 @@ class Process : public protocol::World, public Endpoint {
   bool take_from_source();
   void ring_if_asked(protocol::KernelSource& source);
   Seconds price(const protocol::Task& task);
+  bool is_held_up(const protocol::Task& task) const;
+  void finish_when_free(const protocol::Task& task, Seconds took,
+                        const std::function<void(Seconds)>& finish);
   bool begin_kernel(const protocol::Task& task);
   void die_in_mid_task();
   void end();

@@ -19,6 +19,7 @@ struct MountHealth {
   Kind kind = kWell;
   std::string paths;  ///< Only those that have this in them. The history is spared, but for hangs.
   double hangs_until = 0;  ///< In the cluster's time.
+  bool hangs_until_healed = false;
   bool hangs_history = false;
   double slowdown = 1;
 };
@@ -37,6 +38,7 @@ class Volume {
   void cut_server_power(Random& random);
 
   void set_full(bool full) { full_ = full; }
+  bool is_full() const { return full_; }
 
   /// Checkpoints may take up this much in all.
   void set_quota(std::size_t bytes) { quota_ = bytes; }

@@ -40,14 +40,20 @@ enum class FaultKind : std::uint8_t {
   kFullScratch,
   kCrawlingLink,
   kSickMount,
+  kRefusal,  ///< Only for Harshness::refusals.
 };
 inline constexpr auto kFirstSickness = static_cast<std::size_t>(FaultKind::kKernelCrash);
+inline constexpr auto kSicknesses = static_cast<std::size_t>(FaultKind::kRefusal) - kFirstSickness;
+constexpr bool is_sickness(FaultKind kind) {
+  return kind >= FaultKind::kKernelCrash && kind != FaultKind::kRefusal;
+}
 inline constexpr std::array kFaultNames{
     "crash",        "power cut",   "host power cut",    "blackout",       "pause",
     "crawl",        "long kernel", "cut link",          "isolation",      "partition",
     "reset",        "bit flip",    "ledger away",       "ledger failing", "ledger restored",
     "ledger wiped", "disk full",   "checkpoint damage", "spill damage",   "clock jump",
-    "kernel crash", "kernel hang", "full scratch",      "crawling link",  "sick mount"};
+    "kernel crash", "kernel hang", "full scratch",      "crawling link",  "sick mount",
+    "refusal"};
 
 struct Fault {
   FaultKind kind = FaultKind::kCrash;
@@ -75,6 +81,7 @@ class Watcher {
                         Seconds /*asked_at*/) {}
   virtual void on_sigterm(const Process& /*process*/, Seconds /*within*/) {}
   virtual void on_exit(const Process& /*process*/, const protocol::Outcome& /*outcome*/) {}
+  virtual void on_killed(const Process& /*process*/) {}
   virtual void on_fault(const Fault& /*fault*/) {}
 
   /// Every node has gone. This is the history as it is read afterwards.

@@ -1,0 +1,239 @@
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/check.hpp"
+#include "protocol/core/view.hpp"
+#include "sim/checks/checks.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::sim {
+namespace {
+
+/// A death this shortly before a decision cannot be told from one just after it.
+constexpr Seconds kSameMoment = 1;
+
+using Stock = std::vector<wire::Inventory>;
+
+/// The steps of which every tile is in so many of the inventories.
+std::set<Step> steps_held(const Stock& stock, std::size_t tiles, int times) {
+  std::map<Step, std::vector<int>> counts;
+  for (const wire::Inventory& inventory : stock) {
+    for (const auto& save : inventory.saves()) {
+      auto& count = counts.try_emplace(save.step(), tiles).first->second;
+      for (const TileId tile : save.tiles()) ++count[tile];
+    }
+  }
+  std::set<Step> steps;
+  for (const auto& [step, count] : counts) {
+    if (std::ranges::min(count) >= times) steps.insert(step);
+  }
+  return steps;
+}
+
+bool is_intact(const store::Copy& copy) {
+  try {
+    return std::ranges::all_of(
+        copy.fields, [](const auto& field) { return field.blob->is_intact(field.blob->fetch()); });
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+/// It looks into the nodes and at the disk, and excuses nothing for what the job has said. A
+/// decision is blamed when it is taken, and the run fails when the save is then really lost.
+class LastCopyCheck : public Watcher {
+ public:
+  explicit LastCopyCheck(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_message(const wire::Message& sent) override {
+    if (sent.has_order()) on_order(sent.order());
+    const wire::JobStatus& status = sent.reply().status();
+    if (status.state() == wire::RUNNING) expect_two_holders(status.saved_step(), "shown");
+  }
+
+  void on_event(const wire::Event& event) override {
+    if (event.event() == "saved" && event.step() > saved_ && is_held(event.step(), members(), 1))
+      set_saved(event.step());
+  }
+
+  void on_fault(const Fault& fault) override {
+    if (fault.kind == FaultKind::kSpillDamage) damaged_.insert(fault.machines[0]->process);
+    if (fault.kind != FaultKind::kCheckpointDamage ||
+        fault.file.find(".trial") != std::string::npos)
+      return;
+    const Step step = std::stoull(fault.file.substr(fault.file.find('/') + 1));
+    damaged_on_disk_ = std::max(damaged_on_disk_, step);
+  }
+
+  void on_killed(const Process& process) override {
+    lost_.push_back({process.copies().inventory(), cluster_.now()});
+  }
+
+  void on_exit(const Process& process, const protocol::Outcome& outcome) override {
+    const auto why = protocol::why_departed(cluster_.record(), process.id());
+    if (why != wire::Departure::RELEASED) lost_.push_back({process.copies().inventory()});
+    if (cluster_.member(process.id()) == nullptr || protocol::has_ended(cluster_.record())) return;
+    auto before = members();
+    before.push_back(&process);
+    judge(before, members(), process.machine().name + " stopped: " + outcome.why);
+  }
+
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (saved_ == 0) return;
+    const auto had = members_of(before);
+    const auto has = members_of(written);
+    if (is_surely_held(has)) blame_.clear();
+    std::string gone;
+    for (const Process* process : had) {
+      if (std::ranges::count(has, process) == 0) gone += process->machine().name + ' ';
+    }
+    if (protocol::has_ended(written)) return on_ending(had, written);
+    if (!gone.empty()) judge(had, has, gone + "had to go");
+    if (!written.has_restore() || (before.has_restore() && before.era() == written.era())) return;
+    const Step step = written.restore().cursor().step();
+    if (step >= saved_) return;
+    if (is_surely_held(has)) blame_ = fmt::format("the job went back to step {}", step);
+    give_up_save();
+  }
+
+ private:
+  using Processes = std::vector<const Process*>;
+  struct Lost {
+    wire::Inventory inventory;
+    Seconds killed_at = -kSameMoment;
+  };
+
+  void on_order(const wire::Order& order) {
+    const std::pair serial(order.term(), order.serial());
+    if (serial <= newest_order_ || order.era() != cluster_.record().era()) return;
+    newest_order_ = serial;
+    if (order.saved_step() <= saved_ || order.saved_step() != order.kept().step()) return;
+    if (!order.kept().repair()) expect_two_holders(order.saved_step(), "reported");
+    set_saved(order.saved_step());
+  }
+
+  void set_saved(Step step) {
+    saved_ = step;
+    blame_.clear();
+    std::erase_if(lost_, [&](const Lost& lost) {
+      return std::ranges::none_of(lost.inventory.saves(),
+                                  [&](const auto& save) { return save.step() >= step; });
+    });
+  }
+
+  /// What a failure took counts, since a repair follows. What a release took does not.
+  void expect_two_holders(Step step, const char* how) {
+    if (step == 0 || step < saved_ || (saved_ == 0 && was_given_up_)) return;
+    const auto alive = cluster_.alive();
+    Stock stock = stock_of({alive.begin(), alive.end()});
+    for (const Lost& lost : lost_) stock.push_back(lost.inventory);
+    if (reaches(stock, step, 2) || is_on_disk(step)) return;
+    cluster_.fail("last copy: step {} was {} as saved, and one loss would take it", step, how);
+  }
+
+  void on_ending(const Processes& had, const wire::Record& written) {
+    if (written.state() == wire::FINISHED || written.outcome() == wire::kCancelled) {
+      saved_ = 0;
+      return;
+    }
+    judge(had, {}, "the job stopped: " + written.outcome());
+    give_up_save();
+  }
+
+  void judge(const Processes& before, const Processes& after, const std::string& decision) {
+    if (saved_ == 0 || !is_surely_held(before)) return;
+    Stock stock = stock_of(after);
+    for (const Lost& lost : lost_) {
+      if (!after.empty() && cluster_.now() < lost.killed_at + kSameMoment)
+        stock.push_back(lost.inventory);
+    }
+    if (!reaches(stock, saved_, 1) && !is_on_disk(saved_)) blame_ = decision;
+  }
+
+  void give_up_save() {
+    if (!blame_.empty() && !is_on_disk(saved_))
+      cluster_.fail("last copy: step {} was saved, and was lost when {}", saved_, blame_);
+    saved_ = damaged_on_disk_ = 0;
+    was_given_up_ = true;
+    blame_.clear();
+  }
+
+  /// The save itself, or one that has taken its place, with no copy that is damaged.
+  bool is_surely_held(const Processes& holders) const {
+    Stock stock;
+    std::set<Step> wanted{saved_};
+    for (const Process* process : holders) {
+      auto& inventory = stock.emplace_back(process->copies().inventory());
+      wanted.insert(std::max(saved_, inventory.kept_step()));
+      if (damaged_.contains(process)) leave_out_damage(process->copies(), inventory);
+    }
+    return std::ranges::any_of(steps_held(stock, tiles(), 1),
+                               [&](Step step) { return wanted.contains(step); });
+  }
+
+  static void leave_out_damage(const protocol::Copies& copies, wire::Inventory& inventory) {
+    for (auto& save : *inventory.mutable_saves()) {
+      const auto listed = save.tiles();
+      save.clear_tiles();
+      for (const TileId tile : listed) {
+        if (is_intact(*copies.find(save.step(), tile))) save.add_tiles(tile);
+      }
+    }
+  }
+
+  bool is_held(Step step, const Processes& holders, int times) const {
+    return steps_held(stock_of(holders), tiles(), times).contains(step);
+  }
+
+  bool reaches(const Stock& stock, Step step, int times) const {
+    const auto steps = steps_held(stock, tiles(), times);
+    return steps.lower_bound(step) != steps.end();
+  }
+
+  /// Damage that nobody has found yet is no fault of a decision that relied on the checkpoint.
+  bool is_on_disk(Step step) const {
+    const auto disk = std::make_shared<Volume::Mount>(cluster_.job_volume(), 0);
+    const auto manifests = store::Checkpoints(disk).list().manifests;
+    return damaged_on_disk_ >= step || (!manifests.empty() && manifests[0].cursor().step() >= step);
+  }
+
+  static Stock stock_of(const Processes& holders) {
+    Stock stock;
+    for (const Process* process : holders) stock.push_back(process->copies().inventory());
+    return stock;
+  }
+
+  Processes members() const { return members_of(cluster_.record()); }
+
+  Processes members_of(const wire::Record& record) const {
+    Processes living;
+    for (const wire::Member& member : record.members()) {
+      const Process& process = cluster_.process(member.info().id());
+      if (process.alive()) living.push_back(&process);
+    }
+    return living;
+  }
+
+  std::size_t tiles() const { return cluster_.scenario().kernel_s.size(); }
+
+  Cluster& cluster_;
+  Step saved_ = 0;  ///< The last that was reported, or zero.
+  bool was_given_up_ = false;
+  std::string blame_;  ///< The decision that left the members without it.
+  std::pair<std::uint64_t, std::uint64_t> newest_order_;
+  std::vector<Lost> lost_;  ///< What died with processes that were not released.
+  std::set<const Process*> damaged_;
+  Step damaged_on_disk_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_last_copy(Cluster& cluster) {
+  return std::make_unique<LastCopyCheck>(cluster);
+}
+
+}  // namespace bellows::sim
