@@ -14,6 +14,13 @@
 // in pieces under `tail/HASH/`, where it means nothing until the swap writes that folder's name
 // into `tail`. All these sort from `stamp` to `value`, so one range gives them at one revision.
 namespace bellows::ledger {
+
+/// An entry as etcd has it, whoever wrote it.
+struct Stored {
+  Entry entry;
+  std::string revision = "0";  ///< At which its stamp was written, if it was read and has one.
+};
+
 namespace {
 
 using nlohmann::json;
@@ -38,6 +45,10 @@ json stamp_is(const std::string& key, const std::string& stamp) {
   return {{"key", to_base64(key)}, {"target", "VALUE"}, {"value", to_base64(stamp)}};
 }
 
+json revision_is(const std::string& key, const std::string& revision) {
+  return {{"key", to_base64(key)}, {"target", "MOD"}, {"mod_revision", revision}};
+}
+
 json exists(const std::string& key) {
   return {{"key", to_base64(key)}, {"target", "VERSION"}, {"result", "GREATER"}, {"version", 0}};
 }
@@ -54,12 +65,14 @@ json replace_entry(const std::string& prefix, const Entry& next, const std::stri
 }
 
 // The gateway leaves out whatever is empty, zero or false.
-std::optional<Entry> entry_in(const json& range, const std::string& prefix) {
+std::optional<Stored> entry_in(const json& range, const std::string& prefix) {
   std::map<std::string, Bytes> values;
+  std::string revision = "0";
   for (const json& pair : range.value("kvs", json::array())) {
     const std::optional<Bytes> key = from_base64(pair.value("key", ""));
     std::optional<Bytes> value = from_base64(pair.value("value", ""));
     if (!key || !value) return std::nullopt;
+    if (*key == prefix + "stamp") revision = pair.value("mod_revision", "0");
     values[*key] = std::move(*value);
   }
   Entry entry{values[prefix + "stamp"], std::move(values[prefix + "value"])};
@@ -67,13 +80,13 @@ std::optional<Entry> entry_in(const json& range, const std::string& prefix) {
   for (const auto& [key, piece] : values) {
     if (!tail.empty() && key.starts_with(tail)) entry.value += piece;
   }
-  return entry;
+  return Stored{std::move(entry), revision};
 }
 
 // Calls the gateway, and has `interpret` find the entry in the answer.
 template <class Interpret>
-std::optional<Entry> ask(Gateway& gateway, const std::string& path, const json& request,
-                         std::string& error, Interpret interpret) {
+std::optional<Stored> ask(Gateway& gateway, const std::string& path, const json& request,
+                          std::string& error, Interpret interpret) {
   const std::optional<json> answer = gateway.call(path, request);
   error = answer ? "etcd's answer is malformed" : gateway.error();
   if (!answer) return std::nullopt;
@@ -87,7 +100,10 @@ std::optional<Entry> ask(Gateway& gateway, const std::string& path, const json& 
 }  // namespace
 
 Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
-    : prefix_("/bellows/" + settings.job_id() + "/") {
+    : Etcd(job, settings, Seal(net::load_credentials(job), settings.job_id())) {}
+
+Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Seal& seal)
+    : prefix_("/bellows/" + settings.job_id() + "/"), seal_(seal) {
   if (settings.etcd().empty()) {
     directory_ = std::make_shared<Directory>(job);
     gateway_ = std::make_unique<Gateway>(private_access(job, directory_));
@@ -101,22 +117,37 @@ Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
 Etcd::~Etcd() = default;
 
 std::optional<Entry> Etcd::read() {
-  auto entry = ask(*gateway_, "/v3/kv/range", all_keys(prefix_), error_,
-                   [&](const json& answer) { return entry_in(answer, prefix_); });
-  if (!tenancy_) return unless_replaced(std::move(entry));
-  if (entry) tenancy_->keep_house();
-  return entry;
+  auto stored = ask(*gateway_, "/v3/kv/range", all_keys(prefix_), error_,
+                    [&](const json& answer) { return entry_in(answer, prefix_); });
+  if (!tenancy_) return unless_replaced(std::move(stored));
+  if (!stored) return std::nullopt;
+  tenancy_->keep_house();
+  return unsealed(stored->entry);
 }
 
 std::optional<Entry> Etcd::swap(const std::string& expected_stamp, const Entry& next) {
-  if (!tenancy_) return unless_replaced(write(expected_stamp, next));
+  if (!tenancy_) return unless_replaced(write(stamp_is(prefix_ + "stamp", expected_stamp), next));
   if (!tenancy_->hold_lease()) {
     error_ = gateway_->error();
     return std::nullopt;
   }
-  auto entry = write(expected_stamp, next);
+  auto entry = swap_sealed(expected_stamp, next);
   tenancy_->wrote(entry.has_value());
   return entry;
+}
+
+std::optional<Entry> Etcd::swap_sealed(const std::string& expected_stamp, const Entry& next) {
+  const Entry sealed{next.stamp, seal_.close(next.stamp, next.value)};
+  auto stored = write(stamp_is(prefix_ + "stamp", expected_stamp), sealed);
+  // The caller expects no entry, and a forgery counts as none. Still only one rival replaces it.
+  if (stored && expected_stamp.empty() && unsealed(stored->entry).stamp.empty())
+    stored = write(revision_is(prefix_ + "stamp", stored->revision), sealed);
+  return stored ? std::optional(unsealed(stored->entry)) : std::nullopt;
+}
+
+Entry Etcd::unsealed(const Entry& entry) const {
+  std::optional<Bytes> value = seal_.open(entry.stamp, entry.value);
+  return value ? Entry{entry.stamp, std::move(*value)} : Entry{};
 }
 
 void Etcd::erase() {
@@ -126,11 +157,12 @@ void Etcd::erase() {
 /// A member that was taken over may only have been paused, and then there are two ledgers. An
 /// answer counts only if JOB still names its sender afterwards. That makes the two look like one
 /// ledger that went back to an older state at the takeover, which the protocol copes with.
-std::optional<Entry> Etcd::unless_replaced(std::optional<Entry> answer) {
+std::optional<Entry> Etcd::unless_replaced(std::optional<Stored> answer) {
+  if (!answer) return std::nullopt;
   const std::string sender = gateway_->endpoint();
-  if (!answer || !directory_->may_move(sender)) return answer;
+  if (!directory_->may_move(sender)) return std::move(answer->entry);
   const std::vector<Member> members = directory_->read();
-  if (std::ranges::count(members, sender, &Member::client_url) > 0) return answer;
+  if (std::ranges::count(members, sender, &Member::client_url) > 0) return std::move(answer->entry);
   error_ = fmt::format("etcd at {} {}", sender,
                        members.empty() ? "may have been replaced: the job's folder cannot be read"
                                        : "has been replaced by another");
@@ -140,9 +172,9 @@ std::optional<Entry> Etcd::unless_replaced(std::optional<Entry> answer) {
 
 // If the gateway repeats a swap that did take effect, the comparison fails and the range shows our
 // own stamp, which is the right answer.
-std::optional<Entry> Etcd::write(const std::string& expected_stamp, const Entry& next) {
+std::optional<Stored> Etcd::write(const json& condition, const Entry& next) {
   const std::string lease = tenancy_ ? tenancy_->lease() : "0";
-  json conditions = json::array({stamp_is(prefix_ + "stamp", expected_stamp)});
+  json conditions = json::array({condition});
   const std::string_view value = next.value;
   const std::string tail = fmt::format("{}tail/{:016x}/", prefix_, hash_bytes(value));
   for (std::size_t at = kPieceBytes; at < value.size(); at += kPieceBytes) {
@@ -157,7 +189,7 @@ std::optional<Entry> Etcd::write(const std::string& expected_stamp, const Entry&
                         {"success", replace_entry(prefix_, next, tail, lease)},
                         {"failure", json::array({{{"request_range", all_keys(prefix_)}}})}};
   return ask(*gateway_, "/v3/kv/txn", request, error_, [&](const json& answer) {
-    if (answer.value("succeeded", false)) return std::optional(next);
+    if (answer.value("succeeded", false)) return std::optional(Stored{next});
     return entry_in(answer.at("responses").at(0).at("response_range"), prefix_);
   });
 }

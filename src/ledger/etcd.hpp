@@ -2,9 +2,11 @@
 
 #include <filesystem>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 
+#include "ledger/seal.hpp"
 #include "protocol/world.hpp"
 #include "wire/job.pb.h"
 
@@ -15,9 +17,13 @@ using Entry = protocol::LedgerEntry;
 class Directory;
 class Gateway;
 class Tenancy;
+struct Stored;
 
 /// A job's entry in etcd: the site's if the settings name one, or else the job's private one, whose
 /// members are looked up in JOB/ledger again after every failure.
+///
+/// In a site's etcd the value is sealed. An entry that is not the job's own reads as no entry at
+/// all, stamp included, so all that a forger achieves is a ledger that was wiped.
 ///
 /// Calls block, and give nothing within a few seconds if no member answered. For one thread at a
 /// time.
@@ -25,6 +31,8 @@ class Etcd {
  public:
   /// Makes no connection yet. Throws Error if the job's credentials cannot be read.
   Etcd(const std::filesystem::path& job, const wire::Settings& settings);
+  /// The same. For a site's etcd, it does not touch JOB.
+  Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Seal& seal);
   ~Etcd();
 
   /// Linearizable. The stamp is empty if nothing has been written.
@@ -41,13 +49,16 @@ class Etcd {
   const std::string& error() const { return error_; }
 
  private:
-  std::optional<Entry> write(const std::string& expected_stamp, const Entry& next);
-  std::optional<Entry> unless_replaced(std::optional<Entry> answer);
+  std::optional<Stored> write(const nlohmann::json& condition, const Entry& next);
+  std::optional<Entry> swap_sealed(const std::string& expected_stamp, const Entry& next);
+  Entry unsealed(const Entry& entry) const;
+  std::optional<Entry> unless_replaced(std::optional<Stored> answer);
 
   std::shared_ptr<Directory> directory_;  ///< Null for a site's etcd.
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<Tenancy> tenancy_;  ///< Null for a private etcd.
   std::string prefix_;                ///< Of all the job's keys.
+  Seal seal_;
   std::string error_;
 };
 

@@ -171,6 +171,24 @@ Credentials load_credentials(const fs::path& job) {
   return files;
 }
 
+Secret derive_secret(const Credentials& credentials, std::string_view purpose) {
+  const File file(BIO_new_file(credentials.key.c_str(), "r"));
+  const Key key(file ? PEM_read_bio_PrivateKey(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  unsigned char* encoded = nullptr;
+  const int size = key ? i2d_PrivateKey(key.get(), &encoded) : 0;
+  Secret secret{};
+  const bool derived =
+      size > 0 && EVP_Q_mac(nullptr, "HMAC", nullptr, "SHA256", nullptr, encoded, size,
+                            reinterpret_cast<const unsigned char*>(purpose.data()), purpose.size(),
+                            secret.data(), secret.size(), nullptr) != nullptr;
+  if (size > 0) OPENSSL_clear_free(encoded, size);
+  if (!derived) {
+    throw Error("the credentials in {} are damaged: {}", credentials.key.parent_path().string(),
+                take_openssl_error());
+  }
+  return secret;
+}
+
 Credentials issue_credentials(const fs::path& job, const std::string& host,
                               const fs::path& folder) {
   return write_member(read_authority(job), (is_ip_address(host) ? "IP:" : "DNS:") + host, folder);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <string>
+#include <string_view>
 
 namespace bellows::net {
 
@@ -18,6 +20,12 @@ Credentials create_credentials(const std::filesystem::path& job);
 
 /// Throws Error if the files are missing, or the caller may not read them.
 Credentials load_credentials(const std::filesystem::path& job);
+
+using Secret = std::array<unsigned char, 32>;
+
+/// All of a job's nodes and commands hold the same private key, so they can derive the same secrets
+/// from it, one for each purpose. Throws Error.
+Secret derive_secret(const Credentials& credentials, std::string_view purpose);
 
 /// Signs a certificate that names `host`, for a server whose clients insist on that, and writes it
 /// to `folder`. Throws Error.

@@ -9,22 +9,10 @@ constexpr long kMaxCertificateBytes = 4096;
 constexpr std::array<unsigned char, 7> kIdentity{'b', 'e', 'l', 'l', 'o', 'w', 's'};
 constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
 
-/// All of a job's nodes and commands hold the same private key, so they can derive a secret from
-/// it.
-bool derive_secret(const EVP_PKEY* key, std::span<unsigned char> secret) {
-  unsigned char* encoded = nullptr;
-  const int size = i2d_PrivateKey(key, &encoded);
-  if (size <= 0) return false;
-  const bool derived =
-      EVP_Q_mac(nullptr, "HMAC", nullptr, "SHA256", nullptr, encoded, size, kIdentity.data(),
-                kIdentity.size(), secret.data(), secret.size(), nullptr) != nullptr;
-  OPENSSL_clear_free(encoded, size);
-  return derived;
-}
-
 }  // namespace
 
-TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TLS_method())) {
+TlsContext::TlsContext(const Credentials& credentials)
+    : secret_(derive_secret(credentials, "bellows")), context_(SSL_CTX_new(TLS_method())) {
   SSL_CTX* context = context_.get();
   const bool loaded =
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
@@ -35,7 +23,6 @@ TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TL
           1 &&
       SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) == 1 &&
       SSL_CTX_check_private_key(context) == 1 &&
-      derive_secret(SSL_CTX_get0_privatekey(context), secret_) &&
       SSL_CTX_set_session_id_context(context, kIdentity.data(), kIdentity.size()) == 1 &&
       SSL_CTX_set_app_data(context, this) == 1;
   if (!loaded) {

@@ -30,7 +30,7 @@ class TlsContext {
   /// OpenSSL takes a pre-shared key in the form of a session.
   static int make_session(SSL* ssl, SSL_SESSION** made);
 
-  std::array<unsigned char, 32> secret_{};
+  Secret secret_;
   Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 

@@ -121,7 +121,7 @@ class Process {
     config.age_s = process_age();
     ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_},
                        std::move(transport),
-                       std::make_unique<ledger::Etcd>(options_.job, settings_));
+                       std::make_unique<ledger::Etcd>(options_.job, settings_, seal_));
     protocol::Node node(world, std::move(config));
 
     Outcome outcome = drive(world, node, *shelf);
@@ -142,7 +142,7 @@ class Process {
     if (settings_.etcd().empty()) return;
     const auto last = store::read_final_status(*folder_.disk());
     if (!last || !wire::is_over(*last) || last->coordinator() != options_.name) return;
-    ledger::Etcd(options_.job, settings_).erase();
+    ledger::Etcd(options_.job, settings_, seal_).erase();
   } catch (const Error& error) {
     log_->info("the job's keys are left in etcd: {}", error.what());
   }
@@ -196,7 +196,7 @@ class Process {
   /// Gives the reason not to, if there is one.
   std::optional<std::string> wait_to_rejoin(ProcessWorld& world, NodeId id) const {
     const Seconds give_up = world.now() + kWaitForTasksToRejoin;
-    ledger::Etcd etcd(options_.job, settings_);
+    ledger::Etcd etcd(options_.job, settings_, seal_);
     while (!world.wait_for_tasks(kLedgerGapToRejoin)) {
       if (caught_crash()) return "fenced off after a crash";
       if (release_demanded_at()) return "this node was counted as lost before it could be released";
@@ -237,6 +237,7 @@ class Process {
   const Options options_;
   const net::Credentials credentials_;
   const wire::Settings settings_;
+  const ledger::Seal seal_{credentials_, settings_.job_id()};
   const JobFolder folder_;
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;

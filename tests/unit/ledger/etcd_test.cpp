@@ -164,7 +164,8 @@ TEST_F(EtcdTest, ASitesEtcdIsReachedPastDeadEndpointsAndProxies) {
   setenv("ETCDCTL_KEY", credentials_.key.c_str(), 1);
   setenv("https_proxy", "http://127.0.0.1:1", 1);
   setenv("no_proxy", "nowhere", 1);
-  Etcd site(job_.path() / "no credentials here", settings);
+  const Seal seal(credentials_, "site");
+  Etcd site(job_.path() / "no credentials here", settings, seal);
   EXPECT_EQ(swap(site, "", {"1", "value"}).stamp, "1");
 }
 
@@ -189,6 +190,17 @@ class SiteEtcdTest : public EtcdTest {
   json keys() {
     const json all = {{"key", to_base64("/")}, {"range_end", to_base64("~")}};
     return insist([&] { return gateway_.call("/v3/kv/range", all); }).value("kvs", json::array());
+  }
+
+  void put(const std::string& key, std::string_view value) {
+    const json pair = {{"key", to_base64(key)}, {"value", to_base64(value)}};
+    insist([&] { return gateway_.call("/v3/kv/put", pair); });
+  }
+
+  Bytes get(const std::string& key) {
+    const json found =
+        insist([&] { return gateway_.call("/v3/kv/range", {{"key", to_base64(key)}}); });
+    return from_base64(found["kvs"][0].value("value", "")).value();
   }
 
   bool remembers(int revision) {
@@ -216,6 +228,38 @@ TEST_F(SiteEtcdTest, JobsLeaveNoKeysLeasesOrOldRevisions) {
   second.erase();
   EXPECT_TRUE(keys().empty());
   EXPECT_FALSE(gateway_.call("/v3/lease/leases", json::object()).value().contains("leases"));
+}
+
+TEST_F(SiteEtcdTest, WhatAStrangerWritesReadsAsNoEntryAndIsWrittenOver) {
+  Etcd job = tenant("job");
+  Etcd other = tenant("other");
+  swap(other, "", {"1", "theirs"});
+  swap(job, "", {"1", "secret"});
+  const Bytes genuine = get("/bellows/job/value");
+  EXPECT_EQ(genuine.find("secret"), Bytes::npos);
+  Bytes altered = genuine;
+  altered[altered.size() / 2] ^= 1;
+
+  const std::vector<Entry> forgeries = {{"1", "made up"}, {"1", ""},
+                                        {"1", altered},   {"2", genuine},
+                                        {"", genuine},    {"1", get("/bellows/other/value")}};
+  for (const Entry& forged : forgeries) {
+    put("/bellows/job/stamp", forged.stamp);
+    put("/bellows/job/value", forged.value);
+    EXPECT_EQ(read(job).stamp + read(job).value, "");
+    EXPECT_EQ(swap(job, "0", {forged.stamp, "mine"}).stamp, "") << "it must not pass for written";
+    EXPECT_EQ(swap(job, "", {"3", "first"}).value, "first");
+    EXPECT_EQ(swap(job, "", {"4", "second"}).value, "first");
+  }
+}
+
+TEST_F(SiteEtcdTest, ALongValueIsSealedAsAWhole) {
+  Etcd job = tenant("job");
+  const Bytes value(2'500'000, 'x');
+  swap(job, "", {"1", value});
+  EXPECT_TRUE(read(job).value == value);
+  put(get("/bellows/job/tail") + "0003", "more");
+  EXPECT_EQ(read(job).stamp, "");
 }
 
 TEST_F(SiteEtcdTest, OtherUsersKeepTheirPast) {
