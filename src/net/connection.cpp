@@ -1,6 +1,7 @@
 #include "net/connection.hpp"
 
 #include <algorithm>
+#include <asio/ip/host_name.hpp>
 #include <asio/post.hpp>
 #include <utility>
 
@@ -28,6 +29,18 @@ Ending ending_of(const asio::error_code& error) {
 
 bool parse(std::string_view frame, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(frame.data(), static_cast<int>(frame.size()));
+}
+
+/// The same at both ends of one connection, and different if someone relays between two.
+std::string ends_of(const asio::ip::tcp::socket& socket, Role role) {
+  asio::error_code ignored;  // Then it is broken, and the next read will say so.
+  Endpoint from = socket.local_endpoint(ignored);
+  Endpoint to = socket.remote_endpoint(ignored);
+  if (role == Role::kAcceptor) std::swap(from, to);
+  // Such a pair of ends can exist on two machines at once.
+  const bool is_local = to.address().is_loopback() || to.address() == from.address();
+  return fmt::format("{} {} {}", format_endpoint(from), format_endpoint(to),
+                     is_local ? asio::ip::host_name(ignored) : "");
 }
 
 }  // namespace
@@ -212,6 +225,8 @@ bool Connection::say_hello() {
   hello.set_expected(peer_.id);
   hello.set_lane(static_cast<std::uint32_t>(lane_));
   hello.set_carries_tiles(carries_tiles_);
+  if (!station_.options.encrypt) ends_ = ends_of(socket_, role_);
+  hello.set_ends(ends_);
   Bytes frame;
   append_frame(hello, frame);
   said_hello_ = true;
@@ -238,7 +253,9 @@ bool Connection::take_hello(std::string_view frame) {
     carries_tiles_ = hello.carries_tiles();
   }
   greeted_ = true;
-  if (!station_.options.encrypt) tls_.reset();
+  // Whoever relays a connection could read and write it once it is plain. A program that was built
+  // before hellos named their ends goes plain in any case.
+  if (!station_.options.encrypt && (hello.ends() == ends_ || hello.ends().empty())) tls_.reset();
   owner_->greeted(*this);
   return owner_ != nullptr;
 }

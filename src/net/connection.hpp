@@ -98,7 +98,8 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   wire::Peer peer_;
   wire::Lane lane_ = wire::Lane::kControl;
 
-  std::unique_ptr<TlsSession> tls_;  // From the first byte; until the hellos, if not encrypting.
+  std::unique_ptr<TlsSession> tls_;  // From the first byte; until the hellos, if it goes plain.
+  std::string ends_;                 // As our hello gave them.
   std::size_t handshake_bytes_ = 0;
   bool said_hello_ = false;
   bool greeted_ = false;

@@ -1,5 +1,7 @@
 #include "net/listener.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "base/check.hpp"
@@ -17,10 +19,20 @@ constexpr int kAcceptsInATurn = 3;
 
 constexpr Seconds kPauseAfterError = 0.05;
 
+/// A node has up to two listeners, and must keep most of its descriptors for its peers and files.
+std::size_t within_file_limit(std::size_t strangers) {
+  constexpr rlim_t kFilesForAll = 5 * (kMaxSilentStrangers + kMaxSpeakingStrangers);
+  rlimit files{.rlim_cur = kFilesForAll};
+  getrlimit(RLIMIT_NOFILE, &files);
+  return strangers * std::min(files.rlim_cur, kFilesForAll) / kFilesForAll;
+}
+
 }  // namespace
 
 Listener::Listener(Station& station, const std::string& host)
     : station_(station),
+      max_silent_(within_file_limit(kMaxSilentStrangers)),
+      max_speaking_(within_file_limit(kMaxSpeakingStrangers)),
       acceptor_(station.reactor.io()),
       pause_(station.reactor.io()),
       expiry_(station.reactor.io()) {
@@ -64,10 +76,9 @@ void Listener::make_room() {
   const auto speaks = [](const Stranger& stranger) { return stranger.connection->has_spoken(); };
   auto speaking = static_cast<std::size_t>(std::ranges::count_if(strangers_, speaks));
   std::size_t silent = strangers_.size() - speaking;
-  for (auto at = strangers_.begin();
-       speaking > kMaxSpeakingStrangers || silent > kMaxSilentStrangers;) {
+  for (auto at = strangers_.begin(); speaking > max_speaking_ || silent > max_silent_;) {
     std::size_t& count = speaks(*at) ? speaking : silent;
-    if (count > (speaks(*at) ? kMaxSpeakingStrangers : kMaxSilentStrangers)) {
+    if (count > (speaks(*at) ? max_speaking_ : max_silent_)) {
       --count;
       at->connection->close();
       at = strangers_.erase(at);

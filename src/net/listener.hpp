@@ -44,6 +44,8 @@ class Listener final : public Reactor::Work,
   void forget_stranger(const Connection& connection);
 
   Station& station_;
+  const std::size_t max_silent_;
+  const std::size_t max_speaking_;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer pause_;
   asio::steady_timer expiry_;

@@ -1,13 +1,17 @@
 #include <sys/resource.h>
 
+#include <asio/ip/host_name.hpp>
 #include <asio/write.hpp>
 #include <fstream>
 #include <random>
 
 #include "base/check.hpp"
 #include "net/address.hpp"
+#include "net/frames.hpp"
+#include "net/socket_options.hpp"
 #include "net/tls.hpp"
 #include "unit/net/fixture.hpp"
+#include "wire/hello.pb.h"
 
 namespace bellows::net {
 namespace {
@@ -107,10 +111,43 @@ TEST_F(SecurityTest, AnotherJobCanNeitherSendNorReceive) {
   }
 }
 
-TEST_F(SecurityTest, TheWireShowsMessagesOnlyWithoutEncryption) {
+TEST_F(SecurityTest, ARelayReadsNothingEvenWithoutEncryption) {
   const wire::Message message = numbered(3, 200);
   EXPECT_EQ(overhear(true, message).find(message.news().packed()), Bytes::npos);
-  EXPECT_NE(overhear(false, message).find(message.news().packed()), Bytes::npos);
+  EXPECT_EQ(overhear(false, message).find(message.news().packed()), Bytes::npos);
+}
+
+TEST_F(SecurityTest, ADirectConnectionGoesPlainWithoutEncryption) {
+  TcpOptions plain = options();
+  plain.encrypt = false;
+  End node(plain);
+  tcp::socket socket = intrude(node, "");
+  const TlsContext context(credentials_);
+  TlsSession tls(context, Role::kDialler);
+  std::vector<char> room(65536 + TlsSession::kCarriedBytes);
+  Bytes out;
+  ASSERT_TRUE(run_until({&node}, [&] {
+    Bytes in;
+    read_into(in, socket);
+    EXPECT_TRUE(tls.open(in, room, out));
+    asio::write(socket, asio::buffer(std::exchange(out, {})));
+    return tls.established();
+  }));
+  wire::Hello hello;
+  hello.set_id(1);
+  hello.set_ends(fmt::format("{} {} {}", format_endpoint(socket.local_endpoint()),
+                             node.peer.address, asio::ip::host_name()));
+  Bytes frame;
+  append_frame(hello, frame);
+  ASSERT_TRUE(tls.seal(frame, out));
+  asio::write(socket, asio::buffer(std::exchange(out, {})));
+  // The plain frame must not come in one read with the hello.
+  ASSERT_TRUE(
+      run_until({&node}, [&] { return unacknowledged_bytes(socket.native_handle()) == 0; }));
+  for (int turn = 0; turn < 20; ++turn) node.poll();
+  append_frame(numbered(1), out);
+  asio::write(socket, asio::buffer(out));
+  EXPECT_TRUE(run_until({&node}, [&] { return !node.arrivals.empty(); }));
 }
 
 TEST_F(SecurityTest, NodesOfOneJobExchangeNoCertificates) {
@@ -169,6 +206,22 @@ TEST_F(SecurityTest, AFloodIsBoundedAndLocksNoOneOut) {
     return !victim.arrivals.empty() && flood.size() < 800;
   }));
   EXPECT_TRUE(peer.failures.empty());
+}
+
+TEST_F(SecurityTest, AFloodGetsOnlyAShareOfALowLimitOnFiles) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit low{.rlim_cur = 500, .rlim_max = usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low);
+  End victim(options());
+  setrlimit(RLIMIT_NOFILE, &usual);
+  std::vector<tcp::socket> flood;
+  flood.reserve(300);
+  while (flood.size() < 300) flood.push_back(intrude(victim, ""));
+  EXPECT_TRUE(run_until({&victim}, [&] {
+    std::erase_if(flood, was_dropped);
+    return flood.size() <= low.rlim_cur / 5;
+  }));
 }
 
 }  // namespace
