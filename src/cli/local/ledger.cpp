@@ -114,6 +114,7 @@ void LocalLedger::start() {
   endpoint_ = member.endpoint;
   process_.emplace(Launch{member.command},
                    options_.job / kLogFolder / fmt::format("ledger-{}.log", options_.name));
+  usher_.emplace(process_->pid());
 }
 
 }  // namespace bellows::cli

@@ -8,6 +8,7 @@
 #include "base/types.hpp"
 #include "cli/client/job.hpp"
 #include "cli/os/process.hpp"
+#include "cli/os/usher.hpp"
 #include "ledger/private_etcd.hpp"
 #include "node/scratch.hpp"
 
@@ -47,6 +48,7 @@ class LocalLedger {
   std::unique_ptr<node::ScratchFolder> scratch_;  ///< Holds the data, if JOB does not.
   std::string endpoint_;
   std::optional<Child> process_;
+  std::optional<Usher> usher_;
   Seconds started_at_ = 0;
 };
 

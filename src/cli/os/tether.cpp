@@ -9,6 +9,9 @@
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
+#include <random>
+#include <string>
 
 #include "base/check.hpp"
 
@@ -17,16 +20,26 @@ namespace {
 
 constexpr int kDeathWaitMs = 5000;
 
-// An abstract name vanishes with its owner, and needs nothing of the job's file system.
-sockaddr_un address_of(const std::filesystem::path& job) {
+// An abstract name vanishes with its owner, and needs nothing of the job's file system. But anyone
+// can take one, so a tether's may be this or any that begins so.
+std::string usual_name(const std::filesystem::path& job) {
   struct stat folder{};
   if (stat(job.c_str(), &folder) != 0) {
     throw Error("cannot read {}: {}", job.string(), std::strerror(errno));
   }
+  return fmt::format("bellows-run-{}-{}.", folder.st_dev, folder.st_ino);
+}
+
+sockaddr_un address_of(const std::string& name) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  const std::string name = fmt::format("bellows-run-{}-{}", folder.st_dev, folder.st_ino);
   name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
   return address;
+}
+
+bool listen_as(int socket, const std::string& name) {
+  const sockaddr_un address = address_of(name);
+  return bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+         listen(socket, SOMAXCONN) == 0;
 }
 
 // Abstract names have no permissions, so both ends look at who the other is. Zero for a stranger.
@@ -37,8 +50,8 @@ pid_t trusted_peer(int socket) {
   return known && peer.uid == geteuid() ? peer.pid : 0;
 }
 
-int connect_to_holder(const std::filesystem::path& job) {
-  const sockaddr_un address = address_of(job);
+int connect_if_trusted(const std::string& name) {
+  const sockaddr_un address = address_of(name);
   const int tie = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0);
   if (connect(tie, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
       trusted_peer(tie) != 0) {
@@ -46,6 +59,25 @@ int connect_to_holder(const std::filesystem::path& job) {
   }
   close(tie);
   return -1;
+}
+
+/// Passes over `own_name`. Negative if there is no other holder.
+int connect_to_holder(const std::filesystem::path& job, const std::string& own_name = "") {
+  const std::string usual = usual_name(job);
+  int tie = usual == own_name ? -1 : connect_if_trusted(usual);
+  std::ifstream sockets("/proc/net/unix");  // It shows each zero byte of a name as '@'.
+  for (std::string line; tie < 0 && std::getline(sockets, line);) {
+    const std::size_t at = line.find(" @" + usual);
+    if (at == std::string::npos) continue;
+    const std::string name = line.substr(at + 2, line.find('@', at + 2) - at - 2);
+    if (name != own_name) tie = connect_if_trusted(name);
+  }
+  return tie;
+}
+
+bool was_open(int tie) {
+  if (tie >= 0) close(tie);
+  return tie >= 0;
 }
 
 bool hung_up(int socket, int wait_ms) {
@@ -56,15 +88,22 @@ bool hung_up(int socket, int wait_ms) {
 }  // namespace
 
 Tether::Tether(const std::filesystem::path& job) {
-  const sockaddr_un address = address_of(job);
+  std::string name = usual_name(job);
   listener_ = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (bind(listener_, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
-      listen(listener_, SOMAXCONN) != 0) {
-    const int error = errno;
-    close(listener_);
-    if (error != EADDRINUSE) throw Error("cannot open a local socket: {}", std::strerror(error));
-    throw Error("{0} is still running; give it more nodes with `bellows add {0}`", job.string());
+  bool is_listening = listen_as(listener_, name);
+  bool has_rival = !is_listening && tether_is_held(job);
+  if (!is_listening && !has_rival) {
+    std::random_device random;
+    name += fmt::format("{:08x}{:08x}", random(), random());
+    is_listening = listen_as(listener_, name);
   }
+  const int error = errno;
+  // Each listens before it looks, so of two with different names at least one finds the other.
+  has_rival = has_rival || was_open(connect_to_holder(job, name));
+  if (is_listening && !has_rival) return;
+  close(listener_);
+  if (!has_rival) throw Error("cannot open a local socket: {}", std::strerror(error));
+  throw Error("{0} is still running; give it more nodes with `bellows add {0}`", job.string());
 }
 
 Tether::~Tether() {
@@ -86,7 +125,10 @@ const std::map<pid_t, int>& Tether::tied() {
     if (dead) close(entry.second);
     return dead;
   });
-  for (int socket; (socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
+  // No more than can have been waiting, or a flood would keep us here.
+  for (int accepted = 0; accepted <= SOMAXCONN; ++accepted) {
+    const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
+    if (socket < 0) break;
     const pid_t pid = trusted_peer(socket);
     if (pid == 0 || hung_up(socket, 0) || !tied_.emplace(pid, socket).second) close(socket);
   }
@@ -94,9 +136,7 @@ const std::map<pid_t, int>& Tether::tied() {
 }
 
 bool tether_is_held(const std::filesystem::path& job) {
-  const int tie = connect_to_holder(job);
-  if (tie >= 0) close(tie);
-  return tie >= 0;
+  return was_open(connect_to_holder(job));
 }
 
 void tie_to_tether(const std::filesystem::path& job) {

@@ -12,7 +12,7 @@ namespace bellows::cli {
 /// when anything happens on it. That needs no helper process, and works when `run` is killed.
 class Tether {
  public:
-  /// Throws Error if another process holds the job's tether.
+  /// Throws Error if another process of this user's holds the job's tether.
   explicit Tether(const std::filesystem::path& job);
   Tether(const Tether&) = delete;
   Tether& operator=(const Tether&) = delete;
