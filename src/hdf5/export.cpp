@@ -15,6 +15,7 @@
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/disk/safe_path.hpp"
 #include "store/snapshot/export_folder.hpp"
 #include "store/snapshot/xdmf.hpp"
 
@@ -119,6 +120,7 @@ double write_draft(store::CheckpointReader& checkpoint, const wire::Manifest& ma
   std::error_code ignored;
   fs::create_directories(path.parent_path(), ignored);
   ::mkdir(path.c_str(), S_IRWXU);
+  store::check_safe_path(path);  // A stranger may have been quicker to make a folder above.
   const auto folder =
       store::ExportFolder::create(store::posix_disk(path), manifest, skeleton, options.share_bytes);
   const bool needs_others = options.invite && folder.plan().shares() > 1;
@@ -149,6 +151,7 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
     chosen.Add(field);
 
   const fs::path parent = fs::absolute(path).parent_path();
+  store::check_safe_folder(parent);
   const auto disk = store::posix_disk(parent);
   const std::string tag = fmt::format("{:016x}", random_number());
   const std::string folder = store::draft_path(name, tag);

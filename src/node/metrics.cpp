@@ -5,12 +5,12 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include <fstream>
 #include <mutex>
 #include <utility>
 #include <vector>
 
 #include "base/check.hpp"
+#include "node/fresh_file.hpp"
 #include "node/options.hpp"
 
 namespace bellows::node {
@@ -107,8 +107,7 @@ void Metrics::update(const protocol::NodeGauges& gauges, const store::Shelf& she
 bool Metrics::flush() {
   if (file_.empty()) return true;
   const std::filesystem::path draft = file_.string() + ".draft";
-  if (!(std::ofstream(draft) << prometheus::TextSerializer().Serialize(latest_->Collect())
-                             << std::flush)) {
+  if (!FreshFile(draft).write(prometheus::TextSerializer().Serialize(latest_->Collect()))) {
     return false;
   }
   std::error_code error;

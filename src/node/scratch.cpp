@@ -12,6 +12,7 @@
 
 #include "base/check.hpp"
 #include "node/machine.hpp"
+#include "store/disk/safe_path.hpp"
 
 namespace bellows::node {
 namespace {
@@ -49,6 +50,7 @@ ScratchFolder::ScratchFolder(const fs::path& parent)
   const std::string prefix = fmt::format("bellows-scratch-{}.", host_name());
   std::error_code error;
   fs::create_directories(parent, error);
+  store::check_safe_folder(parent);  // From here on, the folder is used by name.
   for (fs::directory_iterator at(parent, error), end; !error && at != end; at.increment(error)) {
     if (at->path().filename().string().starts_with(prefix)) remove_if_abandoned(at->path());
   }

@@ -34,9 +34,9 @@ Trace::Trace(const std::filesystem::path& path, const std::string& node, std::si
       unix_offset_(unix_seconds() - steady_seconds()),
       pending_("[\n" + naming("process_name", pid_, 0, node)),
       bytes_left_(max_bytes - std::min(max_bytes, pending_.size() + kEnd.size())),
-      file_(path, std::ios::binary) {
+      file_(path) {
   flush();
-  if (!file_) throw Error("cannot write the trace {}", path.string());
+  if (has_failed_) throw Error("cannot write the trace {}", path.string());
 }
 
 void Trace::task(const std::string& thread, std::string_view name, std::optional<TileId> tile,
@@ -87,9 +87,9 @@ void Trace::flush() {
     for (std::size_t index = 0; index < bursts_.size(); ++index) end_burst(index);
     text.swap(pending_);
   }
-  if (text.empty()) return;
-  file_ << text << kEnd << std::flush;
-  file_.seekp(-std::ssize(kEnd), std::ios::cur);
+  if (text.empty() || has_failed_) return;
+  has_failed_ = !file_.write(text.append(kEnd));
+  if (!has_failed_) file_.step_back(std::ssize(kEnd));
 }
 
 }  // namespace bellows::node

@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
-#include <fstream>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -12,6 +11,7 @@
 #include <string_view>
 
 #include "base/types.hpp"
+#include "node/fresh_file.hpp"
 #include "wire/peer.hpp"
 
 namespace bellows::node {
@@ -61,7 +61,8 @@ class Trace {
   std::array<Burst, 4> bursts_;
 
   std::mutex file_mutex_;
-  std::ofstream file_;
+  FreshFile file_;
+  bool has_failed_ = false;  ///< Then the file is left as it is.
 };
 
 }  // namespace bellows::node

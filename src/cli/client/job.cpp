@@ -7,6 +7,7 @@
 #include "cli/client/home.hpp"
 #include "cli/client/ownership.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/disk/safe_path.hpp"
 #include "store/history/history.hpp"
 #include "store/settings.hpp"
 
@@ -35,6 +36,7 @@ Job Job::open(const std::string& folder) {
 Job Job::open_to_run(const std::string& folder) {
   forbid_others_to_write();
   Job job = open(folder);
+  store::check_safe_path(job.path);
   check_only_we_can_write(job.path);
   job.settings = store::parse_settings(read_own_file(job.path / store::kSettingsFile));
   return job;

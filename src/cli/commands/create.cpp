@@ -16,6 +16,7 @@
 #include "ledger/etcd.hpp"
 #include "net/credentials.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/disk/safe_path.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
@@ -53,6 +54,7 @@ class Draft {
     if (mkdir(path_.c_str(), 0700) != 0 && errno != EEXIST) {
       throw Error("cannot make {}: {}", folder, std::strerror(errno));
     }
+    store::check_safe_path(folder);  // A stranger may have been quicker.
     make_private(path_, folder);
     forbid_others_to_write();
     // Of two commands that create the same job at once, only one can make this.
@@ -82,6 +84,7 @@ class Draft {
 
 void check_folder_is_free(const std::string& folder) {
   if (folder.empty()) throw Error("JOB is empty; give the name of a folder");
+  store::check_safe_path(folder);
   if (!fs::exists(folder)) return;
   if (!fs::is_directory(folder)) throw Error("{} is a file; JOB must be a folder", folder);
   if (fs::is_empty(folder)) return;

@@ -1,9 +1,9 @@
 // The commands that only look: status, layout, events and report.
 
 #include <cstring>
-#include <fstream>
 #include <limits>
 #include <map>
+#include <memory>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
@@ -14,6 +14,7 @@
 #include "cli/show/json.hpp"
 #include "cli/show/screen.hpp"
 #include "cli/show/text.hpp"
+#include "store/disk/safe_path.hpp"
 #include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
@@ -109,9 +110,13 @@ void show_events(const Job& job, bool follow) {
 
 void write_report(const Job& job, const std::string& out) {
   const std::string page = report::page(job);
-  std::ofstream file(out, std::ios::binary);
-  file << page << std::flush;
-  if (!file) throw Error("cannot write {}: {}", out, std::strerror(errno));
+  // If nothing was there, whatever is there by now may be a stranger's link.
+  const char* mode = store::check_safe_path(out) ? "we" : "wxe";
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(out.c_str(), mode), std::fclose);
+  if (!file || std::fwrite(page.data(), 1, page.size(), file.get()) != page.size() ||
+      std::fflush(file.get()) != 0) {
+    throw Error("cannot write {}: {}", out, std::strerror(errno));
+  }
   print_line(fmt::format("wrote {} ({})", out, bytes_text(page.size())));
 }
 

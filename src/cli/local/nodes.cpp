@@ -10,6 +10,7 @@
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
 #include "node/machine.hpp"
+#include "store/disk/safe_path.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -65,6 +66,7 @@ void check_node_options(const node::Options& node) {
   }
   net::local_address(node.listen);
   net::local_address(node.bulk_listen);
+  store::check_safe_folder(node::with_defaults(node).scratch);
   if (node.scratch.empty()) return;
   std::error_code ignored;
   fs::create_directories(node.scratch, ignored);

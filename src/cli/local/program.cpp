@@ -17,6 +17,7 @@
 #include "node/entry.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/disk/safe_path.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -46,6 +47,16 @@ bool is_users_own(const Ingredient& library) {
 fs::path binary_in(const wire::Settings& settings) {
   return settings.computation().folder() / fs::path("bin") /
          fs::path(settings.command(0)).filename();
+}
+
+/// The loader has no way to quote these, and a part of the path may name a stranger's folder.
+void check_fit_for_loader(const fs::path& libraries) {
+  const std::size_t at = libraries.native().find_first_of(":;$");
+  if (at == std::string::npos || !fs::exists(libraries)) return;
+  throw Error(
+      "the program's libraries cannot be loaded safely from {}; give the job a folder with no '{}' "
+      "in its path",
+      libraries.string(), libraries.native()[at]);
 }
 
 void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
@@ -103,6 +114,7 @@ void keep_program(const fs::path& job, wire::Settings& settings) {
     if (ingredient.kind() == Ingredient::LIBRARY && is_users_own(ingredient))
       copy_into(job, ingredient.path(), folder / "lib" / name);
   }
+  check_fit_for_loader(job / folder / "lib");
   try {
     check_program(job, settings);
   } catch (const Error& error) {
@@ -149,7 +161,11 @@ Launch program_launch(const fs::path& job, const wire::Settings& settings, const
                 settings.directory()};
   launch.set(node::kKeptInputsVariable, folder / "inputs");
   launch.set(kTunables, node::with_hwcaps(variable(kTunables), computation.hwcaps()));
-  if (computation.runs_in_place()) return launch;
+  if (computation.runs_in_place()) {
+    store::check_safe_path(launch.program());
+    return launch;
+  }
+  check_fit_for_loader(folder / "lib");
   launch.file = job / binary_in(settings);
   if (fs::exists(folder / "lib")) {
     const std::string others = variable(kLibraryPath);

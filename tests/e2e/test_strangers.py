@@ -1,0 +1,158 @@
+"""Paths, names and ports that another user can get at first."""
+
+import contextlib
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import GAUNTLET, HEAT, Job, Process, is_alive, program, wait_until
+
+STRANGER = 65534
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
+
+
+@pytest.fixture
+def public():
+    """Makes folders in one like /tmp. Those of pytest are out of every stranger's reach."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as root:
+        os.chmod(root, 0o1777)
+
+        def make(name, mode, user=-1, group=-1):
+            folder = Path(root, name)
+            folder.mkdir()
+            os.chown(folder, user, group)
+            folder.chmod(mode)
+            return folder
+
+        yield make
+
+
+@pytest.mark.parametrize("name", ["09:30", "a;b", "$LIB"])
+def test_libraries_are_not_loaded_by_a_path_that_the_loader_would_misread(job, tmp_path, name):
+    with Job(tmp_path, path=tmp_path / name) as odd:
+        assert "loaded safely" in odd.refused("create", "--", *program("recipe", 5), nodes=1)
+        assert not odd.path.exists()
+        job.create(1, program("recipe", 5))
+        job.path.rename(odd.path)
+        assert "loaded safely" in odd.refused("run", nodes=1)
+
+
+def test_a_folder_in_which_anyone_can_swap_names_is_refused(job, public, tmp_path):
+    loose = public("loose", 0o777)
+    with Job(tmp_path, path=loose / "runs" / "job") as inside:
+        assert "chmod +t" in inside.refused("create", "--", *HEAT.command(5), nodes=1)
+    assert "chmod +t" in job.refused("run", "--", *HEAT.command(5), nodes=1, scratch=loose)
+    job.run(1, HEAT.command(5))
+    job.digest()
+    assert "chmod +t" in job.refused("export", loose / "out.h5")
+    assert "chmod +t" in job.refused("report", loose / "out.html")
+    assert not list(loose.iterdir())
+    with Job(tmp_path, path=Path(shutil.move(job.path, loose))) as moved:
+        assert "chmod +t" in moved.refused("run", nodes=1)
+
+
+@needs_root
+def test_what_a_stranger_made_first_is_refused(job, public):
+    theirs = public("scratch", 0o1777, STRANGER, STRANGER)
+    assert "another user" in job.refused("run", "--", *HEAT.command(5), nodes=1, scratch=theirs)
+    job.run(1, HEAT.command(5))
+    job.digest()
+    link, victim = theirs.parent / "report.html", job.folder / "thesis"
+    victim.write_text("precious")
+    link.symlink_to(victim)
+    os.lchown(link, STRANGER, STRANGER)
+    assert "another user" in job.refused("report", link)
+    assert victim.read_text() == "precious"
+
+
+@needs_root
+def test_a_colleagues_project_folder_and_a_shared_one_for_metrics_will_do(public, tmp_path):
+    project = public("project", 0o2770, STRANGER, os.getegid())
+    metrics = public("textfile", 0o777, STRANGER, STRANGER)
+    with Job(tmp_path, path=project / "job") as job:
+        job.run(1, HEAT.command(5), scratch=project.parent, metrics=metrics)
+        job.digest()
+        job.command("export", project / "out.h5")
+        for _ in ("new", "again"):
+            job.command("report", project / "out.html")
+    assert "bellows_step" in (metrics / "n1.prom").read_text()
+
+
+def test_metrics_and_traces_follow_no_link(job, tmp_path):
+    shared, victim = tmp_path / "shared", tmp_path / "thesis"
+    shared.mkdir()
+    victim.write_text("precious")
+    for name in ("n1.prom.draft", "n1.prom", "n1.json"):
+        (shared / name).symlink_to(victim)
+    job.run(1, HEAT.command(5), metrics=shared, trace=shared)
+    job.digest()
+    assert victim.read_text() == "precious"
+    assert json.loads((shared / "n1.json").read_text())
+
+
+def abstract_names_of(pid):
+    owned = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            owned.add(os.readlink(path))
+    rows = map(str.split, Path("/proc/net/unix").read_text(errors="replace").splitlines())
+    return {row[-1] for row in rows if f"socket:[{row[6]}]" in owned and row[-1][0] == "@"}
+
+
+@needs_root
+def test_a_stranger_who_takes_the_tethers_name_stops_no_resume(running):
+    job = running(1)
+    (name,) = abstract_names_of(job.runner.pid)
+    job.command("suspend")
+    job.runner.wait()
+    with socket.socket(socket.AF_UNIX) as squatter:
+        squatter.bind(name.replace("@", "\0"))
+        os.seteuid(STRANGER)  # Peers are told who it was that began to listen.
+        try:
+            squatter.listen()
+        finally:
+            os.seteuid(0)
+        runner = job.run(1)
+        job.add(1)
+        added = max(job.wait_steady(2)["nodes"], key=lambda node: node["name"])["pid"]
+        assert "still running" in job.refused("run", nodes=1)
+    assert "still running" in job.refused("run", nodes=1)
+    runner.kill()
+    wait_until(lambda: not is_alive(added), "the added node to end with `run`")
+
+
+# 438 is pidfd_getfd.
+BORROW_FROM_A_CHILD = """
+import ctypes, os, subprocess, sys
+with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
+    sys.exit(ctypes.CDLL(None).syscall(438, os.pidfd_open(child.pid), 0, 0) < 0)
+"""
+
+
+def test_idle_connections_to_the_private_ledger_lock_no_one_out(job):
+    files = 400
+    if subprocess.run([sys.executable, "-c", BORROW_FROM_A_CHILD]).returncode:
+        pytest.skip("this kernel does not lend a process the sockets of its child")
+    job.create(2, GAUNTLET.command(pace=0.1))
+    command = ["prlimit", f"--nofile={files}", *program("bellows", "ledger", job.path)]
+    with contextlib.ExitStack() as stack:
+        ledger = Process(command, job.folder / "ledger")
+        stack.callback(ledger.kill)
+        wait_until(lambda: ledger.stdout, "the ledger to start")
+        url = json.loads((job.path / "ledger" / "first.json").read_text())["client_url"]
+        host, port = url.removeprefix("https://").split(":")
+        for count in range(2 * files):
+            link = stack.enter_context(socket.create_connection((host, int(port))))
+            link.sendall(b"\x16" * (count % 2))
+        job.node("a")
+        job.node("b")
+        job.events.wait("step")
+        job.release(job.status()["coordinator"])
+        job.events.wait("step", after=job.events.mark())
+        assert "started again" not in ledger.stdout
