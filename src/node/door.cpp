@@ -6,6 +6,7 @@
 #include "net/client.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
+#include "node/job_folder.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
 #include "store/settings.hpp"
@@ -39,6 +40,8 @@ wire::Settings pass_the_door(const grid::Definition& definition, const Options& 
   const auto job = store::posix_disk(options.job);
   const std::optional<wire::Settings> settings = store::read_settings(*job);
   if (!settings) throw Error("{} holds no job; make one with `bellows create`", options.job);
+  // main() may have taken minutes, with the arguments and the inputs of an earlier computation.
+  if (settings->computation().folder() != options.computation) throw replaced_error(options.job);
   const std::optional<std::string> difference = find_difference(definition, *settings);
   if (!difference) return *settings;
   tell_coordinator(*job, *settings, options, *difference);

@@ -24,8 +24,11 @@ JobFolder::JobFolder(const std::filesystem::path& path, const wire::Settings& se
 }
 
 void JobFolder::check_not_replaced() const {
-  if (*is_replaced_)
-    throw Error("{} has been amended, or made again, since this node started", path_.string());
+  if (*is_replaced_) throw replaced_error(path_);
+}
+
+Error replaced_error(const std::filesystem::path& job) {
+  return Error("{} has been amended, or made again, since this node started", job.string());
 }
 
 }  // namespace bellows::node

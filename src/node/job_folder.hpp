@@ -32,4 +32,7 @@ class JobFolder {
   std::shared_ptr<store::Disk> disk_;
 };
 
+/// What a node exits with that finds another computation in the folder than it was started for.
+Error replaced_error(const std::filesystem::path& job);
+
 }  // namespace bellows::node

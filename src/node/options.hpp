@@ -11,6 +11,7 @@ namespace bellows::node {
 /// absolute, since the program runs in the job's directory.
 struct Options {
   std::string job;
+  std::string computation;  ///< The folder of the one whose arguments this process was given.
   std::string name;         ///< Default: HOST-PID.
   std::string listen;       ///< A host name, IP address or interface. Default: loopback.
   std::string bulk_listen;  ///< The same, for the bulk lane. Default: as `listen`.

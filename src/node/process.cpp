@@ -1,8 +1,5 @@
 #include "node/process.hpp"
 
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,6 +19,7 @@
 #include "node/door.hpp"
 #include "node/housekeeper.hpp"
 #include "node/job_folder.hpp"
+#include "node/log.hpp"
 #include "node/machine.hpp"
 #include "node/process_world.hpp"
 #include "node/scratch.hpp"
@@ -52,14 +50,6 @@ constexpr Seconds kLedgerGapAtStart = 0.05;
 
 const char* const kInterrupted = "interrupted again, so this node left without being released";
 
-// SPDLOG_LEVEL=debug adds each broken connection to the log.
-std::shared_ptr<spdlog::logger> make_log(const std::string& name) {
-  spdlog::cfg::load_env_levels();
-  auto log = spdlog::stderr_logger_mt(name);
-  log->set_pattern("%Y-%m-%d %H:%M:%S.%e %n: %v");
-  return log;
-}
-
 /// What a node keeps from one incarnation to the next.
 class Process {
  public:
@@ -72,7 +62,7 @@ class Process {
         engine_(grid::make_engine(
             with_input_checks(*with_spot_checks(std::move(definition), steady_seconds)),
             settings_.schema())),
-        log_(make_log(options_.name)),
+        log_(make_log(options_.name, STDERR_FILENO)),
         scratch_(options_.scratch),
         housekeeper_(options_, settings_.job_id()) {}
 
@@ -224,8 +214,10 @@ class Process {
     if (done) {
       log_->info(outcome.why);
     } else {
-      fmt::print(stderr, "bellows: {}\n", outcome.why);
+      log_->set_pattern("bellows: %v");
+      log_->critical(outcome.why);
     }
+    log_->flush();
     if (idle) return code;
     housekeeper_.finish();
     scratch_.remove();

@@ -33,6 +33,8 @@ endforeach()
 target_compile_definitions(sickness_with_cosine PRIVATE ODD_COSINE)
 add_library(sick_mount MODULE sick_mount.cpp)
 set_target_properties(sick_mount PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_library(flaky_disk MODULE flaky_disk.cpp)
+set_target_properties(flaky_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
 if(TARGET Bellows::fortran)
   add_executable(tour tour.f90)

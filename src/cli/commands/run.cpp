@@ -42,6 +42,7 @@ class Supervisor {
   wire::JobStatus run(const std::vector<std::string>& names, const node::Options& node);
 
  private:
+  void watch();
   void tell_events();
   void tell_progress();
   void look_after_processes();
@@ -55,6 +56,8 @@ class Supervisor {
   Crew crew_;                     ///< After the ledger, so that it goes first.
   bool has_its_nodes_ = false;    ///< From then on, the job deals with one that fails.
   bool has_other_nodes_ = false;  ///< Than the crew's, when the coordinator last answered.
+  bool is_blind_ = false;         ///< JOB could not be read just now.
+  std::optional<wire::JobStatus> last_;
   Seconds asked_at_ = 0;
   Seconds alive_at_ = 0;
   std::string last_complaint_;
@@ -80,22 +83,28 @@ void Supervisor::refuse_if_running() {
 
 wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const node::Options& node) {
   if (stop_signal() == 0) crew_.start(names, node);
-  std::optional<wire::JobStatus> last;
-  for (; !(last = job_.final_status()); sleep_for(kPollGap)) {
+  for (watch(); !last_; watch()) {
     if (stop_signal() != 0) {
       throw Error("interrupted; resume from the last checkpoint with {}", job_.resume_command());
     }
-    tell_events();
     look_after_processes();
-    tell_progress();
     give_up_if_deserted();
+    sleep_for(kPollGap);
   }
-  tell_events();
   const Seconds deadline = steady_seconds() + kExitPatience;
   for (; !crew_.empty() && steady_seconds() < deadline && stop_signal() == 0; sleep_for(kPollGap)) {
     crew_.take_roll();
   }
-  return *last;
+  return *last_;
+}
+
+/// The nodes die with this process, so no failure to read JOB may end it.
+void Supervisor::watch() {
+  is_blind_ = !or_warn([this] {
+    last_ = job_.final_status();  // It is written after the last event, so this order misses none.
+    tell_events();
+    if (!last_) tell_progress();
+  });
 }
 
 void Supervisor::tell_events() {
@@ -119,10 +128,11 @@ void Supervisor::tell_progress() {
 
 void Supervisor::look_after_processes() {
   for (const auto& [name, complaint] : crew_.take_roll()) {
-    if (job_.final_status()) return;
+    watch();
+    if (last_) return;
     last_complaint_ = fmt::format(" ({} said: {})", name, complaint);
     // The job would wait for ever for its full count.
-    if (!has_its_nodes_) throw Error("{} could not start: {}", name, complaint);
+    if (!has_its_nodes_ && !is_blind_) throw Error("{} could not start: {}", name, complaint);
     screen_.say(fmt::format("warning: {} exited: {}", name, complaint));
   }
   if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) {
@@ -131,7 +141,7 @@ void Supervisor::look_after_processes() {
 }
 
 void Supervisor::give_up_if_deserted() {
-  if (!crew_.empty()) alive_at_ = steady_seconds();
+  if (last_ || !crew_.empty() || (is_blind_ && has_other_nodes_)) alive_at_ = steady_seconds();
   const Seconds patience = has_other_nodes_ ? coordinator_.recovery_patience() : kDesertedPatience;
   if (steady_seconds() > alive_at_ + patience) {
     throw Error("no node is left{}; resume from the last checkpoint with {}", last_complaint_,

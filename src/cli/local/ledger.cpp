@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "cli/show/text.hpp"
 #include "ledger/members.hpp"
 #include "node/machine.hpp"
 #include "store/disk/files.hpp"
@@ -58,7 +59,7 @@ LocalLedger::~LocalLedger() {
     const auto last = job_.final_status();
     if (last && is_over(*last)) ledger::remove_member(job_.path, options_.name);
   } catch (const Error& error) {
-    fmt::print(stderr, "bellows: warning: the ledger's data is left in JOB: {}\n", error.what());
+    complain(fmt::format("warning: the ledger's data is left in JOB: {}", error.what()));
   }
 }
 
@@ -84,7 +85,7 @@ std::optional<std::string> LocalLedger::revive() {
     start();
     return fmt::format("the ledger stopped ({}), and was started again{}", why,
                        scratch_ ? " with its data in " + scratch_->path().string() : "");
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     return fmt::format("the ledger stopped, and cannot be started again: {}", error.what());
   }
 }

@@ -50,7 +50,7 @@ void claim_name(const Job& job, const std::string& name) try {
   }
 } catch (const Error& error) {
   // A full disk is no reason to turn a node away.
-  fmt::print(stderr, "bellows: warning: {}\n", error.what());
+  complain(fmt::format("warning: {}", error.what()));
 }
 
 void share_machine(node::Options& node, std::uint32_t nodes) {
@@ -84,6 +84,7 @@ node::Options with_absolute_paths(node::Options node) {
 
 Launch node_launch(const Job& job, node::Options node) {
   node.job = job.path;
+  node.computation = job.settings.computation().folder();
   Launch launch = program_launch(job.path, job.settings, node::kNodeVariable,
                                  node::encode_options(with_absolute_paths(node)));
   launch.blocked_signals = {SIGTERM, SIGINT};

@@ -151,6 +151,8 @@ void catch_stop_signals() {
   for (const int number : {SIGINT, SIGTERM}) {
     std::signal(number, [](int caught) { caught_signal = caught; });
   }
+  // Unlike SIG_IGN, a handler is not handed down to other programs.
+  std::signal(SIGPIPE, [](int) {});
   // Under nohup a hangup is to be ignored.
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
     std::signal(SIGHUP, [](int caught) { caught_signal = caught; });

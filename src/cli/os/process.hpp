@@ -68,7 +68,8 @@ class Child {
   std::optional<int> wait_status_;
 };
 
-/// From now on SIGINT, SIGTERM and SIGHUP only set what stop_signal() gives.
+/// From now on SIGINT, SIGTERM and SIGHUP only set what stop_signal() gives, and a closed pipe
+/// only fails the write.
 void catch_stop_signals();
 int stop_signal();
 

@@ -220,7 +220,7 @@ void add_commands(CLI::App& app, Arguments& args) {
 
 int fail(std::string why, int exit_code) {
   std::ranges::replace(why, '\n', ' ');
-  fmt::print(stderr, "bellows: {}\n", why);
+  complain(why);
   return exit_code;
 }
 

@@ -4,11 +4,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdio>
+#include <deque>
 #include <tuple>
 #include <vector>
 
 namespace bellows::cli {
 namespace {
+
+void write_line(std::FILE* stream, std::string_view line) {
+  const std::string whole = fmt::format("{}\n", line);
+  std::fwrite(whole.data(), 1, whole.size(), stream);
+  std::fflush(stream);
+}
 
 constexpr std::size_t kBarCells = 16;
 
@@ -173,8 +181,24 @@ std::optional<std::string> event_line(const wire::Event& event) {
 }
 
 void print_line(std::string_view line) {
-  fmt::print("{}\n", line);
-  std::fflush(stdout);
+  write_line(stdout, line);
+}
+
+void complain(std::string_view line) {
+  write_line(stderr, fmt::format("bellows: {}", line));
+}
+
+bool or_warn(const std::function<void()>& action) try {
+  action();
+  return true;
+} catch (const std::exception& error) {
+  // Most actions are tried again several times a second, and a few of them in turn.
+  constexpr std::size_t kRemembered = 4;
+  static std::deque<std::string> told;
+  if (std::ranges::count(told, error.what()) > 0) return false;
+  if (told.size() == kRemembered) told.pop_front();
+  print_line("warning: " + told.emplace_back(error.what()));
+  return false;
 }
 
 }  // namespace bellows::cli

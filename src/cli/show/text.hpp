@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,7 +29,15 @@ std::string status_page(const wire::JobStatus& status, std::size_t max_nodes);
 /// Nothing for events that are too frequent to tell.
 std::optional<std::string> event_line(const wire::Event& event);
 
-/// Writes to standard output at once, also when that is a pipe.
+/// Writes to standard output at once, also when that is a pipe. What cannot be written is dropped:
+/// no job ends, and no command stops half-way, for want of a place to print.
 void print_line(std::string_view line);
+
+/// The same for "bellows: LINE" on standard error.
+void complain(std::string_view line);
+
+/// For what a supervisor only watches or tidies: a failure is printed, and never ends the job.
+/// Returns whether the action succeeded.
+bool or_warn(const std::function<void()>& action);
 
 }  // namespace bellows::cli

@@ -73,10 +73,13 @@ void BatchScript::run() {
 /// Returns false if there is nothing to run a node for. Only the core resumes a job.
 bool BatchScript::wait_for_gate() {
   for (; stop_signal() == 0; sleep_for(kGateGap)) {
-    const auto last = job_.final_status();
-    if (!last && is_gate_open(job_)) return true;
+    std::optional<wire::JobStatus> last;
+    bool is_open = false;
+    const auto look = [&] { is_open = !(last = job_.final_status()) && is_gate_open(job_); };
+    if (!or_warn(look)) continue;
+    if (is_open) return true;
     if (!is_core_ || (last && is_over(*last))) return false;
-    contend();
+    or_warn([this] { contend(); });
     if (leader_) or_warn([this] { leader_->gather(); });
   }
   or_warn([this] { notice_scancel(); });

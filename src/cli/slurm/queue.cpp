@@ -251,12 +251,6 @@ void withdraw_waiting(const Job& job) try {
   fmt::print(stderr, "bellows: warning: requests may be left in Slurm's queue: {}\n", error.what());
 }
 
-void or_warn(const std::function<void()>& action) try { action(); } catch (const Error& error) {
-  // Most actions are tried again several times a second.
-  static std::string last;
-  if (std::exchange(last, error.what()) != error.what()) print_line("warning: " + last);
-}
-
 std::string address_of(const std::string& node_name) {
   const Words lines =
       ask({"sinfo", "--all", "--noheader", "--Node", "--nodes=" + node_name, "--format=%o"});

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <string>
 #include <vector>
 
@@ -44,9 +43,6 @@ void cancel_all(const std::vector<Request>& requests);
 
 /// Cancels all that waits for a job, if it was ever submitted. It only warns if it cannot.
 void withdraw_waiting(const Job& job);
-
-/// Slurm's failures, and the disk's, are logged and never end the job.
-void or_warn(const std::function<void()>& action);
 
 /// The address that Slurm itself reaches a node at.
 std::string address_of(const std::string& node_name);

@@ -1,6 +1,7 @@
 """Drives real Bellows jobs through the `bellows` command, as a user or a scheduler would."""
 
 from .events import History
+from .flaky_disk import FlakyDisk
 from .job import Job
 from .processes import Process, children_of, is_alive, wait_until
 from .programs import BIN, program
@@ -22,6 +23,7 @@ __all__ = [
     "GAUNTLET",
     "HEAT",
     "KESTREL",
+    "FlakyDisk",
     "History",
     "Job",
     "Process",

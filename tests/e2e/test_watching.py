@@ -1,0 +1,64 @@
+"""What only watches a job, or tells of it, never ends it."""
+
+import contextlib
+import fcntl
+import os
+import subprocess
+
+import pytest
+from harness import GAUNTLET, FlakyDisk, program, wait_until
+
+
+@contextlib.contextmanager
+def started(*words, **streams):
+    with subprocess.Popen(program(*words), stdin=subprocess.DEVNULL, **streams) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_run_outlives_a_disk_that_it_cannot_read(job, assert_exact):
+    disk = FlakyDisk(job.folder)
+    job.run(2, GAUNTLET.command(pace=0.05), env=disk.env)
+    job.events.wait("step")
+    disk.spoil("open", "fail", job.path)
+    wait_until(lambda: "Stale" in job.runner.stdout or not job.runner.running, "a warning")
+    disk.mend()
+    assert job.runner.running, job.runner.stderr
+    job.command("checkpoint")
+    assert not job.events.all("lost")
+    assert_exact(job)
+
+
+@pytest.mark.parametrize("how", ["full", "closed"])
+def test_run_outlives_its_standard_output(job, how):
+    """Without a buffer, each line fails as a long one would."""
+    job.create(1, program("recipe", 20), unchecked="libstdbuf.so")
+    unread, pipe = os.pipe()
+    os.close(unread)
+    with open("/dev/full" if how == "full" else pipe, "w") as out:
+        command = ["stdbuf", "-o0", *program("bellows", "run", job.path, "--nodes", 1)]
+        assert subprocess.run(command, stdout=out, stderr=out).returncode == 0
+    assert job.status()["state"] == "finished"
+
+
+def test_the_ledger_outlives_its_standard_output(job):
+    job.create(1, program("recipe", 20))
+    unread, pipe = os.pipe()
+    os.close(unread)
+    with started("bellows", "ledger", job.path, stdout=pipe, stderr=pipe) as ledger:
+        wait_until(lambda: ledger.poll() is not None or not job.status()["ledger_away"], "it")
+        job.node("a")
+        assert ledger.wait(120) == 0
+    assert job.status()["state"] == "finished"
+
+
+def test_a_node_whose_log_hangs_works_and_exits(job):
+    job.create(1, program("recipe", 20))
+    job.ledger()
+    _unread, pipe = os.pipe()
+    os.write(pipe, b"x" * fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ))
+    with started("bellows", "node", job.path, "--threads", 1, stderr=pipe) as node:
+        assert node.wait(60) == 0
+    assert job.status()["state"] == "finished"
