@@ -21,6 +21,9 @@ class FakeDisk final : public store::Disk {
   /// or use the disk as another node would; it is not run for the calls that it makes itself.
   std::function<void()> on_call;
   bool remote = false;
+  /// As a server may, which takes every write and then has no room.
+  bool refuses_at_sync = false;
+  bool refuses_at_close = false;
   std::function<void(Bytes&)> on_read;  ///< May spoil what a read gives.
 
   /// What might be left after a power cut now. Seed zero loses all that can be lost.
@@ -126,12 +129,22 @@ class FakeDisk final : public store::Disk {
 
     void sync() override {
       disk_->announce();
+      if (disk_->refuses_at_sync) refuse();
       file_->synced = file_->bytes.size();
+    }
+
+    void close() override {
+      if (disk_->refuses_at_close) refuse();
     }
 
     bool is_remote() const override { return disk_->remote; }
 
    private:
+    void refuse() {
+      file_->bytes.clear();
+      throw store::NoRoom("the quota is used up");
+    }
+
     FakeDisk* disk_;
     std::shared_ptr<File> file_;
   };

@@ -28,6 +28,8 @@ class Disk {
     virtual ~Writer() = default;
     virtual void append(std::string_view bytes) = 0;
     virtual void sync() = 0;
+    /// For a file that is not synced: a network file system may refuse the bytes only now.
+    virtual void close() {}
     /// Whether the bytes may have to cross this machine's network link.
     virtual bool is_remote() const { return false; }
   };

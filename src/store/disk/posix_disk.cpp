@@ -10,6 +10,7 @@
 #include <array>
 #include <cerrno>
 #include <system_error>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -33,7 +34,9 @@ class File final : public Disk::Writer, public Disk::Patcher {
   File(int descriptor, const fs::path& path) : descriptor_(descriptor), path_(path) {}
   File(const File&) = delete;
   File& operator=(const File&) = delete;
-  ~File() override { ::close(descriptor_); }
+  ~File() override {
+    if (descriptor_ >= 0) ::close(descriptor_);
+  }
 
   static File open(const fs::path& path) {
     const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -63,6 +66,10 @@ class File final : public Disk::Writer, public Disk::Patcher {
   // Some network file systems answer EINVAL for a folder, whose changes they never hold back.
   void sync() override {
     if (::fsync(descriptor_) != 0 && errno != EINVAL) fail("sync", path_);
+  }
+
+  void close() override {
+    if (::close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("write", path_);
   }
 
   bool is_remote() const override {

@@ -45,6 +45,7 @@ class Shelf::Store {
     lock.unlock();
     const auto read = std::make_shared<Buffer>();
     caller_([read, file, disk = scratch_] {
+      if (!disk->size(file.path)) throw Damage("the scratch file {} is gone", file.path);
       *read = Buffer::copy_of(disk->read(file.path, 0, file.size));
     });
     Buffer bytes = *read;
@@ -211,7 +212,10 @@ class Shelf::Store {
       caller_([disk = scratch_, file, bytes, is_made] {
         const auto writer = disk->create(file.path);
         *is_made = writer != nullptr;
-        if (writer) writer->append(bytes.text());
+        if (!writer) return;
+        writer->append(bytes.text());
+        if (writer->is_remote()) writer->sync();
+        writer->close();
       });
     } catch (const Error&) {
       const std::lock_guard lock(mutex_);
@@ -221,7 +225,8 @@ class Shelf::Store {
     return *is_made;
   }
 
-  // Nothing is synced: a node that loses power comes back as a newcomer, with no use for its files.
+  // A node that loses power comes back as a newcomer, with no use for its files. So they are synced
+  // only on a server, which may not say until then that it has no room.
   void spill(Key key, const Buffer& bytes) {
     // More goes than comes. But removing a whole save's files takes seconds, and a superstep may be
     // waiting for this.

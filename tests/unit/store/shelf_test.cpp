@@ -89,6 +89,27 @@ TEST(Shelf, NamesADamagedFile) {
   EXPECT_THAT([&] { blob->fetch(); }, ThrowsMessage<Error>(HasSubstr(path)));
 }
 
+TEST(Shelf, AFileThatIsGoneIsDamage) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Shelf shelf(disk, 0);
+  const auto blob = put(shelf, 'a');
+  disk->remove("spill");
+  EXPECT_THROW(blob->fetch(), Damage);
+}
+
+TEST(Shelf, ASpillThatIsRefusedLateDoesNotCount) {
+  for (const bool at_close : {true, false}) {
+    const auto disk = std::make_shared<FakeDisk>();
+    Shelf shelf(disk, 100);
+    const auto held = put(shelf, 'a');
+    disk->refuses_at_close = at_close;
+    disk->remote = disk->refuses_at_sync = !at_close;
+    EXPECT_THROW(put(shelf, 'b'), NoRoom);
+    EXPECT_EQ(shelf.bytes_on_disk(), 0);
+    EXPECT_EQ(held->fetch().text(), Bytes(100, 'a'));
+  }
+}
+
 TEST(Shelf, BlobsOutliveItBesideAnotherShelf) {
   const auto disk = std::make_shared<FakeDisk>();
   const auto old = put(*std::make_unique<Shelf>(disk, 0), 'a');
