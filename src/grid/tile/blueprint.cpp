@@ -81,6 +81,29 @@ Blueprint::PhasePlan plan_of(const Definition& definition, std::vector<Access> a
   return plan;
 }
 
+void check_faces(const Definition& definition, const std::vector<Halo>& halos,
+                 const Tiling& tiling) {
+  const Box largest{.upper = {tiling.thickest(0), tiling.thickest(1), tiling.thickest(2)}};
+  for (const Offset& offset : offsets_of(definition.grid.extent.size(), true)) {
+    bool has_neighbour = true;
+    for (int d = 0; d < 3; ++d) {
+      if (offset[d] != 0 && tiling.counts()[d] == 1 && !tiling.periodic()[d]) has_neighbour = false;
+    }
+    std::size_t bytes = 0;
+    for (std::uint32_t id = 0; id < halos.size() && has_neighbour; ++id) {
+      if (halos[id].depth == 0 || !reaches(halos[id], opposite(offset))) continue;
+      const Box own = points_of(definition.fields[id], largest);
+      const ArrayShape shape(definition.fields[id], own, own);
+      bytes += shape.bytes(shape.face(offset, halos[id]));
+    }
+    if (bytes <= Blueprint::kMaxFaceBytes) continue;
+    throw Error(
+        "a tile would send {} MiB of halo to one neighbour, and the most is {}: use smaller tiles "
+        "(--tile)",
+        bytes >> 20, Blueprint::kMaxFaceBytes >> 20);
+  }
+}
+
 }  // namespace
 
 std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSpec> phases) {
@@ -143,6 +166,7 @@ void check_halos(const Definition& definition, const Tiling& tiling) {
     throw Error("{} fields are read through halos, and the most is {}: join some in a struct",
                 halo_fields, Blueprint::kMaxHaloFields);
   }
+  check_faces(definition, halos, tiling);
 }
 
 Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cut)

@@ -32,6 +32,8 @@ void check_halos(const Definition& definition, const Tiling& tiling);
 
 /// What all tiles of a job have in common, worked out once.
 struct Blueprint {
+  /// A face is never split, and a message can hold little more.
+  static constexpr std::size_t kMaxFaceBytes = std::size_t{140} << 20;
   /// A face names its fields by the bits of one word.
   static constexpr std::size_t kMaxHaloFields = 64;
 

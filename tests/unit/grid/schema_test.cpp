@@ -69,6 +69,13 @@ TEST(Schema, RefusesBadGrids) {
   EXPECT_THAT(describing(stencil({{3}}, 1, "a/b")), throws_error("'a/b' cannot name"));
 }
 
+TEST(Schema, RefusesAFaceThatNoMessageCouldHold) {
+  const auto deep = stencil({.extent = {2048, 2048, 20}}, 5);
+  EXPECT_THAT(describing(deep, Triple{2048, 2048, 10}), throws_error("160 MiB of halo"));
+  EXPECT_NO_THROW(describing(deep, Triple{1024, 2048, 10})());
+  EXPECT_NO_THROW(describing(deep, Triple{2048, 2048, 20})()) << "it has no neighbour";
+}
+
 TEST(Schema, RefusesBadDeclarations) {
   const auto with = [](auto declare) {
     Program<> program({.extent = {4}});
