@@ -85,7 +85,7 @@ than the fullest owner. It was 9% while keepers held on to old copies right up t
 newcomer's copies then had nowhere to go but on top. Now each gives up about one piece in a resize.
 
 Copies cross racks all or not at all, since one tile with both copies in a rack loses the save with it.
-They do so only if no keeper gets more than 15% extra: 12 survivors in one rack must not all be kept by
+They do so if no keeper gets more than 15% extra, or up to 4.5 shares where its memory allows; otherwise the job warns. 12 survivors in one rack must not all be kept by
 2 in another. By the sizing formula, 2:1 uplinks double the time of a save and add nothing to the deep
 shrink. At 8:1 a save takes 18 supersteps, so `Problem::keep_across_racks` can turn it off.
 

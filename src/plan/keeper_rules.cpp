@@ -10,6 +10,8 @@ namespace {
 /// For the sake of racks, a keeper may hold this many times an even share. A save lasts as long as
 /// its busiest link, and a deep shrink has little time to spare.
 constexpr double kRackOverload = 1.15;
+/// But to outlive a rack is worth a save this much longer, if the keepers have the memory for it.
+constexpr double kMostRackOverload = 4.5;
 /// The same, for the sake of keeping preemptible nodes' copies on nodes that are not.
 constexpr double kStableOverload = 1.5;
 
@@ -40,19 +42,34 @@ KeeperRules::KeeperRules(const Problem& problem, const Assignment& owners)
 
 // All or nothing: one tile with both copies in a rack is enough to lose the save with that rack.
 KeeperRules::Racks KeeperRules::rack_rule(bool across) const {
-  std::map<std::uint32_t, std::pair<double, std::size_t>> racks;
+  struct Rack {
+    double bytes = 0;
+    std::size_t nodes = 0;
+  };
+  std::map<std::uint32_t, Rack> racks;
   double total = 0;
   for (const NodeIndex node : ring_) {
-    racks[nodes_[node].rack].first += owned_[node].bytes;
-    ++racks[nodes_[node].rack].second;
+    racks[nodes_[node].rack].bytes += owned_[node].bytes;
+    ++racks[nodes_[node].rack].nodes;
     total += owned_[node].bytes;
   }
-  const bool even = std::ranges::all_of(racks, [&](const auto& rack) {
-    const auto [bytes, nodes] = rack.second;
-    const std::size_t keepers = across ? ring_.size() - nodes : nodes;
-    return bytes <= kRackOverload * total / ring_.size() * keepers;
+  const double share = total / ring_.size();
+  const bool is_possible = std::ranges::all_of(racks, [&](const auto& entry) {
+    const Rack& rack = entry.second;
+    const std::size_t keepers = across ? ring_.size() - rack.nodes : rack.nodes;
+    if (rack.bytes <= kRackOverload * share * keepers) return true;
+    if (!across || rack.bytes > kMostRackOverload * share * keepers) return false;
+    return std::ranges::all_of(ring_, [&](NodeIndex node) {
+      return nodes_[node].rack == entry.first || has_memory_to_keep(node, rack.bytes / keepers);
+    });
   });
-  return !even ? Racks::kAny : across ? Racks::kOther : Racks::kSame;
+  return !is_possible ? Racks::kAny : across ? Racks::kOther : Racks::kSame;
+}
+
+/// While a save is made, the one before it is still held.
+bool KeeperRules::has_memory_to_keep(NodeIndex node, double bytes) const {
+  return owned_[node].live_bytes + 2 * (owned_[node].bytes + bytes) <=
+         static_cast<double>(nodes_[node].capacity_bytes);
 }
 
 std::vector<double> KeeperRules::quotas(bool preemptible_only) const {

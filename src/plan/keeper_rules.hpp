@@ -41,6 +41,7 @@ class KeeperRules {
            (owner == keeper) * kSelf | (owned_[keeper].tiles == 0) * kIdle;
   }
   Racks rack_rule(bool across) const;
+  bool has_memory_to_keep(NodeIndex node, double bytes) const;
 
   struct Owned {
     std::uint32_t tiles = 0;

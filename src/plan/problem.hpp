@@ -42,7 +42,7 @@ struct Problem {
   Assignment keepers;        ///< Who holds the second copies now. May be empty or hold kNobody.
   Assignment shadows;        ///< Where a tile can go for free. May be empty or hold kNobody.
   std::vector<bool> frozen;  ///< Tiles that must stay with their owner. May be empty.
-  /// Second copies go to another rack where that leaves them evenly spread. A save then survives
+  /// Second copies go to another rack where its nodes can bear them. A save then survives
   /// the loss of a rack, but crosses the uplinks. If false, they stay in the owner's rack.
   bool keep_across_racks = true;
 

@@ -50,7 +50,7 @@ std::string summary_lines(const wire::JobStatus& status) {
   if (const auto left = time_left(status)) progress += ", " + duration_text(*left) + " left";
   row("progress", progress);
   row("saved", fmt::format("step {}{}", status.saved_step(),
-                           status.exposed() ? ", EXPOSED: some tiles have one copy" : ""));
+                           status.exposed() ? ", EXPOSED: one loss could take the save" : ""));
   const Seconds took = status.checkpoint_s();
   row("checkpoint", fmt::format("step {}{}", status.checkpoint_step(),
                                 took > 0 ? ", which took " + duration_text(took) : ""));

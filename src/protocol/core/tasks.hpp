@@ -22,6 +22,7 @@ struct Result {
   Seconds took = 0;
   bool is_damage = false;
   bool is_out_of_room = false;
+  bool is_out_of_memory = false;
 };
 
 /// Starts tasks on behalf of one object. Once that is gone its tasks are skipped and their
@@ -56,6 +57,7 @@ class Tasks {
         result->error = error.what();
         result->is_damage = dynamic_cast<const Damage*>(&error) != nullptr;
         result->is_out_of_room = dynamic_cast<const store::NoRoom*>(&error) != nullptr;
+        result->is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
       }
     };
     auto finish = [result, done = std::move(done)](Seconds took) mutable {

@@ -124,6 +124,12 @@ bool takes_part(const wire::Layout& layout, NodeId node) {
   return std::ranges::find(layout.nodes(), node) != layout.nodes().end();
 }
 
+wire::Separation separation(const wire::NodeInfo& a, const wire::NodeInfo& b) {
+  if (a.id() == b.id()) return wire::SAME_NODE;
+  if (a.host() == b.host()) return wire::SAME_HOST;
+  return a.rack() == b.rack() ? wire::SAME_RACK : wire::RACKS_APART;
+}
+
 NodeId interim_holder(const View& view, const wire::Layout& source, const wire::Layout& target,
                       TileId tile) {
   const auto* old_owner = view.member(owner_of(source, tile));
@@ -131,8 +137,8 @@ NodeId interim_holder(const View& view, const wire::Layout& source, const wire::
   const auto* keeper = view.member(keeper_of(target, tile));
   if (old_owner == nullptr || new_owner == nullptr || keeper == nullptr) return 0;
   if (old_owner == new_owner) return 0;
-  const auto& host = new_owner->info().host();
-  const bool as_far = old_owner->info().host() != host || keeper->info().host() == host;
+  const bool as_far = separation(old_owner->info(), new_owner->info()) >=
+                      separation(keeper->info(), new_owner->info());
   return as_far ? old_owner->info().id() : 0;
 }
 

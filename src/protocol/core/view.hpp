@@ -121,6 +121,8 @@ void for_each_move(const wire::Resize& resize, Visit&& visit) {
   }
 }
 
+wire::Separation separation(const wire::NodeInfo& a, const wire::NodeInfo& b);
+
 /// The old owner of a moving tile, if its copy can stand in for the keeper's: it must be as far
 /// from the new owner as the keeper is. Otherwise zero.
 NodeId interim_holder(const View& view, const wire::Layout& source, const wire::Layout& target,

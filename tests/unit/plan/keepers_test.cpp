@@ -87,6 +87,13 @@ TEST(Keepers, AreInAnotherRackUnlessToldOtherwise) {
   EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
 }
 
+TEST(Keepers, AreInAnotherRackThoughRacksDifferInSize) {
+  for (const int larger : {3, 4}) {
+    const Problem problem = placed(5, [&](Node& node, int index) { node.rack = index / larger; });
+    EXPECT_EQ(part_where(problem, same_rack), 0);
+  }
+}
+
 TEST(Keepers, ASmallRackIsNotMadeToKeepALargeOne) {
   const Problem problem = placed(14, [](Node& node, int index) { node.rack = index / 12; });
   EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);

@@ -94,6 +94,14 @@ TEST(InterimHolder, IsTheOldOwnerIfThatIsAsFarAwayAsTheKeeper) {
   EXPECT_EQ(interim_holder(view, layout(1, 4), layout(2, 4), 0), 0) << "one host would hold both";
   EXPECT_EQ(interim_holder(view, layout(2, 3), layout(2, 4), 0), 0) << "it does not move";
   EXPECT_EQ(interim_holder(view, layout(99, 1), layout(2, 4), 0), 0) << "the old owner has left";
+
+  for (const NodeId node : {1, 2, 3}) {
+    find_member(record, node)->mutable_info()->set_host(std::to_string(node));
+    find_member(record, node)->mutable_info()->set_rack("near");
+  }
+  const View racks(record);
+  EXPECT_EQ(interim_holder(racks, layout(1, 4), layout(2, 4), 0), 0) << "one rack would hold both";
+  EXPECT_EQ(interim_holder(racks, layout(1, 4), layout(2, 3), 0), 1);
 }
 
 TEST(ArrangeTree, PutsTheCoordinatorFirstThenStayersLeaversAndNewcomers) {

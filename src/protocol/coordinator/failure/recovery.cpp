@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/check.hpp"
@@ -263,6 +264,7 @@ bool Recovery::knows_the_last_save() {
 std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) const {
   std::map<Step, Save> saves;
   std::set<Step> has_cursor;
+  std::vector<std::tuple<Step, TileId, plan::NodeIndex>> unreadable;
   Step last = office_.saved_step;
   for (plan::NodeIndex node = 0; node < situation.ids.size(); ++node) {
     const auto& inventory = office_.report_of(situation.ids[node]).inventory();
@@ -273,7 +275,12 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
       if (listed.has_cursor() && has_cursor.insert(listed.step()).second)
         save.cursor = listed.cursor();
       for (const TileId tile : listed.tiles()) save.holders.at(tile).push_back(node);
+      for (const TileId tile : listed.unreadable())
+        unreadable.emplace_back(listed.step(), tile, node);
     }
+  }
+  for (const auto& [step, tile, node] : unreadable) {
+    if (auto& holders = saves[step].holders.at(tile); holders.size() > 1) std::erase(holders, node);
   }
   const auto is_lost = [](const auto& holders) { return holders.empty(); };
   for (const Step step : {std::max(last, Step{office_.draft().freed_by_save()}), last}) {

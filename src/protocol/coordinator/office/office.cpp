@@ -139,6 +139,12 @@ bool Office::is_exposed() const {
          (order_.kept().level() < wire::SAVE_SAFE || (layout && layout->nodes_size() == 1));
 }
 
+bool Office::has_outgrown_save() const {
+  const auto saved = context.layout(order_.kept().layout());
+  const auto in_force = context.layout(order_.cursor().layout());
+  return saved && in_force && saved->separation() < in_force->separation();
+}
+
 bool Office::may_be_in(std::uint64_t layout, NodeId node) const {
   if (layout == 0) return false;
   const auto known = context.layout(layout);

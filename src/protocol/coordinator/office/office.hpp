@@ -90,6 +90,8 @@ class Office {
   bool are_saves_on() const;
   /// Some tile of the kept save has only one copy.
   bool is_exposed() const;
+  /// The job has spread to more nodes, hosts or racks than the kept save has.
+  bool has_outgrown_save() const;
   /// With less than this left, a deadline comes before all else.
   Seconds last_moments() const;
 

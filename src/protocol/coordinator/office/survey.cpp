@@ -16,6 +16,19 @@ std::uint32_t number_of(std::map<std::string, std::uint32_t>& numbers, const std
   return numbers.try_emplace(name, static_cast<std::uint32_t>(numbers.size())).first->second;
 }
 
+wire::Separation least_separation(const plan::Problem& problem, const plan::Assignment& owners,
+                                  const plan::Assignment& keepers) {
+  auto least = problem.keep_across_racks ? wire::RACKS_APART : wire::SAME_RACK;
+  for (std::size_t tile = 0; tile < owners.size(); ++tile) {
+    const plan::Node& owner = problem.nodes[owners[tile]];
+    const plan::Node& keeper = problem.nodes[keepers[tile]];
+    if (&owner == &keeper) return wire::SAME_NODE;
+    if (owner.host == keeper.host) least = wire::SAME_HOST;
+    if (owner.rack == keeper.rack) least = std::min(least, wire::SAME_RACK);
+  }
+  return least;
+}
+
 }  // namespace
 
 plan::NodeIndex Situation::index_of(NodeId node) const {
@@ -39,6 +52,7 @@ wire::Layout make_layout(const Situation& situation, const plan::Assignment& own
     layout.add_owners(places[owners[tile]]);
     layout.add_keepers(places[keepers[tile]]);
   }
+  layout.set_separation(least_separation(situation.problem, owners, keepers));
   note_costs(situation.problem.tiling, situation.problem.work, layout);
   return layout;
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "wire/promises.hpp"
@@ -14,6 +15,24 @@ void Lateness::review() {
   note("late save", late_save());
   note("late checkpoint", late_checkpoint());
   note("late snapshot", late_snapshot());
+  review_racks();
+}
+
+void Lateness::review_racks() {
+  const auto& order = office_.order();
+  const auto layout = office_.context.layout(order.kept().layout());
+  if (!layout || order.kept().repair() || office_.context.settings().saves_within_rack()) return;
+  if (std::exchange(reviewed_layout_, layout->number()) == layout->number()) return;
+  std::set<std::string> racks;
+  for (const NodeId node : layout->nodes()) {
+    if (const auto* member = find_member(office_.draft(), node))
+      racks.insert(member->info().rack());
+  }
+  const bool shares = racks.size() > 1 && layout->separation() == wire::SAME_RACK;
+  if (std::exchange(shares_racks_, shares) || !shares) return;
+  office_.chronicle.warn(
+      "some tiles are saved twice in one rack, as the other racks have too few nodes or too little "
+      "memory to keep them; the loss of that rack would go back to a checkpoint");
 }
 
 void Lateness::note(const char* topic, const std::string& sentence) {

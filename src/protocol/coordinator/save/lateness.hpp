@@ -9,7 +9,8 @@
 namespace bellows::protocol {
 
 /// Gives a voice to a save, a checkpoint or a snapshot that does not come, whatever the reason: a
-/// warning, and a line in the status for as long as it lasts.
+/// warning, and a line in the status for as long as it lasts. It also warns of saves that cannot
+/// be kept across the job's racks.
 class Lateness {
  public:
   Lateness(Office& office, const Checkpointer& checkpointer, const Snapshotter& snapshotter)
@@ -21,6 +22,7 @@ class Lateness {
   std::string late_save();
   std::string late_checkpoint() const;
   std::string late_snapshot() const;
+  void review_racks();
   void note(const char* topic, const std::string& sentence);
 
   Office& office_;
@@ -30,6 +32,8 @@ class Lateness {
   Seconds save_awaited_since_ = kNever;
   Seconds usual_save_s_ = 0;
   bool has_met_resize_ = false;
+  std::uint64_t reviewed_layout_ = 0;
+  bool shares_racks_ = false;
 };
 
 }  // namespace bellows::protocol

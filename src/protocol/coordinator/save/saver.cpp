@@ -260,7 +260,7 @@ bool Saver::is_due() const {
   if (!order.has_kept() || kept.level() < wire::SAVE_WHOLE || has_leavers(kept.layout()))
     return true;
   if (flaw_.save() == kept.id()) return true;
-  if (!is_on_two_nodes(kept.layout()) && is_on_two_nodes(order.cursor().layout())) return true;
+  if (office_.has_outgrown_save()) return true;
   const auto& settings = office_.context.settings();
   if (settings.has_save_every()) return horizon_of(order) - kept.step() >= settings.save_every();
   if (order.save_is_near()) return true;

@@ -10,7 +10,26 @@ void Copies::add(store::Copy copy) {
 }
 
 void Copies::remove(Step step, TileId tile) {
-  if (saves_.contains(step)) saves_.at(step).tiles.erase(tile);
+  if (!saves_.contains(step)) return;
+  saves_.at(step).tiles.erase(tile);
+  saves_.at(step).unreadable.erase(tile);
+}
+
+void Copies::set_unreadable(Step step, TileId tile, bool is_unreadable) {
+  if (find(step, tile) == nullptr) return;
+  auto& unreadable = saves_.at(step).unreadable;
+  unreadable.erase(tile);
+  if (is_unreadable) unreadable.insert(tile);
+}
+
+bool Copies::is_unreadable(Step step, TileId tile) const {
+  return saves_.contains(step) && saves_.at(step).unreadable.contains(tile);
+}
+
+void Copies::drop_unreadable() {
+  for (auto& [step, save] : saves_) {
+    for (const TileId tile : std::exchange(save.unreadable, {})) save.tiles.erase(tile);
+  }
 }
 
 const store::Copy* Copies::find(Step step, TileId tile) const {
@@ -64,6 +83,7 @@ wire::Inventory Copies::inventory() const {
     listed.set_step(step);
     if (save.cursor) *listed.mutable_cursor() = *save.cursor;
     for (const auto& [tile, copy] : save.tiles) listed.add_tiles(tile);
+    listed.mutable_unreadable()->Assign(save.unreadable.begin(), save.unreadable.end());
   }
   return inventory;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "store/shelf/shelf.hpp"
@@ -26,6 +27,12 @@ class Copies {
   void distrust(const std::string& damage = "");
   std::string damage(Step step) const;
 
+  /// A copy that its disk would not give may be lost, or may come back. It is kept for as long as
+  /// it may be the only one.
+  void set_unreadable(Step step, TileId tile, bool is_unreadable);
+  bool is_unreadable(Step step, TileId tile) const;
+  void drop_unreadable();
+
   void set_cursor(const wire::Cursor& cursor) { saves_[cursor.step()].cursor = cursor; }
   bool has_cursor(Step step) const { return saves_.contains(step) && saves_.at(step).cursor; }
 
@@ -38,6 +45,7 @@ class Copies {
   struct Save {
     std::optional<wire::Cursor> cursor;
     std::map<TileId, store::Copy> tiles;
+    std::set<TileId> unreadable;
     bool is_trusted = true;
     std::string damage;
   };

@@ -14,6 +14,7 @@ void Restore::begin(const std::vector<TileId>& tiles, std::function<void(Restore
   BELLOWS_CHECK(!each_);
   each_ = std::move(each);
   awaited_.insert(tiles.begin(), tiles.end());
+  gives_up_at_ = context_.now() + tuning::kDiskPatience;
   const auto source = context_.record().restore().source();
   if (source == wire::Restore::CHECKPOINT && !tiles.empty()) return from_checkpoint();
   for (const TileId tile : tiles) {
@@ -61,14 +62,10 @@ void Restore::run(TileId tile, Make make) {
   tasks_.run(Pool::kCompute, "restore", tile, work, [this, tile](Result<Restored> result) {
     const auto& restore = context_.record().restore();
     const bool is_read = restore.source() == wire::Restore::CHECKPOINT;
-    if (!result.value) {
-      // A failed allocation, say, is this node's fault and not the copy's.
-      if (restore.source() == wire::Restore::START || (!is_read && !result.is_damage))
-        return context_.report_fault(result.error, restore.cursor().step());
-      if (!is_read) copies_.remove(restore.cursor().step(), tile);
-      return fail(result.error, result.is_damage, tile);
-    }
+    if (!result.value) return not_made(tile, result);
     awaited_.erase(tile);
+    if (restore.source() == wire::Restore::MEMORY)
+      copies_.set_unreadable(restore.cursor().step(), tile, false);
     if (is_read) hangs_at_ = context_.after(context_.shared_disk().hang_time());
     if (context_.report().read_hangs()) {
       context_.edit_report().clear_read_hangs();
@@ -78,7 +75,32 @@ void Restore::run(TileId tile, Make make) {
   });
 }
 
+/// A copy that cannot be read is never held against its node, which may have the only
+/// copies of other tiles. A second holder is tried first. If this one is asked again there is none,
+/// and it is worth a wait.
+void Restore::not_made(TileId tile, const Result<Restored>& result) {
+  const auto& restore = context_.record().restore();
+  const Step step = restore.cursor().step();
+  const bool is_from_memory = restore.source() == wire::Restore::MEMORY;
+  if (restore.source() == wire::Restore::START || (is_from_memory && result.is_out_of_memory))
+    return context_.report_fault(result.error, step);
+  if (is_from_memory) {
+    if (result.is_damage || context_.has_passed(gives_up_at_)) {
+      copies_.remove(step, tile);
+    } else if (copies_.is_unreadable(step, tile)) {
+      if (to_retry_.empty()) retry_at_ = context_.after(tuning::kRetry);
+      return void(to_retry_.insert(tile));
+    } else {
+      copies_.set_unreadable(step, tile, true);
+    }
+  }
+  fail(result.error, result.is_damage, tile);
+}
+
 void Restore::advance() {
+  if (!to_retry_.empty() && context_.due(retry_at_)) {
+    for (const TileId tile : std::exchange(to_retry_, {})) run(tile, from_memory(tile));
+  }
   if (awaited_.empty() || !context_.report().cannot_restore().empty() || !context_.due(hangs_at_))
     return;
   fail(fmt::format("a read of checkpoint {} has not returned for {:.0f} s",

@@ -23,7 +23,7 @@ class Restore {
   Restore(Context& context, Copies& copies) : context_(context), copies_(copies) {}
 
   void begin(const std::vector<TileId>& tiles, std::function<void(Restored)> each);
-  /// Says so if tiles are being read from a checkpoint, and none has come for long.
+  /// Tries again what is worth it, and says so if no tile has come from a checkpoint for long.
   void advance();
 
  private:
@@ -32,6 +32,7 @@ class Restore {
   Make from_memory(TileId tile) const;
   void from_checkpoint();
   void run(TileId tile, Make make);
+  void not_made(TileId tile, const Result<Restored>& result);
   void fail(const std::string& error, bool is_damage, std::optional<TileId> tile);
 
   Context& context_;
@@ -39,6 +40,9 @@ class Restore {
   Tasks tasks_{context_.world()};
   std::function<void(Restored)> each_;
   std::set<TileId> awaited_;
+  std::set<TileId> to_retry_;
+  Seconds retry_at_ = 0;
+  Seconds gives_up_at_ = kNever;
   Seconds hangs_at_ = kNever;
   bool has_found_damage_ = false;
 };

@@ -33,6 +33,8 @@ Saves::Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& rec
 void Saves::order_changed() {
   const auto& order = context_.order();
   const auto kept = step_of(order.has_kept(), order.kept());
+  // Their tiles have come to life from other copies, so a repair must not count these.
+  if (!context_.record().restore().packed()) copies_.drop_unreadable();
   if ((duty_ ? duty_->order.id() : 0) != order.save().id()) {
     const bool was_kept = duty_ && duty_->order.id() == order.kept().id();
     if (was_kept && duty_->error.empty() && duty_->missing.empty())

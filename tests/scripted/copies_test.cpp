@@ -1,0 +1,134 @@
+// Saved copies are what they are said to be: readable, and as far apart as the job is.
+
+#include <set>
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class UnreadableCopy : public Script {
+ protected:
+  /// Every copy is on its node's disk, and no second save is made.
+  void begin_spilling() {
+    adjust_ = [](Scenario& scenario) {
+      scenario.shelf_bytes = 0;
+      scenario.settings.set_save_every(100'000);
+    };
+    begin(4);
+    run_for(1 + 0.37 * GetParam());
+  }
+
+  void expect_rollback_from_memory() {
+    run_until_event("rollback");
+    EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+    run_for(10);
+    EXPECT_THAT(events("lost"), ElementsAre("n3"));
+    EXPECT_THAT(events("sick"), IsEmpty());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, UnreadableCopy, ::testing::Range(1, 5));
+
+TEST_P(UnreadableCopy, ItsOtherHolderServesAndItsNodeStays) {
+  begin_spilling();
+  // One file fails, of a tile that n1 shares with a node that lives.
+  const auto& layout = cluster().record().layout();
+  TileId tile = 0;
+  while (layout.nodes(layout.owners(tile)) != node(1).id() ||
+         layout.nodes(layout.keepers(tile)) == node(3).id())
+    ++tile;
+  const auto& copy = *node(1).copies().find(node(1).gauges().saved_step, tile);
+  const auto spoils_it = [&](const std::string& file) {
+    node(1).scratch().set_failing(file);
+    try {
+      for (const auto& field : copy.fields) field.blob->fetch();
+      return false;
+    } catch (const Error&) {
+      return true;
+    }
+  };
+  int key = 0;
+  while (!spoils_it(fmt::format("spill/{}-", key))) ++key;
+  node(3).crash();
+  expect_rollback_from_memory();
+}
+
+TEST_P(UnreadableCopy, TheOnlyOneIsWaitedFor) {
+  begin_spilling();
+  node(1).scratch().set_failing("spill");
+  cluster().timeline().after(20, [&disk = node(1).scratch()] { disk.set_failing(std::nullopt); });
+  node(3).crash();
+  expect_rollback_from_memory();
+}
+
+class Spread : public Script {
+ protected:
+  wire::JobStatus status() {
+    if (!std::exchange(is_listening_, true)) cluster().add(listener_);
+    listener_.heard.reset();
+    wire::Request request;
+    request.mutable_status()->set_with_layout(true);
+    client().ask(request);
+    run_until([&] { return listener_.heard.has_value(); });
+    return listener_.heard.value_or(wire::JobStatus());
+  }
+
+  /// Whether the loss of one host, or one rack, would take every copy of a tile.
+  static bool rests_on_one(const wire::JobStatus& status,
+                           const std::string& (wire::NodeInfo::*place)() const) {
+    return std::ranges::any_of(status.holders(), [&](const auto& holders) {
+      std::set<std::string> places;
+      for (const auto node : holders.nodes()) places.insert((status.nodes(node).info().*place)());
+      return places.size() < 2;
+    });
+  }
+
+ private:
+  struct Listener : sim::Watcher {
+    void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) override {
+      if (asked.has_status()) heard = reply.status();
+    }
+    std::optional<wire::JobStatus> heard;
+  };
+  Listener listener_;
+  bool is_listening_ = false;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Spread, ::testing::Range(1, 5));
+
+TEST_P(Spread, AGrowBeyondOneHostIsFollowedByASaveAndIsExposedUntilThen) {
+  adjust_ = [](Scenario& scenario) {
+    for (auto& machine : scenario.machines) machine.host /= 2;
+    scenario.settings.set_save_every(100'000);
+  };
+  begin(2, 2);
+  run_for(2);
+  start(2);
+  start(3);
+  run_until_event("switch");
+  const Seconds until = cluster().now() + 30;
+  auto seen = status();
+  for (; rests_on_one(seen, &wire::NodeInfo::host) && cluster().now() < until; seen = status())
+    ASSERT_TRUE(seen.exposed());
+  EXPECT_FALSE(rests_on_one(seen, &wire::NodeInfo::host));
+}
+
+TEST_P(Spread, ADrainsSaveIsNeverInOneRack) {
+  begin(6, 0, 2);
+  for (const int number : {1, 3, 5}) node(number).demand_release(120);
+  while (cluster().alive().size() > 3 && cluster().failure().empty())
+    ASSERT_FALSE(rests_on_one(status(), &wire::NodeInfo::rack));
+}
+
+TEST_P(Spread, ARackThatIsTooSmallToKeepTheOtherIsWarnedOf) {
+  begin(8, 0, 7);
+  run_for(5);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("saved twice in one rack")).Times(1));
+}
+
+}  // namespace
+}  // namespace bellows::sim
