@@ -13,6 +13,7 @@ inline constexpr std::size_t kMaxRecordBytes = std::size_t{64} << 20;
 
 /// The outcome of a job that a user suspended, as opposed to one that ran out of room.
 inline constexpr const char* kSuspendedOnRequest = "on request";
+inline constexpr const char* kNoCheckpointVerifies = "its checkpoints are all damaged or missing";
 inline constexpr const char* kCancelled = "the job was cancelled";
 inline constexpr const char* kAmendedSince =
     "the job was amended after this node or its coordinator had started; start the node again";

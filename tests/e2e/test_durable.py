@@ -90,18 +90,29 @@ def test_checkpoints_go_on_with_room_for_little_more_than_two(small_disk, job):
     assert "short of room" in warning["why"]
 
 
-def test_a_job_whose_final_state_finds_no_room_suspends(small_disk, job, reference):
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_a_job_whose_final_state_finds_no_room_waits(small_disk, job, reference, is_mended):
     folder, resize = small_disk
     resize(4096)
     command = GAUNTLET.command(steps=20)
     job.create(2, command)
     (job.path / "checkpoints").symlink_to(folder)
-    assert job.run(2).wait() == 1
-    assert "make room" in job.runner.stderr and "No space" in job.runner.stderr
-    assert job.status()["state"] == "suspended" and not job.events.all("finished")
+    job.run(2)
+
+    def warnings(text):
+        return [event["why"] for event in job.events.all("warning") if text in event["why"]]
+
+    wait_until(lambda: len(warnings("a checkpoint failed")) > 3, "several tries")
+    (why,) = warnings("cannot end")
+    assert "make room" in why and "No space" in why
+    assert job.status()["state"] == "running" and not job.events.all("finished")
+    if not is_mended:
+        job.command("cancel")
+        assert job.runner.wait() == 1
+        return
     resize("100m")
-    job.run(3)
     assert job.digest() == reference(command) and on_disk(job) == [20]
+    assert not job.events.all("rollback")
 
 
 def test_an_export_holds_on_to_its_checkpoint(job):

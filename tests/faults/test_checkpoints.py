@@ -48,13 +48,18 @@ def test_a_checkpoint_that_cannot_be_read_for_a_while_is_waited_for(new_job, tmp
     assert job.resumed_from(killed) == ("checkpoint", step)
 
 
-def test_with_both_checkpoints_damaged_a_double_loss_starts_again(new_job):
+def test_with_both_checkpoints_damaged_the_user_decides_whether_to_start_again(new_job):
     job = new_job(pace=0.5).start(3)
     for step in [job.checkpoint(), job.checkpoint()]:
         job.faults.damage_checkpoint(step, "part-*", flip_a_bit)
     job.faults.kill(*job.followers())
+    assert "start-again" in job.client.wait("suspended")["why"]
+    job.wait_for_exits()
+    assert not job.client.events("rollback")
+    assert len({path.parent for path in job.path.glob("checkpoints/*/part-*")}) == 2
+    (job.path / "start-again").touch()
+    job.grant(2)
     job.client.wait("rollback", source="start")
-    job.grant(1)
     job.settle()
 
 

@@ -6,6 +6,9 @@
 namespace bellows::sim {
 namespace {
 
+using ::testing::Contains;
+using ::testing::HasSubstr;
+
 struct FailingDisk : Script {
   /// Gives two checkpoints, the newer first.
   std::vector<wire::Manifest> begin_with_checkpoints() {
@@ -103,19 +106,18 @@ TEST_P(FailingDisk, ALongJobWaitsToWriteItsFinalState) {
   EXPECT_EQ(on_disk().size(), 1);
 }
 
-TEST_P(FailingDisk, AJobWhoseDiskStaysAwaySuspendsAndFinishesLater) {
+TEST_P(FailingDisk, AJobWhoseDiskStaysAwayKeepsItsResult) {
   begin(4);
   cluster().job_volume()->set_failing("checkpoints");
   cluster().scenario().workload.end_soon();
-  run_until([&] { return cluster().alive().empty(); });
-  EXPECT_FALSE(events("warning").empty()) << "the final checkpoint never met the failing disk";
+  for (int times = 0; times < 16; ++times) run_for(250);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("its final state cannot be written")));
+  EXPECT_EQ(cluster().alive().size(), 4);
   EXPECT_FALSE(cluster().finished());
-  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
-  EXPECT_THAT(events("released"), ::testing::IsEmpty());
   cluster().job_volume()->set_failing(std::nullopt);
-  for (int number = 0; number < 4; ++number) start(number);
   run_until([&] { return cluster().finished(); });
   EXPECT_TRUE(on_disk().at(0).cursor().finished());
+  EXPECT_THAT(events("rollback"), ::testing::IsEmpty());
 }
 
 TEST_P(FailingDisk, ANewcomerThatCannotReadTheHistoryDoesNotBelieveAWipedLedger) {

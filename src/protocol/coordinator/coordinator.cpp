@@ -262,7 +262,7 @@ void Coordinator::review_disk_work() {
   checkpointer_.review();
   lateness_.review();
   if (office_.draft().restore().packed()) return;
-  if (!suspension.empty()) return recovery_.stop(wire::SUSPENDED, suspension);
+  if (!suspension.empty()) return recovery_.stop_for_disk(suspension);
   if (replay.empty()) return;
   office_.chronicle.warn(replay);
   recovery_.begin(replay);

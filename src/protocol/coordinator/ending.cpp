@@ -26,31 +26,19 @@ void Ending::review() {
 }
 
 void Ending::finished(const std::string& error) {
-  if (!error.empty() && will_try_again()) return;
-  if (!error.empty()) {
-    // Resumed, it computes the end again from its last checkpoint.
-    return office_.halt(wire::SUSPENDED,
-                        "its final state cannot be written, so make room in "
-                        "its folder or mend the disk: " +
-                            error);
-  }
+  if (!error.empty()) return try_again(error);
   if (!saver_.final_digest()) return;
   office_.end_job(wire::FINISHED,
                   grid::digest_text(*saver_.final_digest(), office_.order().cursor().globals()));
 }
 
-/// The final state is worth waiting for, but leavers must not be kept past their deadline.
-bool Ending::will_try_again() {
-  const Seconds now = office_.context.job_time();
+/// The nodes have the only copies of the result, so this has no time limit.
+void Ending::try_again(const std::string& error) {
+  const Seconds now = office_.context.now();
   failing_since_ = std::min(failing_since_, now);
-  Seconds until = failing_since_ + office_.patience_with_disk(1);
-  for (const auto& member : office_.draft().members()) {
-    if (member.has_deadline())
-      until = std::min(until, member.deadline() - 2 * tuning::kLongestRetry);
-  }
   next_try_ =
       office_.context.after(std::clamp((now - failing_since_) / 4, 0.5, tuning::kLongestRetry));
-  return ++failures_ < tuning::kTrials || now < until;
+  office_.warn_of_unwritten("its final state", error);
 }
 
 void Ending::suspended(const std::string& error) {

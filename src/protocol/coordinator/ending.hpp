@@ -16,14 +16,14 @@ class Ending {
 
  private:
   void finished(const std::string& error);
-  bool will_try_again();
+  void try_again(const std::string& error);
   void suspended(const std::string& error);
 
   Office& office_;
   Checkpointer& checkpointer_;
   const Saver& saver_;
   bool waiting_ = false;
-  int failures_ = 0;
+  int failures_ = 0;  ///< Of a suspension.
   Seconds failing_since_ = kNever;
   Seconds next_try_ = 0;
 };

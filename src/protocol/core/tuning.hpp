@@ -287,6 +287,9 @@ inline constexpr int kLongestSpeedTest = 4;
 
 /// How long a recovery waits for the shared disk, before it makes do without.
 inline constexpr Seconds kDiskPatience = 60;
+/// How long a job waits for snapshots that cannot be written, before it gives its nodes back.
+inline constexpr Seconds kLeastSnapshotPatience = 120;
+inline constexpr Seconds kMostSnapshotPatience = 3600;
 /// A part may give way to other traffic for this long. A whole drain is over sooner.
 inline constexpr Seconds kLongestWriting = 300;
 /// Of that time: what is left to a checkpoint however late it is.

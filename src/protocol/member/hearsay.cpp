@@ -81,8 +81,10 @@ wire::Record Hearsay::claim() const {
   // Output that the old program left here would be taken for the new one's.
   if (is_amended) erase_if(*record.mutable_events(), wire::is_for_output);
   if (is_amended && !has_ended(record)) note_members_lost(record, context_.world().unix_time());
-  // A suspension that all members died in has nothing left to write, and this node came to compute.
-  if (is_amended || (record.suspending() && !context_.has_view())) {
+  // A stop that all members died in has nothing left to write, and this node came to compute.
+  const bool is_stopping = record.suspending() || record.has_halt();
+  if (is_amended ||
+      (is_stopping && !context_.has_view() && !record.halt().why().ends_with(wire::kInDoubt))) {
     record.clear_suspending();
     record.clear_outcome();
     record.clear_halt();

@@ -125,6 +125,7 @@ std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest, NodeId pu
   }
   try {
     remove_drafts(*job_, name);
+    if (job_->size(kStartAgain)) try_remove(*job_, kStartAgain);
     return prune(name);
   } catch (const Error&) {
     // The checkpoint stands, and the next one prunes what this one could not.
@@ -163,21 +164,33 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
   return others;
 }
 
-void Checkpoints::make_room(const std::string& next) const {
+void Checkpoints::read_all(const std::string& name) const {
+  const auto reader = open(name);
+  for (TileId tile = 0; std::cmp_less(tile, reader->manifest().writer_of_tile_size()); ++tile)
+    reader->read(tile);
+}
+
+std::vector<std::string> Checkpoints::make_room(const std::string& next) const {
   const auto numbers = numbers_in(next);
   const std::pair next_begun(numbers.at(1), numbers.at(2));
-  bool has_whole = false;
+  std::vector<std::string> published;
   for (const auto& [step, begun, name] : list_attempts(*job_)) {
-    if (begun >= next_begun) continue;
-    if (!is_published(*job_, name)) {
-      abandon(name);
-    } else if (has_whole) {
-      erase(*job_, name);
-    } else if (is_whole(name)) {
-      sync_path(*job_, file_of(name, kManifest));
-      has_whole = true;
-    }
+    if (begun < next_begun) is_published(*job_, name) ? published.push_back(name) : abandon(name);
   }
+  std::vector<std::string> troubles;
+  for (std::size_t kept = 0; kept + 1 < published.size(); ++kept) {
+    try {
+      sync_path(*job_, file_of(published[kept], kManifest));
+      read_all(published[kept]);
+    } catch (const Error& error) {
+      troubles.emplace_back(error.what());
+      continue;
+    }
+    for (std::size_t older = kept + 1; older < published.size(); ++older)
+      erase(*job_, published[older]);
+    break;
+  }
+  return troubles;
 }
 
 void Checkpoints::abandon(const std::string& name) const {
@@ -239,8 +252,12 @@ Checkpoints::Listing Checkpoints::list() const {
   return listing;
 }
 
-Checkpoints::Listing Checkpoints::list_warily(NodeId reader) const {
-  Listing listing = list();
+Checkpoints::WaryListing Checkpoints::list_warily(NodeId reader) const {
+  WaryListing listing{list()};
+  listing.has_condemned = std::ranges::any_of(list_attempts(*job_), [&](const Attempt& attempt) {
+    return job_->size(file_of(attempt.name, kCondemned)).has_value();
+  });
+  listing.may_start_again = job_->size(kStartAgain).has_value();
   if (!listing.damage.empty()) check_own_reading(reader);
   return listing;
 }

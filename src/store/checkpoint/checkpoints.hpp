@@ -13,6 +13,10 @@
 
 namespace bellows::store {
 
+/// A file in the job's folder, by which its user lets it start again if no checkpoint is of use.
+/// The next checkpoint takes that leave back.
+inline constexpr const char* kStartAgain = "start-again";
+
 /// A folder name that no other attempt shares. Serials must rise within a term.
 std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial);
 
@@ -25,6 +29,11 @@ class Checkpoints {
     std::vector<std::string> damage;              ///< A line for each manifest that is damaged.
     std::map<std::string, std::string> failures;  ///< Why the disk would not give one, by name.
   };
+  /// With what else decides where a job may go back to.
+  struct WaryListing : Listing {
+    bool has_condemned = false;
+    bool may_start_again = false;
+  };
 
   explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
 
@@ -36,9 +45,10 @@ class Checkpoints {
   /// Gives the steps of the others that are kept, newest first.
   std::vector<Step> publish(const wire::Manifest& manifest, NodeId publisher = 0) const;
 
-  /// For a disk that has no room for a third: deletes all that is older than the newest whole
-  /// checkpoint, and what attempts before `next` left behind.
-  void make_room(const std::string& next) const;
+  /// For a disk that has no room for a third: deletes all that is older than the newest checkpoint
+  /// that it has just read back in full, and what attempts before `next` left behind. Gives a line
+  /// for each that did not read back.
+  std::vector<std::string> make_room(const std::string& next) const;
 
   /// Deletes an attempt that was never published. One that was is left alone.
   void abandon(const std::string& name) const;
@@ -60,7 +70,7 @@ class Checkpoints {
 
   Listing list() const;
   /// The same, but checks its own reading before it calls any manifest damaged.
-  Listing list_warily(NodeId reader) const;
+  WaryListing list_warily(NodeId reader) const;
   std::unique_ptr<CheckpointReader> open(const std::string& name) const;
 
   /// It has all its files, and nobody has found one damaged.
@@ -70,6 +80,7 @@ class Checkpoints {
   std::shared_ptr<void> hold(const std::string& name) const;
 
  private:
+  void read_all(const std::string& name) const;
   std::vector<Step> prune(const std::string& published) const;
 
   std::shared_ptr<Disk> job_;

@@ -33,7 +33,11 @@ void include(Summary& summary, const wire::Event& event) {
   if (kind == "snapshot") summary.snapshot = event.step();
   // Those beyond its checkpoint are the old program's, and the new one writes them again.
   if (kind == "amended" && summary.snapshot > event.step()) summary.snapshot = event.step();
-  if (kind == "checkpoint") summary.checkpoint = event.step();
+  // Any checkpoint beyond the one that the job goes on from was of no use.
+  const bool goes_on_from_disk =
+      kind == "amended" ||
+      (kind == "rollback" && (event.source() == "checkpoint" || event.source() == "start"));
+  if (kind == "checkpoint" || goes_on_from_disk) summary.checkpoint = event.step();
 }
 
 class SegmentWriter final : public HistoryWriter {

@@ -22,7 +22,7 @@ struct Summary {
   std::uint64_t resize = 0;       ///< The highest `resize`.
   std::optional<Step> last_step;  ///< The highest of any `step` event; output up to it is logged.
   std::optional<Step> saved;      ///< Of the last `saved` event, unless a `rollback` went below it.
-  Step checkpoint = 0;            ///< Of the last `checkpoint` event.
+  Step checkpoint = 0;            ///< The last that was reported, or gone back to.
   std::optional<Step> snapshot;   ///< Of the last `snapshot` event.
   std::uint64_t microseconds = 0;  ///< The highest `t`.
   std::optional<Step> reached;     ///< Of the last `step` event, or a later `rollback` below it.

@@ -82,8 +82,6 @@ def a_stop_keeps_the_save(record):
         t, claim = failed["t"], _last_claim(record, failed["t"])
         if not claim or not _is_owed(record, claim, t) or "cancel" in failed.get("why", ""):
             continue
-        if record.faults("full_disk", after=claim.t, before=t):
-            continue
         kept = max((e["step"] for e in record.events("checkpoint", before=t + SLACK_S)), default=0)
         if kept < claim.step:
             yield f"the job stopped {record.when(t)} with save {claim.step}, and kept only {kept}"

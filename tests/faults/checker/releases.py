@@ -133,11 +133,23 @@ def exit_codes_are_true(record):
         free += record.events("finished", "suspended", **span)
         if code == 0 and not free and not _gave_itself_back(record, node, span):
             yield f"{node} exited with 0 {record.when(t)}, but was not released"
+        if code == 1 and _has_no_sound_checkpoint(record, span):
+            continue
         if _was_made_to_fail(record, node, code, span):
             continue
         fate = record.last("joined", "released", "lost", node=node, **span)
         if code < 0 or (code > 0 and (not fate or fate["event"] != "lost")):
             yield f"{node} exited with {code} {record.when(t)}: {entry.get('err')}"
+
+
+def _has_no_sound_checkpoint(record, span):
+    """The job has stopped for that, and the last two that it reported were indeed damaged."""
+    stop = record.last("suspended", **span)
+    if not stop or "all damaged or missing" not in stop.get("why", ""):
+        return False
+    damaged = {fault.details["step"] for fault in record.faults("damage_checkpoint")}
+    kept = {event["step"] for event in record.events("checkpoint", before=stop["t"])[-2:]}
+    return bool(kept) and kept <= damaged
 
 
 def _was_made_to_fail(record, node, code, span):

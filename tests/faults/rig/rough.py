@@ -68,6 +68,7 @@ class RoughStorm(Storm):
         self._job.steps(2)
         for newest in self._job.client.events("checkpoint")[-1:]:
             with contextlib.suppress(FileNotFoundError, IndexError):
+                (self._job.path / "start-again").touch()  # Its other one may be damaged already.
                 return self._faults.damage_checkpoint(newest["step"], pattern, spoil)
         return False
 

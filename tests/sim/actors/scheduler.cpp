@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "store/checkpoint/checkpoints.hpp"
+#include "wire/record_codec.hpp"
+
 namespace bellows::sim {
 
 Scheduler::Scheduler(Cluster& cluster, Client& client) : cluster_(cluster), client_(client) {
@@ -43,9 +46,17 @@ void Scheduler::keep_job_alive() {
     const bool recovering = alive > 0 && cluster_.record().state() == wire::RECOVERING;
     if (!recovering || cluster_.now() > cluster_.scenario().busy_s) grant(wanted - alive, 1);
   }
+  if (cluster_.record().outcome().starts_with(wire::kNoCheckpointVerifies)) let_it_start_again();
   // With no second node, a hang cannot be told from a long kernel.
   if (alive == 1 && cluster_.alive().front()->is_sick()) grant(1, 1);
   cluster_.timeline().after(4, [this] { keep_job_alive(); });
+}
+
+void Scheduler::let_it_start_again() try {
+  if (const auto file = cluster_.job_disk().create(store::kStartAgain)) file->sync();
+  cluster_.job_disk().sync_folder("");
+} catch (const Error&) {
+  cluster_.note("the disk refuses the leave to start again");
 }
 
 void Scheduler::grant(int count, Seconds over) {

@@ -16,6 +16,7 @@ class Scheduler {
  private:
   void keep_acting();
   void keep_job_alive();
+  void let_it_start_again();
   void grant(int count, Seconds over);
   void reclaim();
   int draw_count(int available);

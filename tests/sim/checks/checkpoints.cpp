@@ -5,6 +5,7 @@
 
 #include "sim/checks/checks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -21,16 +22,15 @@ class CheckpointCheck : public Watcher {
       return;
     const Step step = std::stoull(fault.file.substr(fault.file.find('/') + 1));
     damaged_.insert(step);
-    if (fault.file.find("/part-") != std::string::npos) damaged_in_part_.insert(step);
   }
 
-  /// On a disk that has been full, only the newest is kept while the next is written.
+  /// On a disk that has been full, only the newest is kept while the next is written, if it is
+  /// sound.
   void on_task_done(const protocol::Task& task) override {
     if (std::string_view(task.name) != "make room") return;
     if (!was_disk_full_) cluster_.fail("checkpoints: one went for want of room, on an empty disk");
-    if (!damaged_.contains(last_.first) || damaged_in_part_.contains(last_.first)) last_.second = 0;
-    if (!damaged_.contains(furthest_.first) || damaged_in_part_.contains(furthest_.first))
-      furthest_.second = 0;
+    if (!damaged_.contains(last_.first)) last_.second = 0;
+    if (!damaged_.contains(furthest_.first)) furthest_.second = 0;
   }
 
   void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) override {
@@ -43,6 +43,10 @@ class CheckpointCheck : public Watcher {
 
   /// Judged from the ledger, since a full disk can hold the history back for long.
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (written.outcome().starts_with(wire::kNoCheckpointVerifies) &&
+        (floor() > 0 || damaged_.empty()))
+      cluster_.fail("checkpoints: it stopped for want of a sound one, with step {} on disk",
+                    floor());
     // Each choice is judged once. It shows again if a rival's claim is undone by a restore.
     if (!written.has_restore()) return;
     const Step step = written.restore().cursor().step();
@@ -52,6 +56,9 @@ class CheckpointCheck : public Watcher {
     if (step < floor()) {
       cluster_.fail("checkpoints: step {} was on disk, but it went back to {}", floor(), step);
     }
+    const bool starts_again = written.restore().source() == wire::Restore::START && last_.first > 0;
+    if (starts_again && !disk_->size(store::kStartAgain))
+      cluster_.fail("checkpoints: step {} was reported, and it started again unasked", last_.first);
   }
 
  private:
@@ -84,7 +91,6 @@ class CheckpointCheck : public Watcher {
   Two last_;
   Two furthest_;
   std::set<Step> damaged_;
-  std::set<Step> damaged_in_part_;  ///< Which only reading all of it would show.
   bool was_disk_full_ = false;
   std::set<std::tuple<std::uint64_t, std::uint64_t, Step>> judged_;  ///< Term, era and choice.
 };

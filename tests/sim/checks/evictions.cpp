@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sim/checks/checks.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -39,8 +40,11 @@ class EvictionCheck : public Watcher {
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
-    if (written.needs_mending() && !before.needs_mending() && written.state() == wire::SUSPENDED)
-      has_halted_ = cluster_.now() <= may_halt_until_;
+    if (written.needs_mending() && !before.needs_mending() && written.state() == wire::SUSPENDED) {
+      // Whether all checkpoints were damaged is for their own check to judge.
+      has_halted_ = cluster_.now() <= may_halt_until_ ||
+                    written.outcome().starts_with(wire::kNoCheckpointVerifies);
+    }
     // Not all have a departure: a ledger that went back may have forgotten them.
     for (const wire::Member& member : before.members()) {
       if (cluster_.member(member.info().id()) == nullptr) evicted_.insert(member.info().id());

@@ -84,9 +84,11 @@ class SaveCheck : public Watcher {
       is_said_to_overflow_ = true;
     if (kind == "exposed") saved_.reset();
     if (kind == "checkpoint") on_disk_ = event.step();
-    if (kind == "failed" && saved_ > on_disk_ && one_loss_at_most())
-      cluster_.fail("saves: the job failed without writing step {} to disk", *saved_);
-    if (kind == "suspended" || kind == "failed") saved_.reset();
+    if (kind == "suspended" || kind == "failed") {
+      if (saved_ > on_disk_ && one_loss_at_most())
+        cluster_.fail("saves: the job stopped without writing step {} to disk", *saved_);
+      saved_.reset();
+    }
     if (kind == "rollback") on_rollback(event);
   }
 

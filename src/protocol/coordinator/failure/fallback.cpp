@@ -1,13 +1,17 @@
 #include "protocol/coordinator/failure/fallback.hpp"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
 
+using google::protobuf::util::MessageDifferencer;
 using Finding = DiskTrial::Finding;
 
 bool is_retiring_anyone(const wire::Record& record) {
@@ -55,10 +59,10 @@ void Fallback::look() {
 std::string Fallback::doubt_about_look() {
   if (!look_->listing) return "its listing of the checkpoints does not return";
   if (!look_->listing->value) return look_->listing->error;
-  const auto& [manifests, damage, failures] = *look_->listing->value;
-  if (!damage.empty()) return damage.front();
-  if (!failures.empty()) return failures.begin()->second;
-  const Step newest = manifests.empty() ? 0 : manifests.front().cursor().step();
+  const auto& listing = *look_->listing->value;
+  if (!listing.damage.empty()) return listing.damage.front();
+  if (!listing.failures.empty()) return listing.failures.begin()->second;
+  const Step newest = listing.manifests.empty() ? 0 : listing.manifests.front().cursor().step();
   const Step reported = office_.order().checkpoint_step();
   return newest < reported ? fmt::format("it does not see the checkpoint of step {}", reported)
                            : "";
@@ -99,19 +103,36 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     const bool is_earlier_programs = manifest.cursor().amendments() != settings.amendments();
     if (is_earlier_programs && manifest.cursor().step() != settings.amended_step()) continue;
     if (is_passed_over(manifest.name())) continue;
+    if (!MessageDifferencer::Equals(manifest.schema(), settings.schema())) {
+      return Choice{.objection =
+                        fmt::format("its checkpoint of step {} has another grid, tiling or "
+                                    "fields than settings.json; undo the change to that file",
+                                    manifest.cursor().step())};
+    }
     wire::Restore restore;
     restore.set_source(wire::Restore::CHECKPOINT);
     restore.set_checkpoint(manifest.name());
     *restore.mutable_cursor() = manifest.cursor();
     return Choice{std::move(restore)};
   }
-  if (given_up_.empty() && settings.amended_step() == 0) return Choice{};
-  office_.halt(wire::SUSPENDED, given_up_.empty()
-                                    ? "the checkpoint that it was amended at is lost; amend it "
-                                      "again to go on from an earlier one"
-                                    : "no node can read its checkpoints, so mend the disk: " +
-                                          given_up_.rbegin()->second);
-  return std::nullopt;
+  return Choice{.objection = objection_to_start(listing)};
+}
+
+/// The disk may be mended, or a checkpoint come back from a backup. To start again would in time
+/// delete what is left of them.
+std::string Fallback::objection_to_start(const Listing& listing) const {
+  if (!given_up_.empty() && !listing.may_start_again)
+    return "no node can read its checkpoints, so mend the disk: " + given_up_.rbegin()->second;
+  if (office_.context.settings().amended_step() > 0)
+    return "the checkpoint that it was amended at is lost; amend it again to go on from an earlier "
+           "one";
+  const bool has_had_one = office_.order().checkpoint_step() > 0 || listing.has_condemned ||
+                           !listing.damage.empty() || !condemned_.empty() || !doubted_.empty();
+  if (!has_had_one || listing.may_start_again) return "";
+  return fmt::format(
+      "{}, and none has been deleted; put one back from a backup, or let the job "
+      "start again from step 0 by making an empty file named `{}` in its folder",
+      wire::kNoCheckpointVerifies, store::kStartAgain);
 }
 
 bool Fallback::is_passed_over(const std::string& name) const {
@@ -184,9 +205,8 @@ bool Fallback::has_often_failed_alone(NodeId node) {
 
 void Fallback::retire_reader(NodeId node, const std::string& evidence) {
   if (retire(office_, node, evidence, wire::Retirement::LOSE)) return;
-  office_.halt(wire::SUSPENDED,
-               fmt::format("too many nodes cannot read its checkpoints; node {} is the latest: {}",
-                           office_.name_of(node), evidence));
+  stop_(fmt::format("too many nodes cannot read its checkpoints; node {} is the latest: {}",
+                    office_.name_of(node), evidence));
 }
 
 void Fallback::found_damaged(const std::string& checkpoint, bool by_two) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/sickness/disk_trial.hpp"
@@ -17,15 +19,18 @@ namespace bellows::protocol {
 ///
 /// If other nodes can read it, that node is retired. If two find it damaged, it is condemned. If
 /// the disk fails for all it is tried for a while, and then passed over for an older one, but kept.
-/// The job never goes back to its start for a disk that may be well again soon.
+/// A job that has had a checkpoint goes back to its start only if its user says so.
 class Fallback {
  public:
   struct Choice {
     std::optional<wire::Restore> restore;  ///< None if no checkpoint is left.
+    std::string objection;                 ///< Why the job may not go back to its start either.
   };
+  /// Suspends the job, once any save that is in memory has been written.
+  using Stop = std::function<void(const std::string& why)>;
 
-  explicit Fallback(Office& office)
-      : office_(office), trial_(office), tasks_(office.context.world()) {}
+  Fallback(Office& office, Stop stop)
+      : office_(office), stop_(std::move(stop)), trial_(office), tasks_(office.context.world()) {}
 
   /// To be called again and again, until it gives a choice.
   std::optional<Choice> choose();
@@ -37,7 +42,7 @@ class Fallback {
   void reset();
 
  private:
-  using Listing = store::Checkpoints::Listing;
+  using Listing = store::Checkpoints::WaryListing;
   /// The coordinator's look at the folder, in one era.
   struct Look {
     Look(World& world, std::uint64_t in_era) : tasks(world), era(in_era) {}
@@ -52,6 +57,7 @@ class Fallback {
   std::string doubt_about_look();
   void confirm_look();
   std::optional<Choice> choose_among(const Listing& listing);
+  std::string objection_to_start(const Listing& listing) const;
   std::optional<std::string> judge_reading(const DiskTrial::Verdict& verdict);
   bool has_often_failed_alone(NodeId node);
   void retire_reader(NodeId node, const std::string& evidence);
@@ -61,6 +67,7 @@ class Fallback {
   void try_later(const std::string& why);
 
   Office& office_;
+  Stop stop_;
   DiskTrial trial_;
   Tasks tasks_;
   std::optional<Look> look_;

@@ -50,6 +50,12 @@ void Recovery::stop(wire::JobState state, const std::string& why) {
   begin(why);
 }
 
+void Recovery::stop_for_disk(const std::string& why) {
+  if (has_ended(office_.draft()) || office_.draft().has_halt()) return;
+  office_.changes.set_halt(wire::SUSPENDED, why, true);
+  begin(why);
+}
+
 void Recovery::begin(const std::string& why) {
   if (has_ended(office_.draft())) return;
   began_at_ = office_.context.now();
@@ -96,7 +102,7 @@ bool Recovery::should_write_first(const wire::Restore& restore) const {
   const auto& record = office_.draft();
   return record.setbacks().count() >= tuning::kTrials &&
          restore.source() == wire::Restore::MEMORY && !is_on_disk(restore.cursor()) &&
-         !salvage_.has_given_up() &&
+         !salvage_.has_long_failed() &&
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
 }
 
@@ -165,6 +171,7 @@ void Recovery::review() {
   if (record.restore().packed() && office_.is_running()) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();
+    if (record.halt().is_for_disk() && salvage_.has_seen_mending()) office_.changes.clear_halt();
     return begin("the save has been written");
   }
   if (record.has_restore()) return check_restore();
@@ -177,6 +184,7 @@ void Recovery::review() {
   auto situation = survey_.situation(is_working);
   office_.recovered_copies.clear();
   auto save = find_save(situation);
+  office_.stock = {record.era(), save ? save->cursor.step() : 0};
   if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
     restore_from_memory(std::move(situation), std::move(*save));
@@ -185,22 +193,25 @@ void Recovery::review() {
   }
 }
 
+/// What an earlier coordinator reported may have been found damaged since, or be gone.
 bool Recovery::is_on_disk(const wire::Cursor& cursor) const {
-  return office_.order().checkpoint_step() >= cursor.step() && !has_read_failed_;
+  return std::min(office_.order().checkpoint_step(), checkpointer_.last_published()) >=
+             cursor.step() &&
+         !has_read_failed_;
 }
 
+/// The nodes have the only copies of the save, so the tries to write it have no time limit.
 void Recovery::salvage_or_halt(Situation situation, std::optional<Save> save) {
-  if (save && !is_on_disk(save->cursor) && !salvage_.has_given_up()) {
+  if (save && !is_on_disk(save->cursor))
     return restore_from_memory(std::move(situation), std::move(*save));
-  }
   const auto halt = office_.draft().halt();
   const bool was_wanted = office_.draft().suspending() && halt.state() == wire::SUSPENDED;
-  if (was_wanted && !salvage_.has_given_up()) return office_.end_job(halt.state(), halt.why());
-  office_.halt(halt.state(), halt.why());
+  office_.end_job(halt.state(), halt.why(), !was_wanted);
 }
 
 void Recovery::start_when_enough_have_joined() {
   const auto& record = office_.draft();
+  office_.stock = {record.era(), 0};
   std::uint32_t staying = 0;
   Seconds last_arrival = 0;
   for (const auto& member : record.members()) {
@@ -208,6 +219,7 @@ void Recovery::start_when_enough_have_joined() {
     last_arrival = std::max(last_arrival, member.joined_at());
   }
   if (staying == 0) return office_.end_job(wire::SUSPENDED, "all its nodes were released");
+  if (record.suspending()) return office_.end_job(wire::SUSPENDED, std::string(record.outcome()));
   // A job that has run before resumes on any number of nodes that can hold it. So does one for
   // which all have come, if some of them were refused.
   const bool have_all_come = staying + office_.unfit.size() >= office_.context.settings().nodes();
@@ -369,9 +381,14 @@ void Recovery::restore_from_disk(Step in_memory) {
   const auto choice = fallback_.choose();
   if (!choice) return;
   const auto restore = choice->restore.value_or(wire::Restore());
-  if (restore.cursor().step() >= in_memory) return lay_out_afresh(restore);
-  office_.edit_order().set_checkpoint_step(restore.cursor().step());
-  office_.needs_review = true;
+  if (restore.cursor().step() < in_memory) {
+    office_.edit_order().set_checkpoint_step(restore.cursor().step());
+    office_.needs_review = true;
+  } else if (choice->objection.empty()) {
+    lay_out_afresh(restore);
+  } else {
+    office_.halt(wire::SUSPENDED, choice->objection);
+  }
 }
 
 void Recovery::lay_out_afresh(wire::Restore restore) {

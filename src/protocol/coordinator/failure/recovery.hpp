@@ -19,7 +19,12 @@ class Recovery {
   Recovery(Office& office, Survey& survey, Checkpointer& checkpointer)
       : office_(office),
         survey_(survey),
-        fallback_(office),
+        checkpointer_(checkpointer),
+        fallback_(office,
+                  [this](const std::string& why) {
+                    has_read_failed_ = true;
+                    stop(wire::SUSPENDED, why);
+                  }),
         salvage_(office, checkpointer),
         tasks_(office.context.world()) {}
 
@@ -33,6 +38,8 @@ class Recovery {
   /// Ends the job as SUSPENDED or FAILED, once the last save has been written as a checkpoint. No
   /// tile has to compute for that, so it works when kernels hang or crash.
   void stop(wire::JobState state, const std::string& why);
+  /// The same, as SUSPENDED. But if the save has to wait until the disk is mended, the job goes on.
+  void stop_for_disk(const std::string& why);
 
   /// Whether the job can go on without a rollback if this member is lost.
   bool can_do_without(const wire::Member& member) const;
@@ -74,6 +81,7 @@ class Recovery {
 
   Office& office_;
   Survey& survey_;
+  const Checkpointer& checkpointer_;
   Fallback fallback_;
   Salvage salvage_;
   Tasks tasks_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/failure/fallback.hpp"
-
 namespace bellows::protocol {
 
 bool Salvage::review() {
@@ -13,6 +11,9 @@ bool Salvage::review() {
   over_at_ = kNever;
   checkpointer_.request([this, era](Step /*step*/, const std::string& error) {
     if (era != asked_in_) return;
+    if (!error.empty() && office_.draft().has_halt())
+      office_.warn_of_unwritten("its last save", error);
+    has_seen_mending_ = error.empty() && is_failing();
     failing_since_ = error.empty() ? kNever : std::min(failing_since_, office_.context.now());
     over_at_ = office_.context.after(error.empty() ? 0 : tuning::kLongestRetry);
     office_.needs_review = true;
@@ -20,7 +21,7 @@ bool Salvage::review() {
   return false;
 }
 
-bool Salvage::has_given_up() const {
+bool Salvage::has_long_failed() const {
   return office_.context.now() > failing_since_ + tuning::kDiskPatience;
 }
 

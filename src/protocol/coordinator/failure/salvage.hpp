@@ -19,8 +19,10 @@ class Salvage {
   /// should begin. After a failure it takes stock afresh, and so passes over a damaged copy.
   bool review();
 
-  /// Whether the disk has refused the save for as long as a job that is to stop should wait.
-  bool has_given_up() const;
+  /// Whether the disk has refused the save for as long as a job that could go on should wait.
+  bool has_long_failed() const;
+  /// The last try succeeded, and the one before it failed.
+  bool has_seen_mending() const { return has_seen_mending_; }
   bool is_failing() const { return failing_since_ != kNever; }
 
  private:
@@ -29,6 +31,7 @@ class Salvage {
   std::uint64_t asked_in_ = 0;  ///< An era.
   Seconds over_at_ = kNever;
   Seconds failing_since_ = kNever;
+  bool has_seen_mending_ = false;
 };
 
 }  // namespace bellows::protocol

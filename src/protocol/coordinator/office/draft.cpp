@@ -229,10 +229,11 @@ void Draft::commit_restore(wire::Restore restore, wire::Layout layout) {
   *record_.mutable_restore() = std::move(restore);
 }
 
-void Draft::set_halt(wire::JobState state, const std::string& why) {
+void Draft::set_halt(wire::JobState state, const std::string& why, bool is_for_disk) {
   BELLOWS_CHECK(state == wire::SUSPENDED || state == wire::FAILED);
   edit().mutable_halt()->set_state(state);
   record_.mutable_halt()->set_why(why);
+  record_.mutable_halt()->set_is_for_disk(is_for_disk);
 }
 
 void Draft::set_suspending(const std::string& why) {

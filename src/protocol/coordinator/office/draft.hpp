@@ -61,7 +61,8 @@ class Draft {
   void begin_era(const std::string& why);
   void commit_restore(wire::Restore restore, wire::Layout layout);
   void set_running() { edit().set_state(wire::RUNNING); }
-  void set_halt(wire::JobState state, const std::string& why);
+  void set_halt(wire::JobState state, const std::string& why, bool is_for_disk = false);
+  void clear_halt() { edit().clear_halt(); }
   /// With no reason, the job goes on after all.
   void set_suspending(const std::string& why);
   void end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending);

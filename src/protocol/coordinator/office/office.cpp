@@ -1,9 +1,12 @@
 #include "protocol/coordinator/office/office.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "protocol/core/tuning.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -118,11 +121,6 @@ Seconds Office::last_moments() const {
   return tuning::kTimeToTell * release_within(context.settings());
 }
 
-Seconds Office::patience_with_disk(Seconds least) const {
-  const Seconds ran = static_cast<double>(order_.cursor().step()) * order_.step_s();
-  return std::clamp(ran / 10, least, 3600.0);
-}
-
 const std::string& Office::name_of(NodeId member) const {
   const auto* found = find_member(draft(), member);
   BELLOWS_CHECK(found != nullptr);
@@ -151,12 +149,29 @@ bool Office::may_be_in(std::uint64_t layout, NodeId node) const {
   return !known || takes_part(*known, node);
 }
 
+Step Office::step_in_memory() const {
+  if (order_.era() == draft().era() && order_.has_kept()) return order_.kept().step();
+  return stock.era == draft().era() ? stock.whole_save : std::max(saved_step, order_.kept().step());
+}
+
+void Office::warn_of_unwritten(const std::string& what, const std::string& error) {
+  chronicle.remind("unwritten",
+                   fmt::format("the job cannot end, as {} cannot be written; its nodes keep it and "
+                               "go on trying, so make room in its folder or mend the disk (only "
+                               "`bellows cancel` gives it up): {}",
+                               what, error));
+}
+
 void Office::suspend(const std::string& why) {
   if (!draft().has_layout()) return end_job(wire::SUSPENDED, why);
   if (!draft().suspending()) changes.set_suspending(why);
 }
 
 void Office::end_job(wire::JobState state, const std::string& outcome, bool needs_mending) {
+  if (has_ended(draft())) return;
+  const bool is_worthless = outcome == wire::kCancelled || outcome.ends_with(wire::kInDoubt);
+  BELLOWS_CHECK(is_worthless || !draft().has_layout() ||
+                step_in_memory() <= order_.checkpoint_step());
   const bool is_on_disk = state == wire::SUSPENDED || !order_.has_cursor();
   changes.end(state, outcome, is_on_disk ? order_.checkpoint_step() : order_.cursor().step(),
               needs_mending);

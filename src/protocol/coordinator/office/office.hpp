@@ -58,6 +58,11 @@ class Office {
 
   /// The last step that was reported saved. The order follows once that is in the history.
   Step saved_step = 0;
+  /// What the recovery found when it last took stock.
+  struct Stock {
+    std::uint64_t era = 0;
+    Step whole_save = 0;  ///< Zero if there was none.
+  } stock;
   /// For each tile, who had a copy of the save that this era began from. Empty if none was used.
   std::vector<std::vector<NodeId>> recovered_copies;
   /// A save that is marked exposed, but whose second copies go only once a release is published.
@@ -78,9 +83,6 @@ class Office {
   bool is_running() const;
   /// It has finished or is being suspended, and lacks only its last checkpoint.
   bool is_ending() const { return order_.cursor().finished() || draft().suspending(); }
-  /// How long to wait for a disk that fails: a tenth of the time that the job has run, which is
-  /// what is at stake.
-  Seconds patience_with_disk(Seconds least) const;
   const std::string& name_of(NodeId member) const;
   /// The record's shape of the tree has brought a whole tally.
   bool has_tree_formed() const;
@@ -98,10 +100,17 @@ class Office {
   /// Whether the node owns tiles in that layout, or may: a successor need not know old layouts.
   bool may_be_in(std::uint64_t layout, NodeId node) const;
 
+  /// The step of the save that the nodes hold, or may. It would be lost if they all went now.
+  Step step_in_memory() const;
+  /// Says why the nodes of a job that is ending stay.
+  void warn_of_unwritten(const std::string& what, const std::string& error);
+
   void suspend(const std::string& why);
   /// Ends the job at once, as SUSPENDED or FAILED, for a fault that the user must mend. Its nodes
-  /// exit with an error, and it can be resumed.
+  /// exit with an error, and it can be resumed. Recovery::stop() first writes the save.
   void halt(wire::JobState state, const std::string& why) { end_job(state, why, true); }
+  /// Every ending passes through here. Unless the job is cancelled, or its results are in doubt,
+  /// the disk must have come as far as step_in_memory().
   void end_job(wire::JobState state, const std::string& outcome, bool needs_mending = false);
 
  private:

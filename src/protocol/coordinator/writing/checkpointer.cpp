@@ -39,7 +39,7 @@ bool Checkpointer::awaits_end_of_iteration() const {
 }
 
 bool Checkpointer::is_wanted() const {
-  if (attempt_ || (room_ != Room::kForThree && room_ != Room::kMade)) return false;
+  if (attempt_ || room_ == Room::kBeingMade) return false;
   return is_due() ? !awaits_end_of_iteration() : !exports_.empty() && is_between_iterations();
 }
 
@@ -132,6 +132,7 @@ void Checkpointer::fail(const std::string& error) {
   if (!attempt_ || is_publishing()) return;
   const auto waiting = std::exchange(attempt_->waiting, {});
   abandon();
+  room_ = Room::kAsItIs;
   office_.chronicle.warn("a checkpoint failed: " + error);
   const Seconds every = office_.context.settings().checkpoint_every_s();
   if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every / 4);
@@ -139,26 +140,24 @@ void Checkpointer::fail(const std::string& error) {
 }
 
 void Checkpointer::run_out_of_room(const std::string& error) {
-  if (room_ == Room::kForThree) {
+  if (room_ == Room::kMade) return fail(error);
+  if (!std::exchange(was_short_of_room_, true)) {
     office_.chronicle.warn(
-        "the disk is short of room, so from now on the older checkpoint goes before a new one is "
-        "written: " +
+        "the disk is short of room, so while that lasts the older checkpoint goes before a new one "
+        "is written, once the newer has been read back: " +
         error);
-    abandon();
-  } else {
-    fail(error);
   }
-  room_ = Room::kToBeMade;
-}
-
-void Checkpointer::make_room() {
+  abandon();
   room_ = Room::kBeingMade;
   const auto next =
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
   const auto work = [disk = office_.context.config().job_disk, next] {
-    store::Checkpoints(disk).make_room(next);
+    return store::Checkpoints(disk).make_room(next);
   };
-  tasks_.run(Pool::kCleanUp, "make room", {}, work, [this](auto) {
+  tasks_.run(Pool::kCleanUp, "make room", {}, work, [this](auto troubles) {
+    for (const auto& trouble : troubles.value.value_or(std::vector<std::string>()))
+      office_.chronicle.remind(
+          trouble, "an older checkpoint stays, in spite of the lack of room: " + trouble);
     room_ = Room::kMade;
     office_.needs_review = true;
   });
@@ -182,7 +181,6 @@ void Checkpointer::review() {
   } else if (attempt_ && attempt_->manifest.has_cursor()) {
     follow_parts();
   }
-  if (room_ == Room::kToBeMade && !attempt_ && (is_due() || !exports_.empty())) make_room();
 }
 
 void Checkpointer::follow_parts() {
@@ -257,7 +255,7 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   // The interval runs from one beginning to the next, but a slow disk gets a rest.
   const Seconds every = office_.context.settings().checkpoint_every_s();
   if (every > 0) order.set_checkpoint_due(std::max(began + every, now + every / 2));
-  if (room_ == Room::kMade) room_ = Room::kToBeMade;
+  room_ = Room::kAsItIs;
   office_.chronicle.after_writing(false, [step, waiting] {
     for (const auto& done : waiting) done(step, "");
   });

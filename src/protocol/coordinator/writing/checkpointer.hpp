@@ -48,6 +48,9 @@ class Checkpointer {
 
   void review();
 
+  /// The step of the last that this coordinator has seen onto the disk, or zero.
+  Step last_published() const { return reported_.value_or(0); }
+
   /// What the checkpoint under way is held up by, if it is.
   std::string trouble() const { return attempt_ ? attempt_->trouble : ""; }
 
@@ -70,7 +73,6 @@ class Checkpointer {
   Seconds time_allowed() const;
   void follow_parts();
   void run_out_of_room(const std::string& error);
-  void make_room();
   void publish();
   void could_not_publish(const std::string& error);
   void finish(const std::vector<Step>& others_kept);
@@ -87,10 +89,11 @@ class Checkpointer {
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
 
-  /// With room for three, the older of two checkpoints goes once a third is durable. Without, it
-  /// has to go first.
-  enum class Room : std::uint8_t { kForThree, kToBeMade, kBeingMade, kMade };
-  Room room_ = Room::kForThree;
+  /// The older of two checkpoints goes once a third is durable. Only if that third has just found
+  /// no room does it go first.
+  enum class Room : std::uint8_t { kAsItIs, kBeingMade, kMade };
+  Room room_ = Room::kAsItIs;
+  bool was_short_of_room_ = false;
 };
 
 }  // namespace bellows::protocol

@@ -12,11 +12,12 @@ using Report = wire::PartReport;
 
 }  // namespace
 
-/// For a successor, a part is written if its node has been released without a deputy.
+/// For a successor, a part is written if its node has been let off work without a deputy.
 Parts::Parts(Office& office, std::string name) : office_(office), name_(std::move(name)) {
   for (const NodeId owner : owners_of_parts(office.context, order())) {
     ++count_;
-    if (find_member(office.draft(), owner) != nullptr) unwritten_.insert(owner);
+    const auto* member = find_member(office.draft(), owner);
+    if (member != nullptr && member->working()) unwritten_.insert(owner);
   }
   for (const auto& deputy : order().deputies()) {
     if (deputy.stage() == Deputy::HOLDS) unwritten_.insert(deputy.part());
@@ -140,10 +141,11 @@ Headway Parts::review(NodeId part) {
   return {Headway::kUnderWay, report.state() == Report::SLOW ? trouble : ""};
 }
 
-/// On a disk that is slow for all, a deputy would be no quicker.
+/// On a disk that is slow for all, a deputy would be no quicker. Of a lone part there is no
+/// telling.
 bool Parts::is_far_behind() const {
   const Seconds began = order().began_at();
-  return office_.context.job_time() - began > 2 * (half_written_at_ - began);
+  return count_ == 1 || office_.context.job_time() - began > 2 * (half_written_at_ - began);
 }
 
 /// A deputy holds one part besides its own. Returns false if there is nobody to wait for.
@@ -183,7 +185,11 @@ bool Parts::is_fit(const wire::Member& member) const {
     return report.checkpoint() == name_ &&
            (report.state() == Report::FAILED || report.state() == Report::SPOILT);
   };
-  return member.working() && !is_draining(member) && !unfit_.contains(node) &&
+  // A job that is stopping needs all its working nodes until the checkpoint is whole.
+  const bool stays = office_.is_ending() || office_.draft().restore().packed()
+                         ? member.working() || !member.has_deadline()
+                         : member.working() && !is_draining(member);
+  return stays && !unfit_.contains(node) &&
          std::ranges::none_of(office_.report_of(node).parts(), has_failed);
 }
 

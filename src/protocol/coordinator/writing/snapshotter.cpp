@@ -143,7 +143,13 @@ std::string Snapshotter::judge_failure(const std::string& failure) {
   const Seconds now = office_.context.now();
   if (failing_since_ == kNever) office_.chronicle.warn("a snapshot cannot be written: " + failure);
   failing_since_ = std::min(failing_since_, now);
-  if (now < failing_since_ + office_.patience_with_disk(120)) return "";
+  // A job that has run for long has more to lose by going back to the queue.
+  const Seconds ran =
+      static_cast<double>(office_.order().cursor().step()) * office_.order().step_s();
+  const Seconds patience =
+      std::clamp(ran / 10, tuning::kLeastSnapshotPatience, tuning::kMostSnapshotPatience);
+  if (now < failing_since_ + patience) return "";
+  failing_since_ = kNever;  // The job may go on after all.
   return "its snapshots cannot be written, so make room in its folder or mend the disk: " + failure;
 }
 
