@@ -4,6 +4,7 @@
 #include "bellows/hdf5.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
+#include "hdf5/sources.hpp"
 
 namespace bellows {
 namespace hdf5 {
@@ -54,6 +55,7 @@ void check_dataset(const Hdf5Dataset& dataset, const std::vector<Index>& extent,
     if (stored != H5T_INTEGER && stored != H5Tget_class(number_type(type).value())) {
       throw Error("it does not hold numbers that fit a field of {}", type);
     }
+    check_sources(data);
   });
 }
 
@@ -71,6 +73,7 @@ void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& typ
     select(in_memory, {}, size, rank);
     checked(
         H5Dread(data, number_type(type).value(), *in_memory, *in_file, H5P_DEFAULT, cells.first));
+    check_sources(data, *in_file);
   });
 }
 

@@ -1,5 +1,7 @@
+#include <array>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <numeric>
 
 #include "bellows/hdf5.hpp"
@@ -64,6 +66,52 @@ TEST_F(Load, BadFilesAreRefusedBeforeTheStart) {
   EXPECT_THAT(describing(loading({30, 20})), throws_error("truncated"));
   std::ofstream(dataset.path) << "not HDF5";
   EXPECT_THAT(describing(loading({30, 20})), throws_error("signature"));
+}
+
+/// Makes `path` a dataset of 20 x 30 whose cells lie where `place` says.
+void wrap(const std::string& path, const std::function<void(hid_t creation, hid_t space)>& place) {
+  const std::array<hsize_t, 2> shape{20, 30};
+  const Handle file(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT));
+  const Handle space(H5Screate_simple(2, shape.data(), nullptr));
+  const Handle creation(H5Pcreate(H5P_DATASET_CREATE));
+  place(*creation, *space);
+  const Handle data(
+      H5Dcreate2(*file, "v", H5T_NATIVE_FLOAT, *space, H5P_DEFAULT, *creation, H5P_DEFAULT));
+}
+
+TEST_F(Load, AVirtualDatasetNeedsAllOfItsSources) {
+  const std::vector<float> expected = write({20, 30});
+  const Hdf5Dataset source = dataset;
+  for (const char* name : {"inner.h5", "outer.h5"}) {
+    const std::string inner = std::filesystem::path(dataset.path).filename();
+    dataset.path = folder.path() / name;
+    wrap(dataset.path, [&](hid_t creation, hid_t space) {
+      checked(H5Pset_virtual(creation, space, inner.c_str(), "v", space));
+    });
+  }
+  const auto definition = loading({30, 20});
+  const auto engine = grid::engine_of(definition);
+  EXPECT_EQ(grid::cells_of<float>(*engine, grid::run_to_end(engine), 0), expected);
+
+  dataset = source;
+  write({10, 30});
+  EXPECT_THAT([&] { grid::describe(*definition); }, throws_error("input.h5", "smaller"));
+  std::filesystem::remove(source.path);
+  EXPECT_THAT([&] { grid::describe(*definition); }, throws_error("input.h5", "cannot be opened"));
+  EXPECT_THAT([&] { engine->start(0); }, throws_error("input.h5", "cannot be opened"));
+}
+
+TEST_F(Load, ExternalStorageMustBeWhole) {
+  const std::string raw = folder.path() / "raw";
+  std::ofstream(raw) << std::string(8 + sizeof(float) * 20 * 30, '\1');
+  wrap(dataset.path, [&](hid_t creation, hid_t) {
+    checked(H5Pset_external(creation, raw.c_str(), 8, H5F_UNLIMITED));
+  });
+  const auto definition = loading({30, 20});
+  const auto engine = grid::engine_of(definition);
+  std::filesystem::resize_file(raw, std::filesystem::file_size(raw) - 1);
+  EXPECT_THAT([&] { grid::describe(*definition); }, throws_error(raw, "truncated"));
+  EXPECT_THAT([&] { engine->start(0); }, throws_error(raw, "truncated"));
 }
 
 }  // namespace

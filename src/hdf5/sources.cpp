@@ -1,0 +1,162 @@
+#include "hdf5/sources.hpp"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/check.hpp"
+#include "base/environment.hpp"
+#include "hdf5/handle.hpp"
+
+namespace bellows::hdf5 {
+namespace {
+
+namespace fs = std::filesystem;
+using Corner = std::array<hsize_t, H5S_MAX_RANK>;
+
+constexpr int kMaxDepth = 16;
+constexpr std::size_t kMaxNameBytes = 4096;
+
+/// `get` takes a buffer and its size.
+std::string text_from(const auto& get) {
+  std::array<char, kMaxNameBytes> text{};
+  checked(get(text.data(), text.size() - 1));
+  return text.data();
+}
+
+void check_external(hid_t dataset, hid_t creation) {
+  hsize_t left = H5Sget_simple_extent_npoints(*Handle(H5Dget_space(dataset))) *
+                 H5Tget_size(*Handle(H5Dget_type(dataset)));
+  for (int nth = 0; left > 0 && nth < checked(H5Pget_external_count(creation)); ++nth) {
+    off_t offset = 0;
+    hsize_t bytes = 0;
+    const Handle access(H5Dget_access_plist(dataset));
+    const fs::path folder = text_from(
+        [&](char* to, std::size_t size) { return H5Pget_efile_prefix(*access, to, size); });
+    const fs::path path = folder / text_from([&](char* to, std::size_t size) {
+                            return H5Pget_external(creation, nth, size, to, &offset, &bytes);
+                          });
+    bytes = std::min(bytes, left);
+    left -= bytes;
+    std::ifstream file(path, std::ios::binary | std::ios::ate);
+    if (!file) throw Error("its cells lie in {}, which cannot be opened", path.string());
+    if (static_cast<hsize_t>(file.tellg()) < offset + bytes)
+      throw Error("its cells lie in {}, which is truncated", path.string());
+  }
+}
+
+/// Where HDF5 looks for a source of a dataset in the file `top`, in its order.
+std::vector<fs::path> places_of(fs::path name, hid_t dataset) {
+  const fs::path top =
+      text_from([&](char* to, std::size_t size) { return H5Fget_name(dataset, to, size); });
+  std::vector<fs::path> places;
+  if (name.is_absolute()) places.push_back(std::exchange(name, name.filename()));
+  std::istringstream prefixes(variable("HDF5_VDS_PREFIX"));
+  for (std::string prefix; std::getline(prefixes, prefix, ':');) places.push_back(prefix / name);
+  const Handle access(H5Dget_access_plist(dataset));
+  const std::string prefix = text_from(
+      [&](char* to, std::size_t size) { return H5Pget_virtual_prefix(*access, to, size); });
+  if (!prefix.empty()) places.push_back(prefix / name);
+  std::error_code unknown;
+  places.insert(places.end(),
+                {top.parent_path() / name, name, fs::canonical(top, unknown).parent_path() / name});
+  return places;
+}
+
+/// With the very settings that HDF5 will use, so that this fails if that would.
+Handle open_source(const std::string& name, hid_t dataset) {
+  Handle top(H5Iget_file_id(dataset));
+  if (name == ".") return top;
+  const Handle access(H5Fget_access_plist(*top));
+  const std::vector<fs::path> places = places_of(name, dataset);
+  const auto found = std::ranges::find_if(places, [](const fs::path& place) {
+    std::error_code unknown;
+    return fs::exists(place, unknown);
+  });
+  try {
+    const fs::path& place = found != places.end() ? *found : places.back();
+    return Handle(H5Fopen(place.c_str(), H5F_ACC_RDONLY, *access));
+  } catch (const Error& error) {
+    throw Error("it cannot be opened: {}", error.what());
+  }
+}
+
+bool is_unlimited(hid_t selection) {
+  if (H5Sget_select_type(selection) != H5S_SEL_HYPERSLABS ||
+      H5Sis_regular_hyperslab(selection) <= 0)
+    return false;
+  Corner start{}, stride{}, count{}, block{};
+  checked(
+      H5Sget_regular_hyperslab(selection, start.data(), stride.data(), count.data(), block.data()));
+  return std::ranges::count(count, H5S_UNLIMITED) + std::ranges::count(block, H5S_UNLIMITED) > 0;
+}
+
+bool may_overlap(hid_t selection, hid_t wanted) {
+  if (wanted == H5S_ALL) return true;
+  Corner first{}, last{};
+  checked(H5Sget_select_bounds(wanted, first.data(), last.data()));
+  return checked(H5Sselect_intersect_block(selection, first.data(), last.data())) > 0;
+}
+
+/// Whether the dataspace `source` has what is `taken` from it, which comes to so many cells.
+bool has_cells(hid_t source, hid_t taken, hssize_t cells) {
+  if (H5Sget_select_type(taken) == H5S_SEL_ALL)
+    return H5Sget_simple_extent_npoints(source) == cells;
+  Corner extent{}, first{}, last{};
+  const int rank = checked(H5Sget_simple_extent_dims(source, extent.data(), nullptr));
+  checked(H5Sget_select_bounds(taken, first.data(), last.data()));
+  return rank == H5Sget_simple_extent_ndims(taken) &&
+         std::equal(last.begin(), last.begin() + rank, extent.begin(), std::less());
+}
+
+/// A name as a virtual dataset stores it has each % twice.
+std::string unescaped(std::string name) {
+  for (auto at = name.find("%%"); at != std::string::npos; at = name.find("%%", at + 1))
+    name.erase(at, 1);
+  return name;
+}
+
+void check(hid_t dataset, hid_t wanted, int depth) {
+  const Handle creation(H5Dget_create_plist(dataset));
+  if (H5Pget_layout(*creation) != H5D_VIRTUAL) return check_external(dataset, *creation);
+  if (depth > kMaxDepth) throw Error("it is among its own sources");
+  std::size_t count = 0;
+  checked(H5Pget_virtual_count(*creation, &count));
+  for (std::size_t nth = 0; nth < count; ++nth) {
+    const Handle given(H5Pget_virtual_vspace(*creation, nth));
+    if (is_unlimited(*given))
+      throw Error(
+          "it is virtual and may grow, so a missing part cannot be told; make a plain copy");
+    const hssize_t cells = checked(H5Sget_select_npoints(*given));
+    if (cells == 0 || !may_overlap(*given, wanted)) continue;
+    const std::string path = unescaped(text_from([&](char* to, std::size_t size) {
+      return H5Pget_virtual_filename(*creation, nth, to, size);
+    }));
+    const std::string name = unescaped(text_from([&](char* to, std::size_t size) {
+      return H5Pget_virtual_dsetname(*creation, nth, to, size);
+    }));
+    try {
+      const Handle file = open_source(path, dataset);
+      const Handle source(H5Dopen2(*file, name.c_str(), H5P_DEFAULT));
+      const Handle taken(H5Pget_virtual_srcspace(*creation, nth));
+      if (!has_cells(*Handle(H5Dget_space(*source)), *taken, cells))
+        throw Error("it is smaller than it should be, or has another shape");
+      check(*source, H5S_ALL, depth + 1);
+    } catch (const Error& error) {
+      throw Error("its source '{}' in {}: {}", name, path, error.what());
+    }
+  }
+}
+
+}  // namespace
+
+void check_sources(hid_t dataset, hid_t wanted) {
+  check(dataset, wanted, 0);
+}
+
+}  // namespace bellows::hdf5
