@@ -20,6 +20,18 @@ std::uint64_t hash_of(const PhaseSpec& phase, std::uint64_t seed) {
   return hash_bytes(phase.name, seed) + phase.reductions.size();
 }
 
+std::uint32_t kind_of(const ReductionSpec& reduction) {
+  return 2 * static_cast<std::uint32_t>(reduction.combine) + (reduction.integer ? 1 : 0);
+}
+
+/// An amended program may have given the number to another reduction.
+bool is_result_of(const wire::Trail::Result& result, const std::vector<ReductionSpec>& declared) {
+  if (result.reduction() >= declared.size()) return false;
+  const ReductionSpec& reduction = declared[result.reduction()];
+  return result.values().size() == reduction.size * sizeof(double) &&
+         (!result.has_kind() || result.kind() == kind_of(reduction));
+}
+
 }  // namespace
 
 void record_results(const Definition& definition, std::span<const std::uint32_t> reductions,
@@ -35,6 +47,7 @@ void record_results(const Definition& definition, std::span<const std::uint32_t>
     wire::Trail::Result& result = *trail.add_results();
     result.set_step(step);
     result.set_reduction(reductions[i]);
+    result.set_kind(kind_of(definition.reductions[reductions[i]]));
     result.set_values(values.data(), values.size());
   }
 }
@@ -195,24 +208,26 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   if (has_strayed_) fiber_.pause();  // For good.
 }
 
+/// Those of a phase must be the ones that it declares, in that order. Nothing else tells two of a
+/// kind apart.
 void LoopRun::take_results() {
-  for (; results_taken_ < trail_.results_size(); ++results_taken_) {
+  for (std::size_t place = 0; results_taken_ < trail_.results_size(); ++results_taken_, ++place) {
     const wire::Trail::Result& result = trail_.results(results_taken_);
     if (result.step() > step) return;
+    const bool fits = is_result_of(result, definition_.reductions);
+    if (last_phase_ != nullptr) {
+      const std::vector<std::uint32_t>& declared = last_phase_->reductions;
+      if (!fits || place >= declared.size() || declared[place] != result.reduction())
+        has_strayed_ = true;
+    }
     const auto* values = reinterpret_cast<const std::byte*>(result.values().data());
-    results_[result.reduction()].assign(values, values + result.values().size());
-    if (last_phase_ != nullptr &&
-        std::ranges::count(last_phase_->reductions, result.reduction()) == 0)
-      has_strayed_ = true;
+    if (fits) results_[result.reduction()].assign(values, values + result.values().size());
   }
 }
 
 const std::byte* LoopRun::result(std::uint32_t reduction) {
   const auto found = results_.find(reduction);
-  if (found != results_.end() && reduction < definition_.reductions.size() &&
-      found->second.size() == definition_.reductions[reduction].size * sizeof(double)) {
-    return found->second.data();
-  }
+  if (found != results_.end()) return found->second.data();
   if (definition_.uses_between && last_phase_ != nullptr)
     throw Error("it asked for a reduction that phase '{}' does not declare", last_phase_->name);
   throw Error(

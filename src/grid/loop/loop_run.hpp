@@ -24,7 +24,8 @@ class LoopRun final : private LoopContext {
   LoopRun(const Definition& definition, std::string_view globals, wire::Trail trail);
 
   /// Replays up to the end of superstep `last`, and goes on to the next decision. Gives false if
-  /// the body ran other phases on the way than the trail says, or if `exactly`, with other globals.
+  /// the body ran other phases or reductions than the trail says, or if `exactly`, with other
+  /// globals.
   bool replay(Step last, bool exactly);
 
   /// The superstep that was decided on is done, with these totals.

@@ -87,7 +87,8 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
       }
       throw Error(
           "the job stopped {} supersteps into an iteration, which this program begins with other "
-          "phases; resume the job and stop it elsewhere, or change only the later part",
+          "phases or reductions; resume the job and stop it elsewhere, or change only the later "
+          "part",
           step - trail.first_step());
     }
     if (!run->replay(step, true)) {

@@ -235,6 +235,42 @@ TEST(CellReading, KnowsStaggeredPointsAndComponents) {
   EXPECT_THAT(seen, ElementsAre(-20, -21.5, -23));
 }
 
+/// Keeps a difference of two reductions, which it declares in either order and makes by name.
+std::shared_ptr<const Engine> differing(bool are_alike, bool is_swapped, bool lists_by_number,
+                                        std::uint64_t steps) {
+  Program<double> program({.extent = {4}});
+  program.field<int>("u");
+  Reduction<double> high;
+  if (is_swapped) high = program.max<double>();
+  const Reduction<double> low = are_alike ? program.max<double>() : program.min<double>();
+  if (!is_swapped) high = program.max<double>();
+  const bool high_first = is_swapped && lists_by_number;
+  const Phase measure = program.phase("measure")
+                            .reduces(high_first ? high : low, high_first ? low : high)
+                            .kernel([=](auto& tile) { tile.reduce(low, 1), tile.reduce(high, 8); });
+  const Phase rest = program.phase("rest").kernel([](auto&) {});
+  program.loop([=](auto& loop) {
+    loop.run(measure).run(rest);
+    loop.globals() = loop.result(high) - loop.result(low);
+    return loop.step() < steps;
+  });
+  return engine_of(program.definition());
+}
+
+TEST(Amending, NeverGivesOneReductionsResultForAnothers) {
+  for (const auto& [are_alike, by_number] :
+       {std::pair{false, false}, {false, true}, {true, false}}) {
+    SerialRun run(differing(are_alike, false, by_number, 2));
+    const auto swapped = differing(are_alike, true, by_number, 4);
+    run.advance();
+    EXPECT_THAT([&] { swapped->take_over(1, run.decision().globals, run.decision().trail); },
+                throws_error("reductions"));
+    run.advance();
+    const Decision next = swapped->take_over(2, run.decision().globals, run.decision().trail);
+    EXPECT_EQ(detail::from_bytes<double>(next.globals), 7);
+  }
+}
+
 TEST(Between, CanBeAmendedToGoOn) {
   Program<int> program({.extent = {4}});
   program.field<int>("u");
