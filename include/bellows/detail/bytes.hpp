@@ -11,9 +11,11 @@
 
 namespace bellows::detail {
 
-/// Padding holds whatever the stack did, which would make equal states hash differently.
+/// Padding holds whatever the stack did, which would make equal states hash differently. Only g++
+/// knows where it is, but an empty type, such as NoGlobals, is nothing else.
 template <class T>
 void clear_padding([[maybe_unused]] std::byte* elements, [[maybe_unused]] std::size_t count) {
+  if constexpr (std::is_empty_v<T>) std::memset(elements, 0, count * sizeof(T));
 #if __has_builtin(__builtin_clear_padding)
   for (std::size_t i = 0; i < count; ++i) {
     __builtin_clear_padding(reinterpret_cast<T*>(elements) + i);
