@@ -81,6 +81,7 @@ typedef struct {
   const bellows_halo* margin;
   int64_t width;
   bool width_last;
+  int64_t integer_outside; /* In place of `outside`, which has too few digits for 2^53 and more. */
 } bellows_field_options;
 
 /* What a kernel is given. It is valid until the kernel returns. */

@@ -90,16 +90,16 @@ contains
   end function
 
   ! Gives -1, which the runtime refuses, for a type that it does not know.
-  subroutine classify(number, code, value)
+  subroutine classify(number, code, options)
     class(*), intent(in) :: number
     integer(c_int), intent(out) :: code
-    real(c_double), intent(out) :: value
+    type(c_field_options), intent(out) :: options
     select type (number)
-    type is (real(c_float)); code = type_float; value = number
-    type is (real(c_double)); code = type_double; value = number
-    type is (integer(c_int32_t)); code = type_int32; value = number
-    type is (integer(c_int64_t)); code = type_int64; value = real(number, c_double)
-    class default; code = -1; value = 0
+    type is (real(c_float)); code = type_float; options%outside = number
+    type is (real(c_double)); code = type_double; options%outside = number
+    type is (integer(c_int32_t)); code = type_int32; options%integer_outside = number
+    type is (integer(c_int64_t)); code = type_int64; options%integer_outside = number
+    class default; code = -1
     end select
   end subroutine
 
@@ -114,7 +114,7 @@ contains
     type(c_field_options) :: options
     type(c_halo), target :: sides
     integer(c_int) :: code
-    call classify(outside, code, options%outside)
+    call classify(outside, code, options)
     ! Fortran counts on an array's bounds, so they never depend on what the phases read.
     sides = c_halo(0, 0, .false.)
     if (present(margin)) sides = margin%sides
@@ -132,7 +132,7 @@ contains
     character(*), intent(in) :: name
     class(*), intent(in) :: mold
     integer(c_int) :: code
-    real(c_double) :: unused
+    type(c_field_options) :: unused
     call classify(mold, code, unused)
     list = bellows_add_list(program%handle, c_text(name), merge(type_byte, code, code < 0), &
                             merge(storage_size(mold, c_int64_t)/8, 1_c_int64_t, code < 0))

@@ -32,6 +32,7 @@ module bellows_c
     type(c_ptr) :: margin = c_null_ptr
     integer(c_int64_t) :: width = 1
     logical(c_bool) :: width_last = .false.
+    integer(c_int64_t) :: integer_outside = 0
   end type
   type, bind(c) :: c_tile
     type(c_box) :: box

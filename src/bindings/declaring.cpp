@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdlib>
 #include <memory>
+#include <type_traits>
+#include <utility>
 
 #include "bellows/hdf5.hpp"
 #include "bindings/c_program.hpp"
@@ -40,12 +43,28 @@ std::uint32_t append(std::vector<Spec>& specs, Spec spec) {
   return static_cast<std::uint32_t>(specs.size() - 1);
 }
 
+template <class T>
+T outside_of(bellows_program* program, const bellows_field_options& options) {
+  const std::int64_t integer = options.integer_outside;
+  if constexpr (std::is_floating_point_v<T>) {
+    return integer != 0 ? static_cast<T>(integer) : static_cast<T>(options.outside);
+  } else {
+    if (!require(program, std::abs(options.outside) < 0x1p53,
+                 "`outside` is a double, with too few digits for this integer: use "
+                 "`integer_outside`"))
+      return 0;
+    const auto value = integer != 0 ? integer : static_cast<std::int64_t>(options.outside);
+    require(program, std::in_range<T>(value), "a field's outside value does not fit its type");
+    return static_cast<T>(value);
+  }
+}
+
 grid::FieldSpec field_of(bellows_program* program, const char* name, bellows_type type,
-                         std::int64_t width, double outside) {
+                         std::int64_t width, const bellows_field_options& options = {}) {
   require(program, !name_of(type).empty(), "a field's type is not a bellows_type");
   return with_type(name_of(type), [&]<class T>(T) {
     grid::FieldSpec spec = detail::field_spec<T>(name == nullptr ? "" : name);
-    spec.outside = detail::to_bytes(static_cast<T>(outside));
+    spec.outside = detail::to_bytes(outside_of<T>(program, options));
     spec.width = static_cast<std::size_t>(width);
     spec.element_bytes *= spec.width;
     return spec;
@@ -98,7 +117,7 @@ bellows_field bellows_add_field(bellows_program* program, const char* name, bell
                                 const bellows_field_options* options) {
   const bellows_field_options chosen = options != nullptr ? *options : bellows_field_options{};
   grid::FieldSpec spec =
-      field_of(program, name, type, chosen.width == 0 ? 1 : chosen.width, chosen.outside);
+      field_of(program, name, type, chosen.width == 0 ? 1 : chosen.width, chosen);
   spec.staggered = std::to_array(chosen.staggered);
   spec.width_last = chosen.width_last;
   if (chosen.margin != nullptr) spec.margin = from_c(*chosen.margin);
@@ -108,7 +127,7 @@ bellows_field bellows_add_field(bellows_program* program, const char* name, bell
 
 bellows_field bellows_add_list(bellows_program* program, const char* name, bellows_type type,
                                int64_t width) {
-  grid::FieldSpec spec = field_of(program, name, type, width, 0);
+  grid::FieldSpec spec = field_of(program, name, type, width);
   spec.per_tile = true;
   return {append(program->definition.fields, std::move(spec))};
 }
