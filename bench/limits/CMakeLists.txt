@@ -15,5 +15,7 @@ if(OpenMP_CXX_FOUND)
   add_executable(plain-forward plain_forward.cpp)
   target_include_directories(plain-forward PRIVATE ${PROJECT_SOURCE_DIR}/include)
   target_compile_options(plain-forward PRIVATE -O3)
+  # It is to be as fast as can be, so it keeps the AVX2 version that a program with OpenMP gives up.
+  target_compile_definitions(plain-forward PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:BELLOWS_HAS_TWO_VERSIONS>)
   target_link_libraries(plain-forward PRIVATE OpenMP::OpenMP_CXX)
 endif()

@@ -1,16 +1,23 @@
 #pragma once
 
 // A kernel given to a phase is compiled twice, for plain x86-64 and for AVX2, along with all that
-// can be inlined into it; each node runs the widest that it can. The bits are the same, because
-// Bellows::bellows compiles programs with -ffp-contract=off and never with -ffast-math.
+// can be inlined into it; all nodes of a job run the same one. The bits are the same in any case,
+// because Bellows::bellows compiles programs with -ffp-contract=off and never with -ffast-math.
+// But OpenMP lets a compiler add in as many lanes as it has, so with that there is one version
+// only.
 
 #ifdef __FAST_MATH__
 #error "-ffast-math makes results depend on the processor, so tiles could not move between nodes"
 #endif
 
+#if defined(__x86_64__) && !defined(_OPENMP)
+#define BELLOWS_HAS_TWO_VERSIONS
+#endif
+
 /// Put before a function in another file, C or C++, to give it the same two versions. It must not
 /// throw. Sanitizers cannot run the resolver that picks a version, so they get the plain one.
-#if defined(__x86_64__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+#if defined(BELLOWS_HAS_TWO_VERSIONS) && !defined(__SANITIZE_ADDRESS__) && \
+    !defined(__SANITIZE_THREAD__)
 #define BELLOWS_VECTORISED __attribute__((target_clones("avx2", "default")))
 #else
 #define BELLOWS_VECTORISED
@@ -27,7 +34,10 @@
 #ifdef __cplusplus
 namespace bellows::detail {
 
-#ifdef __x86_64__
+/// Whether the processor has AVX2, and the job lets this process use it.
+bool may_use_avx2();
+
+#ifdef BELLOWS_HAS_TWO_VERSIONS
 template <class Function, class Argument>
 [[gnu::target("avx2"), gnu::flatten]] void call_with_avx2(const Function& function,
                                                           Argument& argument) {
@@ -37,8 +47,8 @@ template <class Function, class Argument>
 
 template <class Function, class Argument>
 void call_vectorised(const Function& function, Argument& argument) {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) return call_with_avx2(function, argument);
+#ifdef BELLOWS_HAS_TWO_VERSIONS
+  if (may_use_avx2()) return call_with_avx2(function, argument);
 #endif
   function(argument);
 }

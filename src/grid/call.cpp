@@ -16,15 +16,6 @@ extern "C" {
 namespace bellows::grid {
 namespace {
 
-/// Every core already runs a tile, so a team of threads in each kernel would only fight the others.
-/// And a sum over a team would depend on its size, which differs from node to node. OpenMP keeps
-/// these settings for each thread; the second also stops a `num_threads` clause.
-void forbid_teams_of_threads() {
-  if (omp_set_num_threads != nullptr) omp_set_num_threads(1);
-  if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
-  if (openblas_set_num_threads != nullptr) openblas_set_num_threads(1);
-}
-
 constexpr TileId kNoTile = std::numeric_limits<TileId>::max();
 constexpr int kSlotShift = 48;
 
@@ -72,6 +63,13 @@ struct Lease {
 };
 
 }  // namespace
+
+// OpenMP keeps these settings for each thread. The second also stops a `num_threads` clause.
+void forbid_teams_of_threads() {
+  if (omp_set_num_threads != nullptr) omp_set_num_threads(1);
+  if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
+  if (openblas_set_num_threads != nullptr) openblas_set_num_threads(1);
+}
 
 std::string describe(const Call& call, const char* verb) {
   std::string text = call.name != nullptr

@@ -53,6 +53,11 @@ struct RunningCall {
 /// The calls that are under way on any thread.
 std::vector<RunningCall> running_calls();
 
+/// Every core already runs a tile, so a team of threads in each kernel would only fight the others.
+/// And a sum over a team would depend on its size, which differs from node to node. This holds for
+/// the calling thread, and for libraries that the program is linked with.
+void forbid_teams_of_threads();
+
 /// Has every thread run `prepare` before its first call.
 void before_first_call(void (*prepare)());
 

@@ -7,15 +7,24 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/call.hpp"
 #include "grid/program.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
+#include "node/computation/teams.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
 
 namespace bellows::node {
 namespace {
+
+/// What main() computes must not depend on the cores either. `bellows` sets the variables for a
+/// node, but a program that runs by itself has to give the same answer.
+[[gnu::constructor(101)]] void forbid_teams_before_main() {
+  for (const char* name : kTeamSizeVariables) setenv(name, "1", 1);
+  grid::forbid_teams_of_threads();
+}
 
 // The variable is removed, so that a program which this one starts does not take it for its own.
 std::optional<std::string> take_variable(const char* name) {

@@ -63,3 +63,8 @@ def test_a_mistake_in_the_first_superstep_is_blamed_on_the_program_and_not_on_a_
     job.run(3, program("tour", 1, "loop"))
     assert job.runner.wait() == 1
     assert "so the program is at fault" in job.runner.stderr
+
+
+def test_the_greatest_integer_can_lie_beyond_an_edge():
+    result = alone("labels")
+    assert result.stdout.splitlines()[:1] == ["1"], result.stderr

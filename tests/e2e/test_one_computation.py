@@ -1,5 +1,6 @@
 """Every node of a job computes the same thing, or is refused with what differs."""
 
+import json
 import os
 import shutil
 import signal
@@ -201,3 +202,86 @@ def test_a_file_can_be_left_unchecked(job, tmp_path):
     os.utime(cache)
     job.run(1)
     assert job.digest() == solo(command)
+
+
+def edit_settings(job, change):
+    path = job.path / "settings.json"
+    settings = json.loads(path.read_text())
+    change(settings)
+    path.write_text(json.dumps(settings))
+
+
+@pytest.mark.parametrize("command", [["crowd"], ["crowd-simd", BIN / "libteam.so"]], ids=len)
+def test_openmp_has_no_teams_in_main_or_in_a_library_that_it_opens(job, command):
+    command = program(*command)
+    assert subprocess.check_output(command, text=True).splitlines()[0] == "1 1"
+    job.run(1, command)
+    assert job.digest() == solo(command)
+    assert [event["text"] for event in job.events.all("output")] == ["1 1"]
+
+
+def test_sums_in_vector_lanes_do_not_depend_on_the_processor(job):
+    """A program with OpenMP has only the plain build, and so has a job with --portable-math."""
+    command = program("crowd-simd")
+    plain = solo(command, **OLD_PROCESSOR)
+    if " avx2 " in open("/proc/cpuinfo").read():
+        assert solo(command) != plain
+    assert solo(program("crowd")) == plain
+    job.create(1, command, portable_math=True)
+    job.run(1)
+    assert job.digest() == plain
+
+
+def test_matmul_gets_only_processors_of_one_kind(job):
+    def create_on_another_kind(settings):
+        for ingredient in settings["computation"]["ingredients"]:
+            if "kind of processor" in ingredient.get("name", ""):
+                ingredient["hash"] = "1"
+
+    job.create(1, program("labels"))
+    edit_settings(job, create_on_another_kind)
+    assert "libgfortran" in job.refused("run", nodes=1)
+
+
+def test_other_edge_rules_are_refused(job, monkeypatch):
+    job.create(1, program("recipe", 5))
+    monkeypatch.setenv("RECIPE_WALLS", "1")
+    assert "main() declares" in job.refused("run", nodes=1)
+
+
+def test_tile_counts_cannot_be_edited_by_hand(job):
+    command = program("recipe", 5)
+    job.create(1, command, tile="16,32")
+    edit_settings(job, lambda settings: settings["schema"].update(tiles=[2, 4]))
+    assert "tiles in settings.json" in job.refused("run", nodes=1)
+    assert "tiles in settings.json" in job.refused("amend", "--", *command)
+
+
+@pytest.mark.parametrize("name", ["libcurl3d.so", "libprometheus.so", "libssl.d/libspice.so"])
+def test_a_library_counts_though_it_is_named_like_the_runtimes(job, tmp_path, name):
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    plugin = shutil.copy(BIN / "libseasoning.so", tmp_path / name)
+    job.create(1, program("recipe", 5, "plugin", plugin))
+    shutil.copy(BIN / "libsalt.so", plugin)
+    assert plugin.name in job.refused("run", nodes=1)
+
+
+def test_a_deck_that_was_empty_or_absent_stays_so(job, tmp_path):
+    decks = [write(tmp_path / "empty", ""), tmp_path / "absent"]
+    command = program("recipe", 5, "fortran", decks[0], "fortran", decks[1])
+    job.create(1, command)
+    expected = solo(command)
+    for deck in decks:
+        write(deck, "0.5")
+    job.run(1)
+    assert job.digest() == expected
+
+
+def test_an_empty_file_that_is_written_later_is_no_deck(job, tmp_path):
+    diary, log = tmp_path / "diary", tmp_path / "log"
+    command = program("recipe", 300, "diary", diary, "log", log)
+    suspend_midway(job, command)
+    job.run(2)
+    digest = job.digest()
+    assert diary.read_text().startswith("begun") and log.read_text().startswith("process")
+    assert digest == solo(command)

@@ -4,6 +4,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
@@ -23,7 +24,9 @@ using bellows::Index;
 
 double read_descriptor(int file) {
   std::array<char, 32> text{};
-  return read(file, text.data(), text.size() - 1) > 0 ? std::atof(text.data()) : 0;
+  const bool has_text = read(file, text.data(), text.size() - 1) > 0;
+  close(file);
+  return has_text ? std::atof(text.data()) : 0;
 }
 
 double take(const std::string& way, const char* path) {
@@ -31,7 +34,7 @@ double take(const std::string& way, const char* path) {
   if (way == "stream") std::ifstream(path) >> value;
   if (way == "open") value = read_descriptor(open(path, O_RDONLY));
   if (way == "fortran") value = read_descriptor(open(path, O_RDWR | O_CREAT, 0666));
-  if (way == "stdio") value = read_descriptor(fileno(std::fopen(path, "r")));
+  if (way == "stdio") value = read_descriptor(dup(fileno(std::fopen(path, "r"))));
   if (way == "size") value = take("open", path) + 1e-3 * std::filesystem::file_size(path);
   if (way == "log") dprintf(open(path, O_RDWR | O_CREAT, 0666), "process %d\n", getpid());
   if (way == "glance") take("stream", path);
@@ -41,6 +44,13 @@ double take(const std::string& way, const char* path) {
     if (way == "visitor") dlclose(library);
   }
   return value;
+}
+
+const char* map(const char* path) {
+  const int file = open(path, O_RDONLY);
+  const void* const bytes = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0);
+  close(file);
+  return static_cast<const char*>(bytes);
 }
 
 struct Globals {
@@ -54,14 +64,22 @@ int main(int argc, char** argv) {
   double spice = 0;
   std::string late;  // Each tile's start reads this one.
   int held = -1;     // And this one, which stays open.
+  int diary = -1;    // Opened as Fortran does, and written by the loop.
+  const char* mapped = "0";
+  std::array<std::string, 2> lazy;  // The way and the file, of what only the kernel takes.
   for (int at = 2; at + 1 < argc; at += 2) {
-    spice = spice / 2 + take(argv[at], argv[at + 1]);
-    if (argv[at] == std::string("late")) late = argv[at + 1];
-    if (argv[at] == std::string("held")) held = open(argv[at + 1], O_RDONLY);
+    const std::string way = argv[at];
+    if (way.starts_with("lazy-")) lazy = {way.substr(5), argv[at + 1]};
+    if (way == "diary") diary = open(argv[at + 1], O_RDWR | O_CREAT, 0666);
+    if (way == "mapped") mapped = map(argv[at + 1]);
+    spice = spice / 2 + take(way, argv[at + 1]);
+    if (way == "late") late = argv[at + 1];
+    if (way == "held") held = open(argv[at + 1], O_RDONLY);
   }
 
   bellows::Program<Globals> program({.extent = {64, 64}});
   const auto u = program.field<double>("u");
+  if (std::getenv("RECIPE_WALLS") != nullptr) program.mirror(u, bellows::kAllEdges);
   if (std::getenv("RECIPE_SIDE_DISH") != nullptr) program.field<float>("side");
   if (!late.empty()) program.preflight([=] { take("stream", late.c_str()); });
   program.start([=](auto& tile) {
@@ -72,14 +90,19 @@ int main(int argc, char** argv) {
     tile.for_each([&](Index i, Index j, Index) { out(i, j) = base + (i * 79 + j * 31) % 101; });
   });
   const auto stir = program.phase("stir").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
+    static const double table = take(lazy[0], lazy[1].c_str());
+    const double shift = spice + table + (*mapped - '0');
     const auto in = tile.read(u);
     const auto out = tile.write(u);
     tile.for_each([&](Index i, Index j, Index) {
       const double around = in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1);
-      out(i, j) = std::sin(3.1 * around + spice) * std::exp(in(i, j) / 200) * seasoning();
+      out(i, j) = std::sin(3.1 * around + shift) * std::exp(in(i, j) / 200) * seasoning();
     });
     if (std::getenv("RECIPE_HURRY") == nullptr) usleep(100);
   });
-  program.between([=](auto& step) { return step.number() < steps ? stir : bellows::stop; });
+  program.between([=](auto& step) {
+    if (diary >= 0 && step.number() == 1) dprintf(diary, "begun\n");
+    return step.number() < steps ? stir : bellows::stop;
+  });
   return program.run();
 }

@@ -14,6 +14,7 @@
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/inputs.hpp"
+#include "node/computation/teams.hpp"
 #include "node/entry.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -33,7 +34,8 @@ constexpr std::int64_t kMaxLibraryBytes = std::int64_t{256} << 20;
 bool was_written_to(const Ingredient& input) {
   struct stat now{};
   return input.writable() && stat(input.name().c_str(), &now) == 0 &&
-         now.st_mtim.tv_sec * 1'000'000'000 + now.st_mtim.tv_nsec != input.modified_ns();
+         (now.st_mtim.tv_sec * 1'000'000'000 + now.st_mtim.tv_nsec != input.modified_ns() ||
+          static_cast<std::uint64_t>(now.st_size) != input.size());
 }
 
 /// One that the user may build again. The system's are the same on every node, or refused.
@@ -42,6 +44,10 @@ bool is_users_own(const Ingredient& library) {
   return !library.path().starts_with("/lib") && !library.path().starts_with("/usr/lib") &&
          stat(library.path().c_str(), &file) == 0 && file.st_uid == geteuid() &&
          file.st_size <= kMaxLibraryBytes;
+}
+
+void forbid_teams(Launch& launch) {
+  for (const char* name : node::kTeamSizeVariables) launch.set(name, "1");
 }
 
 fs::path binary_in(const wire::Settings& settings) {
@@ -78,6 +84,7 @@ void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
 void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
                    std::uint32_t max_nodes) {
   if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
+  if (const auto edit = node::find_edited_schema(settings)) throw Error("{}", *edit);
   settings.set_command(0, find_program(settings.command(0)));
   settings.set_directory(fs::current_path());
   Launch launch{{settings.command().begin(), settings.command().end()},
@@ -85,6 +92,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
                 settings.directory()};
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
   launch.set(node::kKeptInputsVariable, "");
+  forbid_teams(launch);
   if (settings.portable_math())
     launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
   const wire::Settings answer = describe_program(launch);
@@ -103,6 +111,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
 
 void keep_program(const fs::path& job, wire::Settings& settings) {
   wire::Computation& computation = *settings.mutable_computation();
+  computation.set_schema_hash(node::hash_of(settings.schema()));
   // Nodes know the job's folder by this name: see node::JobFolder. Nobody else can guess it.
   computation.set_folder(fmt::format("{}/{}-{}", kFolder, settings.amendments(), unique_name()));
   const fs::path folder = computation.folder();
@@ -160,6 +169,7 @@ Launch program_launch(const fs::path& job, const wire::Settings& settings, const
                 environment_with(name, value),
                 settings.directory()};
   launch.set(node::kKeptInputsVariable, folder / "inputs");
+  forbid_teams(launch);
   launch.set(kTunables, node::with_hwcaps(variable(kTunables), computation.hwcaps()));
   if (computation.runs_in_place()) {
     store::check_safe_path(launch.program());

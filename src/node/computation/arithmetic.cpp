@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/hash.hpp"
+#include "bellows/vectorise.hpp"
 
 #if defined(__x86_64__) && __has_include(<sys/platform/x86.h>)
 #define BELLOWS_HAS_HWCAPS
@@ -85,14 +86,17 @@ std::vector<wire::Ingredient> probe_arithmetic() {
   probe("pow", [](auto x) { return std::pow(4 * x, 3 - 5 * x); });
   probe("tanh", [](auto x) { return std::tanh(4 * x); });
   probe("erf", [](auto x) { return std::erf(4 * x); });
+  found.push_back(ingredient("whether kernels use AVX2", detail::may_use_avx2() ? 1 : 0));
   return found;
 }
 
 wire::Ingredient probe_processor(const std::string& library) {
-  std::array<bool, 4> features{};
+  std::array<bool, 7> features{};
 #ifdef __x86_64__
-  features = {__builtin_cpu_is("intel") != 0, __builtin_cpu_supports("avx") != 0,
-              __builtin_cpu_supports("avx2") != 0, __builtin_cpu_supports("avx512f") != 0};
+  features = {__builtin_cpu_is("intel") != 0,      __builtin_cpu_supports("avx") != 0,
+              __builtin_cpu_supports("avx2") != 0, __builtin_cpu_supports("avx512f") != 0,
+              __builtin_cpu_is("amd") != 0,        __builtin_cpu_supports("fma") != 0,
+              __builtin_cpu_supports("fma4") != 0};
 #endif
   wire::Ingredient processor =
       ingredient(fmt::format("the kind of processor, by which {} picks its algorithms", library),

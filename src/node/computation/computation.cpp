@@ -9,6 +9,7 @@
 
 #include "base/hash.hpp"
 #include "node/computation/arithmetic.hpp"
+#include "node/computation/declarations.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/mapped_file.hpp"
@@ -22,18 +23,6 @@ std::uint64_t binary_hash() {
   return hash_bytes(MappedFile("/proc/self/exe").bytes());
 }
 
-/// Whatever else main() depends on, be it the environment or the time, may show here.
-Ingredient declarations_of(const grid::Definition& definition) {
-  std::uint64_t hash = hash_bytes(definition.first_globals);
-  for (const grid::FieldSpec& field : definition.fields) hash = hash_bytes(field.outside, hash);
-  for (const grid::PhaseSpec& phase : definition.phases) hash = hash_bytes(phase.name, hash);
-  Ingredient declarations;
-  declarations.set_kind(Ingredient::DECLARATIONS);
-  declarations.set_hash(hash);
-  declarations.set_size(definition.first_globals.size());
-  return declarations;
-}
-
 /// In the order in which one may explain a difference in the next.
 wire::Computation take_stock(const grid::Definition& definition, const wire::Computation* job) {
   wire::Computation found;
@@ -42,13 +31,11 @@ wire::Computation take_stock(const grid::Definition& definition, const wire::Com
   const auto add = [&](const std::vector<Ingredient>& more) {
     found.mutable_ingredients()->Add(more.begin(), more.end());
   };
-  const std::vector<Ingredient> libraries =
+  const Libraries libraries =
       find_libraries(inputs != nullptr ? inputs->closed_libraries() : std::vector<std::string>());
-  add(libraries);
+  add(libraries.counted);
   add(probe_arithmetic());
-  for (const Ingredient& library : libraries) {
-    if (tunes_itself(library)) add({probe_processor(library.name())});
-  }
+  for (const std::string& library : libraries.self_tuning) add({probe_processor(library)});
   add({declarations_of(definition)});
   return found;
 }
@@ -70,6 +57,12 @@ std::string explain(const Ingredient& ingredient, std::string_view how) {
       return fmt::format("the input file {} {}; undo that, or adopt it with `bellows amend`",
                          ingredient.name(), how);
     case Ingredient::ARITHMETIC:
+      if (!ingredient.path().empty()) {
+        return fmt::format(
+            "this node's arithmetic differs from the job's, in {}; create or amend the job on a "
+            "node of the kind that is to run it",
+            ingredient.name());
+      }
       return fmt::format(
           "this node's arithmetic differs from the job's, in {}; leave such nodes out, or for old "
           "processors use --portable-math",
@@ -95,6 +88,18 @@ bool is_exempt(const Ingredient& ingredient, const wire::Settings& job) {
          std::ranges::count(job.computation().outputs(), name) > 0;
 }
 
+std::uint64_t hash_of(const wire::Schema& schema) {
+  return hash_bytes(schema.SerializeAsString());
+}
+
+std::optional<std::string> find_edited_schema(const wire::Settings& job) {
+  const wire::Computation& computation = job.computation();
+  if (!computation.has_schema_hash() || computation.schema_hash() == hash_of(job.schema()))
+    return std::nullopt;
+  return "the grid, fields or tiles in settings.json have been edited; undo that, or for other "
+         "tiles export the job, and start a new one";
+}
+
 void describe_computation(const grid::Definition& definition, wire::Settings& settings) {
   *settings.mutable_computation() = take_stock(definition, nullptr);
   settings.mutable_computation()->set_hwcaps(hwcaps_to_match(false));
@@ -112,6 +117,7 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
     return "the program's arguments in settings.json have been edited; undo that, and change them "
            "with `bellows amend`";
   }
+  if (auto edit = find_edited_schema(job)) return edit;
   // Two libraries may have one name. They are then matched in the order of loading.
   std::multimap<std::tuple<int, std::string>, const Ingredient*> expected;
   for (const Ingredient& jobs : job.computation().ingredients()) {

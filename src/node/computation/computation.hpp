@@ -19,6 +19,11 @@ void describe_computation(const grid::Definition& definition, wire::Settings& se
 std::optional<std::string> find_difference(const grid::Definition& definition,
                                            const wire::Settings& job);
 
+std::uint64_t hash_of(const wire::Schema& schema);
+
+/// Says so, and what to do, if the schema is not the one that the job was created with.
+std::optional<std::string> find_edited_schema(const wire::Settings& job);
+
 /// Whether the job lets this differ from node to node.
 bool is_exempt(const wire::Ingredient& ingredient, const wire::Settings& job);
 

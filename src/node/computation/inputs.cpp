@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -85,6 +86,12 @@ bool is_the_machines(const std::string& name) {
   return std::ranges::any_of(kMachineFolders, holds_it) && !name.starts_with("/dev/shm/");
 }
 
+/// Whether nothing that was in the file before can be read through this opening.
+bool is_output(int flags) {
+  return (flags & O_ACCMODE) == O_WRONLY || (flags & (O_TRUNC | O_EXCL)) != 0 ||
+         (flags & O_TMPFILE) == O_TMPFILE;
+}
+
 std::int64_t modified_ns(const struct stat& status) {
   return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
 }
@@ -149,10 +156,11 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
   if (is_the_machines(name) || read_.size() + written_.size() > kMaxFiles) return true;
   // Fortran opens every file for both reading and writing, unless it is told otherwise.
   const bool writable = (flags & O_ACCMODE) != O_RDONLY;
-  if ((flags & O_ACCMODE) == O_WRONLY || (writable && version.size == 0)) {
+  if (is_output(flags)) {
     written_.insert(name);
   } else if (!written_.contains(name)) {
     read_.try_emplace(name, version, writable);
+    if (writable && version.size == 0 && kept_.contains(name)) empty_copies_[descriptor] = name;
   }
   return true;
 }
@@ -179,6 +187,20 @@ void Inputs::check_unchanged() const {
   }
 }
 
+/// An empty file that is still open for writing has been read, if it is a deck. If it is a log,
+/// what is written from now on belongs in the original, and would spoil the job's copy.
+void Inputs::leave_empty_copies() {
+  for (const auto& [descriptor, name] : std::exchange(empty_copies_, {})) {
+    std::error_code closed;
+    if (!fs::equivalent(fmt::format("/proc/self/fd/{}", descriptor), kept_.at(name), closed))
+      continue;
+    const int original = open(name.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
+    if (original < 0) continue;
+    dup3(original, descriptor, O_CLOEXEC);
+    ::close(original);
+  }
+}
+
 void Inputs::close(const wire::Computation* job, wire::Computation& found) {
   const Inside inside;
   const std::lock_guard lock(mutex_);
@@ -188,7 +210,10 @@ void Inputs::close(const wire::Computation* job, wire::Computation& found) {
   found.mutable_outputs()->Assign(written_.begin(), written_.end());
   // Whether each is kept, if that has been settled. Nodes run no preflights, which read some.
   std::map<std::string, std::optional<bool>> names;
-  for (const auto& [name, read] : read_) names[name];
+  for (const auto& [name, read] : read_) {
+    // An empty one that is new to the job gave nothing. It is this process's own log, say.
+    if (job == nullptr || !read.writable || read.version.size > 0) names[name];
+  }
   const wire::Computation& expected = job != nullptr ? *job : wire::Computation::default_instance();
   for (const wire::Ingredient& input : expected.ingredients()) {
     if (input.kind() == wire::Ingredient::INPUT) names[input.name()] = input.kept();
@@ -214,6 +239,7 @@ void Inputs::close(const wire::Computation* job, wire::Computation& found) {
     if (input.kept()) room -= std::min(room, now.size);
     if (is_kept == false) not_kept_.emplace(name, now);
   }
+  leave_empty_copies();
   is_closed_ = true;
 }
 

@@ -61,6 +61,7 @@ class Inputs {
 
   explicit Inputs(const std::string& kept_folder);
   std::string place_of(const std::string& name) const;
+  void leave_empty_copies();
 
   std::map<std::string, std::string> kept_;  ///< From the original's name to the copy's.
   std::map<std::string, Version> not_kept_;  ///< Filled by close(), and constant afterwards.
@@ -69,6 +70,7 @@ class Inputs {
   std::mutex mutex_;
   std::map<std::string, Read> read_;
   std::set<std::string> written_;
+  std::map<int, std::string> empty_copies_;  ///< Opened for writing too; by descriptor.
   std::set<std::string> closed_libraries_;
 };
 

@@ -17,10 +17,14 @@
 namespace bellows::node {
 namespace {
 
-/// The runtime's own, and the modules by which the C library looks up users and converts text.
-constexpr std::array kPlumbing{
-    "*/libcurl*",    "*/libssl.*",  "*/libcrypto.*",    "*/libprotobuf.*", "*/libspdlog.*",
-    "*/libxxhash.*", "*/libzstd.*", "*/libprometheus*", "*/libnss_*",      "*/gconv/*"};
+/// The runtime's own, and the modules by which the C library looks up users.
+constexpr std::array kPlumbing{"libcurl.so.*",   "libcurl-gnutls.so.*", "libssl.so.*",
+                               "libcrypto.so.*", "libprotobuf.so.*",    "libspdlog.so.*",
+                               "libxxhash.so.*", "libzstd.so.*",        "libprometheus-cpp-*.so.*",
+                               "libnss_*.so.2"};
+/// Where those keep modules of their own.
+constexpr std::array kPlumbingFolders{"/usr/lib*/gconv/*", "/usr/lib*/ossl-modules/*",
+                                      "/usr/lib*/engines-3/*", "/usr/lib*/sasl2/*"};
 
 /// The C library's functions that compute, as opposed to those that serve the process.
 constexpr std::array kComputingInLibc{"*rand*", "qsort*", "strto*", "ato*",   "*scanf*",
@@ -34,6 +38,11 @@ constexpr std::array kSelfTuning{"libopenblas*", "libmkl*", "libblis*", "libfftw
 bool matches_any(std::span<const char* const> patterns, const std::string& text) {
   return std::ranges::any_of(
       patterns, [&](const char* pattern) { return fnmatch(pattern, text.c_str(), 0) == 0; });
+}
+
+bool is_plumbing(const std::string& path) {
+  return matches_any(kPlumbing, std::filesystem::path(path).filename()) ||
+         matches_any(kPlumbingFolders, path);
 }
 
 struct Object {
@@ -51,16 +60,23 @@ struct Object {
 };
 
 /// In the order of loading: the program, what was preloaded, what is needed, and what was opened.
-std::vector<Object> loaded_objects(const std::vector<std::string>& closed) {
-  std::vector<Object> objects;
+std::vector<std::string> loaded_paths() {
+  std::vector<std::string> paths;
   dl_iterate_phdr(
       [](dl_phdr_info* info, std::size_t, void* found) {
         const bool is_kernels =
             info->dlpi_addr != 0 && info->dlpi_addr == getauxval(AT_SYSINFO_EHDR);
-        if (!is_kernels) static_cast<std::vector<Object>*>(found)->push_back({info->dlpi_name});
+        if (!is_kernels)
+          static_cast<std::vector<std::string>*>(found)->emplace_back(info->dlpi_name);
         return 0;
       },
-      &objects);
+      &paths);
+  return paths;
+}
+
+std::vector<Object> loaded_objects(const std::vector<std::string>& closed) {
+  std::vector<Object> objects;
+  for (const std::string& path : loaded_paths()) objects.push_back({path});
   for (const std::string& path : closed) {
     const auto is_it = [&](const Object& object) {
       std::error_code unknown;
@@ -74,7 +90,7 @@ std::vector<Object> loaded_objects(const std::vector<std::string>& closed) {
 }
 
 void count_with_needs(Object& object, std::vector<Object>& all) {
-  if (object.counts || matches_any(kPlumbing, object.path)) return;
+  if (object.counts || is_plumbing(object.path)) return;
   object.counts = true;
   for (Object& other : all) {
     if (other.is_needed_by(object)) count_with_needs(other, all);
@@ -91,7 +107,7 @@ bool takes_over_computing(const Object& preloaded, const Object& library) {
 
 }  // namespace
 
-std::vector<wire::Ingredient> find_libraries(const std::vector<std::string>& closed) {
+Libraries find_libraries(const std::vector<std::string>& closed) {
   std::vector<Object> objects = loaded_objects(closed);
   const auto is_programs = [&](const Object& object) { return object.is_needed_by(objects[0]); };
   const auto first_needed = std::ranges::find_if(objects, is_programs);
@@ -108,20 +124,20 @@ std::vector<wire::Ingredient> find_libraries(const std::vector<std::string>& clo
       count_with_needs(preloaded, objects);
   }
 
-  std::vector<wire::Ingredient> libraries;
+  Libraries found;
+  bool has_matmul = objects[0].linkage.has_matmul;
   for (const Object& object : std::span(objects).subspan(1)) {
     if (!object.counts) continue;
-    wire::Ingredient& library = libraries.emplace_back();
+    wire::Ingredient& library = found.counted.emplace_back();
     library.set_kind(wire::Ingredient::LIBRARY);
     library.set_name(object.name());
     library.set_path(std::filesystem::absolute(object.path));
     library.set_hash(hash_bytes(MappedFile(object.path).bytes()));
+    if (matches_any(kSelfTuning, object.name())) found.self_tuning.push_back(object.name());
+    has_matmul |= object.linkage.has_matmul && !object.name().starts_with("libgfortran");
   }
-  return libraries;
-}
-
-bool tunes_itself(const wire::Ingredient& library) {
-  return matches_any(kSelfTuning, library.name());
+  if (has_matmul) found.self_tuning.emplace_back("libgfortran's MATMUL");
+  return found;
 }
 
 }  // namespace bellows::node

@@ -39,6 +39,10 @@ Linkage read_linkage(std::string_view file) {
   for (const Elf64_Shdr& section : sections) {
     if (section.sh_link >= sections.size()) continue;
     const std::string_view strings = contents(sections[section.sh_link]);
+    if (section.sh_type == SHT_DYNSYM || section.sh_type == SHT_SYMTAB) {
+      for (const char* name : {"_gfortran_matmul_r", "_gfortran_matmul_c"})
+        linkage.has_matmul |= strings.find(name) != std::string_view::npos;
+    }
     if (section.sh_type == SHT_DYNAMIC) {
       for (const Elf64_Dyn& entry : table<Elf64_Dyn>(contents(section))) {
         if (entry.d_tag == DT_NEEDED) linkage.needed.push_back(text_at(strings, entry.d_un.d_val));

@@ -13,6 +13,8 @@ struct Linkage {
   std::vector<std::string> needed;
   std::unordered_set<std::string> exports;
   std::vector<std::string> strong_exports;  ///< Without such as a template's instances.
+  /// It calls Fortran's MATMUL on reals, or has that linked in.
+  bool has_matmul = false;
 };
 
 /// From the bytes of an ELF file. What is missing or out of bounds is left out.

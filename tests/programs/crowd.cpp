@@ -1,0 +1,43 @@
+// A program with OpenMP directives: in main(), in a library that it opens, and in a kernel that
+// adds in vector lanes. It emits the sizes of the teams that it got.
+// Usage: crowd [LIBRARY]
+
+#include <dlfcn.h>
+
+#include <bellows/bellows.hpp>
+#include <string>
+
+#include "team.hpp"
+
+using bellows::Index;
+
+int main(int argc, char** argv) {
+  const auto team_size =
+      argc > 1 ? reinterpret_cast<int (*)()>(dlsym(dlopen(argv[1], RTLD_NOW), "team_in_library"))
+               : count_team;
+  const int in_main = team_size();
+
+  bellows::Program program({.extent = {256, 8}});
+  program.tiles({.least = {256, 0, 0}});
+  const auto u = program.field<double>("u");
+  const auto in_kernel = program.max<std::int64_t>();
+  program.start([=](auto& tile) {
+    const auto out = tile.write(u);
+    tile.for_each([&](Index i, Index j, Index) { out(i, j) = 1.0 / (1 + i + 7 * j); });
+  });
+  const auto add = program.phase("add").updates(u).reduces(in_kernel).kernel([=](auto& tile) {
+    tile.reduce(in_kernel, team_size());
+    for (Index j = tile.box().lower[1]; j < tile.box().upper[1]; ++j) {
+      double* const row = tile.write(u).at(0, j);
+      double sum = 0;
+#pragma omp simd reduction(+ : sum)
+      for (Index i = 0; i < 256; ++i) sum += row[i];
+      row[0] = sum / 256;
+    }
+  });
+  program.loop([=](auto& loop) {
+    loop.emit(std::to_string(in_main) + " " + std::to_string(loop.run(add).result(in_kernel)));
+    return false;
+  });
+  return program.run();
+}
