@@ -20,13 +20,19 @@ inline constexpr const char* kAmendedSince =
 
 /// How the outcome ends if the job's checkpoints may hold wrong results.
 inline constexpr const char* kInDoubt = "all results since that node began to work are in doubt";
+inline constexpr const char* kProgramInDoubt =
+    "the program is at fault, and its results so far are in doubt";
+
+inline bool is_in_doubt(std::string_view outcome) {
+  return outcome.ends_with(kInDoubt) || outcome.ends_with(kProgramInDoubt);
+}
 
 /// Whether a job cannot be resumed as it is, given its record or its status. One that failed can,
 /// unless that could end in a wrong answer.
 template <class Job>
 bool is_over(const Job& job) {
   if (job.state() != FAILED) return job.state() == FINISHED;
-  return job.outcome() == kCancelled || job.outcome().ends_with(kInDoubt);
+  return job.outcome() == kCancelled || is_in_doubt(job.outcome());
 }
 
 /// Whether it has ended for now, and can be resumed.

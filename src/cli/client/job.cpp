@@ -54,7 +54,7 @@ std::string Job::explain_end(const wire::JobStatus& status) const {
       return fmt::format("the job is suspended at step {} ({}); resume it with {}",
                          status.checkpoint_step(), status.outcome(), resume_command());
     default:
-      if (status.outcome().ends_with(wire::kInDoubt)) {
+      if (wire::is_in_doubt(status.outcome())) {
         return fmt::format(
             "the job failed: {}; start a new one, or if you trust its checkpoint all the same, "
             "reopen it with `bellows amend {} -- PROGRAM ARGS...`",

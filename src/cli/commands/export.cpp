@@ -146,7 +146,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
     const auto end = store::read_final_status(*job.disk);
     if (end && end->state() == wire::FINISHED && !manifest.cursor().finished())
       fmt::print(stderr, "bellows: warning: this is not the final state, which is not on disk\n");
-    if (end && end->outcome().ends_with(wire::kInDoubt))
+    if (end && wire::is_in_doubt(end->outcome()))
       fmt::print(stderr, "bellows: warning: {}\n", end->outcome());
     print_line(fmt::format("wrote step {} to {}", manifest.cursor().step(), out));
     if (const double by_others = std::get<double>(outcome); by_others > 0)

@@ -10,6 +10,7 @@
 #include "base/check.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/reduce/column.hpp"
+#include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
 
@@ -219,20 +220,20 @@ Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint
                  Poison::Place place) {
   const std::string& name = definition.fields[field].name;
   if (place == Poison::Place::kUnwrittenCells) {
-    return Error("it left cells of '{}' unwritten, or read them first: use writes() or updates()",
-                 name);
+    return slip(fmt::format(
+        "it left cells of '{}' unwritten, or read them first: use writes() or updates()", name));
   }
   const Halo halo = halos_of(definition, {&phase, 1})[field];
   if (halo.depth == 0) {
-    return Error(
+    return slip(fmt::format(
         "it read '{}' outside the tile, and has no halo of it: declare one in a phase's reads()",
-        name);
+        name));
   }
-  return Error(
-      "it read '{}' outside its declared halo ({}, {} corners): give reads() a greater "
-      ".depth{}",
-      name, describe(halo, definition.grid.extent.size()), halo.corners ? "with" : "no",
-      halo.corners ? "" : ", or .corners = true");
+  return slip(
+      fmt::format("it read '{}' outside its declared halo ({}, {} corners): give reads() a greater "
+                  ".depth{}",
+                  name, describe(halo, definition.grid.extent.size()), halo.corners ? "with" : "no",
+                  halo.corners ? "" : ", or .corners = true"));
 }
 
 }  // namespace bellows::grid

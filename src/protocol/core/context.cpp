@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/slip.hpp"
 #include "protocol/core/writings.hpp"
 
 namespace bellows::protocol {
@@ -143,7 +144,7 @@ bool Context::has_failed() const {
 }
 
 void Context::report_fault(const std::string& what, Step step) {
-  if (has_failed()) return;
+  if (has_failed() && (grid::is_slip(report_.fault().what()) || !grid::is_slip(what))) return;
   auto& fault = *edit_report().mutable_fault() = {};
   fault.set_what(what);
   fault.set_step(step);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "grid/slip.hpp"
 #include "protocol/core/memory.hpp"
 #include "protocol/core/tally.hpp"
 
@@ -210,7 +211,8 @@ void Work::count(TileId tile, const Computed& computed) {
 }
 
 void Work::threw(TileId tile, const Run& run, const std::string& error) {
-  if (run.as_owner) {
+  // A shadow that is at odds with itself may only be on a faulty newcomer, which has done no harm.
+  if (run.as_owner || (grid::is_slip(error) && !grid::is_impurity(error))) {
     context_.report_fault(error, run.cursor->step() + 1);
   } else {
     shadows_.diverged(tile, fmt::format("a shadow failed ({})", error));

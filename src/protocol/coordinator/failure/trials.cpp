@@ -6,8 +6,10 @@
 #include <cmath>
 #include <utility>
 
+#include "grid/slip.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "store/last_words.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -72,6 +74,7 @@ void Trials::read_last_words() {
 
 void Trials::hear_failure(const Suspect& suspect) {
   const auto& [node, fault, is_working] = suspect;
+  if (grid::is_slip(fault.what())) return hear_slip(suspect);
   const auto& record = office_.draft();
   const auto* known = retirement_of(record, node.id());
   if (has_ended(record) || record.has_halt() || (known != nullptr && known->has_on_trial())) return;
@@ -94,6 +97,16 @@ void Trials::hear_failure(const Suspect& suspect) {
                    fmt::format("{} (on {}, and the job has no node to spare for a second try)",
                                fault.what(), node.name()));
   }
+}
+
+/// It outranks any other reason to halt, after which the job could be resumed as it is.
+void Trials::hear_slip(const Suspect& suspect) {
+  const auto& record = office_.draft();
+  if (has_ended(record) || wire::is_in_doubt(record.halt().why())) return;
+  const std::string& what = suspect.fault.what();
+  office_.changes.announce("fault", suspect.node.name(), what).set_step(suspect.fault.step());
+  if (record.has_halt()) return office_.changes.set_halt(wire::FAILED, what);
+  recovery_.stop(wire::FAILED, what);
 }
 
 void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {

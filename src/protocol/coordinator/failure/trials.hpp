@@ -17,6 +17,7 @@ namespace bellows::protocol {
 /// job, which goes back to its last save and comes to that superstep again. If it gets through, the
 /// first node was sick. If the call fails again, the program is at fault, and the job stops before
 /// it loses another node. If the call is just as slow there, it is only a long one.
+/// A slip (grid/slip.hpp) needs no second node.
 class Trials {
  public:
   Trials(Office& office, Recovery& recovery)
@@ -40,6 +41,7 @@ class Trials {
 
   void read_last_words();
   void hear_failure(const Suspect& suspect);
+  void hear_slip(const Suspect& suspect);
   void hear_long_calls(const std::vector<Suspect>& suspects);
   void compare_long_calls(std::vector<Suspect> suspects);
   int hear_second_opinion(const Suspect& suspect);
