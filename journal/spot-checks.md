@@ -3,7 +3,7 @@
 A nine-point stencil whose author forgot `.corners = true` used to finish with a wrong answer, and only check mode would
 have said so. Now every run rehearses a few kernels on copies with poison where they must not look. The checks take 0.05 s
 when a phase first runs and then a thousandth of one thread's time; a kernel that is too long for that is checked once, on the
-middle tile, at the price of two more runs of it. The choice stands.
+middle tile, at the price of two more runs of it. The choice stands. Poison in the real corners [was added later](bugs/a-rare-read-beyond-the-halo.md).
 
 ## Options
 

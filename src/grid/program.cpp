@@ -1,6 +1,5 @@
 #include "grid/program.hpp"
 
-#include <tuple>
 #include <utility>
 
 #include "base/check.hpp"
@@ -67,8 +66,7 @@ class ProgramEngine final : public Engine {
     Decision decision = loop_.decide(step, phase, globals, trail, total);
     if (!definition_.is_in_check_mode) return decision;
     const Decision again = second_loop_.decide(step, phase, globals, trail, total);
-    if (std::tie(again.phase, again.globals, again.trail) !=
-        std::tie(decision.phase, decision.globals, decision.trail)) {
+    if (!is_same_course(again, decision) || again.output != decision.output) {
       throw Error("{}: it is impure: two runs on the same input decided differently",
                   describe(loop_.call(step), "failed"));
     }

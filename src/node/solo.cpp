@@ -14,6 +14,7 @@
 #include "grid/program.hpp"
 #include "grid/serial_run.hpp"
 #include "hdf5/skeleton.hpp"
+#include "node/bystander.hpp"
 #include "node/entry.hpp"
 #include "node/spot_checks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -56,10 +57,11 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
 }
 
 void run_solo(std::shared_ptr<const grid::Definition> definition) {
+  const grid::Bystander bystander =
+      variable("BELLOWS_CHECK") == "1" ? start_bystander(*definition) : nullptr;
   const wire::Schema schema = cut_into_tiles(*definition, variable("BELLOWS_TILE"));
-  definition = variable("BELLOWS_CHECK") == "1"
-                   ? grid::with_checks(std::move(definition))
-                   : with_spot_checks(std::move(definition), steady_seconds);
+  definition = bystander ? grid::with_checks(std::move(definition), bystander)
+                         : with_spot_checks(std::move(definition), steady_seconds);
 
   grid::SerialRun run(grid::make_engine(std::move(definition), schema));
   for (;; run.advance()) {

@@ -1,35 +1,51 @@
 #include "node/spot_checks.hpp"
 
 #include <algorithm>
-#include <array>
+#include <atomic>
+#include <bit>
 #include <exception>
+#include <mutex>
 #include <new>
 #include <optional>
 #include <utility>
 
+#include "grid/check/frozen_input.hpp"
 #include "grid/check/rehearsal.hpp"
+#include "grid/check/tripwire.hpp"
+#include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "node/sampler.hpp"
 
 namespace bellows::node {
 namespace {
 
-/// As floating-point numbers: a NaN, which survives arithmetic, and two that survive comparisons.
-constexpr std::array kPoisonBytes{std::byte{0xff}, std::byte{0x47}, std::byte{0xc7}};
+using Forbids = grid::Stage::Forbids;
 
-constexpr grid::Stage kWide{.guard_cells = 4, .forbids_stray_writes = false};
-constexpr grid::Stage kWider{.guard_cells = 5, .forbids_stray_writes = false};
-constexpr grid::Stage kAsReal{.guard_cells = 0, .forbids_stray_writes = false};
+constexpr grid::Stage kWide{.guard_cells = 4, .forbids = Forbids::kNoWrites};
+constexpr grid::Stage kWider{.guard_cells = 5, .forbids = Forbids::kNoWrites};
+constexpr grid::Stage kAsReal{.guard_cells = 0, .forbids = Forbids::kNoWrites};
+
+constexpr grid::Stage watched(grid::Stage stage) {
+  stage.forbids = Forbids::kHarmfulWrites;
+  return stage;
+}
+
+/// What the checkers of all phases have in common.
+struct Common {
+  std::shared_ptr<const grid::Definition> definition;
+  std::function<Seconds()> clock;
+  std::atomic<bool> has_run_loop = false;
+  std::atomic<std::int64_t> room_for_precedents_bytes = std::int64_t{64} << 20;
+};
 
 /// Checks one phase's kernel on some of the tiles that this process computes. Thread-safe.
 class SpotChecker {
  public:
-  SpotChecker(std::shared_ptr<const grid::Definition> definition, grid::PhaseSpec phase,
-              std::function<Seconds()> clock)
-      : definition_(std::move(definition)), phase_(std::move(phase)), clock_(std::move(clock)) {}
+  SpotChecker(std::shared_ptr<Common> common, grid::PhaseSpec phase)
+      : common_(std::move(common)), phase_(std::move(phase)) {}
 
   void run(grid::KernelContext& real) {
-    if (!sampler_.looks_at(real.step)) return phase_.kernel(real);
+    if (!sampler_.looks_at(real.step)) return run_for_real(real);
     if (const auto reserved =
             sampler_.reserve(real.tile, real.step, is_middle(real.box), clock_())) {
       const Seconds began = clock_();
@@ -37,7 +53,7 @@ class SpotChecker {
       sampler_.checked(clock_() - began, *reserved);
     }
     const Seconds began = clock_();
-    phase_.kernel(real);
+    run_for_real(real);
     sampler_.ran(clock_() - began);
   }
 
@@ -46,66 +62,146 @@ class SpotChecker {
   using Outcome = std::optional<grid::Rehearsal::Outcome>;
   using Place = grid::Poison::Place;
 
+  /// A run that is kept, to see whether it comes out alike once the loop has run some more.
+  struct Precedent {
+    std::unique_ptr<grid::FrozenInput> input;
+    std::int64_t bytes = 0;
+    std::uint64_t hash = 0;
+    Step repeated_in = 0;
+  };
+
   bool is_middle(const Box& box) const {
     Triple middle{};
-    std::ranges::transform(definition_->grid.extent, middle.begin(), [](Index n) { return n / 2; });
+    std::ranges::transform(definition_.grid.extent, middle.begin(), [](Index n) { return n / 2; });
     return box.contains(middle[0], middle[1], middle[2]);
+  }
+
+  /// A correct kernel may trip in every run, so ever fewer trips are followed up. A NaN stays, and
+  /// is found all the same. One that a comparison swallows is found only by a rehearsal.
+  void run_for_real(grid::KernelContext& real) {
+    constexpr std::uint64_t kOneIn = 64;
+    if (!tripwire_.run(real)) return;
+    const std::uint64_t trips = ++trips_;
+    if (trips < kOneIn || trips % kOneIn == 0) tripwire_.inspect(real);
+    const bool has_its_input =
+        std::ranges::count(phase_.uses, grid::Access::kUpdate, &grid::FieldUse::access) == 0;
+    if (has_its_input && std::has_single_bit(trips)) check(real);
   }
 
   Outcome rehearse(grid::KernelContext& real, const grid::Poison& poison,
                    const grid::Stage& stage) const {
-    grid::Rehearsal rehearsal(*definition_, phase_, real, poison, stage);
+    grid::Rehearsal rehearsal(definition_, phase_, real, poison, stage);
     try {
       return rehearsal.run();
     } catch (const std::bad_alloc&) {
       throw;
+    } catch (const std::exception& error) {
+      if (grid::is_slip(error.what())) throw;
+      return std::nullopt;
     } catch (...) {
       return std::nullopt;
     }
   }
 
-  /// A long kernel is given only the first poison.
-  void check(grid::KernelContext& real) const try {
+  /// A kernel that counts on its fields' strides writes astray in any copy that has others.
+  Outcome rehearse_watching_writes(grid::KernelContext& real) const try {
+    return rehearse(real, {}, watched(kWide));
+  } catch (const Error&) {
+    rehearse(real, {}, watched(kAsReal));
+    return rehearse(real, {}, kWide);
+  }
+
+  /// A long kernel is given only one poison each time, so they take turns.
+  void check(grid::KernelContext& real) try {
     const Seconds until = clock_() + Sampler::kBurst;
-    const Outcome clean = rehearse(real, {}, kWide);
-    for (const std::byte byte : kPoisonBytes) {
-      if (rehearse(real, {.byte = byte}, kWide) != clean) return investigate(real, byte, clean);
-      if (clock_() > until) return;
+    const Outcome clean = rehearse_watching_writes(real);
+    const std::size_t first = sampler_.is_first(real.step) ? 0 : ++later_checks_;
+    for (std::size_t tried = 0; tried < grid::kPoisons.size(); ++tried) {
+      const grid::Poison& poison = grid::kPoisons[(first + tried) % grid::kPoisons.size()];
+      if (rehearse(real, poison, kWide) != clean) investigate(real, poison, clean);
+      if (clock_() > until) break;
     }
+    if (clean && real.step > 0 && common_->has_run_loop) compare_with_precedent(real, *clean);
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
 
-  /// A difference need not come from the poison. The kernel may be impure, which is for shadows to
-  /// find, or may count on its fields' strides, which only the first of these stages keeps.
-  void investigate(grid::KernelContext& real, std::byte byte, const Outcome& clean) const {
-    accuse_if_noticed(real, byte, kAsReal);
-    const bool takes_any_strides =
-        clean && rehearse(real, {}, kWider) == clean &&
-        rehearse(real, {.byte = byte}, kWider) == rehearse(real, {.byte = byte}, kWide);
-    if (takes_any_strides) accuse_if_noticed(real, byte, kWide);
+  /// A difference need not come from the poison. The kernel may be impure, or may count on its
+  /// fields' strides, which only the first of these stages keeps.
+  void investigate(grid::KernelContext& real, const grid::Poison& poison,
+                   const Outcome& clean) const {
+    accuse_if_impure(real, clean);
+    accuse_if_noticed(real, poison, kAsReal);
+    const bool takes_any_strides = clean && rehearse(real, {}, kWider) == clean &&
+                                   rehearse(real, poison, kWider) == rehearse(real, poison, kWide);
+    if (takes_any_strides) accuse_if_noticed(real, poison, kWide);
   }
 
-  void accuse_if_noticed(grid::KernelContext& real, std::byte byte,
+  /// One change is no proof, since a node may fall sick between two runs. That fails as a kernel
+  /// does that throws, and so a second node tries.
+  void accuse_if_impure(grid::KernelContext& real, const Outcome& clean) const {
+    constexpr int kMoreRuns = 8;
+    const Outcome again = rehearse(real, {}, kWide);
+    if (!clean || !again || again == clean) return;
+    for (int run = 0; run < kMoreRuns; ++run) {
+      const Outcome later = rehearse(real, {}, kWide);
+      if (later && later != again) throw grid::unrepeatable(*again, *later);
+    }
+    throw Error("its results for the same input changed from one run to the next");
+  }
+
+  void accuse_if_noticed(grid::KernelContext& real, const grid::Poison& poison,
                          const grid::Stage& stage) const {
     const Outcome clean = rehearse(real, {}, stage);
-    const std::vector<grid::Access> access = access_of(*definition_, phase_);
+    const std::vector<grid::Access> access = access_of(definition_, phase_);
     for (std::uint32_t field = 0; field < access.size(); ++field) {
-      if (access[field] == grid::Access::kNone || definition_->fields[field].per_tile) continue;
+      if (access[field] == grid::Access::kNone || definition_.fields[field].per_tile) continue;
       for (const auto place : {Place::kBeyondHalo, Place::kUnwrittenCells}) {
-        const Outcome poisoned = rehearse(real, {field, place, byte}, stage);
+        const Outcome poisoned = rehearse(real, poison.in(field, place), stage);
         if (poisoned == clean) continue;
         const bool repeats = rehearse(real, {}, stage) == clean &&
-                             rehearse(real, {field, place, byte}, stage) == poisoned;
+                             rehearse(real, poison.in(field, place), stage) == poisoned;
         if (!repeats) return;
-        throw accusation(*definition_, phase_, field, place);
+        throw accusation(definition_, phase_, field, place);
       }
     }
   }
 
-  const std::shared_ptr<const grid::Definition> definition_;
+  /// The precedent is renewed as the job gets older, since fields often begin as zeros.
+  void compare_with_precedent(grid::KernelContext& real, const grid::Rehearsal::Outcome& clean) {
+    const std::unique_lock lock(precedent_mutex_, std::try_to_lock);
+    if (!lock || std::exchange(precedent_.repeated_in, real.step) == real.step) return;
+    if (grid::FrozenInput* const input = precedent_.input.get()) {
+      const auto differs = [&] {
+        const Outcome now = rehearse(*input, {}, kWide);
+        return now && grid::hash_of(*now) != precedent_.hash;
+      };
+      if (differs()) {
+        accuse_if_impure(*input, rehearse(*input, {}, kWide));
+        if (differs()) throw grid::hidden_state(fmt::format("in superstep {}", input->step));
+      }
+      if (real.step < 2 * input->step) return;
+    }
+    precedent_.input.reset();
+    auto& room = common_->room_for_precedents_bytes;
+    room += std::exchange(precedent_.bytes, 0);
+    const auto bytes =
+        static_cast<std::int64_t>(grid::FrozenInput::size_of(definition_, phase_, real));
+    if (bytes > room) return;
+    room -= precedent_.bytes = bytes;
+    precedent_.input = std::make_unique<grid::FrozenInput>(definition_, phase_, real);
+    precedent_.hash = grid::hash_of(clean);
+  }
+
+  const std::shared_ptr<Common> common_;
+  const grid::Definition& definition_ = *common_->definition;
+  const std::function<Seconds()>& clock_ = common_->clock;
   const grid::PhaseSpec phase_;
-  const std::function<Seconds()> clock_;
+  const grid::Tripwire tripwire_{definition_, phase_};
   Sampler sampler_;
+  std::atomic<std::size_t> later_checks_ = 0;
+  std::atomic<std::uint64_t> trips_ = 0;
+  std::mutex precedent_mutex_;
+  Precedent precedent_;
 };
 
 }  // namespace
@@ -113,14 +209,21 @@ class SpotChecker {
 std::shared_ptr<const grid::Definition> with_spot_checks(
     std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock) {
   auto checked = std::make_shared<grid::Definition>(*definition);
+  const auto common = std::make_shared<Common>(definition, clock);
   const auto wrap = [&](const grid::PhaseSpec& phase) -> grid::Kernel {
-    return [checker = std::make_shared<SpotChecker>(definition, phase, clock)](
-               grid::KernelContext& real) { checker->run(real); };
+    return [checker = std::make_shared<SpotChecker>(common, phase)](grid::KernelContext& real) {
+      checker->run(real);
+    };
   };
   for (grid::Kernel& start : checked->starts) start = wrap(as_phase(*definition, start));
   for (grid::PhaseSpec& phase : checked->phases) {
     if (phase.kernel) phase.kernel = wrap(phase);
   }
+  if (!definition->loop) return checked;
+  checked->loop = [common](grid::LoopContext& context) {
+    common->has_run_loop = true;
+    return common->definition->loop(context);
+  };
   return checked;
 }
 

@@ -134,7 +134,7 @@ def test_a_kernel_that_throws_fails_the_job(job):
 
 
 def test_an_impure_kernel_aborts_the_resize(job):
-    job.run(2, (*GAUNTLET.command(pace=0.1), "--impure"), no_balancing=True)
+    job.run(2, (*GAUNTLET.command(pace=0.1), "--by-process"), no_balancing=True)
     job.events.wait("step")
     before = job.layout()
     job.add(1)

@@ -66,6 +66,7 @@ void apply_switches(const Options& options, const Tile& tile) {
 
 std::uint64_t impurity(const Options& options) {
   static std::atomic<std::uint64_t> calls;
+  if (options.by_process) return stir(getpid(), 0);
   return options.impure ? stir(getpid(), ++calls) : 0;
 }
 

@@ -17,6 +17,7 @@ struct Options {
   double pace = 0;             ///< Node-seconds of sleep in each superstep.
   std::uint64_t throw_at = 0;  ///< The superstep in which the first tile throws.
   bool impure = false;
+  bool by_process = false;
 };
 
 struct Globals {

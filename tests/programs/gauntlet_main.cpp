@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   app.add_option("--pace", options.pace, "Node-seconds of sleep in each superstep");
   app.add_option("--throw-at", options.throw_at, "Throw in this superstep");
   app.add_flag("--impure", options.impure, "Let results depend on the process and its past");
+  app.add_flag("--by-process", options.by_process, "Let them depend on the process alone");
   CLI11_PARSE(app, argc, argv);
   return gauntlet::make_program(options).run();
 }

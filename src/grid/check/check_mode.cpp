@@ -1,7 +1,6 @@
 #include "grid/check/check_mode.hpp"
 
 #include <algorithm>
-#include <array>
 #include <exception>
 #include <string>
 #include <utility>
@@ -14,21 +13,19 @@
 namespace bellows::grid {
 namespace {
 
-// As floating-point numbers these are a NaN, which survives any arithmetic, and a large number,
-// which survives a comparison.
-constexpr std::array kPoisonBytes{std::byte{0xff}, std::byte{0x47}};
-
-void check_kernel(const Definition& definition, const PhaseSpec& phase, KernelContext& real) {
-  const Rehearsal::Outcome expected = Rehearsal(definition, phase, real, {}).run();
+/// Gives what it produced.
+Rehearsal::Outcome check_kernel(const Definition& definition, const PhaseSpec& phase,
+                                KernelContext& real) {
+  Rehearsal::Outcome expected = Rehearsal(definition, phase, real, {}).run();
   const Rehearsal::Outcome again = Rehearsal(definition, phase, real, {}).run();
-  if (const auto differs = std::ranges::mismatch(expected, again).in1; differs != expected.end()) {
-    throw Error("it is impure: two runs on the same input differed in {}", differs->first);
-  }
+  if (again != expected) throw unrepeatable(expected, again);
 
   const auto notices = [&](std::uint32_t field, Poison::Place place) {
-    return std::ranges::any_of(kPoisonBytes, [&](std::byte byte) {
+    return std::ranges::any_of(kPoisons, [&](const Poison& poison) {
+      if (place == Poison::Place::kUnwrittenCells && poison.kind != Poison::Kind::kByte)
+        return false;
       try {
-        return Rehearsal(definition, phase, real, Poison{field, place, byte}).run() != expected;
+        return Rehearsal(definition, phase, real, poison.in(field, place)).run() != expected;
       } catch (const std::exception&) {
         return true;
       }
@@ -42,11 +39,15 @@ void check_kernel(const Definition& definition, const PhaseSpec& phase, KernelCo
       if (notices(field, place)) throw accusation(definition, phase, field, place);
     }
   }
+  return expected;
 }
 
-Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec phase) {
-  return [definition = std::move(definition), phase = std::move(phase)](KernelContext& real) {
-    check_kernel(*definition, phase, real);
+Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec phase,
+                      std::function<void(KernelContext&, const Rehearsal::Outcome&)> confirm) {
+  return [definition = std::move(definition), phase = std::move(phase),
+          confirm = std::move(confirm)](KernelContext& real) {
+    const Rehearsal::Outcome outcome = check_kernel(*definition, phase, real);
+    if (confirm) confirm(real, outcome);
     fill_edges(*definition, halos_of(*definition, {&phase, 1}), real);
     phase.kernel(real);
   };
@@ -54,13 +55,22 @@ Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec ph
 
 }  // namespace
 
-std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> definition) {
+std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> definition,
+                                              const Bystander& bystander) {
   auto checked = std::make_shared<Definition>(*definition);
   checked->edges.clear();  // They too must be rehearsed before they touch the real tile.
   for (Kernel& start : checked->starts) {
-    start = checked_kernel(definition, as_phase(*definition, start));
+    start = checked_kernel(definition, as_phase(*definition, start), nullptr);
   }
-  for (PhaseSpec& phase : checked->phases) phase.kernel = checked_kernel(definition, phase);
+  for (std::uint32_t id = 0; id < checked->phases.size(); ++id) {
+    const PhaseSpec& phase = definition->phases[id];
+    const auto confirm = [=](KernelContext& real, const Rehearsal::Outcome& outcome) {
+      if (!bystander) return;
+      if (bystander(id, FrozenInput(*definition, definition->phases[id], real)) != hash_of(outcome))
+        throw hidden_state("in a process that had run only main()");
+    };
+    checked->phases[id].kernel = checked_kernel(definition, phase, confirm);
+  }
   checked->is_in_check_mode = true;
   return checked;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <span>
 #include <utility>
 
 #include "base/check.hpp"
@@ -20,6 +21,8 @@ namespace {
 // A read that strays far along any other dimension lands in the margin of another row. Along the
 // last, it would leave the copy: so there are this many more cells, rows or planes at both ends.
 constexpr std::array<Index, 3> kSpareLayers{64, 16, 8};
+// But no more than these bytes of them, or a flat tile's copy would be many times its size.
+constexpr Index kMostSpareBytes = Index{4} << 20;
 
 Bytes as_text(const std::vector<std::byte>& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
@@ -27,11 +30,38 @@ Bytes as_text(const std::vector<std::byte>& bytes) {
 
 void copy_box(const ArrayShape& from_shape, const std::byte* from, const ArrayShape& to_shape,
               std::byte* to, const Box& box) {
-  std::vector<Index> rows;
-  from_shape.for_each_row(box, [&](Index row) { rows.push_back(row); });
-  to_shape.for_each_row(box, [&, next = rows.begin()](Index row) mutable {
-    std::memcpy(to + row, from + *next++, to_shape.row_bytes(box));
-  });
+  from_shape.copy(from, box, to_shape, to, box);
+}
+
+/// Fills an array with the tile's own cells, over and over, from one that the seed picks.
+void repeat_cells(std::span<std::byte> array, std::string_view cells, std::size_t cell_bytes,
+                  std::uint64_t seed) {
+  std::size_t from = seed % (cells.size() / cell_bytes) * cell_bytes;
+  for (std::size_t to = 0; to < array.size(); from = 0) {
+    const std::size_t bytes = std::min(cells.size() - from, array.size() - to);
+    std::memcpy(array.data() + to, cells.data() + from, bytes);
+    to += bytes;
+  }
+}
+
+/// Repeats the tile's outermost cells out to the array's bounds.
+void extend_cells(const ArrayShape& shape, std::byte* array) {
+  const Box bounds = shape.relative(shape.view(array).bounds);
+  Box filled = shape.own();
+  for (int d = 0; d < 3; ++d) {
+    const auto layer = [&](Index at) {
+      Box box = filled;
+      box.lower[d] = at;
+      box.upper[d] = at + 1;
+      return box;
+    };
+    for (Index at = bounds.lower[d]; at < bounds.upper[d]; ++at) {
+      const Index nearest = std::clamp(at, filled.lower[d], filled.upper[d] - 1);
+      if (nearest != at) shape.copy(array, layer(nearest), shape, array, layer(at));
+    }
+    filled.lower[d] = bounds.lower[d];
+    filled.upper[d] = bounds.upper[d];
+  }
 }
 
 std::string describe(const Halo& halo, std::size_t dimensions) {
@@ -56,65 +86,91 @@ Rehearsal::Rehearsal(const Definition& definition, const PhaseSpec& phase, Kerne
       access_(access_of(definition, phase)),
       halos_(halos_of(definition, {&phase, 1})) {
   for (std::uint32_t field = 0; field < access_.size(); ++field) {
-    if (access_[field] != Access::kNone) copies_[field] = copy_of(field);
+    if (access_[field] == Access::kNone) continue;
+    Copy& copy = copies_[field];
+    if (definition.fields[field].per_tile) {
+      copy.list_input = real.read_list(field);
+      continue;
+    }
+    copy.shape = shape_of(field);
+    copy.input = input_of(field, copy.shape);
+    if (access_[field] >= Access::kWrite) copy.output = output_of(field, copy.shape);
   }
 }
 
-std::byte Rehearsal::filler(std::uint32_t field, Poison::Place place) const {
-  const bool is_here =
-      poison_.field.value_or(field) == field && poison_.place.value_or(place) == place;
-  return is_here ? poison_.byte : std::byte{};
+bool Rehearsal::is_poisoned(std::uint32_t field, Poison::Place place) const {
+  return poison_.field.value_or(field) == field && poison_.place.value_or(place) == place;
+}
+
+char Rehearsal::filler(std::uint32_t field, Poison::Place place) const {
+  return is_poisoned(field, place) ? static_cast<char>(poison_.byte) : '\0';
 }
 
 /// Fields whose strides are the same in the real tile have the same ones here too.
 ArrayShape Rehearsal::shape_of(std::uint32_t field) const {
-  const std::size_t dimensions = definition_.grid.extent.size();
+  const int last = static_cast<int>(definition_.grid.extent.size()) - 1;
   const FieldSpec& spec = definition_.fields[field];
   const RawView real = real_.read(field);
+  const Index guard = spec.has_fixed_layout ? 0 : stage_.guard_cells;
   Box bounds = real.bounds;
   Index layer = 1;
-  for (int d = 0; d < static_cast<int>(dimensions); ++d) {
-    bounds.lower[d] -= spec.has_fixed_layout ? 0 : stage_.guard_cells;
-    bounds.upper[d] += spec.has_fixed_layout ? 0 : stage_.guard_cells;
-    if (d > 0) layer *= bounds.size(d - 1);
+  for (int d = 0; d < last; ++d) {
+    bounds.lower[d] -= guard;
+    bounds.upper[d] += guard;
+    layer *= bounds.size(d);
   }
-  return {spec, real.box, bounds, layer * kSpareLayers.at(dimensions - 1)};
+  // The same for all fields, since a width's arrays lie a whole array apart.
+  Index widest = 1;
+  for (const FieldSpec& any : definition_.fields)
+    widest = std::max(widest, any.per_tile ? 1 : static_cast<Index>(any.element_bytes));
+  const Index affordable = kMostSpareBytes / (box.cells() / box.size(last) * widest);
+  bounds.lower[last] -= std::min(guard, affordable);
+  bounds.upper[last] += std::min(guard, affordable);
+  const Index least = real.bounds.size(last) > real.box.size(last) + 1 ? 0 : 1;
+  const Index spare = std::max(layer * std::clamp(affordable, least, kSpareLayers.at(last)),
+                               std::min(layer, kMostSpareBytes / widest / 4));
+  return {spec, real.box, bounds, spare};
 }
 
-Rehearsal::Copy Rehearsal::copy_of(std::uint32_t field) const {
+Rehearsal::Cells Rehearsal::input_of(std::uint32_t field, const ArrayShape& shape) const {
   const FieldSpec& spec = definition_.fields[field];
-  if (spec.per_tile) return {.input = real_.read_list(field)};
-
-  const std::size_t dimensions = definition_.grid.extent.size();
-  const Halo& halo = halos_[field];
-  Copy copy{.shape = shape_of(field)};
-  copy.input.assign(copy.shape.bytes(), filler(field, Poison::Place::kBeyondHalo));
-  if (access_[field] >= Access::kWrite) {
-    copy.output = copy.input;
-    const auto byte = access_[field] == Access::kWrite
-                          ? '\0'
-                          : static_cast<char>(filler(field, Poison::Place::kUnwrittenCells));
-    copy.shape.fill(copy.output.data(), copy.shape.own(), Bytes(spec.value_bytes(), byte));
-  }
-
+  const Poison poison = is_poisoned(field, Poison::Place::kBeyondHalo) ? poison_ : Poison{};
   const RawView real = real_.read(field);
   const ArrayShape from(spec, real.box, real.bounds);
-  copy_box(from, from.array_of(real), copy.shape, copy.input.data(), copy.shape.own());
-  for (const Offset& offset : offsets_of(dimensions, halo.corners)) {
-    if (!reaches(halo, offset)) continue;
-    copy_box(from, from.array_of(real), copy.shape, copy.input.data(), from.halo(offset, halo));
+  Cells input(shape.bytes());
+  std::memset(input.data(), static_cast<int>(poison.byte), input.size());
+  if (poison.kind == Poison::Kind::kOtherCells) {
+    Bytes own(from.bytes(from.own()), '\0');
+    from.gather(from.array_of(real), from.own(), own.data());
+    repeat_cells(input, own, spec.element_bytes, (step * 7919 + tile) * 104729);
   }
-  return copy;
+  copy_box(from, from.array_of(real), shape, input.data(), shape.own());
+  if (poison.kind == Poison::Kind::kNearestCells) extend_cells(shape, input.data());
+  const Halo& halo = halos_[field];
+  for (const Offset& offset : offsets_of(definition_.grid.extent.size(), halo.corners)) {
+    if (reaches(halo, offset))
+      copy_box(from, from.array_of(real), shape, input.data(), from.halo(offset, halo));
+  }
+  return input;
 }
 
-Rehearsal::Array& Rehearsal::destination(std::uint32_t field, Copy& copy) const {
+Rehearsal::Cells Rehearsal::output_of(std::uint32_t field, const ArrayShape& shape) const {
+  Cells output(shape.bytes());
+  std::memset(output.data(), filler(field, Poison::Place::kBeyondHalo), output.size());
+  const char byte =
+      access_[field] == Access::kWrite ? '\0' : filler(field, Poison::Place::kUnwrittenCells);
+  shape.fill(output.data(), shape.own(), Bytes(definition_.fields[field].value_bytes(), byte));
+  return output;
+}
+
+Rehearsal::Cells& Rehearsal::destination(std::uint32_t field, Copy& copy) const {
   return access_[field] >= Access::kWrite ? copy.output : copy.input;
 }
 
-RawView Rehearsal::view(std::uint32_t field, Array& array, bool is_writing) const {
+RawView Rehearsal::view(std::uint32_t field, Cells& cells, bool is_writing) const {
   const Halo* halo =
       allowance(definition_.fields[field], access_[field], halos_[field], is_writing);
-  return copies_.at(field).shape.view(array.data(), halo);
+  return copies_.at(field).shape.view(cells.data(), halo);
 }
 
 // Each of the next five asks the real context first, which throws if the phase did not declare it.
@@ -131,17 +187,18 @@ RawView Rehearsal::write(std::uint32_t field) {
 
 const std::vector<std::byte>& Rehearsal::read_list(std::uint32_t field) {
   real_.read_list(field);
-  return copies_.at(field).input;
+  return copies_.at(field).list_input;
 }
 
 std::vector<std::byte>& Rehearsal::write_list(std::uint32_t field) {
   real_.write_list(field);
-  return destination(field, copies_.at(field));
+  Copy& copy = copies_.at(field);
+  return access_[field] >= Access::kWrite ? copy.list_output : copy.list_input;
 }
 
 std::byte* Rehearsal::partial(std::uint32_t reduction) {
   real_.partial(reduction);
-  Array& partial = partials_[reduction];
+  List& partial = partials_[reduction];
   if (partial.empty()) partial = identity_of(definition_.reductions[reduction]);
   return partial.data();
 }
@@ -150,47 +207,84 @@ void Rehearsal::emit(std::string_view line) {
   output_.append(line).push_back('\n');
 }
 
-/// With what the kernel may change undone, the copy must be as it began.
-void Rehearsal::check_writes(std::uint32_t field, Copy copy) const {
-  const FieldSpec& spec = definition_.fields[field];
-  Copy original = copy_of(field);
-  if (access_[field] > Access::kRead && spec.per_tile) {
-    destination(field, copy) = destination(field, original);
-  } else if (access_[field] > Access::kRead) {
-    const Box free =
-        spec.has_fixed_layout ? copy.shape.relative(real_.read(field).bounds) : copy.shape.own();
-    copy_box(copy.shape, destination(field, original).data(), copy.shape,
-             destination(field, copy).data(), free);
-  }
+/// The cells of an array that the kernel may have changed.
+std::optional<Box> Rehearsal::writable(std::uint32_t field, bool is_destination) const {
+  const ArrayShape& shape = copies_.at(field).shape;
+  const bool is_harmless =
+      access_[field] > Access::kRead && stage_.forbids == Stage::Forbids::kHarmfulWrites;
+  if (is_harmless || (is_destination && definition_.fields[field].has_fixed_layout))
+    return shape.relative(real_.read(field).bounds);
+  return is_destination ? std::optional(shape.own()) : std::nullopt;
+}
+
+/// With what the kernel may change carried over, it must be as it began.
+bool Rehearsal::has_spoilt_input(std::uint32_t field, const Copy& copy) const {
+  Cells before = input_of(field, copy.shape);
+  const auto carry_over = [&](const Box& cells) {
+    copy_box(copy.shape, copy.input.data(), copy.shape, before.data(), cells);
+  };
+  if (const auto cells = writable(field, access_[field] == Access::kUpdate)) carry_over(*cells);
   const bool has_edges = std::ranges::count(definition_.edges, field, &EdgeSpec::field) > 0;
   for (const Offset& offset : offsets_of(definition_.grid.extent.size(), true)) {
     const auto is_beyond = [&](int d) {
       return offset[d] != 0 && touches(definition_.grid, box, d, offset[d]);
     };
-    if (!has_edges || !(is_beyond(0) || is_beyond(1) || is_beyond(2))) continue;
-    copy_box(copy.shape, original.input.data(), copy.shape, copy.input.data(),
-             copy.shape.halo(offset, halos_[field]));
+    if (has_edges && (is_beyond(0) || is_beyond(1) || is_beyond(2)))
+      carry_over(copy.shape.halo(offset, halos_[field]));
   }
-  if (copy.input != original.input || copy.output != original.output) {
-    throw Error("it wrote to '{}' outside the tile's own cells, or through read()", spec.name);
+  return std::memcmp(copy.input.data(), before.data(), before.size()) != 0;
+}
+
+/// It uses the output up, so that its memory is free for the check of the input.
+bool Rehearsal::has_spoilt_output(std::uint32_t field, Copy& copy) const {
+  Cells output = std::move(copy.output);
+  const char byte = filler(field, Poison::Place::kBeyondHalo);
+  copy.shape.fill(output.data(), writable(field, true).value_or(copy.shape.own()),
+                  Bytes(definition_.fields[field].value_bytes(), byte));
+  return static_cast<char>(output.front()) != byte ||
+         std::memcmp(output.data(), output.data() + 1, output.size() - 1) != 0;
+}
+
+void Rehearsal::check_writes(std::uint32_t field, Copy& copy) const {
+  const FieldSpec& spec = definition_.fields[field];
+  const Access access = access_[field];
+  bool has_written = false;
+  if (spec.per_tile) {
+    const bool matters =
+        access == Access::kRead ||
+        (access >= Access::kWrite && stage_.forbids == Stage::Forbids::kStrayWrites);
+    has_written = matters && copy.list_input != real_.read_list(field);
+  } else {
+    has_written = (access >= Access::kWrite && has_spoilt_output(field, copy)) ||
+                  has_spoilt_input(field, copy);
   }
+  if (!has_written) return;
+  if (access == Access::kRead) {
+    throw slip(fmt::format(
+        "it wrote to '{}', which its phase only reads: declare updates(), or work on a copy",
+        spec.name));
+  }
+  throw slip(
+      fmt::format("it wrote to '{}' outside the tile's own cells, or through read()", spec.name));
 }
 
 /// What the kernel made of a field.
-Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) const {
+Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) {
   const FieldSpec& spec = definition_.fields[field];
-  if (stage_.forbids_stray_writes) check_writes(field, copy);
-  if (access_[field] == Access::kRead) return {};
-  Array result = std::move(destination(field, copy));
-  if (!spec.per_tile) {
-    Array packed(copy.shape.bytes(copy.shape.own()));
-    copy.shape.gather(result.data(), copy.shape.own(), reinterpret_cast<char*>(packed.data()));
-    result = std::move(packed);
+  Bytes result;
+  if (access_[field] > Access::kRead && spec.per_tile) {
+    result = as_text(write_list(field));
+  } else if (access_[field] > Access::kRead) {
+    result.resize(copy.shape.bytes(copy.shape.own()));
+    copy.shape.gather(destination(field, copy).data(), copy.shape.own(), result.data());
   }
+  if (stage_.forbids != Stage::Forbids::kNoWrites) check_writes(field, copy);
+  copy = {};
   if (spec.clear_padding != nullptr) {
-    spec.clear_padding(result.data(), result.size() / spec.value_bytes());
+    spec.clear_padding(reinterpret_cast<std::byte*>(result.data()),
+                       result.size() / spec.value_bytes());
   }
-  return as_text(result);
+  return result;
 }
 
 Rehearsal::Outcome Rehearsal::run() {
@@ -206,6 +300,12 @@ Rehearsal::Outcome Rehearsal::run() {
     if (values != identity_of(definition_.reductions[reduction])) reductions += as_text(values);
   }
   return outcome;
+}
+
+std::uint64_t hash_of(const Rehearsal::Outcome& outcome) {
+  std::uint64_t hash = 0;
+  for (const auto& [name, bytes] : outcome) hash = hash * 31 + std::hash<Bytes>()(bytes);
+  return hash;
 }
 
 PhaseSpec as_phase(const Definition& definition, Kernel start) {
@@ -234,6 +334,19 @@ Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint
                   ".depth{}",
                   name, describe(halo, definition.grid.extent.size()), halo.corners ? "with" : "no",
                   halo.corners ? "" : ", or .corners = true"));
+}
+
+Error unrepeatable(const Rehearsal::Outcome& one, const Rehearsal::Outcome& other) {
+  const auto differs = std::ranges::mismatch(one, other).in1;
+  BELLOWS_CHECK(differs != one.end());
+  return impurity(fmt::format("two runs on the same input differed in {}", differs->first));
+}
+
+Error hidden_state(std::string_view when) {
+  return impurity(fmt::format(
+      "the same input gave other results {}, so it reads a variable that the loop or another "
+      "kernel sets: keep that in the globals",
+      when));
 }
 
 }  // namespace bellows::grid

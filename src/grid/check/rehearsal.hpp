@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <new>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,22 +17,41 @@
 
 namespace bellows::grid {
 
-/// A byte to put where a correct kernel cannot notice it. All other such places hold zeros.
+/// What to put where a correct kernel cannot notice it. All other such places hold zeros.
 struct Poison {
   enum class Place : std::uint8_t { kBeyondHalo, kUnwrittenCells };
+  /// One byte all over; or beyond the halo, the tile's own cells: the nearest, or any.
+  enum class Kind : std::uint8_t { kByte, kNearestCells, kOtherCells };
 
+  Kind kind = Kind::kByte;
+  std::byte byte{};
   std::optional<std::uint32_t> field;  ///< None: in every field.
   std::optional<Place> place;          ///< None: in both.
-  std::byte byte{};
+
+  Poison in(std::uint32_t one_field, Place one_place) const {
+    return {kind, byte, one_field, one_place};
+  }
 };
+
+/// As floating-point numbers the bytes are a NaN, which survives arithmetic, and two that survive a
+/// minimum or a maximum. But they fail a test for a label, or for a like value, just as zeros do.
+/// Only the program's own values pass that.
+inline constexpr std::array kPoisons{
+    Poison{.byte = std::byte{0xff}}, Poison{.kind = Poison::Kind::kOtherCells},
+    Poison{.kind = Poison::Kind::kNearestCells}, Poison{.byte = std::byte{0x47}},
+    Poison{.byte = std::byte{0xc7}}};
 
 /// How a rehearsal lays out its copies.
 struct Stage {
+  /// Which writes are an error. The harmless ones are to the margin, or the old values, of a field
+  /// that the phase changes, since the real tile keeps neither.
+  enum class Forbids : std::uint8_t { kNoWrites, kHarmfulWrites, kStrayWrites };
+
   /// How many cells lie around each copy, beyond those that the real tile has. With none, a copy
   /// has the real strides, and there is spare room only before its first row and after its last.
   /// So it always is for a field whose layout is fixed.
   Index guard_cells = 4;
-  bool forbids_stray_writes = true;
+  Forbids forbids = Forbids::kStrayWrites;
 };
 
 /// A run of a kernel on private copies of a tile, which leaves the tile as it was.
@@ -42,7 +63,7 @@ class Rehearsal final : public KernelContext {
   Rehearsal(const Definition& definition, const PhaseSpec& phase, KernelContext& real,
             const Poison& poison, const Stage& stage = {});
 
-  /// Throws what the kernel throws, and Error if it wrote where it may not.
+  /// Throws what the kernel throws, and a slip if it wrote where it may not.
   Outcome run();
 
   RawView read(std::uint32_t field) override;
@@ -53,21 +74,42 @@ class Rehearsal final : public KernelContext {
   void emit(std::string_view line) override;
 
  private:
-  using Array = std::vector<std::byte>;
+  /// Aligned as a real tile's are. A library's sums can depend on that, and would seem impure.
+  template <class T>
+  struct OnCacheLine {
+    using value_type = T;  // NOLINT(readability-identifier-naming)
+    static constexpr std::align_val_t kLine{64};
 
+    T* allocate(std::size_t count) {
+      return static_cast<T*>(operator new(count * sizeof(T), kLine));
+    }
+    void deallocate(T* items, std::size_t) { operator delete(items, kLine); }
+    bool operator==(const OnCacheLine&) const = default;
+  };
+  using Cells = std::vector<std::byte, OnCacheLine<std::byte>>;
+  using List = std::vector<std::byte>;
+
+  /// The outputs are unused if the field is updated in place.
   struct Copy {
     ArrayShape shape;
-    Array input;
-    Array output;  ///< Unused if the field is updated in place.
+    Cells input;
+    Cells output;
+    List list_input;
+    List list_output;
   };
 
   ArrayShape shape_of(std::uint32_t field) const;
-  Copy copy_of(std::uint32_t field) const;
-  std::byte filler(std::uint32_t field, Poison::Place place) const;
-  RawView view(std::uint32_t field, Array& array, bool is_writing) const;
-  Array& destination(std::uint32_t field, Copy& copy) const;
-  void check_writes(std::uint32_t field, Copy copy) const;
-  Bytes take_result(std::uint32_t field, Copy& copy) const;
+  bool is_poisoned(std::uint32_t field, Poison::Place place) const;
+  char filler(std::uint32_t field, Poison::Place place) const;
+  Cells input_of(std::uint32_t field, const ArrayShape& shape) const;
+  Cells output_of(std::uint32_t field, const ArrayShape& shape) const;
+  RawView view(std::uint32_t field, Cells& cells, bool is_writing) const;
+  Cells& destination(std::uint32_t field, Copy& copy) const;
+  std::optional<Box> writable(std::uint32_t field, bool is_destination) const;
+  bool has_spoilt_input(std::uint32_t field, const Copy& copy) const;
+  bool has_spoilt_output(std::uint32_t field, Copy& copy) const;
+  void check_writes(std::uint32_t field, Copy& copy) const;
+  Bytes take_result(std::uint32_t field, Copy& copy);
 
   const Definition& definition_;
   const PhaseSpec& phase_;
@@ -77,9 +119,12 @@ class Rehearsal final : public KernelContext {
   std::vector<Access> access_;
   std::vector<Halo> halos_;
   std::map<std::uint32_t, Copy> copies_;
-  std::map<std::uint32_t, Array> partials_;
+  std::map<std::uint32_t, List> partials_;
   Bytes output_;
 };
+
+/// Only for comparing the runs of one binary on one machine.
+std::uint64_t hash_of(const Rehearsal::Outcome& outcome);
 
 /// A start kernel as a phase that updates everything and has no halos.
 PhaseSpec as_phase(const Definition& definition, Kernel start);
@@ -87,5 +132,11 @@ PhaseSpec as_phase(const Definition& definition, Kernel start);
 /// What to say of a kernel that noticed poison in this place.
 Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
                  Poison::Place place);
+
+/// Of a kernel whose two runs, one after the other, had these outcomes.
+Error unrepeatable(const Rehearsal::Outcome& one, const Rehearsal::Outcome& other);
+
+/// Of one that gave another outcome for the same input at some other time or place.
+Error hidden_state(std::string_view when);
 
 }  // namespace bellows::grid

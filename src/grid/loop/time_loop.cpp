@@ -1,10 +1,13 @@
 #include "grid/loop/time_loop.hpp"
 
+#include <bit>
 #include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "base/check.hpp"
 #include "grid/loop/loop_run.hpp"
+#include "grid/slip.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -21,9 +24,38 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
          run.decision().globals == globals;
 }
 
+Error contradiction() {
+  return impurity(
+      "it decided otherwise when an iteration was run again, so it keeps a variable of its own "
+      "between iterations: keep that in the globals");
+}
+
 }  // namespace
 
+bool is_same_course(const Decision& one, const Decision& other) {
+  return std::tie(one.phase, one.globals, one.trail) ==
+         std::tie(other.phase, other.globals, other.trail);
+}
+
+struct TimeLoop::Question {
+  Step step = 0;
+  std::uint32_t phase = 0;
+  std::string_view globals;
+  std::string_view trail;
+  const Partial& total;
+};
+
+struct TimeLoop::Precedent {
+  Step step = 0;
+  std::uint32_t phase = 0;
+  Bytes globals;
+  Bytes trail;
+  Partial total;
+  Decision decision;
+};
+
 TimeLoop::~TimeLoop() {
+  delete precedent_.load();
   delete kept_.load();
 }
 
@@ -38,6 +70,7 @@ Decision TimeLoop::keep(std::unique_ptr<LoopRun> run) const {
 }
 
 Decision TimeLoop::begin(const Partial& start) const {
+  if (has_begun_.exchange(true)) is_interrupted_ = true;
   return run_user_code(call(0), [&] {
     wire::Trail trail;
     std::vector<std::uint32_t> reductions(start.columns().size());
@@ -54,19 +87,63 @@ Decision TimeLoop::begin(const Partial& start) const {
 Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globals,
                           std::string_view trail, const Partial& total) const {
   return run_user_code(call(step), [&] {
+    if (has_contradicted_itself_) throw contradiction();
     std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
     if (!run || !is_at(*run, step - 1, phase, globals) || run->decision().trail != trail) {
-      run = std::make_unique<LoopRun>(definition_, globals, parse(trail));
-      if (!run->replay(step - 1, false) || !is_at(*run, step - 1, phase, globals)) {
-        throw Error("it is impure: it took another course when its iteration was run again");
-      }
+      run.reset();
+      is_interrupted_ = true;
     }
-    run->advance(total);
-    return keep(std::move(run));
+    const Question question{step, phase, globals, trail, total};
+    Decision decision = answer(question, run);
+    remember(question, decision);
+    if (is_interrupted_) check_precedent(decision);
+    if (decision.phase) delete kept_.exchange(run.release());
+    return decision;
   });
 }
 
+/// Goes on with `run`, or if that is null, replays a new one.
+Decision TimeLoop::answer(const Question& question, std::unique_ptr<LoopRun>& run) const {
+  const auto& [step, phase, globals, trail, total] = question;
+  if (!run) {
+    run = std::make_unique<LoopRun>(definition_, globals, parse(trail));
+    if (!run->replay(step - 1, false) || !is_at(*run, step - 1, phase, globals)) {
+      has_contradicted_itself_ = true;
+      throw contradiction();
+    }
+  }
+  run->advance(total);
+  return run->take_decision();
+}
+
+void TimeLoop::remember(const Question& question, const Decision& decision) const {
+  if (precedent_ != nullptr) return;
+  const auto& [step, phase, globals, trail, total] = question;
+  if (decision.phase && parse(decision.trail).iteration() == parse(trail).iteration()) return;
+  auto first = std::make_unique<const Precedent>(
+      Precedent{step,
+                phase,
+                Bytes(globals),
+                Bytes(trail),
+                total,
+                {.phase = decision.phase, .globals = decision.globals, .trail = decision.trail}});
+  const Precedent* none = nullptr;
+  if (precedent_.compare_exchange_strong(none, first.get())) std::ignore = first.release();
+}
+
+void TimeLoop::check_precedent(const Decision& decision) const {
+  const Precedent* const first = precedent_;
+  if (first == nullptr || (decision.phase && !std::has_single_bit(++decisions_since_))) return;
+  std::unique_ptr<LoopRun> run;
+  const Decision again =
+      answer({first->step, first->phase, first->globals, first->trail, first->total}, run);
+  if (is_same_course(again, first->decision)) return;
+  has_contradicted_itself_ = true;
+  throw contradiction();
+}
+
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {
+  is_interrupted_ = true;
   return run_user_code(call(step), [&] {
     globals = globals.substr(0, definition_.first_globals.size());
     wire::Trail trail = parse(bytes);

@@ -12,9 +12,16 @@ namespace bellows::grid {
 
 class LoopRun;
 
+/// Whatever they emitted.
+bool is_same_course(const Decision& one, const Decision& other);
+
 /// A program's loop as a pure function, from one decision and a superstep's totals to the next
 /// decision. Asked in order, it goes on with the run that it has kept; otherwise it replays. See
 /// Engine for the calls. Thread-safe.
+///
+/// A body that keeps a variable of its own between iterations is right only in a process that makes
+/// each decision once. In any other, an early decision is made again now and then, and always
+/// before the job may end. If that comes out otherwise, this throws a slip from then on.
 class TimeLoop {
  public:
   /// The definition must outlive this.
@@ -29,10 +36,22 @@ class TimeLoop {
   Call call(Step step) const;
 
  private:
+  struct Question;
+  struct Precedent;
+
+  Decision answer(const Question& question, std::unique_ptr<LoopRun>& run) const;
+  void remember(const Question& question, const Decision& decision) const;
+  void check_precedent(const Decision& decision) const;
   Decision keep(std::unique_ptr<LoopRun> run) const;
 
   const Definition& definition_;
   mutable std::atomic<LoopRun*> kept_ = nullptr;  ///< Owned. A caller takes it out to use it.
+  /// Owned, and set once: the first decision here that ended an iteration.
+  mutable std::atomic<const Precedent*> precedent_ = nullptr;
+  mutable std::atomic<bool> has_begun_ = false;
+  mutable std::atomic<bool> is_interrupted_ = definition_.is_in_check_mode;
+  mutable std::atomic<std::uint64_t> decisions_since_ = 0;
+  mutable std::atomic<bool> has_contradicted_itself_ = false;
 };
 
 }  // namespace bellows::grid

@@ -1,6 +1,7 @@
 #include "grid/tile/live_tile.hpp"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <utility>
@@ -91,11 +92,12 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
   return partial;
 }
 
+/// Of the fields that have just changed. The others were compared when they last did.
 void LiveTile::add_seams(Partial& partial) const {
   const Definition& definition = *blueprint_->definition;
-  if (!definition.is_in_check_mode && !is_seam_checked(step_)) return;
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {
     const FieldSpec& spec = definition.fields[field];
+    if (versions_[field].step != step_ || spec.staggered == std::array<bool, 3>{}) continue;
     partial.add_seams(spec.name, seam_term(blueprint_->tiling, id_, spec, shapes_[field],
                                            fields_[field].cells.data()));
   }

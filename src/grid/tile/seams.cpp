@@ -4,13 +4,6 @@
 
 namespace bellows::grid {
 
-bool is_seam_checked(Step step) {
-  constexpr Step kFirst = 16;
-  constexpr std::uint64_t kOneIn = 64;
-  // At a fixed interval, it could fall on the same phase of every iteration.
-  return step <= kFirst || hash_bytes("", step) % kOneIn == 0;
-}
-
 // A periodic edge is left out. It is a seam in every tiling, and in an MPI code too, and its two
 // sides often differ in the last bit, as sin(0) and sin(2 pi) do.
 std::uint64_t seam_term(const Tiling& tiling, TileId tile, const FieldSpec& field,

@@ -13,10 +13,6 @@
 // its own.
 namespace bellows::grid {
 
-/// Whether tiles compare their seams after this superstep. To do so after all would cost a few
-/// percent, and a mistake seldom comes only once.
-bool is_seam_checked(Step step);
-
 /// A tile's term in a wrapping sum that is zero if all tiles agree on one field.
 std::uint64_t seam_term(const Tiling& tiling, TileId tile, const FieldSpec& field,
                         const ArrayShape& shape, const std::byte* cells);

@@ -65,6 +65,13 @@ TEST(CheckMode, CatchesReadsOutsideTheDeclaredHalo) {
               caught);
 }
 
+TEST(CheckMode, CatchesACornerThatIsOnlyCompared) {
+  EXPECT_THAT(checking([](auto in, auto out, Index i, Index j) {
+                out(i, j) = in(i, j) == 5 && in(i + 1, j + 1) == 5 ? 6 : 5;
+              }),
+              throws_error("superstep 2", "no corners"));
+}
+
 TEST(CheckMode, CatchesUnwrittenCellsAndStrayWrites) {
   EXPECT_THAT(checking([](auto, auto out, Index i, Index j) {
                 if (i != 5 || j != 6) out(i, j) = 1;

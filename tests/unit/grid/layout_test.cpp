@@ -247,6 +247,7 @@ TEST(Layouts, TilesThatDifferOnAStaggeredPointStopTheJob) {
   EXPECT_THAT(forgetting(0, 0, false), throws_error("staggered field 'u'"));
   EXPECT_THAT(forgetting(3, 3, false), throws_error("superstep 3", "staggered field 'u'"));
   EXPECT_THAT(forgetting(500, 1000, false), throws_error("staggered field 'u'"));
+  EXPECT_THAT(forgetting(500, 500, false), throws_error("superstep 500", "staggered field 'u'"));
   EXPECT_THAT(forgetting(500, 500, true), throws_error("superstep 500", "staggered field 'u'"));
 }
 

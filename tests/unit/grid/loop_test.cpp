@@ -197,6 +197,32 @@ TEST_F(TimeLoop, AShortLastTimeStepIsNotTakenForAWholeOne) {
   EXPECT_THAT(run.output, ElementsAre("10=10", "13=13", "23=23", "30=30"));
 }
 
+TEST_F(TimeLoop, ABodyThatKeepsItsOwnTimeFinishesOnlyIfItIsNeverInterrupted) {
+  const auto fresh_process = [this] {
+    return engine([this, time = std::make_shared<int>(0)](auto& loop) {
+      loop.run(add);
+      return ++*time < 41;
+    });
+  };
+  Job steady(fresh_process());
+  steady.finish();
+  EXPECT_EQ(steady.step, 41);
+
+  Job handed_over(fresh_process());
+  while (handed_over.step < 10) handed_over.advance();
+  handed_over.engine = fresh_process();
+  const auto caught = throws_error("the loop", "a variable of its own", "in doubt");
+  EXPECT_THAT([&] { handed_over.finish(); }, caught);
+
+  Job rolled_back(fresh_process());
+  rolled_back.advance();
+  const Decision saved = rolled_back.decision;
+  while (rolled_back.step < 10) rolled_back.advance();
+  rolled_back.step = 1;
+  rolled_back.decision = saved;
+  EXPECT_THAT([&] { rolled_back.finish(); }, caught);
+}
+
 TEST_F(TimeLoop, MistakesAreNamed) {
   const auto running = [this](const Body& body) {
     return [=, this] { Job(engine(body)).finish(); };

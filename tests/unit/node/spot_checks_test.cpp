@@ -121,8 +121,81 @@ TEST_F(SpotChecks, CheckALongKernelOnceAndThenWithinTheirShare) {
   EXPECT_LE(runs, kPlainRuns + kPlainRuns / 1000 + 2);
 }
 
-TEST_F(SpotChecks, DoNotBlameTheHaloForAnImpureKernelOrOneThatCountsOnItsStrides) {
-  EXPECT_NO_THROW(late_phase<int>({1}, [&](auto&, auto, Index, Index) { return runs; })());
+TEST_F(SpotChecks, CatchAReadThatOnlyATestForALabelOrALikeValueSees) {
+  const auto running = [this](auto matches) {
+    Program<> program({.extent = {12, 12}});
+    const auto u = program.field<int>("u");
+    program.start([=](auto& tile) {
+      tile.for_each([&](Index i, Index j, Index) { tile.write(u)(i, j) = 100 + (i * i + j) % 3; });
+    });
+    program.phase("p").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
+      const auto in = tile.read(u);
+      tile.for_each([&](Index i, Index j, Index) {
+        tile.write(u)(i, j) = matches(in(i, j), in(i + 1, j + 1)) ? 1 : 0;
+      });
+    });
+    return [this, definition = repeated(program, 1)] { run(definition); };
+  };
+  EXPECT_THAT(running([](int own, int corner) { return corner == own + 1; }),
+              throws_error("no corners"));
+  EXPECT_THAT(running([](int own, int corner) { return corner == own; }),
+              throws_error("no corners"));
+}
+
+TEST_F(SpotChecks, CatchACornerThatIsReadInOneSuperstepThoughNoneIsSampled) {
+  const auto once = [](auto value) {
+    return [=](auto& tile, auto in, Index i, Index j) {
+      return tile.step() == 107 ? value(in(i + 1, j + 1)) : in(i, j);
+    };
+  };
+  const auto plus = once([](auto corner) { return corner + 1; });
+  const auto caught = throws_error("superstep 107", "'u'", ".corners = true");
+  EXPECT_THAT(late_phase<double>({1}, plus, 10, 120), caught);
+  EXPECT_THAT(late_phase<float>({2}, plus, 10, 120), caught);
+  const auto compared = once([](float corner) { return corner < 1 ? 1.0F : 2.0F; });
+  EXPECT_THAT(late_phase<float>({1}, compared, 0, 120), caught);
+  EXPECT_NO_THROW(late_phase<double>({1, true}, plus, 10, 120)());
+  const auto invalid = [](auto&, auto in, Index i, Index j) { return in(i, j) / in(i, j); };
+  EXPECT_NO_THROW(late_phase<double>({1}, invalid, 0, 120)());
+}
+
+TEST_F(SpotChecks, CatchAWriteToWhatIsOnlyReadButNotOneToTheMarginOfWhatIsChanged) {
+  const auto writing = [this](bool is_declared, Index beyond) {
+    Program<> program({.extent = {12, 12}});
+    const auto u = program.field<double>("u");
+    auto phase = program.phase("p");
+    if (is_declared) phase.updates(u);
+    phase.reads(u, {.depth = 1}).kernel([=](auto& tile) {
+      *const_cast<double*>(tile.read(u).at(tile.box().lower[0] - beyond, tile.box().lower[1])) = 1;
+    });
+    return [this, definition = repeated(program, 1)] { run(definition); };
+  };
+  EXPECT_THAT(writing(false, 0), throws_error("'u', which its phase only reads"));
+  EXPECT_THAT(writing(false, 1), throws_error("'u', which its phase only reads"));
+  EXPECT_NO_THROW(writing(true, 1)());
+}
+
+TEST_F(SpotChecks, CatchAnImpureKernelButLeaveOneChangeToASecondNode) {
+  EXPECT_THAT(late_phase<int>({1}, [&](auto&, auto, Index, Index) { return runs; }),
+              throws_error("impure", "in 'u'", "in doubt"));
+  tile_shape = {12, 12, 1};
+  runs = 0;
+  EXPECT_THAT(late_phase<int>({1}, [&](auto&, auto, Index, Index) { return runs > 1; }),
+              testing::ThrowsMessage<Error>(testing::EndsWith("from one run to the next")));
+}
+
+TEST_F(SpotChecks, TakeLittleMoreMemoryThanAFlatTile) {
+  Program<> program({.extent = {1024, 1024, 1}});
+  const auto u = program.field<double>("u");
+  Index most_planes = 0;
+  program.phase("p").reads(u, {.depth = 1}).kernel([&](auto& tile) {
+    most_planes = std::max(most_planes, tile.read(u).bounds().size(2));
+  });
+  run(repeated(program, 1), {1024, 1024, 1});
+  EXPECT_EQ(most_planes, 3);
+}
+
+TEST_F(SpotChecks, DoNotBlameAKernelThatCountsOnItsStrides) {
   const auto below = [](auto& tile, auto in, Index i, Index j) {
     const Box& box = tile.box();
     return in.data()[i - box.lower[0] + (j + 1 - box.lower[1]) * (box.size(0) + 2)] + 1;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/slip.hpp"
 #include "protocol/work/save/shelving.hpp"
 
 namespace bellows::protocol {
@@ -225,8 +226,12 @@ Replicas::Visit Saves::pin_visit(TileId tile) {
   const bool has_room = room != nullptr;
   const auto snapshot = std::make_shared<std::optional<Snapshot>>();
   const auto copy = std::make_shared<std::optional<store::Copy>>();
+  // A shadow that differs from its owner's copy is for the resize to judge.
+  const bool is_own = owner_of(*duty_->source, tile) == context_.self();
   const auto to_shelf = [=, is_in_place = duty_->order.in_place()] {
     auto taken = *std::exchange(*snapshot, std::nullopt);
+    if (is_own) check_unchanged(taken);
+    taken.unchanged.clear();
     return is_in_place ? leave_in_place(std::move(taken)) : shelve(std::move(taken), *shelf);
   };
   auto work = [=, room = std::move(room), earlier = copies_.newest(tile),
@@ -253,6 +258,8 @@ void Saves::pull_what_cannot_be_pinned() {
 }
 
 void Saves::hold(std::uint64_t save, TileId tile, Result<store::Copy> copy) {
+  if (grid::is_slip(copy.error))
+    return context_.report_fault(copy.error, context_.order().cursor().step());
   if (!duty_ || duty_->order.id() != save) return;
   if (!copy.value) {
     const bool is_needed_here = owner_of(*duty_->target, tile) == context_.self() ||

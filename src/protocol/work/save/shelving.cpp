@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "grid/slip.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -39,10 +40,27 @@ Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
   for (std::uint32_t field = 0; field < field_count; ++field) {
     if (has_version(earlier, field, tile.version(field))) {
       copy.fields.push_back(earlier.fields[field]);
+      unchanged[field] = tile.pin(field);
     } else {
       copy.fields.push_back({tile.version(field), nullptr});
       changed[field] = tile.pin(field);
     }
+  }
+}
+
+void check_unchanged(const Snapshot& snapshot) {
+  const store::Copy& copy = snapshot.copy;
+  for (const auto& [field, pinned] : snapshot.unchanged) {
+    const Buffer live = pinned.copy->peek();
+    const store::Blob& earlier = *copy.fields[field].blob;
+    if (hash_bytes(live.text()) == earlier.hash()) continue;
+    // Neither a damaged copy nor a wrong hash is the program's doing.
+    if (fetch_checked(copy.tile, earlier).text() == live.text()) continue;
+    throw grid::slip(fmt::format(
+        "field number {} (from 1, as declared) of tile {} changed between supersteps {} and {}, in "
+        "which no phase changes it: if the node's memory is sound, a kernel writes what it only "
+        "reads",
+        field + 1, copy.tile, pinned.version, copy.step));
   }
 }
 

@@ -21,9 +21,15 @@ struct Snapshot {
 
   store::Copy copy;  ///< Lacks the blobs of the fields that have changed.
   std::map<std::uint32_t, grid::PinnedField> changed;
+  std::map<std::uint32_t, grid::PinnedField> unchanged;
 
   std::shared_ptr<void> room;  ///< On the shelf, if it was claimed.
 };
+
+/// Throws a slip if a field that no phase has changed is no longer what its earlier copy holds. The
+/// arrays of C and Fortran can be written whatever a phase declares, and the save would not have
+/// it.
+void check_unchanged(const Snapshot& snapshot);
 
 store::Copy shelve(Snapshot snapshot, store::Shelf& shelf);
 /// For a tile that has stopped computing, on a node whose shelf will take nothing more.

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/types.hpp"
+#include "bellows/detail/definition.hpp"
+#include "grid/tiling.hpp"
+
+namespace bellows::grid {
+
+/// Catches a kernel that computes with an undeclared corner, in every run and not in a sample.
+///
+/// The corners of a real tile that no phase declares hold a signalling NaN. The processor raises
+/// its flag for an invalid operation when a kernel computes with one, and hands the NaN's payload
+/// on to the result. It works for fields of float or double, and costs nothing in the kernel's
+/// loops.
+class Tripwire {
+ public:
+  /// Both must outlive it.
+  Tripwire(const Definition& definition, const PhaseSpec& phase);
+
+  /// Runs the phase's kernel on the real tile. Gives whether it may have touched a corner. A
+  /// correct kernel can raise the flag too.
+  bool run(KernelContext& real) const;
+
+  /// After run(): throws a slip if the payload has reached any of the results.
+  void inspect(KernelContext& real) const;
+
+ private:
+  struct Wire {
+    std::uint32_t field = 0;
+    Halo halo;
+    std::vector<Offset> corners;
+    Bytes value;
+  };
+
+  void lay(const Wire& wire, const RawView& view) const;
+
+  const Definition& definition_;
+  const PhaseSpec& phase_;
+  std::vector<Wire> wires_;
+};
+
+}  // namespace bellows::grid

@@ -1,0 +1,90 @@
+"""Common slips in a program. None may end as a success with wrong numbers."""
+
+import os
+import subprocess
+
+import pytest
+from harness import program, wait_until
+
+
+def start(job, slip, steps=10**6, **options):
+    job.start("abc", program("slipper", slip, steps), tile="16,16", no_balancing=True, **options)
+
+
+def ending(job):
+    wait_until(lambda: job.events.all("finished") or job.events.all("failed"), "the job to end")
+    return (job.events.all("finished") + job.events.all("failed"))[0]
+
+
+def expect_stop(job, *words):
+    end = ending(job)
+    assert end["event"] == "failed", end
+    assert all(word in end["why"] for word in (*words, "in doubt")), end["why"]
+    assert not job.events.all("sick") and not job.events.all("set_aside")
+    assert all(node.wait() != 0 for node in job.nodes.values())
+    assert "in doubt" in job.refused("run", nodes=1)
+
+
+def test_a_slip_that_is_caught_late_stops_the_job_with_its_save_and_blames_no_node(job):
+    start(job, "corner", save_every=5)
+    expect_stop(job, "'kind' outside its declared halo")
+    assert not job.events.all("lost")
+    assert job.events.all("checkpoint")[-1]["step"] >= job.events.all("saved")[-1]["step"] > 0
+
+
+def test_a_slip_that_is_caught_in_a_shadow_stops_the_job(job):
+    start(job, "corner-on-newcomer")
+    job.events.wait("step")
+    job.node("d", env={"SLIPPER_NEWCOMER": "1"})
+    expect_stop(job, "'u'", "declared halo")
+
+
+@pytest.mark.parametrize(
+    "slip, complaint",
+    [
+        ("rare-corner", "corner of 'u'"),
+        ("rare-write", "writes what it only reads"),
+        ("random", "impure"),
+    ],
+)
+def test_a_slip_stops_an_undisturbed_job(job, slip, complaint):
+    start(job, slip, 200, save_every=20)
+    expect_stop(job, complaint)
+
+
+def test_a_kernel_that_reads_a_variable_of_the_loop_stops_the_job(job):
+    start(job, "rate", 5000)
+    expect_stop(job, "keep that in the globals")
+
+
+def test_a_loop_with_a_count_of_its_own_stops_the_job_once_another_node_runs_it(job):
+    start(job, "own-count", 1500)
+    job.events.wait("step")
+    job.release(job.status()["coordinator"], wait=False)
+    end = ending(job)
+    if end["event"] == "finished":  # The job may have outrun the release.
+        assert end["step"] == 1500
+    else:
+        assert "the loop" in end["why"] and "in doubt" in end["why"]
+
+
+@pytest.mark.parametrize("slip", ["rate", "rate-set-once", "own-count"])
+def test_check_mode_finds_state_that_the_loop_keeps(slip):
+    environment = {**os.environ, "BELLOWS_CHECK": "1", "BELLOWS_TILE": "32,32"}
+    command = program("slipper", slip, 61)
+    alone = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert alone.returncode == 1 and "keep that in the globals" in alone.stderr
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/a-rare-read-beyond-the-halo.md: an integer has no NaN",
+)
+def test_a_rare_read_of_an_undeclared_corner_of_integers_stops_the_run():
+    environment = {**os.environ, "BELLOWS_TILE": "16,16"}
+    command = program("slipper", "rare-label", 120)
+    alone = subprocess.run(command, env=environment, capture_output=True, text=True)
+    if alone.returncode == 0:
+        pytest.fail(f"it finished, with {alone.stdout}")
+    assert "declared halo" in alone.stderr

@@ -1,0 +1,63 @@
+// Diffusion with one of the slips that users make, named by the first argument. The second is the
+// number of supersteps.
+
+#include <bellows/bellows.hpp>
+#include <chrono>
+#include <cstdlib>
+#include <string>
+#include <thread>
+
+namespace {
+
+using bellows::Index;
+
+double rate = 0.2;  // As a variable of a Fortran module would be.
+
+/// Sampling picks other supersteps than this one.
+constexpr std::uint64_t kRareStep = 107;
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  if (argc != 3) return EXIT_FAILURE;
+  const std::string slip = argv[1];
+  const std::uint64_t steps = std::strtoull(argv[2], nullptr, 10);
+  const bool is_newcomer = std::getenv("SLIPPER_NEWCOMER") != nullptr;
+
+  bellows::Program program({.extent = {32, 32}});
+  const auto u = program.field<double>("u");
+  const auto kind = program.field<int>("kind");
+  program.start([=](auto& tile) {
+    tile.for_each([&](Index i, Index j, Index) {
+      tile.write(u)(i, j) = (i * 7919 + j * 104729) % 1009;
+      tile.write(kind)(i, j) = 1 + (i + j) % 3;
+    });
+  });
+  const auto kernel = [=](bellows::Tile<bellows::NoGlobals>& tile) {
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+    const auto in = tile.read(u);
+    const auto kinds = tile.read(kind);
+    const auto out = tile.write(u);
+    const auto [x, y, z] = tile.box().lower;
+    tile.for_each([&](Index i, Index j, Index) {
+      out(i, j) = in(i, j) + rate * (in(i - 1, j) + in(i, j + 1) - 2 * in(i, j)) / kinds(i, j);
+    });
+    const bool is_rare_step = tile.step() == kRareStep;
+    if (slip == "corner" && tile.step() >= kRareStep && x + y == 0) out(x, y) += kinds(-1, -1);
+    if (slip == "corner-on-newcomer" && is_newcomer) out(x, y) += in(x - 1, y - 1);
+    if (slip == "rare-corner" && is_rare_step) out(x, y) += in(x - 1, y - 1);
+    if (slip == "rare-label" && is_rare_step) out(x, y) += kinds(x - 1, y - 1);
+    if (slip == "rare-write" && is_rare_step) const_cast<int&>(kinds(x + 5, y + 5)) = 7;
+    if (slip == "random") out(x, y) += 1e-9 * std::rand();  // NOLINT: it is the slip.
+  };
+  const auto spread = program.phase("spread").reads({u, kind}, {}).writes(u).kernel(kernel);
+
+  std::uint64_t done = 0;
+  program.loop([&](auto& loop) {
+    if (slip == "rate-set-once") rate = 0.1;
+    if (slip == "rate") rate = 0.2 / static_cast<double>(1 + loop.step() / 50);
+    loop.run(spread);
+    return (slip == "own-count" ? ++done : loop.step()) < steps;
+  });
+  return program.run();
+}
