@@ -7,6 +7,7 @@ In a shadow, the finding only aborted the resize.
 
 **Fix.** What a check has proved is a *slip* (`src/grid/slip.hpp`). It needs no second node, whether an owner or a shadow met it. The job writes its last save to disk and stops.
 Since the slip may have been made before it was caught, the results are marked as in doubt, and only `bellows amend` reopens the job.
+The process keeps the finding apart from the task that made it, so an abort, a rollback or being cut off does not lose it. Only the node's death before it has been heard does.
 
 **Test.** The first two tests of `tests/e2e/test_slips.py`.
 

@@ -59,9 +59,9 @@ class Process {
         credentials_(net::load_credentials(options.job)),
         settings_(pass_the_door(*definition, options_)),
         folder_(options.job, settings_),
-        engine_(grid::make_engine(
-            with_input_checks(*with_spot_checks(std::move(definition), steady_seconds)),
-            settings_.schema())),
+        engine_(grid::make_engine(with_input_checks(*with_spot_checks(
+                                      std::move(definition), steady_seconds, proved_slip_)),
+                                  settings_.schema())),
         log_(make_log(options_.name, STDERR_FILENO)),
         scratch_(options_.scratch),
         housekeeper_(options_, settings_.job_id()) {}
@@ -109,9 +109,9 @@ class Process {
     config.snapshot_format = hdf5::lay_out;
     config.may_resume = options_.may_resume;
     config.age_s = process_age();
-    ProcessWorld world({doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_},
-                       std::move(transport),
-                       std::make_unique<ledger::Etcd>(options_.job, settings_, seal_));
+    ProcessWorld world(
+        {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
+        std::move(transport), std::make_unique<ledger::Etcd>(options_.job, settings_, seal_));
     protocol::Node node(world, std::move(config));
 
     Outcome outcome = drive(world, node, *shelf);
@@ -231,6 +231,7 @@ class Process {
   const wire::Settings settings_;
   const ledger::Seal seal_{credentials_, settings_.job_id()};
   const JobFolder folder_;
+  const std::shared_ptr<ProvedSlip> proved_slip_ = std::make_shared<ProvedSlip>();
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;
   const ScratchFolder scratch_;

@@ -165,6 +165,7 @@ void ProcessWorld::run(protocol::Task task) {
 }
 
 std::optional<wire::Fault> ProcessWorld::watch_calls() {
+  if (auto slip = process_.proved_slip.fault()) return slip;
   if (auto crash = caught_crash()) return crash;
   return call_timer_.longest(now());
 }

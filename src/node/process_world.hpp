@@ -16,6 +16,7 @@
 #include "node/call_timer.hpp"
 #include "node/export_writer.hpp"
 #include "node/kernel_server.hpp"
+#include "node/spot_checks.hpp"
 #include "node/thread_pool.hpp"
 #include "node/trace.hpp"
 #include "protocol/node.hpp"
@@ -33,6 +34,7 @@ class ProcessWorld final : public protocol::World {
     Trace* trace;  ///< May be null.
     std::uint32_t threads;
     ExportWriter& exports;
+    const ProvedSlip& proved_slip;
   };
 
   ProcessWorld(const Process& process, std::unique_ptr<net::Transport> transport,

@@ -14,6 +14,7 @@
 #include "grid/check/tripwire.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
+#include "grid/user_code.hpp"
 #include "node/sampler.hpp"
 
 namespace bellows::node {
@@ -34,6 +35,7 @@ constexpr grid::Stage watched(grid::Stage stage) {
 struct Common {
   std::shared_ptr<const grid::Definition> definition;
   std::function<Seconds()> clock;
+  std::shared_ptr<ProvedSlip> proved;
   std::atomic<bool> has_run_loop = false;
   std::atomic<std::int64_t> room_for_precedents_bytes = std::int64_t{64} << 20;
 };
@@ -44,7 +46,7 @@ class SpotChecker {
   SpotChecker(std::shared_ptr<Common> common, grid::PhaseSpec phase)
       : common_(std::move(common)), phase_(std::move(phase)) {}
 
-  void run(grid::KernelContext& real) {
+  void run(grid::KernelContext& real) try {
     if (!sampler_.looks_at(real.step)) return run_for_real(real);
     if (const auto reserved =
             sampler_.reserve(real.tile, real.step, is_middle(real.box), clock_())) {
@@ -55,6 +57,9 @@ class SpotChecker {
     const Seconds began = clock_();
     run_for_real(real);
     sampler_.ran(clock_() - began);
+  } catch (const Error& error) {
+    common_->proved->note(error.what());
+    throw;
   }
 
  private:
@@ -206,10 +211,26 @@ class SpotChecker {
 
 }  // namespace
 
+// An impurity is left to its task, which knows whether the tile was only a shadow.
+void ProvedSlip::note(std::string_view error) {
+  const std::optional<grid::Call> call = grid::own_call();
+  const std::lock_guard lock(mutex_);
+  if (fault_ || !call || !grid::is_slip(error) || grid::is_impurity(error)) return;
+  wire::Fault& fault = fault_.emplace();
+  fault.set_what(grid::one_line(fmt::format("{}: {}", describe(*call, "failed"), error)));
+  fault.set_step(call->step);
+}
+
+std::optional<wire::Fault> ProvedSlip::fault() const {
+  const std::lock_guard lock(mutex_);
+  return fault_;
+}
+
 std::shared_ptr<const grid::Definition> with_spot_checks(
-    std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock) {
+    std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock,
+    std::shared_ptr<ProvedSlip> proved) {
   auto checked = std::make_shared<grid::Definition>(*definition);
-  const auto common = std::make_shared<Common>(definition, clock);
+  const auto common = std::make_shared<Common>(definition, clock, std::move(proved));
   const auto wrap = [&](const grid::PhaseSpec& phase) -> grid::Kernel {
     return [checker = std::make_shared<SpotChecker>(common, phase)](grid::KernelContext& real) {
       checker->run(real);

@@ -2,17 +2,35 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
+#include <string_view>
 
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
+#include "wire/record.pb.h"
 
 namespace bellows::node {
+
+/// The first slip that a check has proved in this process. What a kernel throws is dropped with its
+/// task, if a resize is aborted or the job rolls back meanwhile, and this is not. Thread-safe.
+class ProvedSlip {
+ public:
+  /// Called from within the kernel's call, with what it threw.
+  void note(std::string_view error);
+  std::optional<wire::Fault> fault() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::optional<wire::Fault> fault_;
+};
 
 /// The same program, with the same results, but now and then a kernel is first rehearsed on copies,
 /// with poison where it must not look. It throws a slip if it reads beyond its declared halo,
 /// writes what it only reads, breaks the promise of `overwrites`, or is impure. Unlike check mode,
 /// this is cheap enough for every run.
 std::shared_ptr<const grid::Definition> with_spot_checks(
-    std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock);
+    std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock,
+    std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>());
 
 }  // namespace bellows::node

@@ -84,7 +84,7 @@ wire::Record Hearsay::claim() const {
   // A stop that all members died in has nothing left to write, and this node came to compute.
   const bool is_stopping = record.suspending() || record.has_halt();
   if (is_amended ||
-      (is_stopping && !context_.has_view() && !record.halt().why().ends_with(wire::kInDoubt))) {
+      (is_stopping && !context_.has_view() && !wire::is_in_doubt(record.halt().why()))) {
     record.clear_suspending();
     record.clear_outcome();
     record.clear_halt();

@@ -184,6 +184,21 @@ TEST_F(SpotChecks, CatchAnImpureKernelButLeaveOneChangeToASecondNode) {
               testing::ThrowsMessage<Error>(testing::EndsWith("from one run to the next")));
 }
 
+TEST_F(SpotChecks, KeepWhatTheyHaveProvedThoughTheErrorIsDropped) {
+  Program<> program({.extent = {12, 12}});
+  const auto u = program.field<int>("u");
+  program.phase("p").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
+    tile.for_each(
+        [&](Index i, Index j, Index) { tile.write(u)(i, j) = tile.read(u)(i - 1, j - 1); });
+  });
+  const auto proved = std::make_shared<node::ProvedSlip>();
+  SerialRun run(engine_of(node::with_spot_checks(repeated(program, 1), [] { return 0; }, proved)));
+  EXPECT_FALSE(proved->fault());
+  EXPECT_THROW(run.advance(), Error);
+  ASSERT_TRUE(proved->fault());
+  EXPECT_THAT(proved->fault()->what(), testing::ContainsRegex("^phase 'p' failed .* in doubt$"));
+}
+
 TEST_F(SpotChecks, TakeLittleMoreMemoryThanAFlatTile) {
   Program<> program({.extent = {1024, 1024, 1}});
   const auto u = program.field<double>("u");

@@ -169,7 +169,7 @@ void Office::suspend(const std::string& why) {
 
 void Office::end_job(wire::JobState state, const std::string& outcome, bool needs_mending) {
   if (has_ended(draft())) return;
-  const bool is_worthless = outcome == wire::kCancelled || outcome.ends_with(wire::kInDoubt);
+  const bool is_worthless = outcome == wire::kCancelled || wire::is_in_doubt(outcome);
   BELLOWS_CHECK(is_worthless || !draft().has_layout() ||
                 step_in_memory() <= order_.checkpoint_step());
   const bool is_on_disk = state == wire::SUSPENDED || !order_.has_cursor();
