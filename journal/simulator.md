@@ -15,7 +15,7 @@ bellows-sim --seed 42 -v                   one seed's story; -vv adds every mess
 tests/sim/plant_bugs.py                    shows that the checkers can fail
 ```
 
-At first every fault healed, and only one node fell sick. `--refusals`, `--lasting-sickness`, `--several-sick` and `--lasting-full-disk` take those
+At first every fault healed, and only one node fell sick. `--refusals`, `--lasting-sickness`, `--several-sick`, `--stuck-copies` and `--lasting-full-disk` take those
 comforts away. `--last-copy` looks into the nodes, and fails a run in which any decision loses a save that living processes still had.
 
 ## Choices

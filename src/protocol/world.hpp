@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "protocol/task_clock.hpp"
 #include "wire/message.pb.h"
 #include "wire/peer.hpp"
 
@@ -127,6 +128,12 @@ class World {
 
   /// Ends this incarnation: the world delivers what was sent, briefly, and never calls back again.
   virtual void stop(Outcome outcome) = 0;
+
+  /// It is here because all that start tasks know the world, and not all know a Context.
+  TaskClock& task_clock() { return task_clock_; }
+
+ private:
+  TaskClock task_clock_;
 };
 
 }  // namespace bellows::protocol

@@ -1,4 +1,5 @@
-// Saved copies are what they are said to be: readable, and as far apart as the job is.
+// Saved copies are what they are said to be: readable, and as far apart as the job is. Whatever
+// keeps them from being made is named, and they take no node over its memory.
 
 #include <set>
 
@@ -8,9 +9,11 @@ namespace bellows::sim {
 namespace {
 
 using ::testing::Contains;
+using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Not;
 
 class UnreadableCopy : public Script {
  protected:
@@ -128,6 +131,114 @@ TEST_P(Spread, ARackThatIsTooSmallToKeepTheOtherIsWarnedOf) {
   begin(8, 0, 7);
   run_for(5);
   EXPECT_THAT(warnings(), Contains(HasSubstr("saved twice in one rack")).Times(1));
+}
+
+class Stuck : public Script {
+ protected:
+  int victim() const { return GetParam() % 4; }
+
+  /// Of five nodes the victim goes, the last is released on time, and saves go on.
+  void expect_only_victim_lost() {
+    node(4).demand_release(120);
+    const Seconds asked_at = cluster().now();
+    run_until([&] { return machine(4).process == nullptr; });
+    EXPECT_LT(cluster().now() - asked_at, 100);
+    run_until_event("saved");
+    EXPECT_THAT(events("released"), ElementsAre("n4"));
+    EXPECT_THAT(events("lost"), ::testing::AllOf(Not(IsEmpty()), Each(machine(victim()).name)));
+  }
+
+  void lose_chunks(Network::ChunkLoss loss) {
+    cluster().network().lose_chunks(machine(victim()).port, loss);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Stuck, ::testing::Range(1, 5));
+
+TEST_P(Stuck, ANodeWhoseCopyingHangsIsNamed) {
+  begin(5);
+  node(victim()).hang_tasks(GetParam() % 2 == 0 ? protocol::Pool::kCopy : protocol::Pool::kPin);
+  expect_only_victim_lost();
+  EXPECT_THAT(events("sick"), ElementsAre(machine(victim()).name));
+}
+
+TEST_P(Stuck, ARecoveryDoesNotWaitForACopyThread) {
+  begin(5);
+  node(victim()).hang_tasks(protocol::Pool::kCopy);
+  node(4).crash();
+  run_for(10);
+  EXPECT_THAT(events("rollback"), Not(IsEmpty()));
+  node(victim()).hang_tasks(std::nullopt);
+}
+
+TEST_P(Stuck, APauseOfTheWholeJobBlamesNoTask) {
+  adjust_ = [](Scenario& scenario) { scenario.copy_s = 0.2; };
+  begin(4);
+  run_until([&] { return node(1).gauges().transfers > 0; });
+  for (Process* process : cluster().alive()) process->pause(100);
+  run_for(130);
+  EXPECT_THAT(events("sick"), IsEmpty());
+  EXPECT_THAT(events("lost"), IsEmpty());
+}
+
+class LostChunks : public Stuck {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LostChunks, ::testing::Range(1, 5));
+
+TEST_P(LostChunks, ANodeThatGetsNoneCostsOnlyItself) {
+  begin(5);
+  lose_chunks(Network::ChunkLoss::kInward);
+  expect_only_victim_lost();
+  lose_chunks(Network::ChunkLoss::kNone);
+}
+
+TEST_P(LostChunks, SoDoesOneWhoseOwnNeverArrive) {
+  begin(5);
+  lose_chunks(Network::ChunkLoss::kOutward);
+  expect_only_victim_lost();
+  lose_chunks(Network::ChunkLoss::kNone);
+}
+
+TEST_P(LostChunks, AlsoIfItNeverNotices) {
+  begin(5);
+  lose_chunks(Network::ChunkLoss::kOutwardUnnoticed);
+  run_until_event("lost");
+  EXPECT_THAT(events("lost"), ElementsAre(machine(victim()).name));
+  lose_chunks(Network::ChunkLoss::kNone);
+}
+
+class NoScratch : public Script {};
+INSTANTIATE_TEST_SUITE_P(Seeds, NoScratch, ::testing::Range(1, 5));
+
+TEST_P(NoScratch, AShrinkThatWouldOverrunMemorySuspendsTheJob) {
+  adjust_ = [](Scenario& scenario) {
+    const auto& engine = scenario.workload.engine();
+    const auto tiles = engine.tiling().tile_count();
+    // Two nodes could hold the live tiles, but only half of the copies that they have.
+    scenario.memory_bytes = scenario.shelf_bytes =
+        engine.live_bytes(0) * tiles / 2 * 5 / 4 + engine.packed_bytes(0) * tiles / 8;
+    scenario.settings.set_save_every(100'000);
+  };
+  begin(8);
+  run_for(2);
+  for (Process* process : cluster().alive()) process->scratch().set_full(true);
+  for (int number = 2; number < 8; ++number) node(number).demand_release(120);
+  const Seconds asked_at = cluster().now();
+  const Step step = node(0).gauges().step;
+  const Scenario& scenario = cluster().scenario();
+  std::uint64_t peak = 0;
+  run_until([&] {
+    if (machine(0).process == nullptr || cluster().alive().size() <= 2) return true;
+    const auto tiles = node(0).gauges().tiles;
+    peak = std::max(peak, tiles * scenario.workload.engine().live_bytes(0) * 5 / 4 +
+                              node(0).shelf().bytes_in_memory());
+    return false;
+  });
+  EXPECT_LE(peak, scenario.memory_bytes);
+  EXPECT_LT(cluster().now() - asked_at, 100);
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_THAT(cluster().record().outcome(), HasSubstr("no room for more tiles"));
+  for (int number = 0; number < 8; ++number) start(number);
+  run_until_event("rollback");
+  EXPECT_GE(cluster().record().restore().cursor().step(), step);
 }
 
 }  // namespace

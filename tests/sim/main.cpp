@@ -67,6 +67,7 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_flag("--lasting-sickness", harshness.lasting_sickness, "A node stays sick until it goes");
   app.add_flag("--several-sick", harshness.several_sick, "More nodes than one may fall sick");
   app.add_flag("--lasting-full-disk", harshness.lasting_full_disk, "The disk is full for minutes");
+  app.add_flag("--stuck-copies", harshness.stuck_copies, "Copying hangs, or all chunks are lost");
   app.add_flag("--last-copy", overrides.checks_last_copy, "Check that no decision loses a save");
   app.add_option("--late-faces", overrides.late_faces, "The chance that faces are held up");
   app.add_option_function<std::string>(

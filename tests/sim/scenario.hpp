@@ -25,6 +25,7 @@ struct Harshness {
   bool refusals = false;           ///< Connections are refused while their nodes live.
   bool lasting_sickness = false;   ///< A sickness ends only with its process.
   bool several_sick = false;       ///< More nodes than one may fall sick.
+  bool stuck_copies = false;       ///< A thread that copies hangs, or a link loses every chunk.
   bool lasting_full_disk = false;  ///< The shared disk is full for minutes.
 };
 

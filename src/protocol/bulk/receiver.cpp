@@ -45,12 +45,14 @@ void Receiver::view_changed() {
     const bool is_cut_off = has_left(next->second.queued.source()) && !next->second.verifying;
     next = is_cut_off ? retry(next) : std::next(next);
   }
+  std::erase_if(waited_s_, [&](const auto& entry) { return has_left(entry.first); });
   pacer_.view_changed();
   may_start_ = true;
 }
 
 void Receiver::advance() {
   pacer_.advance();
+  limit_waiting();
   if (std::exchange(may_start_, false) || context_.due(next_start_)) start_pulls();
   for (auto& [id, transfer] : transfers_) grant(id, transfer);
 }
@@ -188,8 +190,43 @@ void Receiver::pull_again_from(NodeId source) {
   for (auto next = transfers_.begin(); next != transfers_.end();) {
     const bool may_be_hit =
         next->second.queued.source() == source && pacer_.awaits_chunks(next->first);
-    if (may_be_hit) cancel(next);
+    if (may_be_hit) {
+      context_.post().chunks_lost_from(source, context_.now());
+      cancel(next);
+    }
     next = may_be_hit ? retry(next) : std::next(next);
+  }
+}
+
+/// A sender serves what is more urgent first.
+bool Receiver::may_be_held_back(wire::Purpose purpose) const {
+  const auto& order = context_.order();
+  return (purpose > wire::REPAIR && order.save().repair()) ||
+         (purpose > wire::RECLAIM && (order.release_by() > 0 || order.save().urgent())) ||
+         (purpose > wire::GROW && !context_.record().resizes().empty());
+}
+
+/// A sender whose thread hangs never says that its chunks are lost. A pause of this process is not
+/// counted, and the count outlasts a transfer, since a save that is late begins again.
+void Receiver::limit_waiting() {
+  const Seconds interval = context_.heartbeat_interval();
+  if (context_.now() < counted_at_ + interval) return;
+  const Seconds gap = context_.now() - std::exchange(counted_at_, context_.now());
+  std::map<NodeId, wire::Purpose> awaited;
+  for (const auto& [id, transfer] : transfers_) {
+    if (!pacer_.awaits_chunks(id)) continue;
+    const auto purpose = transfer.queued.errand.pull.purpose();
+    auto& most_urgent = awaited.try_emplace(transfer.queued.source(), purpose).first->second;
+    most_urgent = std::min(most_urgent, purpose);
+  }
+  const double rate = meter().bytes_per_s();
+  const auto bytes = static_cast<double>(transfers_.size() * tile_bytes_);
+  const Seconds limit = std::max({tuning::kLongestWaitForChunk, 2 * context_.failure_timeout(),
+                                  rate > 0 ? 2 * bytes / rate : 0});
+  for (const auto& [source, purpose] : awaited) {
+    const double weight = may_be_held_back(purpose) ? tuning::kWaitWhileHeldBack : 1;
+    const Seconds waited = waited_s_[source] += weight * std::min(gap, 3 * interval);
+    if (waited > limit) context_.post().chunks_lost_from(source, context_.now() - waited);
   }
 }
 
@@ -211,6 +248,8 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
   const auto samples = meter().samples();
   if (!pacer_.arrived(found->first, chunk)) return;
   context_.post().count_chunk(chunk.size());
+  context_.post().chunk_came_from(from);
+  waited_s_.clear();  // The others may only be queued behind it.
   may_start_ = may_start_ || meter().samples() != samples;
   auto& transfer = found->second;
   transfer.awaited -= chunk.size();

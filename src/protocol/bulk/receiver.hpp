@@ -80,6 +80,8 @@ class Receiver {
   void grant(std::uint64_t id, Transfer& transfer);
   void verify(Transfers::iterator transfer);
   void pull_again_from(NodeId source);
+  bool may_be_held_back(wire::Purpose purpose) const;
+  void limit_waiting();
   void cancel(Transfers::const_iterator transfer);
   Transfers::iterator retry(Transfers::iterator transfer);
   Transfers::iterator drop(Transfers::iterator transfer);
@@ -93,6 +95,8 @@ class Receiver {
   std::size_t delivering_ = 0;
   bool may_start_ = false;
   Seconds next_start_ = kNever;
+  std::map<NodeId, Seconds> waited_s_;  ///< For granted chunks, since any last came.
+  Seconds counted_at_ = context_.now();
 };
 
 }  // namespace bellows::protocol

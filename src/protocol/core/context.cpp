@@ -152,6 +152,7 @@ void Context::report_fault(const std::string& what, Step step) {
 
 void Context::watch_calls() {
   auto call = world_.watch_calls();
+  watch_tasks(call.has_value());
   if (has_failed()) return;
   const Seconds ordinary_s =
       std::max(failure_timeout(), tuning::kStepsToReportCall * order_.step_s());
@@ -163,12 +164,38 @@ void Context::watch_calls() {
   }
 }
 
+/// A task is not blamed for a pause of the whole process, for the scratch disk, whose calls have a
+/// limit of their own, or for a kernel that has its thread.
+void Context::watch_tasks(bool is_in_a_call) {
+  if (now() < tasks_watched_at_ + tuning::kProbeInterval) return;
+  const Seconds gap = now() - std::exchange(tasks_watched_at_, now());
+  const Seconds passed = std::min(gap, 2 * heartbeat_interval());
+  const bool uses_scratch = config_.shelf->is_using_disk();
+  const Seconds limit = std::max(tuning::kLongestTask, 2 * failure_timeout()) +
+                        static_cast<double>(engine().live_bytes(0)) / tuning::kSlowestBytesPerS;
+  const bool had_hung = !std::exchange(hung_task_, {}).empty();
+  for (const Pool pool : {Pool::kCopy, Pool::kPin, Pool::kCompute, Pool::kPlan}) {
+    const bool is_excused =
+        pool != Pool::kPlan && (uses_scratch || (pool == Pool::kCompute && is_in_a_call));
+    if (!is_excused) world_.task_clock().add_time(pool, passed);
+    const auto oldest = world_.task_clock().oldest(pool);
+    const Seconds allowed = pool == Pool::kPlan ? tuning::kLongestPlan : limit;
+    if (oldest && oldest->age_s > allowed)
+      hung_task_ = fmt::format("its task '{}' has not ended in {:.0f} s", oldest->name, allowed);
+  }
+  if (had_hung || !hung_task_.empty()) report_chores();
+}
+
 void Context::tried_to(Chore chore, const std::string& error) {
   streaks_.note(chore, error, now());
-  const auto fault = streaks_.lasting_fault();
+  report_chores();
+}
+
+void Context::report_chores() {
+  const auto fault = hung_task_.empty() ? streaks_.lasting_fault() : hung_task_;
   if (fault == report_.keeps_failing()) return;
   edit_report().set_keeps_failing(fault);
-  edit_report().set_cannot_be_drained(streaks_.keeps_failing(Chore::kPack));
+  edit_report().set_cannot_be_drained(!hung_task_.empty() || streaks_.keeps_failing(Chore::kPack));
 }
 
 void Context::stop(Outcome::Kind kind, std::string why, Seconds linger_s) {

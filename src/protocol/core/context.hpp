@@ -93,7 +93,8 @@ class Context {
   wire::Report& edit_report();
   /// This node has failed at a task of that superstep, which a second node should now try.
   void report_fault(const std::string& what, Step step);
-  /// Reports a call of the program's that has crashed, or is taking far longer than a superstep.
+  /// Reports a call of the program's that has crashed, or is taking far longer than a superstep;
+  /// and a task of the runtime's own that does not end.
   void watch_calls();
   void drop_reported_costs() { report_.clear_costs(); }
   /// How a chore went: `error` is empty if it went well. One that keeps failing is reported.
@@ -110,6 +111,8 @@ class Context {
  private:
   void forget_old_layouts();
   bool has_failed() const;
+  void watch_tasks(bool is_in_a_call);
+  void report_chores();
 
   World& world_;
   const NodeConfig config_;
@@ -123,6 +126,8 @@ class Context {
   std::map<std::uint64_t, std::shared_ptr<const wire::Layout>> layouts_;
   wire::Report report_;
   Streaks streaks_;
+  Seconds tasks_watched_at_ = world_.now();
+  std::string hung_task_;
   wire::Traffic sent_;
   SharedDisk shared_disk_{world_, failure_timeout()};
   std::uint64_t last_number_ = 0;

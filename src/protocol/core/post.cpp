@@ -107,6 +107,24 @@ void Post::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign)
     trouble.strikes += timed_out ? tuning::kMaxStrikes / 2 : 1;
 }
 
+void Post::chunks_lost_from(NodeId node, Seconds since) {
+  Losses& losses = chunk_losses_.try_emplace(node, Losses{since}).first->second;
+  losses.first = std::min(losses.first, since);
+  losses.last = world_.now();
+}
+
+void Post::chunk_came_from(NodeId node) {
+  chunk_losses_.erase(node);
+  for (auto& [other, losses] : chunk_losses_) losses.have_others_come = true;
+}
+
+std::optional<bool> Post::gets_chunks_besides(NodeId node) const {
+  const auto found = chunk_losses_.find(node);
+  if (found == chunk_losses_.end() || found->second.last < found->second.first + failure_timeout_)
+    return std::nullopt;
+  return found->second.have_others_come;
+}
+
 void Post::view_changed(const View& view, const View* previous) {
   // One that this node has yet to hear of may have spoken already.
   const auto has_left = [&](const auto& entry) {
@@ -124,6 +142,9 @@ Seconds Post::advance() {
   for (const Key& key : std::exchange(owed_acks_, {})) {
     if (lines_.contains(key)) send_ack(lines_.at(key), wire::Ack::ASKED);
   }
+  const Seconds memory = tuning::kChunkLossMemory * failure_timeout_;
+  std::erase_if(chunk_losses_,
+                [&](const auto& entry) { return world_.now() > entry.second.last + memory; });
   Seconds alarm = kNever;
   for (auto& [key, trouble] : troubles_) {
     if (world_.now() >= trouble.next_probe) {
@@ -140,6 +161,9 @@ std::vector<NodeId> Post::out_of_reach() const {
   for (const auto& [key, trouble] : troubles_) {
     const bool is_stuck = !trouble.is_resent || trouble.strikes >= tuning::kMaxStrikes;
     if (is_stuck && world_.now() >= trouble.since + failure_timeout_) nodes.push_back(key.first);
+  }
+  for (const auto& [node, losses] : chunk_losses_) {
+    if (gets_chunks_besides(node).has_value()) nodes.push_back(node);
   }
   return nodes;
 }

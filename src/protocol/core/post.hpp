@@ -57,6 +57,12 @@ class Post {
   std::uint64_t traffic() const { return traffic_; }
   /// Chunks go by the carrier, but over the same link.
   void count_chunk(std::uint64_t bytes) { traffic_ += bytes; }
+  /// They have connections of their own, which can fail while every message gets through. A peer
+  /// whose chunks are lost again and again, with none coming in between, is out of reach too.
+  void chunks_lost_from(NodeId node, Seconds since);
+  void chunk_came_from(NodeId node);
+  /// Nothing, unless that node's are being lost.
+  std::optional<bool> gets_chunks_besides(NodeId node) const;
 
  private:
   using Key = std::pair<NodeId, wire::Lane>;
@@ -80,6 +86,12 @@ class Post {
     int strikes = 0;  ///< For resends that failed in their turn.
   };
 
+  struct Losses {
+    Seconds first = 0;
+    Seconds last = 0;
+    bool have_others_come = false;
+  };
+
   Line& line_to(const wire::Peer& peer, wire::Lane lane);
   void transmit(Line& line, wire::Message& message);
   void send_ack(const Line& line, wire::Ack::Why why);
@@ -89,6 +101,7 @@ class Post {
   const Seconds failure_timeout_;
   std::map<Key, Line> lines_;
   std::map<Key, Trouble> troubles_;
+  std::map<NodeId, Losses> chunk_losses_;
   /// Asked for in this turn. A chunk's is usually carried by the grant that answers it.
   std::set<Key> owed_acks_;
   std::uint64_t total_sent_ = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <type_traits>
 #include <utility>
 #include <variant>
@@ -25,6 +26,16 @@ struct Result {
   bool is_out_of_memory = false;
 };
 
+/// The tasks that bring a saved copy to life, on the compute threads.
+inline constexpr const char* kRevive = "revive";
+
+/// The program's calls and those to the shared disk have clocks of their own, and what waits for an
+/// idle core may wait for ever.
+inline bool is_timed(const Task& task) {
+  return task.pool == Pool::kCopy || task.pool == Pool::kPin || task.pool == Pool::kPlan ||
+         std::string_view(task.name) == kRevive;
+}
+
 /// Starts tasks on behalf of one object. Once that is gone its tasks are skipped and their
 /// callbacks dropped, so an era or a coordinator can be thrown away at any moment.
 class Tasks {
@@ -36,7 +47,15 @@ class Tasks {
   /// `done` is given a Result of what `work` returns; of std::monostate if that is nothing.
   template <class Work, class Done>
   void run(Pool pool, const char* name, std::optional<TileId> tile, Work work, Done done) {
-    world_.run(make(pool, name, tile, std::move(work), std::move(done)));
+    Task task = make(pool, name, tile, std::move(work), std::move(done));
+    if (is_timed(task)) {
+      task.done = [ended = world_.task_clock().follow(pool, name),
+                   finish = std::move(task.done)](Seconds took) {
+        ended();
+        finish(took);
+      };
+    }
+    world_.run(std::move(task));
   }
 
   template <class Work, class Done>

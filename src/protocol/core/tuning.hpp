@@ -248,6 +248,17 @@ inline constexpr Seconds kKnockPatience = 5;
 inline constexpr Seconds kLongestWaitForRepair = 60;
 /// A fault lasts once it has gone on this long, and the others then get as long to fail too.
 inline constexpr Seconds kLasting = 3;
+/// A task of the runtime's own hangs if it takes this long, beyond its tile at a rate that even a
+/// crowded machine keeps up. The planner's time grows with the job, and it is given far longer.
+inline constexpr Seconds kLongestTask = 20;
+inline constexpr double kSlowestBytesPerS = 4e6;
+inline constexpr Seconds kLongestPlan = 300;
+/// Chunks that were granted are lost if none comes for so long. While their sender may be holding
+/// them back for others, only this share of the time counts.
+inline constexpr Seconds kLongestWaitForChunk = 60;
+inline constexpr double kWaitWhileHeldBack = 0.25;
+/// In failure timeouts: how long lost chunks are held against a link. It outlasts kNewcomersGrace.
+inline constexpr int kChunkLossMemory = 8;
 /// A full disk fails only the saves that spill, so it takes so many to make up for a failure.
 inline constexpr double kSuccessesPerFailure = 4;
 /// For this long a retirement counts against the bound, and keeps its node's name out.

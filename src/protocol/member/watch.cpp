@@ -58,6 +58,8 @@ void Watch::advance() {
     wire::Suspicion suspicion;
     suspicion.set_node(node);
     suspicion.set_sign(sign);
+    if (const auto gets = context_.post().gets_chunks_besides(node))
+      suspicion.set_gets_other_chunks(*gets);
     accuse_(suspicion);
   }
 }

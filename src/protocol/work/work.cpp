@@ -37,6 +37,7 @@ std::optional<wire::Tally> Work::advance() {
     reserve_memory();
   }
   shadows_.advance();
+  make_room_for_seeds();
   saves_.advance({sender_.transfers() > 0, receiver_.meter().bytes_per_s()});
   scrubber_.advance();
   witness_.advance();
@@ -132,7 +133,8 @@ void Work::restore() {
     return;
   }
   // Saved copies make way first, or the tiles and they together might not fit.
-  reserve_memory([this] {
+  reserve_memory();
+  make_room([this] {
     restore_.begin(duties_.owned, [this](Restore::Restored restored) {
       const grid::Partial start = restored.tile->take_start();
       const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
@@ -172,21 +174,43 @@ void Work::start_step() {
   });
 }
 
-void Work::reserve_memory(const std::function<void()>& then) {
+void Work::reserve_memory() {
   if (context_.record().restore().packed()) return;
   std::uint64_t live = shadows_.live_bytes();
   for (const TileId tile : duties_.owned) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
   const auto needed = memory_for(live, shadows_.size() > 0 || !feeds_.empty());
-  if (needed == std::exchange(reserved_bytes_, needed) && !then) return;
+  context_.config().shelf->reserve(needed);
+  if (needed != std::exchange(reserved_bytes_, needed) && context_.is_stepping()) make_room();
+}
+
+/// A restore waits for this, so it then runs where the restore will, and needs no other thread.
+void Work::make_room(const std::function<void()>& then) {
+  make_room_at_ = kNever;
   tasks_.run(
-      Pool::kCopy, "reserve", {},
-      [shelf = context_.config().shelf, needed] { shelf->reserve(needed); },
+      then ? Pool::kCompute : Pool::kCopy, then ? kRevive : "reserve", {},
+      [shelf = context_.config().shelf] { shelf->make_room(); },
       [this, then](auto result) {
-        if (!result.value) context_.world().log("cannot spill saved copies: " + result.error);
+        if (!result.value && spill_error_.empty())
+          context_.world().log("cannot spill saved copies: " + result.error);
+        spill_error_ = result.error;
+        make_room_at_ = context_.now() + (result.value ? tuning::kMoment : tuning::kRetry);
+        if (!result.value && shadows_.waits_for_memory())
+          context_.tried_to(Chore::kSave, result.error);
         if (then) then();
       });
+}
+
+/// A node that went over its memory would be killed, with the copies that it holds.
+void Work::make_room_for_seeds() {
+  const bool waits = shadows_.waits_for_memory();
+  if (waits && context_.due(make_room_at_)) make_room();
+  // Room comes bit by bit, long before the task ends.
+  if (waits && spill_error_.empty()) context_.after(tuning::kMoment);
+  const std::string lack = waits ? spill_error_ : "";
+  if (lack.empty() != context_.report().lacks_memory().empty())
+    context_.edit_report().set_lacks_memory(lack);
 }
 
 // ---- Computing.

@@ -60,7 +60,9 @@ class Work : private Replicas::Rules {
   void restore();
   void start_step();
   void set_layout(std::shared_ptr<const wire::Layout> layout);
-  void reserve_memory(const std::function<void()>& then = nullptr);
+  void reserve_memory();
+  void make_room(const std::function<void()>& then = nullptr);
+  void make_room_for_seeds();
 
   void count(TileId tile, const Computed& computed);
   void receive(NodeId from, wire::Inputs& inputs);
@@ -94,6 +96,8 @@ class Work : private Replicas::Rules {
   std::shared_ptr<const View> seen_view_;
   std::pair<std::uint64_t, std::uint64_t> seen_order_;
   std::uint64_t reserved_bytes_ = 0;
+  Seconds make_room_at_ = 0;  ///< Never, while it is being made.
+  std::string spill_error_;
   std::uint64_t census_ = 0;
   Seconds costs_reported_at_ = 0;
   std::optional<wire::Tally> told_;

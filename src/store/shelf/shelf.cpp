@@ -44,7 +44,7 @@ class Shelf::Store {
     const File file = spilled_.at(key);
     lock.unlock();
     const auto read = std::make_shared<Buffer>();
-    caller_([read, file, disk = scratch_] {
+    use_disk([read, file, disk = scratch_] {
       if (!disk->size(file.path)) throw Damage("the scratch file {} is gone", file.path);
       *read = Buffer::copy_of(disk->read(file.path, 0, file.size));
     });
@@ -59,6 +59,13 @@ class Shelf::Store {
     const std::lock_guard lock(mutex_);
     live_bytes_ = bytes;
   }
+
+  bool is_in_the_way(std::uint64_t later_bytes) const {
+    const std::lock_guard lock(mutex_);
+    return memory_bytes_ > 0 && memory_bytes_ + excess(live_bytes_, later_bytes) > budget_bytes_;
+  }
+
+  bool is_using_disk() const { return disk_calls_ > 0; }
 
   void expect(BlockCounts copies, std::uint64_t pin_bytes) {
     const std::lock_guard lock(mutex_);
@@ -154,6 +161,12 @@ class Shelf::Store {
     std::uint64_t size = 0;
   };
 
+  void use_disk(std::function<void()> call) const {
+    ++disk_calls_;
+    const std::shared_ptr<void> ends(nullptr, [this](void*) { --disk_calls_; });
+    caller_(std::move(call));
+  }
+
   std::uint64_t staying_bytes() const {
     std::uint64_t bytes = memory_bytes_;
     for (const auto& [key, leaving] : spilling_) bytes -= leaving.size();
@@ -199,7 +212,7 @@ class Shelf::Store {
   }
 
   bool remove(const File& file) const try {
-    caller_([disk = scratch_, file] { disk->remove(file.path); });
+    use_disk([disk = scratch_, file] { disk->remove(file.path); });
     return true;
   } catch (const std::exception&) {
     return false;
@@ -209,7 +222,7 @@ class Shelf::Store {
   bool write(const File& file, const Buffer& bytes) {
     const auto is_made = std::make_shared<std::atomic<bool>>(false);
     try {
-      caller_([disk = scratch_, file, bytes, is_made] {
+      use_disk([disk = scratch_, file, bytes, is_made] {
         const auto writer = disk->create(file.path);
         *is_made = writer != nullptr;
         if (!writer) return;
@@ -250,6 +263,7 @@ class Shelf::Store {
   const std::shared_ptr<Disk> scratch_;
   const std::uint64_t budget_bytes_;
   const Caller caller_;
+  mutable std::atomic<int> disk_calls_ = 0;
 
   mutable std::mutex mutex_;
   Key next_key_ = 0;
@@ -333,7 +347,18 @@ std::shared_ptr<void> Shelf::claim(std::uint64_t bytes) {
 
 void Shelf::reserve(std::uint64_t live_bytes) {
   store_->set_live_bytes(live_bytes);
+}
+
+void Shelf::make_room() {
   store_->make_room();
+}
+
+bool Shelf::is_in_the_way(std::uint64_t later_bytes) const {
+  return store_->is_in_the_way(later_bytes);
+}
+
+bool Shelf::is_using_disk() const {
+  return store_->is_using_disk();
 }
 
 void Shelf::sweep(std::size_t most) {

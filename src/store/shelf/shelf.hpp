@@ -57,9 +57,12 @@ class Shelf {
   /// The same, but if the disk will not have them they stay in memory, beyond the budget.
   std::shared_ptr<const Blob> put_anyway(Buffer bytes, std::uint64_t hash);
 
-  /// Sets aside this much of the budget for live tiles, spilling to make room. May block. Throws
-  /// Error if the disk will not take what has to go.
+  /// Sets aside this much of the budget for live tiles.
   void reserve(std::uint64_t live_bytes);
+  /// Spills what is beyond the budget. May block. Throws Error if the disk will not take it.
+  void make_room();
+  /// Whether copies are in the way of the live tiles, but for so many bytes that are yet to come.
+  bool is_in_the_way(std::uint64_t later_bytes) const;
 
   /// A tile that is pinned for a save must have room at once, or its superstep would wait for the
   /// disk, or for fresh pages. So the next save's copies are announced, and room is made
@@ -81,6 +84,9 @@ class Shelf {
   std::uint64_t bytes_in_memory() const;
 
   std::uint64_t bytes_on_disk() const;
+
+  /// Whether some thread is waiting for the disk just now.
+  bool is_using_disk() const;
 
  private:
   class Store;

@@ -167,7 +167,7 @@ void heal_with_process(Cluster& cluster, const Process& process, const std::func
   }
   const auto is_well = [](Process* other) {
     return other->machine().mount.kind == MountHealth::kWell && !other->scratch().is_full() &&
-           !other->is_sick();
+           !other->is_sick() && !other->hangs_tasks();
   };
   const bool is_cornered = std::ranges::none_of(cluster.alive(), is_well);
   cluster.timeline().after(1, [=, &cluster, &process] {
@@ -205,6 +205,28 @@ bool sicken_mount(Cluster& cluster, Fault& fault) {
   return true;
 }
 
+bool hang_task(Cluster& cluster, Fault& fault) {
+  Process& process = *fault.machines[0]->process;
+  process.hang_tasks(cluster.random().one_of({protocol::Pool::kCopy, protocol::Pool::kPin}));
+  heal_with_process(cluster, process, [&process] { process.hang_tasks(std::nullopt); });
+  return true;
+}
+
+bool lose_chunks(Cluster& cluster, Fault& fault) {
+  using enum Network::ChunkLoss;
+  const Port port = fault.machines[0]->port;
+  cluster.network().lose_chunks(port,
+                                cluster.random().one_of({kInward, kOutward, kOutwardUnnoticed}));
+  fault.lasts *= 3;
+  // While only one of its links is in use, nothing tells which end is at fault.
+  for (Machine& other : cluster.machines()) {
+    if (other.port != port) fault.machines.push_back(&other);
+  }
+  cluster.timeline().after(fault.lasts,
+                           [&cluster, port] { cluster.network().lose_chunks(port, kNone); });
+  return true;
+}
+
 bool apply(Cluster& cluster, Fault& fault) {
   switch (fault.kind) {
     case kCrash:
@@ -223,6 +245,10 @@ bool apply(Cluster& cluster, Fault& fault) {
       return partition(cluster, fault);
     case kCrawlingLink:
       return throttle_link(cluster, fault);
+    case kHungTask:
+      return hang_task(cluster, fault);
+    case kLostChunks:
+      return lose_chunks(cluster, fault);
     case kRefusal:
       return refuse_connections(cluster, fault);
     case kReset:

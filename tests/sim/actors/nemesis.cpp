@@ -27,6 +27,7 @@ Nemesis::Nemesis(Cluster& cluster) : cluster_(cluster), phases_(cluster) {
   Random& random = cluster.random();
   kinds_ = draw_kinds(random, scenario.weather);
   if (scenario.harshness.refusals) kinds_.insert(kinds_.end(), 2, kRefusal);
+  if (scenario.harshness.stuck_copies) kinds_.insert(kinds_.end(), {kHungTask, kLostChunks});
   if (scenario.harshness.lasting_full_disk && scenario.weather != Weather::kNewcomers)
     kinds_.push_back(kDiskFull);
   faults_left_ = scenario.weather == Weather::kStorm ? random.between(4, 14) : random.between(1, 4);

@@ -2,6 +2,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/core/tuning.hpp"
 #include "sim/checks/checks.hpp"
 #include "wire/record_codec.hpp"
 
@@ -16,6 +17,9 @@ class EvictionCheck : public Watcher {
   void on_fault(const Fault& fault) override {
     using enum FaultKind;
     if (is_sickness(fault.kind)) sickened_.insert(fault.machines[0]->name);
+    for (const Machine* machine : fault.machines) {
+      if (fault.kind == kLostChunks) sickened_.insert(machine->name);
+    }
     if (fault.kind == kFullScratch) out_of_scratch_.insert(fault.machines[0]->process);
     if (fault.kind == kSpillDamage && cluster_.scenario().workload.takes_snapshots())
       ++spoilt_copies_;
@@ -28,14 +32,16 @@ class EvictionCheck : public Watcher {
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
     verdicts_may_lapse_ = verdicts_may_lapse_ || upsets_ledger || cuts_ledger;
     if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
-        fault.kind != kPartition && fault.kind != kCrawlingLink && fault.kind != kRefusal) {
+        fault.kind != kPartition && fault.kind != kCrawlingLink && fault.kind != kRefusal &&
+        fault.kind != kLostChunks) {
       return;
     }
     // What was seen during the fault may be acted on a little after it.
     const Seconds timeout = cluster_.scenario().settings.failure_timeout_s();
+    const int timeouts = 2 + (fault.kind == kLostChunks ? protocol::tuning::kChunkLossMemory : 0);
     for (const Machine* machine : fault.machines) {
       Seconds& until = suspect_until_[machine];
-      until = std::max(until, cluster_.now() + fault.lasts + 2 * timeout);
+      until = std::max(until, cluster_.now() + fault.lasts + timeouts * timeout);
     }
   }
 

@@ -50,6 +50,7 @@ void Network::silence(NodeId node) {
 
 void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message message, Bytes chunk) {
   Connection& connection = this->connection(from, to, lane);
+  if (message.has_chunk() && swallows_chunk(connection)) return;
   if (!chunk.empty() && chunks_to_corrupt_ > 0) {
     --chunks_to_corrupt_;
     char& byte = random_.pick(chunk);
@@ -69,6 +70,21 @@ void Network::send(NodeId from, NodeId to, wire::Lane lane, wire::Message messag
   timeline_.at(start, [this, &connection, bytes, generation = connection.generation] {
     if (connection.generation == generation) enter(connection, bytes, 0);
   });
+}
+
+bool Network::swallows_chunk(Connection& connection) {
+  const ChunkLoss at_source = ports_[connection.from->port].chunk_loss;
+  if (at_source == ChunkLoss::kOutwardUnnoticed) return true;
+  if (at_source != ChunkLoss::kOutward &&
+      ports_[connection.to->port].chunk_loss != ChunkLoss::kInward)
+    return false;
+  if (std::exchange(connection.is_losing_chunks, true)) return true;
+  timeline_.after(fabric_.timeout, [&connection] {
+    connection.is_losing_chunks = false;
+    if (connection.from->state == Station::State::kUp)
+      connection.from->endpoint->chunks_lost(connection.to->peer.id);
+  });
+  return true;
 }
 
 void Network::open(Connection& connection) {

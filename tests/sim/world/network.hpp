@@ -41,6 +41,7 @@ class Endpoint {
   /// A chunk, with its bytes. Only nodes are sent those.
   virtual void land(const wire::Peer& /*from*/, wire::Message /*header*/, Bytes /*bytes*/) {}
   virtual void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) = 0;
+  virtual void chunks_lost(NodeId /*node*/) {}
 };
 
 /// Connections that keep order, over links with a rate and a queue, and the ways they fail.
@@ -89,6 +90,11 @@ class Network {
   /// Breaks one of a node's connections, losing what is in it. Gives the other end, or zero.
   NodeId reset_one(NodeId node);
 
+  /// As with a wrong MTU, messages get through and chunks never do. Their sender notices after a
+  /// timeout, unless it is its own thread that hangs.
+  enum class ChunkLoss : std::uint8_t { kNone, kInward, kOutward, kOutwardUnnoticed };
+  void lose_chunks(Port port, ChunkLoss loss) { ports_[port].chunk_loss = loss; }
+
   /// So many of the next chunks arrive with a bit flipped.
   void corrupt_chunks(int count) { chunks_to_corrupt_ = count; }
 
@@ -104,6 +110,7 @@ class Network {
     Seconds face_s = 0;
     double crawl_bytes_per_s = 0;
     bool is_trickling = false;
+    ChunkLoss chunk_loss = ChunkLoss::kNone;
   };
   using Key = std::tuple<NodeId, NodeId, wire::Lane>;
   struct Station {
@@ -120,6 +127,7 @@ class Network {
     wire::Lane lane = wire::Lane::kControl;
     bool open = false;
     bool stuck = false;
+    bool is_losing_chunks = false;
     std::uint64_t generation = 0;  ///< Counts breaks, which void all that was scheduled before.
     std::uint64_t stuck_count = 0;
     Seconds last_arrival = 0;
@@ -130,6 +138,7 @@ class Network {
   };
 
   Connection& connection(NodeId from, NodeId to, wire::Lane lane);
+  bool swallows_chunk(Connection& connection);
   void open(Connection& connection);
   double wire_bytes(const wire::Message& message) const;
   Seconds cross(Link& link, double bytes_per_s, double bytes, wire::Lane lane, Seconds start) const;

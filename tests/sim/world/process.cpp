@@ -49,7 +49,9 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id)
       clock_rate_(cluster.random().uniform(0.9999, 1.0001)),
       due_(kNever),
       alarm_(kNever),
-      job_disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), id, &machine.mount)) {
+      job_disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), id, &machine.mount)),
+      shelf_(std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id),
+                                            cluster.scenario().shelf_bytes)) {
   pools_[static_cast<int>(protocol::Pool::kCompute)].threads = machine.spec.threads;
   pools_[static_cast<int>(protocol::Pool::kCopy)].threads = 2;
   pools_[static_cast<int>(protocol::Pool::kPin)].threads = 2;
@@ -82,8 +84,7 @@ protocol::NodeConfig Process::make_config() {
           .info = info,
           .engine = scenario.workload.shared_engine(),
           .job_disk = job_disk_,
-          .shelf = std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id_),
-                                                  scenario.shelf_bytes),
+          .shelf = shelf_,
           .carrier = carrier_,
           .news_reader = machine_.spec.news_reader ? machine_.spec.news_reader
                                                    : std::make_shared<protocol::NewsReader>(),
@@ -233,6 +234,10 @@ void Process::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign si
   });
 }
 
+void Process::chunks_lost(NodeId node) {
+  enter([this, node] { node_->chunks_lost(node); });
+}
+
 void Process::run(protocol::Task task) {
   if (!alive_) return;
   Pool& pool = pools_.at(static_cast<int>(task.pool));
@@ -328,7 +333,7 @@ bool Process::is_held_up(const protocol::Task& task) const {
   using enum protocol::Pool;
   const bool uses_mount = task.pool == kCheckpoint || task.pool == kCleanUp ||
                           (task.pool == kHistory && machine_.mount.hangs_history);
-  return uses_mount && machine_.mount.hangs_until_healed;
+  return (uses_mount && machine_.mount.hangs_until_healed) || task.pool == hung_pool_;
 }
 
 Seconds Process::price(const protocol::Task& task) {

@@ -51,6 +51,7 @@ class Process : public protocol::World, public Endpoint {
   Seconds started_at() const { return started_at_; }
   protocol::NodeGauges gauges() const { return node_->gauges(); }
   const protocol::Copies& copies() const { return node_->copies(); }
+  const store::Shelf& shelf() const { return *shelf_; }
   Volume& scratch() { return *scratch_; }
 
   /// A task that began in a crawl is slow to its end, which may be long after the fault's.
@@ -64,6 +65,9 @@ class Process : public protocol::World, public Endpoint {
   void pause(Seconds duration);
   /// Strikes the next kernel that it starts.
   void ail(Ailment ailment) { ailment_ = ailment; }
+  /// None of that pool's tasks ends, until this is set to none.
+  void hang_tasks(std::optional<protocol::Pool> pool) { hung_pool_ = pool; }
+  bool hangs_tasks() const { return hung_pool_.has_value(); }
   bool has_ailing_kernel() const { return ailment_.has_value(); }
   bool is_sick() const { return has_ailing_kernel() || seems_hung_; }
   bool has_crashed() const { return stuck_ != nullptr && ailment_ == Ailment::kCrash; }
@@ -87,6 +91,7 @@ class Process : public protocol::World, public Endpoint {
   void receive(const wire::Peer& from, wire::Message message) override;
   void land(const wire::Peer& from, wire::Message header, Bytes bytes) override;
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) override;
+  void chunks_lost(NodeId node) override;
 
  private:
   struct Pool {
@@ -133,6 +138,7 @@ class Process : public protocol::World, public Endpoint {
   };
   std::vector<Kernel> kernels_;  ///< Those that are running, the oldest first.
   std::optional<Ailment> ailment_;
+  std::optional<protocol::Pool> hung_pool_;
   /// A crawl has made one kernel take ten times as long as it should, and over a minute so far.
   bool seems_hung_ = false;
   const protocol::Task* stuck_ = nullptr;
@@ -143,6 +149,7 @@ class Process : public protocol::World, public Endpoint {
   bool batching_ = false;
   std::shared_ptr<Volume> scratch_ = std::make_shared<Volume>();
   std::shared_ptr<Volume::Mount> job_disk_;
+  std::shared_ptr<store::Shelf> shelf_;
   std::shared_ptr<protocol::KernelSource> source_;
   std::set<std::uint32_t> serving_;  ///< The threads that have taken tiles from it.
   std::shared_ptr<Carrier> carrier_;

@@ -41,6 +41,9 @@ enum class FaultKind : std::uint8_t {
   kCrawlingLink,
   kSickMount,
   kRefusal,  ///< Only for Harshness::refusals.
+  // And these for Harshness::stuck_copies.
+  kHungTask,
+  kLostChunks,
 };
 inline constexpr auto kFirstSickness = static_cast<std::size_t>(FaultKind::kKernelCrash);
 inline constexpr auto kSicknesses = static_cast<std::size_t>(FaultKind::kRefusal) - kFirstSickness;
@@ -53,7 +56,7 @@ inline constexpr std::array kFaultNames{
     "reset",        "bit flip",    "ledger away",       "ledger failing", "ledger restored",
     "ledger wiped", "disk full",   "checkpoint damage", "spill damage",   "clock jump",
     "kernel crash", "kernel hang", "full scratch",      "crawling link",  "sick mount",
-    "refusal"};
+    "refusal",      "hung task",   "lost chunks"};
 
 struct Fault {
   FaultKind kind = FaultKind::kCrash;

@@ -75,8 +75,10 @@ TEST(Shelf, MakesRoomForLiveTiles) {
   Shelf shelf(std::make_shared<FakeDisk>(), 250);
   const std::array blobs{put(shelf, 'a'), put(shelf, 'b')};
   shelf.reserve(100);
+  shelf.make_room();
   EXPECT_EQ(shelf.bytes_in_memory(), 100);
   shelf.reserve(1000);
+  shelf.make_room();
   EXPECT_EQ(shelf.bytes_in_memory(), 0);
 }
 

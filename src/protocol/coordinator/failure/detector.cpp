@@ -13,7 +13,7 @@ void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
   const auto& draft = office_.draft();
   const NodeId node = suspicion.node();
   if (find_member(draft, accuser) == nullptr || find_member(draft, node) == nullptr) return;
-  links_.complain(accuser, node, suspicion.sign());
+  links_.complain(accuser, suspicion);
   // If we are the accused, we know that we are alive; what matters is whether the link works.
   if (node == office_.context.self()) return probe(accuser);
   // Nothing waits for a newcomer, so there is time to tell a full link from a death.

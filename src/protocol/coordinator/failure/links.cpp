@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/coordinator/sickness/retirement.hpp"
+
 namespace bellows::protocol {
 
 bool Links::is_working(NodeId node) const {
@@ -12,10 +14,15 @@ bool Links::is_working(NodeId node) const {
   return member != nullptr && member->working();
 }
 
-void Links::complain(NodeId accuser, NodeId accused, wire::Suspicion::Sign sign) {
+void Links::complain(NodeId accuser, const wire::Suspicion& suspicion) {
+  const NodeId accused = suspicion.node();
   const Ends ends = std::minmax(accuser, accused);
   complaints_[ends] = office_.context.now();
-  if (sign == wire::Suspicion::UNREACHABLE) trials_[ends].accused_at = office_.context.now();
+  if (suspicion.sign() != wire::Suspicion::UNREACHABLE) return;
+  Trial& trial = trials_[ends];
+  trial.accused_at = office_.context.now();
+  if (suspicion.has_gets_other_chunks())
+    trial.likelier = suspicion.gets_other_chunks() ? accused : accuser;
 }
 
 bool Links::is_idle() const {
@@ -69,30 +76,39 @@ Seconds Links::try_link(const Ends& ends, Trial& trial) {
 }
 
 /// One that has trouble with others too is the likelier cause. Otherwise the younger goes, so that
-/// a node which rejoins does not push out its old partner.
+/// a node which rejoins does not push out its old partner. That both ends answer the coordinator
+/// clears it of losing messages, but not of losing chunks.
 NodeId Links::choose_end(const Ends& ends) const {
+  const NodeId likelier = trials_.at(ends).likelier;
   const auto blame = [&](NodeId node) {
     const auto troubles = std::ranges::count_if(complaints_, [&](const auto& entry) {
       const auto [a, b] = entry.first;
+      const auto trial = trials_.find(entry.first);
+      if (likelier != 0 && trial != trials_.end() && trial->second.likelier != 0)
+        return a == node || b == node;
       return (a == node && is_working(b)) || (b == node && is_working(a)) || entry.first == ends;
     });
     const auto& member = *find_member(office_.draft(), node);
     const bool was_sentenced = std::ranges::count(sentenced_, member.info().name()) > 0;
-    return std::tuple(node != office_.context.self(), troubles, !member.working(), was_sentenced,
-                      member.joined_at(), node);
+    return std::tuple(node != office_.context.self() || likelier != 0, troubles, !member.working(),
+                      was_sentenced, node == likelier, member.joined_at(), node);
   };
   return blame(ends.first) > blame(ends.second) ? ends.first : ends.second;
 }
 
-Links::Sentence Links::sentence(const Ends& ends) {
+std::optional<Links::Sentence> Links::sentence(const Ends& ends) {
   const auto name = [&](NodeId node) { return office_.name_of(node); };
-  const NodeId node = choose_end(ends);
+  const auto why =
+      fmt::format("the link between {} and {} fails", name(ends.first), name(ends.second));
+  NodeId node = choose_end(ends);
+  if (node == office_.context.self()) {
+    if (retire(office_, node, why, wire::Retirement::LOSE)) return std::nullopt;
+    node = node == ends.first ? ends.second : ends.first;
+  }
   const bool is_hopeless = std::ranges::count(sentenced_, name(node)) >= tuning::kTrials;
   sentenced_.push_back(name(node));
   if (sentenced_.size() > tuning::kMaxRemembered) sentenced_.pop_front();
-  return {node,
-          fmt::format("the link between {} and {} fails", name(ends.first), name(ends.second)),
-          is_hopeless ? wire::Departure::REFUSED : wire::Departure::LOST};
+  return Sentence{node, why, is_hopeless ? wire::Departure::REFUSED : wire::Departure::LOST};
 }
 
 }  // namespace bellows::protocol

@@ -25,7 +25,7 @@ class Links {
 
   Links(Office& office, Contacts& contacts) : office_(office), contacts_(contacts) {}
 
-  void complain(NodeId accuser, NodeId accused, wire::Suspicion::Sign sign);
+  void complain(NodeId accuser, const wire::Suspicion& suspicion);
 
   /// Keeps the office's list of newcomers who are to be given no tiles for now.
   std::optional<Sentence> review();
@@ -40,12 +40,13 @@ class Links {
     Seconds accused_at = 0;
     Seconds answering_since = kNever;  ///< Both ends, without a gap.
     Seconds next_ping = 0;
+    NodeId likelier = 0;  ///< If it is chunks that are lost: the end that is not seen to work.
   };
 
   /// How long the link is known to have failed with both ends answering.
   Seconds try_link(const Ends& ends, Trial& trial);
   NodeId choose_end(const Ends& ends) const;
-  Sentence sentence(const Ends& ends);
+  std::optional<Sentence> sentence(const Ends& ends);
   bool is_working(NodeId node) const;
 
   Office& office_;

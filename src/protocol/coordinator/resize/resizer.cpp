@@ -18,6 +18,7 @@ void Resizer::review() {
   pace_.review();
   if (office_.is_ending()) return;
   uplinks_.review();
+  review_memory();
   // From here on the view can stand for the draft.
   if (is_busy() || !office_.scribe.is_settled()) return;
   if (abort_on_mismatch() || stop_if_outvoted(office_)) return;
@@ -81,6 +82,29 @@ void Resizer::abort_for(NodeId node, const wire::Seeding& seeding) {
       planning_.are_leavers_left_with_tiles()) {
     office_.suspend("its tiles cannot be moved, as the kernel is impure");
   }
+}
+
+/// A receiver whose saved copies cannot make way takes no more seeds. If its disk alone fails, it
+/// is retired meanwhile. Otherwise the resize does not fit.
+void Resizer::review_memory() {
+  std::string lack;
+  for (const auto& resize : office_.draft().resizes()) {
+    for (const NodeId node : resize.nodes()) {
+      const auto& why = office_.report_of(node).lacks_memory();
+      if (why.empty() || find_member(office_.draft(), node) == nullptr) continue;
+      lack = fmt::format("node {} has no room for more tiles beside its saved copies: {}",
+                         office_.name_of(node), why);
+    }
+  }
+  const Seconds now = office_.context.now();
+  lacks_memory_since_ = lack.empty() ? kNever : std::min(lacks_memory_since_, now);
+  if (!office_.context.due(lacks_memory_since_ + office_.last_moments())) return;
+  const bool is_drain = has_tiles_on_leavers(office_.context.view(), office_.draft().layout());
+  office_.changes.abort_resizes(lack);
+  planning_.replace_resizes_for(std::nullopt);
+  if (is_drain) return office_.suspend("it does not fit on the nodes that remain; " + lack);
+  office_.chronicle.warn("a resize was aborted: " + lack);
+  planning_.pause(tuning::kAsideAtMost);
 }
 
 std::optional<std::string> Resizer::find_flaw() {

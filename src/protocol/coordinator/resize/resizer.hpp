@@ -36,6 +36,7 @@ class Resizer {
   bool is_busy() const { return busy_ || planning_.is_busy(); }
   bool abort_on_mismatch();
   void abort_for(NodeId node, const wire::Seeding& seeding);
+  void review_memory();
   std::optional<std::string> find_flaw();
   void commit_if_ready();
   void commit_prepared_wave();
@@ -52,6 +53,7 @@ class Resizer {
   std::optional<Prepared> prepared_;
   std::uint64_t in_doubt_ = 0;  ///< The resize that waits for second opinions.
   Seconds opinions_due_ = 0;
+  Seconds lacks_memory_since_ = kNever;
   int mismatches_ = 0;
 };
 

@@ -46,7 +46,13 @@ void Triage::review_chores() {
     // No tile moves in a job that is ending.
     const auto how = office_.is_ending() || report.cannot_be_drained() ? wire::Retirement::LOSE
                                                                        : wire::Retirement::DRAIN;
-    const bool is_sick = are_few || retirement_of(record, node) != nullptr;
+    // To give out tiles takes no room, so any node that does not fail at it is a witness. If most
+    // fail, their machines may only be crowded for a while.
+    const bool has_lasted = office_.context.has_passed(failing_since_ + tuning::kDiskPatience);
+    const auto others = record.members_size() - std::ssize(failing);
+    const bool fails_alone =
+        report.cannot_be_drained() && others >= (has_lasted ? 1 : std::ssize(failing));
+    const bool is_sick = are_few || fails_alone || retirement_of(record, node) != nullptr;
     if (!is_sick || !retire(office_, node, report.keeps_failing(), how))
       keep(node, report.keeps_failing());
   }

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/core/memory.hpp"
 #include "protocol/core/tuning.hpp"
 #include "protocol/work/move/seed.hpp"
 
@@ -30,7 +31,7 @@ Seconds Pulls::time_for(std::size_t seeds) const {
 
 void Pulls::add(TileId tile, NodeId source) {
   BELLOWS_CHECK(source != context_.self() && !asked_.contains(tile));
-  waiting_[source].insert(tile);
+  if (waiting_[source].insert(tile).second) waiting_bytes_ += context_.engine().live_bytes(tile);
   quickest_s_ = kNever;
 }
 
@@ -39,9 +40,17 @@ void Pulls::drop(const std::set<TileId>& tiles) {
       [&](const wire::Pull& pull) { return !pull.has_step() && tiles.contains(pull.tile()); });
   for (const TileId tile : tiles) {
     asked_.erase(tile);
-    for (auto& [source, waiting] : waiting_) waiting.erase(tile);
+    for (auto& [source, waiting] : waiting_) {
+      if (waiting.erase(tile) > 0) waiting_bytes_ -= context_.engine().live_bytes(tile);
+    }
   }
   std::erase_if(waiting_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+bool Pulls::waits_for_memory() const {
+  if (waiting_.empty()) return false;
+  const auto next = context_.engine().live_bytes(*waiting_.begin()->second.begin());
+  return context_.config().shelf->is_in_the_way(memory_for(waiting_bytes_ - next));
 }
 
 /// Nothing can slow a stretch, so a seed that was taken in one would owe all the rest of it.
@@ -56,7 +65,7 @@ void Pulls::advance() {
     if (!asked.is_offered && context_.due(asked.at + stall_budget(context_.settings())))
       busy.insert(asked.source);
   }
-  while (admission_.has_room(asked_.size() - busy.size())) {
+  while (admission_.has_room(asked_.size() - busy.size()) && !waits_for_memory()) {
     const auto source = next_source(busy);
     if (!source) return;
     ask(*source);
@@ -81,6 +90,7 @@ void Pulls::ask(NodeId source) {
   auto& waiting = waiting_.at(source);
   const TileId tile = waiting.extract(waiting.begin()).value();
   if (waiting.empty()) waiting_.erase(source);
+  waiting_bytes_ -= context_.engine().live_bytes(tile);
   asked_[tile] = {source, context_.now()};
 
   Errand errand;

@@ -32,6 +32,8 @@ class Pulls {
   void drop(const std::set<TileId>& tiles);
   void advance();
 
+  /// Saved copies have yet to make way for the next seed.
+  bool waits_for_memory() const;
   bool has_asked_for_all() const { return waiting_.empty(); }
   /// Not for ever, or a node that cannot keep up might never be done with seeds.
   bool may_start_afresh() const;
@@ -59,6 +61,7 @@ class Pulls {
   Tasks tasks_;
   Admission admission_;
   std::map<NodeId, std::set<TileId>> waiting_;  ///< In order, so that neighbours come together.
+  std::uint64_t waiting_bytes_ = 0;             ///< What those will take as live tiles.
   std::map<TileId, Asked> asked_;
   int fresh_starts_ = 0;
   Seconds quickest_s_ = kNever;  ///< From asking to arrival, since a tile was last added.

@@ -37,6 +37,7 @@ class Shadows {
   bool contains(TileId tile) const { return shadows_.contains(tile); }
   std::size_t size() const { return shadows_.size(); }
   std::uint64_t live_bytes() const;
+  bool waits_for_memory() const { return pulls_.waits_for_memory(); }
 
   /// The first step whose inputs this shadow, or any, may yet need.
   Step oldest_step(TileId tile) const;

@@ -59,7 +59,9 @@ void Restore::run(TileId tile, Make make) {
     const std::shared_ptr<grid::Tile> made = make();
     return Restored{tile, made, made->faces()};
   };
-  tasks_.run(Pool::kCompute, "restore", tile, work, [this, tile](Result<Restored> result) {
+  const bool is_revived = context_.record().restore().source() == wire::Restore::MEMORY;
+  const char* name = is_revived ? kRevive : "restore";
+  tasks_.run(Pool::kCompute, name, tile, work, [this, tile](Result<Restored> result) {
     const auto& restore = context_.record().restore();
     const bool is_read = restore.source() == wire::Restore::CHECKPOINT;
     if (!result.value) return not_made(tile, result);
