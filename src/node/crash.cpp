@@ -21,6 +21,7 @@
 #include "grid/call.hpp"
 #include "grid/user_code.hpp"
 #include "node/backtrace.hpp"
+#include "node/computation/inputs.hpp"
 #include "store/last_words.hpp"
 
 namespace bellows::node {
@@ -108,6 +109,7 @@ void crash(const Line& cause) {
   fault->set_what(grid::one_line(what.c_str()));
   fault->set_step(step);
   if (call->tile) fault->set_tile(*call->tile);
+  const Inside inside;  // The files that a backtrace reads are not the kernel's.
   fault->set_backtrace(readable_backtrace());
   first_crash = fault;
   stay_for_good();

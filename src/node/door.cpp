@@ -6,6 +6,7 @@
 #include "net/client.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
+#include "node/computation/input_watch.hpp"
 #include "node/job_folder.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
@@ -48,11 +49,32 @@ wire::Settings pass_the_door(const grid::Definition& definition, const Options& 
   throw Error("{}", *difference);
 }
 
-std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition& definition) {
+std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition& definition,
+                                                          std::shared_ptr<store::Disk> job,
+                                                          const wire::Settings& settings) {
   auto checked = std::make_shared<grid::Definition>(definition);
-  checked->starts.emplace_back([](grid::KernelContext&) {
-    if (const Inputs* const inputs = watched_inputs()) inputs->check_unchanged();
+  Inputs* const inputs = watched_inputs();
+  if (inputs == nullptr) return checked;
+  const auto check = [watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings)] {
+    watch->check();
+  };
+  checked->starts.emplace_back([=](grid::KernelContext&) {
+    inputs->check_unchanged();
+    check();
   });
+  for (grid::PhaseSpec& phase : checked->phases) {
+    if (!phase.kernel) continue;
+    phase.kernel = [=, kernel = phase.kernel](grid::KernelContext& tile) {
+      kernel(tile);
+      check();
+    };
+  }
+  if (!definition.loop) return checked;
+  checked->loop = [=, body = definition.loop](grid::LoopContext& loop) {
+    const bool goes_on = body(loop);
+    check();
+    return goes_on;
+  };
   return checked;
 }
 

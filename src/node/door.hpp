@@ -4,6 +4,7 @@
 
 #include "bellows/detail/definition.hpp"
 #include "node/options.hpp"
+#include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
@@ -13,8 +14,10 @@ namespace bellows::node {
 /// meets the protocol, in which it might become the coordinator itself.
 wire::Settings pass_the_door(const grid::Definition& definition, const Options& options);
 
-/// The same program, but a tile's start fails if a large input has changed since the door. A
-/// rollback to the start may read one days later, through a descriptor that main() opened.
-std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition& definition);
+/// The same program, but a kernel or the loop fails if what it reads is not what other nodes do:
+/// see InputWatch. A tile's start also fails if any large input has changed since the door.
+std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition& definition,
+                                                          std::shared_ptr<store::Disk> job,
+                                                          const wire::Settings& settings);
 
 }  // namespace bellows::node

@@ -59,8 +59,9 @@ class Process {
         credentials_(net::load_credentials(options.job)),
         settings_(pass_the_door(*definition, options_)),
         folder_(options.job, settings_),
-        engine_(grid::make_engine(with_input_checks(*with_spot_checks(
-                                      std::move(definition), steady_seconds, proved_slip_)),
+        engine_(grid::make_engine(with_input_checks(*with_spot_checks(std::move(definition),
+                                                                      steady_seconds, proved_slip_),
+                                                    folder_.disk(), settings_),
                                   settings_.schema())),
         log_(make_log(options_.name, STDERR_FILENO)),
         scratch_(options_.scratch),

@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import BIN, program
+from harness import BIN, program, wait_until
 
 ENDLESS = 10**9
 OLD_PROCESSOR = {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"}
@@ -190,9 +190,10 @@ def test_a_large_input_that_changes_is_not_read_again(job, tmp_path, way):
     job.start(["a", "b"], program("recipe", ENDLESS, way, model), save_every=0)
     job.events.wait("step")
     large_file(model, "2")
-    job.nodes["b"].kill()
+    if way == "late":  # One that is held open needs no rollback to stop the job.
+        job.nodes["b"].kill()
     assert str(model) in job.events.wait("failed")["why"]
-    assert "has changed" in job.nodes["a"].stderr
+    wait_until(lambda: "has changed" in job.nodes["a"].stderr, "the node to say why")
 
 
 def test_a_file_can_be_left_unchecked(job, tmp_path):
@@ -285,3 +286,30 @@ def test_an_empty_file_that_is_written_later_is_no_deck(job, tmp_path):
     digest = job.digest()
     assert diary.read_text().startswith("begun") and log.read_text().startswith("process")
     assert digest == solo(command)
+
+
+@pytest.mark.parametrize("way", ["stream", "plugin"])
+def test_what_only_a_kernel_opens_is_held_to_its_first_version(job, tmp_path, way):
+    def make(library, text):
+        return shutil.copy(BIN / library, path) if way == "plugin" else write(path, text)
+
+    path = tmp_path / "table"
+    command = program("recipe", 300, f"lazy-{way}", make("libseasoning.so", "0.5"))
+    expected = solo(command)
+    suspend_midway(job, command)
+    make("libsalt.so", "0.6")
+    job.run(2)
+    assert job.runner.wait() == 1
+    assert f"{path} has changed" in job.events.wait("failed")["why"]
+    make("libseasoning.so", "0.5")
+    job.run(2)
+    assert job.digest() == expected
+
+
+def test_a_large_input_that_is_edited_while_it_is_mapped_stops_the_job(job, tmp_path):
+    model = large_file(tmp_path / "model", "1")
+    job.run(2, program("recipe", ENDLESS, "mapped", model))
+    job.events.wait("step")
+    with open(model, "r+") as file:
+        file.write("2")
+    assert f"{model} has changed" in job.events.wait("failed")["why"]

@@ -45,7 +45,8 @@ bool are_same(const Ingredient& ours, const Ingredient& jobs) {
          (jobs.kept() || ours.modified_ns() == jobs.modified_ns());
 }
 
-/// `how` completes a sentence about a file.
+}  // namespace
+
 std::string explain(const Ingredient& ingredient, std::string_view how) {
   switch (ingredient.kind()) {
     case Ingredient::LIBRARY:
@@ -72,8 +73,6 @@ std::string explain(const Ingredient& ingredient, std::string_view how) {
              "must depend only on its arguments and files";
   }
 }
-
-}  // namespace
 
 bool is_exempt(const Ingredient& ingredient, const wire::Settings& job) {
   if (ingredient.kind() == Ingredient::DECLARATIONS) return false;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "bellows/detail/definition.hpp"
 #include "wire/job.pb.h"
@@ -23,6 +24,9 @@ std::uint64_t hash_of(const wire::Schema& schema);
 
 /// Says so, and what to do, if the schema is not the one that the job was created with.
 std::optional<std::string> find_edited_schema(const wire::Settings& job);
+
+/// The line for an ingredient that differs. `how` completes a sentence about a file.
+std::string explain(const wire::Ingredient& ingredient, std::string_view how);
 
 /// Whether the job lets this differ from node to node.
 bool is_exempt(const wire::Ingredient& ingredient, const wire::Settings& job);

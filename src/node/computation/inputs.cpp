@@ -14,6 +14,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "grid/call.hpp"
 #include "node/computation/mapped_file.hpp"
 
 namespace bellows::node {
@@ -22,7 +23,6 @@ namespace {
 namespace fs = std::filesystem;
 
 // Every node hashes what is kept, each time that it starts.
-constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMaxKeptBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxFiles = 20'000;
 
@@ -39,18 +39,7 @@ constexpr std::array kMachineFolders{"/proc/",
                                      "/usr/share/zoneinfo/"};
 
 thread_local bool is_inside = false;
-
-/// The calls that this thread makes meanwhile are not the program's.
-class Inside {
- public:
-  Inside() : was_(std::exchange(is_inside, true)) {}
-  Inside(const Inside&) = delete;
-  Inside& operator=(const Inside&) = delete;
-  ~Inside() { is_inside = was_; }
-
- private:
-  bool was_;
-};
+thread_local std::map<std::string, Version> opened_here;
 
 /// Links are not followed, so that one which is pointed elsewhere is like a file that is edited.
 /// But ".." after a link leads out of the link's target, which only the file system knows.
@@ -92,21 +81,29 @@ bool is_output(int flags) {
          (flags & O_TMPFILE) == O_TMPFILE;
 }
 
-std::int64_t modified_ns(const struct stat& status) {
-  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+}  // namespace
+
+Inside::Inside() : was_(std::exchange(is_inside, true)) {}
+
+Inside::~Inside() {
+  is_inside = was_;
 }
 
-std::uint64_t hash_of_sample(std::string_view bytes) {
+Version version_of(const struct stat& status) {
+  return {static_cast<std::uint64_t>(status.st_size),
+          status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+}
+
+std::uint64_t hash_of_input(std::string_view bytes, bool is_whole) {
   constexpr std::size_t kPieces = 16;
   constexpr std::size_t kPieceBytes = 4096;
+  if (is_whole) return hash_bytes(bytes);
   std::uint64_t hash = 0;
   for (std::size_t piece = 0; piece < kPieces; ++piece) {
     hash = hash_bytes(bytes.substr(bytes.size() / kPieces * piece, kPieceBytes), hash);
   }
   return hash;
 }
-
-}  // namespace
 
 Inputs* Inputs::of_process() {
   if (is_inside) return nullptr;
@@ -140,19 +137,14 @@ std::string Inputs::place_of(const std::string& name) const {
 }
 
 bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
-  if (is_closed_ ? !may_be_among(not_kept_, path) : !is_noting_) return true;
+  if (is_closed_ ? !grid::own_call() && !may_be_among(not_kept_, path) : !is_noting_) return true;
   const Inside inside;
   struct stat status{};
   if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return true;
-  const Version version{static_cast<std::uint64_t>(status.st_size), modified_ns(status)};
+  const Version version = version_of(status);
   const std::string name = name_of(folder, path);
   const std::lock_guard lock(mutex_);
-  if (is_closed_) {
-    const auto input = not_kept_.find(name);
-    if (input == not_kept_.end() || input->second == version) return true;
-    fmt::print(stderr, "bellows: the input file {} has changed, and may not be read\n", name);
-    return false;
-  }
+  if (is_closed_) return opened_late(name, version, flags);
   if (is_the_machines(name) || read_.size() + written_.size() > kMaxFiles) return true;
   // Fortran opens every file for both reading and writing, unless it is told otherwise.
   const bool writable = (flags & O_ACCMODE) != O_RDONLY;
@@ -165,8 +157,34 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
   return true;
 }
 
+bool Inputs::opened_late(const std::string& name, const Version& version, int flags) {
+  const auto input = not_kept_.find(name);
+  if (input == not_kept_.end()) {
+    if (!grid::own_call() || is_the_machines(name) || kept_.contains(name)) return true;
+    const bool is_new_log = (flags & O_ACCMODE) == O_RDWR && version.size == 0;
+    if (is_output(flags) || is_new_log) written_.insert(name);
+    if (written_.contains(name)) return true;
+  }
+  // Even one that is denied is noted, since the program may carry on without it.
+  opened_late_.try_emplace(name, version);
+  opened_here.try_emplace(name, version);
+  ++late_openings_;
+  if (input == not_kept_.end() || input->second == version) return true;
+  fmt::print(stderr, "bellows: the input file {} has changed, and may not be read\n", name);
+  return false;
+}
+
+std::map<std::string, Version> Inputs::take_opened_late() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(opened_late_, {});
+}
+
+std::map<std::string, Version> Inputs::take_opened_here() {
+  return std::exchange(opened_here, {});
+}
+
 void Inputs::closing_library(const char* path) {
-  if (!is_noting_ || path[0] == '\0') return;
+  if (!(is_noting_ || grid::own_call()) || path[0] == '\0') return;
   const Inside inside;
   const std::lock_guard lock(mutex_);
   closed_libraries_.insert(name_of(AT_FDCWD, path));
@@ -182,7 +200,7 @@ void Inputs::check_unchanged() const {
   for (const auto& [name, version] : not_kept_) {
     struct stat status{};
     if (stat(name.c_str(), &status) != 0) continue;  // Whoever has it open still has the right one.
-    if (Version{static_cast<std::uint64_t>(status.st_size), modified_ns(status)} != version)
+    if (version_of(status) != version)
       throw Error("the input file {} has changed; undo that, or use `bellows amend`", name);
   }
 }
@@ -224,12 +242,12 @@ void Inputs::close(const wire::Computation* job, wire::Computation& found) {
     if (stat(place_of(name).c_str(), &status) != 0) continue;
     const MappedFile file(place_of(name));
     const auto read = read_.find(name);
-    const Version now{file.bytes().size(), modified_ns(status)};
+    const Version now{file.bytes().size(), version_of(status).modified_ns};
     wire::Ingredient& input = *found.add_ingredients();
     input.set_kind(wire::Ingredient::INPUT);
     input.set_name(name);
     input.set_kept(is_kept.value_or(now.size <= std::min(room, kMaxKeptFileBytes)));
-    input.set_hash(input.kept() ? hash_bytes(file.bytes()) : hash_of_sample(file.bytes()));
+    input.set_hash(hash_of_input(file.bytes(), input.kept()));
     // As it was when the program opened it, so that an edit since then shows as a difference.
     const Version then = read == read_.end() ? now : read->second.version;
     if (then != now) input.set_hash(~input.hash());

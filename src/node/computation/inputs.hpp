@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -16,6 +18,31 @@ namespace bellows::node {
 /// Set for a program that `bellows` starts, to the folder in which the job keeps its copies of
 /// input files, each under its whole path. It is empty while the job is being created.
 inline constexpr const char* kKeptInputsVariable = "BELLOWS_KEPT_INPUTS";
+
+/// What tells that a file has changed, without reading it.
+struct Version {
+  std::uint64_t size = 0;
+  std::int64_t modified_ns = 0;
+
+  bool operator==(const Version&) const = default;
+};
+Version version_of(const struct stat& status);
+
+/// Of all of an input's bytes if it is small enough to be kept, and otherwise of a sample.
+std::uint64_t hash_of_input(std::string_view bytes, bool is_whole);
+inline constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
+
+/// The calls that this thread makes meanwhile are not the program's.
+class Inside {
+ public:
+  Inside();
+  Inside(const Inside&) = delete;
+  Inside& operator=(const Inside&) = delete;
+  ~Inside();
+
+ private:
+  bool was_;
+};
 
 /// The files that the program opens, as file_calls.cpp reports them. Those that the job keeps are
 /// read from its copies, so an edit to the original changes nothing. Thread-safe.
@@ -36,7 +63,7 @@ class Inputs {
   void closing_library(const char* path);
   std::vector<std::string> closed_libraries();
 
-  /// What is opened from now on is the runtime's business.
+  /// What is opened from now on is the runtime's business, unless a kernel or the loop opens it.
   void stop_noting() { is_noting_ = false; }
 
   /// Adds to `found` the files that were written, and those that were read
@@ -46,14 +73,17 @@ class Inputs {
   /// Throws Error if an input that the job does not keep has changed since close().
   void check_unchanged() const;
 
- private:
-  /// What tells that a file has changed, without reading it.
-  struct Version {
-    std::uint64_t size = 0;
-    std::int64_t modified_ns = 0;
+  /// Those inputs, as they were at close().
+  const std::map<std::string, Version>& not_kept() const { return not_kept_; }
 
-    bool operator==(const Version&) const = default;
-  };
+  /// How often kernels or the loop have opened a file to read it, of which the job has no copy.
+  std::uint64_t late_openings() const { return late_openings_; }
+  /// Those files since the last call, as they were when they were opened.
+  std::map<std::string, Version> take_opened_late();
+  /// The same, of those that this thread has opened.
+  static std::map<std::string, Version> take_opened_here();
+
+ private:
   struct Read {
     Version version;
     bool writable = false;
@@ -62,6 +92,7 @@ class Inputs {
   explicit Inputs(const std::string& kept_folder);
   std::string place_of(const std::string& name) const;
   void leave_empty_copies();
+  bool opened_late(const std::string& name, const Version& version, int flags);
 
   std::map<std::string, std::string> kept_;  ///< From the original's name to the copy's.
   std::map<std::string, Version> not_kept_;  ///< Filled by close(), and constant afterwards.
@@ -72,6 +103,8 @@ class Inputs {
   std::set<std::string> written_;
   std::map<int, std::string> empty_copies_;  ///< Opened for writing too; by descriptor.
   std::set<std::string> closed_libraries_;
+  std::map<std::string, Version> opened_late_;
+  std::atomic<std::uint64_t> late_openings_ = 0;
 };
 
 }  // namespace bellows::node

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <iterator>
 #include <span>
 #include <string>
 
@@ -138,6 +139,26 @@ Libraries find_libraries(const std::vector<std::string>& closed) {
   }
   if (has_matmul) found.self_tuning.emplace_back("libgfortran's MATMUL");
   return found;
+}
+
+std::uint64_t library_loadings() {
+  std::uint64_t count = 0;
+  dl_iterate_phdr(
+      [](dl_phdr_info* info, std::size_t, void* found) {
+        *static_cast<std::uint64_t*>(found) = info->dlpi_adds;
+        return 1;
+      },
+      &count);
+  return count;
+}
+
+std::set<std::string> library_paths(std::vector<std::string> closed) {
+  std::ranges::move(loaded_paths(), std::back_inserter(closed));
+  std::set<std::string> paths;
+  for (const std::string& path : closed) {
+    if (!path.empty() && !is_plumbing(path)) paths.insert(std::filesystem::absolute(path));
+  }
+  return paths;
 }
 
 }  // namespace bellows::node

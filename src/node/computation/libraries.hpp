@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,5 +22,11 @@ struct Libraries {
 /// site's profilers do. `closed` are those that were loaded, and may no longer be. Throws Error if
 /// one cannot be read.
 Libraries find_libraries(const std::vector<std::string>& closed);
+
+/// How often a library has been loaded into this process. It takes some nanoseconds.
+std::uint64_t library_loadings();
+
+/// Where those that may count are. Unlike find_libraries(), this reads none of them.
+std::set<std::string> library_paths(std::vector<std::string> closed);
 
 }  // namespace bellows::node

@@ -1,0 +1,17 @@
+# A file or library that only a kernel opened could change unnoticed
+
+**How it showed.** A kernel read its table, or opened a plug-in, when it was first called. That was changed while the job was
+suspended, and the answer belonged to neither version.
+
+**Cause.** The door sees only what is opened before `run()`.
+
+**Fix.** After each kernel, before its result is used, the node looks whether anything new has been opened. The first node to meet
+a file or library records its hash in JOB, and a kernel that has met another version fails, as do all later ones in that process.
+The job stops with its last save, and goes on if the file is put back. Forbidding such opens would have been simpler, but MKL and
+HDF5 load parts of themselves that way. Not seen: a file that is looked for and absent, and opens by a thread that a kernel has
+started.
+
+**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, in `tests/e2e/test_one_computation.py`.
+
+**Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
+open for reading too must be named with `--unchecked`.
