@@ -16,6 +16,10 @@ namespace {
 /// A death this shortly before a decision cannot be told from one just after it.
 constexpr Seconds kSameMoment = 1;
 
+/// A silence that has only just ended is still a silence, to one who has yet to ask again.
+constexpr Seconds kJustHealed = 3;
+constexpr Seconds kLongWait = 120;
+
 using Stock = std::vector<wire::Inventory>;
 
 /// The steps of which every tile is in so many of the inventories.
@@ -43,6 +47,49 @@ bool is_intact(const store::Copy& copy) {
   }
 }
 
+/// Who cannot reach whom, and since when.
+class Partings {
+ public:
+  explicit Partings(Cluster& cluster) : cluster_(cluster) {}
+
+  void look() {
+    constexpr Seconds kInterval = 0.1;
+    const Seconds now = cluster_.now();
+    if (now < looked_at_ + kInterval) return;
+    looked_at_ = now;
+    const auto alive = cluster_.alive();
+    for (const Process* a : alive) {
+      for (const Process* b : alive) {
+        const bool is_parted = a->paused_until() > now || b->paused_until() > now ||
+                               cluster_.network().are_parted(a->machine().port, b->machine().port);
+        if (a == b || !is_parted) continue;
+        Span& span = spans_.try_emplace({a->id(), b->id()}, Span{now, now}).first->second;
+        if (span.until < previous_look_ - kJustHealed) span.since = now;
+        span.until = now;
+      }
+    }
+    previous_look_ = now;
+  }
+
+  /// For how long, if they are parted.
+  std::optional<Seconds> parted_for(NodeId a, NodeId b) const {
+    const auto span = spans_.find({a, b});
+    if (span == spans_.end() || cluster_.now() > span->second.until + kJustHealed) return {};
+    return cluster_.now() - span->second.since;
+  }
+
+ private:
+  struct Span {
+    Seconds since = 0;
+    Seconds until = 0;
+  };
+
+  Cluster& cluster_;
+  Seconds looked_at_ = 0;
+  Seconds previous_look_ = 0;
+  std::map<std::pair<NodeId, NodeId>, Span> spans_;
+};
+
 /// It looks into the nodes and at the disk, and excuses nothing for what the job has said. A
 /// decision is blamed when it is taken, and the run fails when the save is then really lost.
 class LastCopyCheck : public Watcher {
@@ -50,6 +97,7 @@ class LastCopyCheck : public Watcher {
   explicit LastCopyCheck(Cluster& cluster) : cluster_(cluster) {}
 
   void on_message(const wire::Message& sent) override {
+    partings_.look();
     if (sent.has_order()) on_order(sent.order());
     const wire::JobStatus& status = sent.reply().status();
     if (status.state() == wire::RUNNING) expect_two_holders(status.saved_step(), "shown");
@@ -61,7 +109,7 @@ class LastCopyCheck : public Watcher {
   }
 
   void on_fault(const Fault& fault) override {
-    if (fault.kind == FaultKind::kSpillDamage) damaged_.insert(fault.machines[0]->process);
+    if (fault.kind == FaultKind::kSpillDamage) note_damage(*fault.machines[0]->process);
     if (fault.kind != FaultKind::kCheckpointDamage ||
         fault.file.find(".trial") != std::string::npos)
       return;
@@ -84,8 +132,12 @@ class LastCopyCheck : public Watcher {
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
     if (saved_ == 0) return;
-    const auto had = members_of(before);
+    auto had = members_of(before);
     const auto has = members_of(written);
+    std::erase_if(had, [&](const Process* process) {
+      return std::ranges::count(has, process) == 0 &&
+             is_as_good_as_dead(*process, before, written.coordinator());
+    });
     if (is_surely_held(has)) blame_.clear();
     std::string gone;
     for (const Process* process : had) {
@@ -107,6 +159,21 @@ class LastCopyCheck : public Watcher {
     Seconds killed_at = -kSameMoment;
   };
 
+  /// Nobody can tell a partition from a death, and the job must outlive both. So a node that is out
+  /// of reach is a loss like any other, if the coordinator reaches a majority or has waited long.
+  bool is_as_good_as_dead(const Process& process, const wire::Record& record, NodeId judge) const {
+    const auto parted_for = partings_.parted_for(judge, process.id());
+    if (!parted_for) return false;
+    int lead = 0;
+    for (const wire::Member& member : record.members()) {
+      if (!member.working()) continue;
+      const Process& other = cluster_.process(member.info().id());
+      const bool is_heard = other.alive() && !partings_.parted_for(judge, other.id());
+      lead += is_heard ? 1 : -1;
+    }
+    return lead > 0 || *parted_for >= kLongWait - kJustHealed;
+  }
+
   void on_order(const wire::Order& order) {
     const std::pair serial(order.term(), order.serial());
     if (serial <= newest_order_ || order.era() != cluster_.record().era()) return;
@@ -114,6 +181,14 @@ class LastCopyCheck : public Watcher {
     if (order.saved_step() <= saved_ || order.saved_step() != order.kept().step()) return;
     if (!order.kept().repair()) expect_two_holders(order.saved_step(), "reported");
     set_saved(order.saved_step());
+  }
+
+  /// The copies that it spoilt are lost to a failure, whenever the node comes to find that out.
+  void note_damage(const Process& process) {
+    damaged_.insert(&process);
+    wire::Inventory spoilt = process.copies().inventory();
+    keep_only(process.copies(), false, spoilt);
+    lost_.push_back({spoilt});
   }
 
   void set_saved(Step step) {
@@ -169,18 +244,18 @@ class LastCopyCheck : public Watcher {
     for (const Process* process : holders) {
       auto& inventory = stock.emplace_back(process->copies().inventory());
       wanted.insert(std::max(saved_, inventory.kept_step()));
-      if (damaged_.contains(process)) leave_out_damage(process->copies(), inventory);
+      if (damaged_.contains(process)) keep_only(process->copies(), true, inventory);
     }
     return std::ranges::any_of(steps_held(stock, tiles(), 1),
                                [&](Step step) { return wanted.contains(step); });
   }
 
-  static void leave_out_damage(const protocol::Copies& copies, wire::Inventory& inventory) {
+  static void keep_only(const protocol::Copies& copies, bool intact, wire::Inventory& inventory) {
     for (auto& save : *inventory.mutable_saves()) {
       const auto listed = save.tiles();
       save.clear_tiles();
       for (const TileId tile : listed) {
-        if (is_intact(*copies.find(save.step(), tile))) save.add_tiles(tile);
+        if (is_intact(*copies.find(save.step(), tile)) == intact) save.add_tiles(tile);
       }
     }
   }
@@ -221,6 +296,7 @@ class LastCopyCheck : public Watcher {
   std::size_t tiles() const { return cluster_.scenario().kernel_s.size(); }
 
   Cluster& cluster_;
+  Partings partings_{cluster_};
   Step saved_ = 0;  ///< The last that was reported, or zero.
   bool was_given_up_ = false;
   std::string blame_;  ///< The decision that left the members without it.

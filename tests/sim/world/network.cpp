@@ -303,6 +303,14 @@ void Network::fail(Connection& connection, wire::Suspicion::Sign sign) {
   });
 }
 
+bool Network::are_parted(Port a, Port b) const {
+  const auto bars = [&](const auto& ways) {
+    return ways.contains({a, b}) || ways.contains({b, a});
+  };
+  return bars(cuts_) || bars(refusals_) || ports_[a].crawl_bytes_per_s > 0 ||
+         ports_[b].crawl_bytes_per_s > 0;
+}
+
 bool Network::is_cut(const Station& from, const Station& to) const {
   return !cuts_.empty() && cuts_.contains({from.port, to.port});
 }

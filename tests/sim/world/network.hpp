@@ -77,6 +77,9 @@ class Network {
   void refuse(Port from, Port to) { refusals_.insert({from, to}); }
   void admit(Port from, Port to) { refusals_.erase(refusals_.find({from, to})); }
 
+  /// Whether a cut, a refusal or a crawl comes between the two, either way.
+  bool are_parted(Port a, Port b) const;
+
   /// Each face then takes a connection to this port so long, as behind a thin link.
   void throttle_faces(Port to, Seconds each) { ports_[to].face_s = each; }
 

@@ -63,6 +63,7 @@ class Process : public protocol::World, public Endpoint {
 
   void demand_release(Seconds within);
   void pause(Seconds duration);
+  Seconds paused_until() const { return paused_until_; }
   /// Strikes the next kernel that it starts.
   void ail(Ailment ailment) { ailment_ = ailment; }
   /// None of that pool's tasks ends, until this is set to none.
