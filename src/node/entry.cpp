@@ -15,6 +15,7 @@
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
+#include "store/settings.hpp"
 
 namespace bellows::node {
 namespace {
@@ -38,6 +39,7 @@ std::optional<std::string> take_variable(const char* name) {
 // A complaint goes out bare, because `bellows` passes it on as its own.
 int describe_self(const grid::Definition& definition, const std::string& tile) try {
   wire::Settings answer;
+  answer.set_format(store::kFormat);
   *answer.mutable_schema() = cut_into_tiles(definition, tile);
   describe_computation(definition, answer);
   return answer.SerializeToFileDescriptor(kDescriptionDescriptor) ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -21,6 +21,7 @@
 #include "node/job_folder.hpp"
 #include "node/log.hpp"
 #include "node/machine.hpp"
+#include "node/presence.hpp"
 #include "node/process_world.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
@@ -59,6 +60,8 @@ class Process {
         credentials_(net::load_credentials(options.job)),
         settings_(pass_the_door(*definition, options_)),
         folder_(options.job, settings_),
+        presence_(std::filesystem::path(options.job) / kRunnersFolder, settings_,
+                  Presence::IfAbsent::kMakeAgain),
         engine_(grid::make_engine(with_input_checks(*with_spot_checks(std::move(definition),
                                                                       steady_seconds, proved_slip_),
                                                     folder_.disk(), settings_),
@@ -232,6 +235,7 @@ class Process {
   const wire::Settings settings_;
   const ledger::Seal seal_{credentials_, settings_.job_id()};
   const JobFolder folder_;
+  const Presence presence_;
   const std::shared_ptr<ProvedSlip> proved_slip_ = std::make_shared<ProvedSlip>();
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;

@@ -19,9 +19,18 @@ void require(bool holds, std::string_view what) {
   if (!holds) throw Error("{}", what);
 }
 
-}  // namespace
+/// It comes first, since a newer format may have fields that are unknown here.
+void check_not_newer(const std::string& text) {
+  wire::Settings settings;
+  json::JsonParseOptions lenient;
+  lenient.ignore_unknown_fields = true;
+  if (json::JsonStringToMessage(text, &settings, lenient).ok() && settings.format() > kFormat) {
+    throw Error("the job is of format {}, and this Bellows knows only up to {}; use a newer one",
+                settings.format(), kFormat);
+  }
+}
 
-wire::Settings parse_settings(const std::string& text) try {
+wire::Settings parse_strictly(const std::string& text) try {
   wire::Settings settings;
   const auto status = json::JsonStringToMessage(text, &settings);
   if (!status.ok()) {
@@ -32,6 +41,13 @@ wire::Settings parse_settings(const std::string& text) try {
   return settings;
 } catch (const Error& error) {
   throw Error("the job's {} is not valid: {}", kSettingsFile, error.what());
+}
+
+}  // namespace
+
+wire::Settings parse_settings(const std::string& text) {
+  check_not_newer(text);
+  return parse_strictly(text);
 }
 
 void check_settings(const wire::Settings& settings) {
@@ -71,7 +87,8 @@ void write_settings(Disk& job, const wire::Settings& settings) {
   require(json::MessageToJsonString(settings, &text, options).ok() &&
               std::ranges::equal(parse_settings(text).command(), settings.command()),
           "the program's path and arguments must be valid UTF-8");
-  replace_file(job, kSettingsFile, std::to_string(hash_bytes(settings.job_id())), text);
+  // A writer that was taken for dead must not meet its successor's draft.
+  write_verified(job, kSettingsFile, std::to_string(hash_bytes(text)), text);
 }
 
 }  // namespace bellows::store

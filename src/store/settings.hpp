@@ -11,6 +11,12 @@ namespace bellows::store {
 
 inline constexpr const char* kSettingsFile = "settings.json";
 
+/// Of all that a job's program shares with the `bellows` command and with other nodes. It must rise
+/// with every release in which the settings gain a field, or files or messages change their
+/// meaning. A job of a lower format can be read and amended, but not run. One of a higher cannot be
+/// opened.
+inline constexpr std::uint32_t kFormat = 1;
+
 wire::Settings parse_settings(const std::string& text);
 
 /// Gives nothing if the folder holds no job.

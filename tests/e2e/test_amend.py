@@ -1,11 +1,12 @@
 """Day two: a job goes on from its checkpoint with another program."""
 
 import json
+import shutil
 import signal
 import subprocess
 
 import pytest
-from harness import CONVERGE, GAUNTLET, HEAT, KESTREL, program, wait_until
+from harness import CONVERGE, GAUNTLET, HEAT, KESTREL, program
 
 
 def solo(command):
@@ -111,6 +112,8 @@ def test_nodes_that_amend_could_not_reach_do_not_finish_the_old_program(job):
     step = int(job.command("checkpoint").split()[-1])
     for node in job.nodes.values():
         node.signal(signal.SIGSTOP)
+    assert "is alive" in job.refused("amend", "--", *program("recipe", step + 5))
+    shutil.rmtree(job.path / "runners")  # As if they had been silent on another machine.
     job.command("amend", "--", *program("recipe", step + 5))
     for node in job.nodes.values():
         node.signal(signal.SIGCONT)
@@ -165,31 +168,3 @@ def test_a_program_that_cannot_finish_the_iteration_is_refused(job):
     line = job.refused("amend", "--", *command[:-1], "0.6")
     assert "begins with other phases" in line
     assert job.status()["state"] == "finished" and len(list(job.path.glob("program/*"))) == 1
-
-
-def behind_a_gate(job, *command):
-    """The command, in a wrapper that held_at_the_gate() can hold up like a long main()."""
-    gate, held, wrapper = (job.folder / name for name in ("gate", "held", "wrapper"))
-    if not wrapper.exists():
-        wait = f"mv {gate} {held} 2>/dev/null && while [ -e {held} ]; do sleep 0.02; done"
-        wrapper.write_text(f'#!/bin/sh\n{wait}\nexec "$@"\n')
-        wrapper.chmod(0o700)
-    return (str(wrapper), *program(*command))
-
-
-def held_at_the_gate(job, start):
-    """Gives the process that `start` gives, and a function that lets it go on."""
-    (job.folder / "gate").touch()
-    process = start()
-    wait_until((job.folder / "held").exists, "the program to start")
-    return process, (job.folder / "held").unlink
-
-
-def test_a_node_that_was_started_with_the_old_arguments_is_refused(job):
-    job.create(1, behind_a_gate(job, "recipe", 10))
-    job.ledger()
-    node, let_go = held_at_the_gate(job, lambda: job.node("slow"))
-    job.command("amend", "--", *behind_a_gate(job, "recipe", 20))
-    let_go()
-    assert node.wait() == 1 and "amended" in node.stderr
-    assert go_on(job, 1) == solo(program("recipe", 20))[1]

@@ -173,3 +173,40 @@ def test_a_job_can_be_reached_by_a_link_and_moved(running, new_job, assert_exact
     moved.events.wait("rollback", source="checkpoint")
     assert not moved.events.all("copied")
     assert_exact(moved, GAUNTLET)
+
+
+def test_a_copy_at_the_originals_old_path_is_a_job_of_its_own(job, new_job):
+    job.create(1, HEAT.command(5))
+    moved = new_job()
+    job.path.rename(moved.path)
+    subprocess.run(["cp", "-a", moved.path, job.path], check=True)
+    for each in (moved, job):
+        assert each.run(1).wait() == 0
+    for part in ("credentials/key.pem", "settings.json"):
+        assert (job.path / part).read_text() != (moved.path / part).read_text()
+    assert '"copied"' in job.command("events") and '"copied"' not in moved.command("events")
+
+
+def test_a_running_job_that_looks_like_a_copy_is_left_alone(running):
+    """As through a mount at another path, whose inode numbers are made up."""
+    job = running(1, failure_timeout=2)
+    path = job.path / "settings.json"
+    settings, key = path.read_text(), (job.path / "credentials/key.pem").read_text()
+    path.write_text(json.dumps({**json.loads(settings), "home": {"path": "/there", "inode": 1}}))
+    assert "is the running job" in job.refused("node")
+    path.write_text(settings)
+    assert (job.path / "credentials/key.pem").read_text() == key
+    job.command("checkpoint")
+
+
+def test_a_copy_whose_history_is_behind_its_checkpoint_is_refused(running, new_job):
+    job = running(1, failure_timeout=2)
+    copy = copy_of(job, new_job)
+    job.events.wait("step", step=job.status()["step"] + 2)
+    step = int(job.command("checkpoint").split()[-1])
+    job.runner.kill()
+    shutil.copytree(job.path / "checkpoints", copy.path / "checkpoints", dirs_exist_ok=True)
+    assert "output would be missing" in copy.refused("run", nodes=1)
+    shutil.copytree(job.path / "events", copy.path / "events", dirs_exist_ok=True)
+    copy.run(1)
+    assert copy.events.wait("rollback")["step"] == step

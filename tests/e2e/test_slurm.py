@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -331,3 +332,21 @@ def test_a_job_that_only_waits_can_be_withdrawn(job, slurm):
 def test_what_slurm_refuses_leaves_nothing_behind(job, slurm, option):
     assert "sbatch" in job.refused("submit", option, "--", *GAUNTLET.command(), nodes=2, extras=1)
     assert not job.path.exists() and not slurm.queue()
+
+
+def test_what_would_end_the_job_later_is_refused_at_once(job, slurm):
+    command = ("--", *GAUNTLET.command())
+    assert "--signal" in job.refused("submit", "--signal=USR1@600", *command, nodes=1)
+    job.path = job.folder / "noise-5%and-up"
+    assert "no %" in job.refused("submit", *command, nodes=1)
+    assert not job.path.exists() and not slurm.queue()
+
+
+def test_a_job_outlives_the_bellows_that_submitted_it(job, slurm):
+    installed = shutil.copy(*program("bellows"), job.folder)
+    options = ("--nodes", "1", "--hold", "--", *GAUNTLET.command(5))
+    subprocess.run([installed, "submit", job.path, *options], check=True)
+    os.unlink(installed)
+    slurm.run("scontrol", "release", *slurm.queue())
+    wait_for_empty_queue(slurm)
+    assert job.status()["state"] == "finished"

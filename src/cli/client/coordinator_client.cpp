@@ -114,9 +114,9 @@ void CoordinatorClient::give_up_if_hopeless(Seconds heard_at) {
   }
   if (silence > kStartUpPatience && !read_record() && !glance() && !job_.final_status()) {
     throw Error(
-        "neither a coordinator nor the ledger answers; if the job was stopped, resume it "
-        "with {}",
-        job_.resume_command());
+        "neither a coordinator nor the ledger answers; see `bellows status {}`, and if the job was "
+        "stopped, resume it with {}",
+        job_.name, job_.resume_command());
   }
 }
 

@@ -1,33 +1,75 @@
 #include "cli/client/home.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <memory>
 #include <random>
 
 #include "base/check.hpp"
+#include "cli/show/text.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
-#include "store/settings.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// Many nodes may be started on a copy at once. Some shared file systems must do without.
-auto lock(const fs::path& folder) {
-  std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen((folder / "lock").c_str(), "ae"),
-                                             std::fclose);
-  if (file) flock(fileno(file.get()), LOCK_EX);
-  return file;
+constexpr std::int64_t kNanoseconds = 1'000'000'000;
+constexpr const char* kKey = "credentials/key.pem";
+
+struct stat status_of(const fs::path& path) {
+  struct stat status{};
+  stat(path.c_str(), &status);
+  return status;
 }
 
-void make_own(Job& copy) {
+/// Some mounts give only whole seconds.
+bool has_same_key(const wire::Home& now, const wire::Home& then) {
+  const std::int64_t a = now.key_changed_ns();
+  const std::int64_t b = then.key_changed_ns();
+  const bool is_coarse = a % kNanoseconds == 0 || b % kNanoseconds == 0;
+  return a == 0 || b == 0 || a == b || (is_coarse && a / kNanoseconds == b / kNanoseconds);
+}
+
+/// A running job is copied one folder after another. The program's output in between would be
+/// missing for good.
+void check_history_is_whole(const Job& copy) {
+  if (copy.final_status()) return;
+  const Step told = store::summarise(*copy.disk, store::Extent::kWritten).last_step.value_or(0);
+  for (const wire::Manifest& manifest : store::Checkpoints(copy.disk).list().manifests) {
+    const wire::Cursor& cursor = manifest.cursor();
+    if (cursor.step() <= told || cursor.amendments() != copy.settings.amendments()) continue;
+    throw Error(
+        "the history in {0} ends at step {1}, before its checkpoint of step {2}, so output would "
+        "be missing; copy `events` and `snapshots` from {3} again, or remove {0}/checkpoints/{4}",
+        copy.name, told, cursor.step(), copy.settings.home().path(), manifest.name());
+  }
+}
+
+/// They can be had from the original, but this job will not write them again.
+void warn_of_missing_snapshots(const Job& copy) {
+  std::vector<std::string> missing;
+  store::HistoryReader(*copy.disk).read_new_events([&](const wire::Event& event) {
+    if (event.event() == "snapshot" && !copy.disk->size(event.file()))
+      missing.push_back(event.file());
+  });
+  if (missing.empty()) return;
+  wire::Event event;
+  event.set_event("warning");
+  event.set_why(fmt::format("{} of the job's output, up to {}, did not come with this copy of {}",
+                            counted(missing.size(), "snapshot"), missing.back(),
+                            copy.settings.home().path()));
+  complain("warning: " + event.why());
+  copy.note_in_history(event);
+}
+
+}  // namespace
+
+void make_own(Job& copy, const JobLock& lock) {
   const std::string original = copy.settings.home().path();
   for (const fs::directory_entry& part : fs::directory_iterator(copy.path)) {
     std::error_code absent;
@@ -37,6 +79,11 @@ void make_own(Job& copy) {
                   name.string(), original);
     }
   }
+  if (const auto runner = find_runner(copy)) {
+    throw Error("{} is the running job {}, seen another way: {}; name it by that path", copy.name,
+                original, *runner);
+  }
+  check_history_is_whole(copy);
   if (chmod(copy.path.c_str(), 0700) != 0) {
     throw Error("{} is a copy of {}, and not yours to change; copy it to a folder of your own",
                 copy.name, original);
@@ -48,48 +95,40 @@ void make_own(Job& copy) {
   event.set_event("copied");
   event.set_text(original);
   copy.note_in_history(event);
+  warn_of_missing_snapshots(copy);
   copy.settings.set_bygone_term(copy.last_term());
   copy.settings.set_job_id(unique_name());
   *copy.settings.mutable_home() = home_of(copy.path);
-  store::write_settings(*copy.disk, copy.settings);
+  lock.write_settings(copy);
   copy.is_copy = false;
 }
 
-}  // namespace
-
 wire::Home home_of(const fs::path& folder) {
-  struct stat status{};
-  stat(folder.c_str(), &status);
+  const timespec changed = status_of(folder / kKey).st_ctim;
   wire::Home home;
   home.set_path(folder);
-  home.set_inode(status.st_ino);
+  home.set_inode(status_of(folder).st_ino);
+  home.set_key_changed_ns(changed.tv_sec * kNanoseconds + changed.tv_nsec);
   return home;
 }
 
-// Device numbers differ between machines, and on a few file systems inodes do too. So it takes a
-// difference in both path and inode, or else an original that is seen to be another folder.
+// Device numbers differ between machines, and on a few file systems inodes do too. So another inode
+// must come with another path or a key that was made later. With the same inode, it takes an
+// original that is seen to be another folder.
 bool is_copy(const fs::path& folder, const wire::Settings& settings) {
+  if (!settings.has_home()) return false;
   const wire::Home& home = settings.home();
-  if (!settings.has_home() || folder == home.path()) return false;
-  if (home_of(folder).inode() != home.inode()) return true;
-  const fs::path file = "credentials/key.pem";
-  const std::uint64_t originals = home_of(home.path() / file).inode();
-  return home_of(home.path()).inode() == home.inode() && originals != 0 &&
-         originals != home_of(folder / file).inode();
+  const wire::Home here = home_of(folder);
+  if (here.inode() != home.inode()) return folder != home.path() || !has_same_key(here, home);
+  if (folder == home.path()) return false;
+  const ino_t originals = status_of(home.path() / fs::path(kKey)).st_ino;
+  return status_of(home.path()).st_ino == home.inode() && originals != 0 &&
+         originals != status_of(folder / kKey).st_ino;
 }
 
 std::string unique_name() {
   std::random_device source;
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", source(), source(), source(), source());
-}
-
-Job open_as_own(const std::string& folder) {
-  Job job = Job::open_to_run(folder);
-  if (!job.is_copy) return job;
-  const auto locked = lock(job.path);
-  job = Job::open_to_run(folder);
-  if (job.is_copy) make_own(job);
-  return job;
 }
 
 }  // namespace bellows::cli

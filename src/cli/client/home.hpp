@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "cli/client/job.hpp"
+#include "cli/client/writer.hpp"
 #include "wire/job.pb.h"
 
 // A copy of a job's folder has its credentials and the addresses of its nodes, so it could steer
@@ -17,8 +18,8 @@ bool is_copy(const std::filesystem::path& folder, const wire::Settings& settings
 /// 128 random bits.
 std::string unique_name();
 
-/// As Job::open_to_run(). A copy first becomes a job of its own, with
-/// another id and other credentials, which goes on from the checkpoints that were copied.
-Job open_as_own(const std::string& folder);
+/// Makes a copy a job of its own, with another id and other credentials, which goes on from the
+/// checkpoints that were copied. Throws Error if it turns out to be the running original.
+void make_own(Job& copy, const JobLock& lock);
 
 }  // namespace bellows::cli

@@ -43,7 +43,29 @@ Job Job::open_to_run(const std::string& folder) {
 }
 
 std::optional<wire::JobStatus> Job::final_status() const {
-  return store::read_final_status(*disk);
+  auto last = store::read_final_status(*disk);
+  if (!last || settings.untold_amendment().empty() || is_cancelled(*last)) return last;
+  // Another command may have told of it since, and the new program may have run.
+  if (store::read_settings(*disk).value_or(settings).untold_amendment().empty()) return last;
+  // An amended job that had finished or failed is like one that a user has suspended.
+  last->set_state(wire::SUSPENDED);
+  last->set_outcome(wire::kSuspendedOnRequest);
+  last->set_checkpoint_step(settings.amended_step());
+  last->clear_needs_mending();
+  return last;
+}
+
+void Job::check_format() const {
+  if (settings.format() == store::kFormat) return;
+  throw Error(
+      "{0} was made by an older Bellows; go on with that one, or build the program with this one "
+      "and give it to the job with `bellows amend {0} -- PROGRAM ARGS...`",
+      name);
+}
+
+bool Job::has_disowned(const wire::Manifest& checkpoint) const {
+  return checkpoint.cursor().amendments() < settings.amendments() &&
+         checkpoint.cursor().step() > settings.amended_step();
 }
 
 std::string Job::explain_end(const wire::JobStatus& status) const {
@@ -86,6 +108,10 @@ std::uint64_t Job::tile_count() const {
   std::uint64_t count = 1;
   for (const std::uint32_t tiles : settings.schema().tiles()) count *= tiles;
   return count;
+}
+
+bool is_cancelled(const wire::JobStatus& status) {
+  return status.state() == wire::FAILED && status.outcome() == wire::kCancelled;
 }
 
 bool has_ended(const wire::JobStatus& status) {

@@ -26,6 +26,12 @@ struct Job {
   /// The status that the job left, if it has ended or is suspended.
   std::optional<wire::JobStatus> final_status() const;
 
+  /// Throws Error, saying how to go on, unless this Bellows can run the job's program.
+  void check_format() const;
+
+  /// What an earlier program computed beyond an amendment is no longer the job's.
+  bool has_disowned(const wire::Manifest& checkpoint) const;
+
   /// Why a job with that status cannot be given work, and what to do instead.
   std::string explain_end(const wire::JobStatus& status) const;
 
@@ -49,6 +55,8 @@ struct Job {
 };
 
 using wire::is_over;
+
+bool is_cancelled(const wire::JobStatus& status);
 
 /// Over, suspended or failed.
 bool has_ended(const wire::JobStatus& status);

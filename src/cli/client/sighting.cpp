@@ -4,6 +4,9 @@
 
 #include <map>
 
+#include "base/check.hpp"
+#include "cli/client/writer.hpp"
+#include "node/presence.hpp"
 #include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
@@ -39,12 +42,26 @@ wire::JobStatus piece_together(const store::Summary& history,
   return status;
 }
 
+std::string advice_on_silence(const Job& job) {
+  const std::string cure = job.settings.etcd().empty()
+                               ? fmt::format("start one with `bellows ledger {}`", job.name)
+                               : "wait for it";
+  return fmt::format("ask on that machine, and if the job has lost its ledger, {}", cure);
+}
+
 std::string note_on(const Job& job, const Sighting& sighting) {
   const wire::JobStatus& status = sighting.status;
   if (sighting.nodes_answer) return "no coordinator answers at the moment, but other nodes do";
   if (job.is_copy) {
     return fmt::format("nothing is running: this is a copy of {}; {} makes it a job of its own",
                        job.settings.home().path(), job.resume_command());
+  }
+  const bool awaits_nodes = status.state() == wire::STARTING && status.nodes().empty();
+  if (awaits_nodes && !status.ledger_away()) return "no node has joined yet";
+  const auto runners = node::Lookout(job.path / node::kRunnersFolder, job.settings).guess();
+  if (!runners.empty()) {
+    return fmt::format("no node answers from here, but {} {} alive; {}", runners.front().who,
+                       runners.front().is_alive ? "is" : "seems", advice_on_silence(job));
   }
   if (status.ledger_away() && job.was_submitted()) {
     return fmt::format("nothing is running: it waits in Slurm's queue, or else {} goes on with it",
@@ -54,7 +71,6 @@ std::string note_on(const Job& job, const Sighting& sighting) {
     return fmt::format("nothing is running: no coordinator or ledger answers; {} goes on with it",
                        job.resume_command());
   }
-  if (status.state() == wire::STARTING && status.nodes().empty()) return "no node has joined yet";
   return fmt::format("nothing is running but the ledger: no node answers; {} goes on with it",
                      job.resume_command());
 }
@@ -70,6 +86,19 @@ Sighting look_at(const Job& job, CoordinatorClient& coordinator) {
   Sighting sighting{piece_together(store::summarise(*job.disk), record), "", nodes_answer};
   sighting.note = note_on(job, sighting);
   return sighting;
+}
+
+void refuse_if_running(const Job& job, CoordinatorClient& coordinator, std::string_view refusal) {
+  if (job.final_status()) return;
+  const auto answers = [&] {
+    const auto record = coordinator.read_record();
+    return record && coordinator.any_member_answers(*record);
+  };
+  if (coordinator.glance() || answers()) throw Error("{}", refusal);
+  if (const auto runner = find_runner(job)) {
+    throw Error("{} is still running, though no node answers from here: {}; {}", job.name, *runner,
+                advice_on_silence(job));
+  }
 }
 
 }  // namespace bellows::cli

@@ -17,4 +17,8 @@ struct Sighting {
 
 Sighting look_at(const Job& job, CoordinatorClient& coordinator);
 
+/// Throws Error unless the job has ended, or all its nodes are dead. `refusal` is for a job that
+/// answers.
+void refuse_if_running(const Job& job, CoordinatorClient& coordinator, std::string_view refusal);
+
 }  // namespace bellows::cli

@@ -6,13 +6,13 @@
 #include "base/check.hpp"
 
 #include "cli/client/coordinator_client.hpp"
+#include "cli/client/home.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "store/checkpoint/checkpoints.hpp"
-#include "store/history/history.hpp"
-#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -78,42 +78,22 @@ std::string changes(const wire::Settings& before, const wire::Settings& after) {
   return changed.empty() ? "nothing is new" : fmt::format("new: {}", fmt::join(changed, ", "));
 }
 
-/// Gives the step that it will go on from.
-Step keep_and_try(const Job& job, wire::Settings& amended) try {
-  keep_program(job.path, amended);
+/// The checkpoint that the job would go on from, if it has any.
+std::optional<wire::Manifest> choose_checkpoint(const Job& job) {
   const store::Checkpoints checkpoints(job.disk);
   const auto [manifests, damage, failures] = checkpoints.list();
   if (!failures.empty()) throw Error("{}", failures.begin()->second);
+  for (const std::string& line : damage) complain("warning: passed over a checkpoint: " + line);
   for (const wire::Manifest& manifest : manifests) {
-    if (!checkpoints.is_whole(manifest.name())) continue;
-    check_program(job.path, amended, &manifest.cursor());
-    return manifest.cursor().step();
+    if (job.has_disowned(manifest)) continue;
+    if (checkpoints.is_whole(manifest.name())) return manifest;
+    complain(fmt::format("warning: passed over the checkpoint {}, which is damaged or incomplete",
+                         manifest.name()));
   }
-  return 0;
-} catch (const Error&) {
-  drop_other_programs(job.path, job.settings);
-  throw;
+  return std::nullopt;
 }
 
-/// A job that had finished or failed is like one that a user has suspended.
-void reopen(const Job& job, wire::JobStatus last, Step step) {
-  last.set_state(wire::SUSPENDED);
-  last.set_outcome(wire::kSuspendedOnRequest);
-  last.set_checkpoint_step(step);
-  last.clear_needs_mending();
-  job.open_history()->write_final_status(last);
-}
-
-}  // namespace
-
-void amend_job(const Job& job, const JobOptions& options) {
-  CoordinatorClient coordinator(job);
-  const Sighting sighting = look_at(job, coordinator);
-  const wire::JobStatus& last = sighting.status;
-  if (sighting.nodes_answer) throw Error("{0} is running; first `bellows suspend {0}`", job.name);
-  if (last.state() == wire::FAILED && last.outcome() == wire::kCancelled)
-    throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
-
+wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   wire::Settings amended = job.settings;
   *amended.mutable_command() = options.settings.command();
   amended.mutable_unchecked()->MergeFrom(options.settings.unchecked());
@@ -122,22 +102,54 @@ void amend_job(const Job& job, const JobOptions& options) {
   adopt_program(amended, {});
   check_state_fits(job.settings, amended);
   *amended.mutable_schema() = job.settings.schema();
+  *amended.mutable_home() = home_of(job.path);
+  amended.set_untold_amendment(changes(job.settings, amended));
+  return amended;
+}
 
-  amended.set_amended_step(keep_and_try(job, amended));
+/// The settings are the one write that amends the job. `term` is the last in which it ran.
+Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const JobLock& lock) try {
+  Job amended = job;
+  amended.settings = describe_amendment(job, options);
+  keep_program(job.path, amended.settings);
+  const auto checkpoint = choose_checkpoint(job);
+  if (checkpoint) check_program(job.path, amended.settings, &checkpoint->cursor());
+  amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
+  // A node that was on its way in when the lock was taken has not waited for it.
+  if (job.last_term() != term) {
+    throw Error("{0} has been resumed or cancelled meanwhile; see `bellows status {0}`", job.name);
+  }
+  lock.write_settings(amended);
+  return amended;
+} catch (const Error&) {
+  // A write that reports failure may have taken effect all the same.
+  if (lock.is_held()) drop_other_programs(job.path, Job::open(job.name).settings);
+  throw;
+}
 
-  wire::Event event;
-  event.set_event("amended");
-  event.set_step(amended.amended_step());
-  event.set_text(fmt::format("{}", fmt::join(amended.command(), " ")));
-  event.set_why(changes(job.settings, amended));
-  // The history comes first: it must never be silent about a change that has taken effect.
-  job.note_in_history(event);
-  amended.set_bygone_term(job.last_term());
-  store::write_settings(*job.disk, amended);
-  if (has_ended(last)) reopen(job, last, event.step());
-  drop_other_programs(job.path, amended);
-  print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, event.why(),
-                         event.step(), job.resume_command()));
+}  // namespace
+
+void amend_job(const std::string& folder, const JobOptions& options) {
+  const Job found = Job::open_to_run(folder);
+  const JobLock lock(found);
+  const Job job = reopen(found, lock);
+  const std::uint64_t term = job.last_term();
+  CoordinatorClient coordinator(job);
+  refuse_if_running(job, coordinator,
+                    fmt::format("{0} is running; first `bellows suspend {0}`", job.name));
+  if (const auto last = job.final_status(); last && is_cancelled(*last))
+    throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
+
+  Job amended = commit(job, options, term, lock);
+  const std::string what = amended.settings.untold_amendment();
+  try {
+    tell_of_amendment(amended, lock);
+  } catch (const Error& error) {
+    complain(fmt::format("warning: the history will hear of this when the job is resumed: {}",
+                         error.what()));
+  }
+  print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, what,
+                         amended.settings.amended_step(), job.resume_command()));
 }
 
 }  // namespace bellows::cli

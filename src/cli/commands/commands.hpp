@@ -52,8 +52,8 @@ struct EstimateOptions {
 // Starting.
 Job create_job(const std::string& folder, JobOptions options);
 void run_job(const std::string& folder, JobOptions options, node::Options node);
-void amend_job(const Job& job, const JobOptions& options);
-void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool json);
+void amend_job(const std::string& folder, const JobOptions& options);
+void add_nodes(const std::string& folder, std::uint32_t count, node::Options node, bool json);
 void serve_ledger(const Job& job, ledger::MemberOptions options);
 [[noreturn]] void become_node(const Job& job, node::Options node);
 void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission);

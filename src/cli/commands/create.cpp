@@ -15,6 +15,7 @@
 #include "cli/show/text.hpp"
 #include "ledger/etcd.hpp"
 #include "net/credentials.hpp"
+#include "node/presence.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/settings.hpp"
@@ -74,6 +75,19 @@ class Draft {
   }
 
   const fs::path& path() const { return path_; }
+
+  /// Makes durable all that the job's settings will count on, the folder's own name included.
+  void sync() const {
+    const auto root = store::posix_disk("/");
+    for (const auto& entry : fs::recursive_directory_iterator(path_ / "credentials"))
+      root->sync_file(entry.path().relative_path());
+    root->sync_folder((path_ / "credentials").relative_path());
+    for (const fs::path& folder : made_) {
+      if (access(folder.parent_path().c_str(), R_OK) == 0)
+        root->sync_folder(folder.parent_path().relative_path());
+    }
+  }
+
   void keep() { kept_ = true; }
 
  private:
@@ -119,6 +133,10 @@ Job create_job(const std::string& folder, JobOptions options) {
   net::create_credentials(draft.path());
   if (!settings.etcd().empty()) check_ledger_answers(draft.path(), settings);
   keep_program(draft.path(), settings);
+  // Later, the disk may be too full for a folder.
+  for (const char* part : {node::kRunnersFolder, node::kWritersFolder})
+    fs::create_directory(draft.path() / part);
+  draft.sync();
   *settings.mutable_home() = home_of(draft.path());
   if (stop_signal() != 0) throw Error("interrupted before the job was created");
   store::write_settings(*store::posix_disk(draft.path()), settings);

@@ -117,11 +117,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();
   for (const auto& [name, why] : failures) damage.push_back(why);
-  // What an earlier program computed beyond an amendment is no longer the job's.
-  std::erase_if(manifests, [&](const wire::Manifest& manifest) {
-    return manifest.cursor().amendments() < job.settings.amendments() &&
-           manifest.cursor().step() > job.settings.amended_step();
-  });
+  std::erase_if(manifests, [&](const auto& manifest) { return job.has_disowned(manifest); });
   const Step newest = manifests.empty() ? 0 : manifests.front().cursor().step();
   if (!anywhere && std::erase_if(manifests, is_inside_iteration) > 0) {
     if (manifests.empty()) {

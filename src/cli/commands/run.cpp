@@ -4,16 +4,17 @@
 #include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/crew.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/screen.hpp"
 #include "cli/show/text.hpp"
 #include "node/machine.hpp"
 #include "store/history/history_reader.hpp"
-#include "store/settings.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::cli {
@@ -34,9 +35,6 @@ class Supervisor {
 
   /// Starts the private ledger, unless it is served already.
   void ensure_ledger(const node::Options& node);
-
-  /// Throws Error if nodes elsewhere are still at work on the job.
-  void refuse_if_running();
 
   /// Returns the final status. Throws Error if the job is interrupted, or runs out of nodes.
   wire::JobStatus run(const std::vector<std::string>& names, const node::Options& node);
@@ -71,14 +69,6 @@ void Supervisor::ensure_ledger(const node::Options& node) {
   ledger::MemberOptions member;
   if (!node.listen.empty()) member.listen = node.listen;
   ledger_.emplace(job_, member, node.scratch);
-}
-
-void Supervisor::refuse_if_running() {
-  if (job_.final_status()) return;
-  const auto record = coordinator_.read_record();
-  if (coordinator_.glance() || (record && coordinator_.any_member_answers(*record))) {
-    throw Error("{0} is still running; give it more nodes with `bellows add {0}`", job_.name);
-  }
 }
 
 wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const node::Options& node) {
@@ -157,18 +147,39 @@ void wait_for_earlier_run(const Job& job) {
   }
 }
 
-void prepare_resume(Job& job, std::uint32_t nodes) {
+/// Takes the job as it is now, unless it runs. Gives its final status if it is over.
+std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const JobLock& lock) {
+  const std::string tried = job.settings.computation().folder();
+  job = reopen(job, lock);
+  if (auto last = job.final_status(); last && is_over(*last)) return last;
+  if (job.settings.computation().folder() != tried) check_program(job.path, job.settings);
+  CoordinatorClient coordinator(job);
+  refuse_if_running(
+      job, coordinator,
+      fmt::format("{0} is still running; give it more nodes with `bellows add {0}`", job.name));
   job.settings.set_nodes(nodes);
   *job.settings.mutable_home() = home_of(job.path);
-  store::write_settings(*job.disk, job.settings);
-  store::clear_final_status(*job.disk);
-  print_line(fmt::format("resuming {} on {}", job.name, counted(nodes, "node")));
-  if (const auto note = spares_note(job, nodes)) print_line(*note);
+  return std::nullopt;
 }
 
-wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Options node) {
-  if (resuming) check_program(job.path, job.settings);
-  wait_for_earlier_run(job);
+void commit_resume(const Job& job, const JobLock& lock) {
+  lock.write_settings(job);
+  store::clear_final_status(*job.disk);
+  print_line(fmt::format("resuming {} on {}", job.name, counted(job.settings.nodes(), "node")));
+  if (const auto note = spares_note(job, job.settings.nodes())) print_line(*note);
+}
+
+wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Options node) {
+  std::optional<JobLock> lock;
+  if (resuming) {
+    check_program(job.path, job.settings);
+    wait_for_earlier_run(job);
+    lock.emplace(job);
+    if (const auto over = take_over(job, nodes, *lock)) return *over;
+  }
+  // It stands for its nodes, which may be minutes in main().
+  const node::Presence presence(job.path / node::kRunnersFolder, job.settings,
+                                node::Presence::IfAbsent::kMakeAgain);
   node::raise_file_limit();  // Each node from `add` costs a descriptor here.
   catch_stop_signals();
   share_machine(node, nodes);
@@ -177,10 +188,10 @@ wire::JobStatus supervise(Job& job, bool resuming, std::uint32_t nodes, node::Op
   // A new job's first names are taken before a prompt `add` can have them.
   std::vector<std::string> names = reserve_names(job, resuming ? 0 : nodes);
   supervisor.ensure_ledger(node);
-  if (resuming) {
-    supervisor.refuse_if_running();
+  if (lock) {
     names = reserve_names(job, nodes);
-    prepare_resume(job, nodes);
+    commit_resume(job, *lock);
+    lock.reset();
   }
   return supervisor.run(names, node);
 }
@@ -201,10 +212,10 @@ void run_job(const std::string& folder, JobOptions options, node::Options node) 
   check_node_options(node);
   const std::uint32_t nodes = options.settings.nodes();
   const bool resuming = options.settings.command().empty();
-  Job job = resuming ? open_as_own(folder) : create_job(folder, std::move(options));
-  const auto last = job.final_status();
-  const bool over = last && is_over(*last);
-  report_end(job, over ? *last : supervise(job, resuming, nodes, std::move(node)));
+  Job job = resuming ? Job::open_to_run(folder) : create_job(folder, std::move(options));
+  if (const auto last = job.final_status(); last && is_over(*last)) return report_end(job, *last);
+  if (resuming) job = open_to_start(folder);
+  report_end(job, supervise(job, resuming, nodes, std::move(node)));
 }
 
 }  // namespace bellows::cli

@@ -8,6 +8,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/os/tether.hpp"
 #include "cli/show/json.hpp"
@@ -61,7 +62,10 @@ wire::JobStatus status_for_joining(const Job& job) {
 
 }  // namespace
 
-void add_nodes(const Job& job, std::uint32_t count, node::Options node, bool json) {
+void add_nodes(const std::string& folder, std::uint32_t count, node::Options node, bool json) {
+  Job job = Job::open_to_run(folder);
+  if (!job.is_copy) job = open_to_start(folder);  // A copy has no nodes to add to.
+  job.check_format();
   check_node_options(node);
   check_program(job.path, job.settings);
   const wire::JobStatus status = status_for_joining(job);
@@ -99,6 +103,7 @@ void serve_ledger(const Job& job, ledger::MemberOptions options) {
   if (!job.settings.etcd().empty()) {
     throw Error("{} uses the etcd at {}, and needs no other", job.name, job.settings.etcd(0));
   }
+  job.check_format();
   catch_stop_signals();
   // One that is started for a job that is over already is wanted for what comes next.
   bool has_served = !is_known_to_be_over(job);

@@ -3,8 +3,10 @@
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
@@ -13,21 +15,20 @@
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
 #include "store/history/history_reader.hpp"
-#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
 
-Job open_for_resuming(const std::string& folder) {
-  Job job = open_as_own(folder);
+void check_may_resume(const Job& job) {
   const auto last = job.final_status();
   if (last && is_over(*last)) throw Error("{}", job.explain_end(*last));
   const std::vector<slurm::Request> requests = slurm::list_requests(job);
   if (const auto core = std::ranges::find_if(requests, &slurm::Request::is_core);
       core != requests.end()) {
-    throw Error("{} is in Slurm already, as job {}", folder, core->id);
+    throw Error("{} is in Slurm already, as job {}", job.name, core->id);
   }
-  if (!last && CoordinatorClient(job).glance()) throw Error("{} is running already", folder);
+  CoordinatorClient coordinator(job);
+  refuse_if_running(job, coordinator, fmt::format("{} is running already", job.name));
   try {
     check_program(job.path, job.settings);
   } catch (const Error& error) {
@@ -35,8 +36,6 @@ Job open_for_resuming(const std::string& folder) {
     fmt::print(stderr, "bellows: warning: a node on this machine would be refused: {}\n",
                error.what());
   }
-  *job.settings.mutable_home() = home_of(job.path);
-  return job;
 }
 
 }  // namespace
@@ -45,14 +44,21 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   submission.node = with_absolute_paths(submission.node);
   const bool resuming = options.settings.command().empty();
   // Before anything is made, so that a mistyped option leaves nothing behind.
-  slurm::check_submission(Job{.path = std::filesystem::absolute(folder)}, submission);
+  slurm::check_submission(
+      Job{.path = std::filesystem::weakly_canonical(std::filesystem::absolute(folder))},
+      submission);
   options.settings.set_nodes(submission.core);
   if (options.max_nodes == 0) options.max_nodes = submission.core + submission.extras;
-  Job job = resuming ? open_for_resuming(folder) : create_job(folder, options);
+  Job job = resuming ? open_to_start(folder) : create_job(folder, options);
+  const JobLock lock(job);
+  job = reopen(job, lock);
+  if (resuming) check_may_resume(job);
   job.settings.set_nodes(submission.core);
-  store::write_settings(*job.disk, job.settings);
+  *job.settings.mutable_home() = home_of(job.path);
+  lock.write_settings(job);
   submission.resumed_from = store::summarise(*job.disk).checkpoint;
   slurm::write_submission(job, submission);
+  slurm::keep_command(job);
   slurm::close_gate(job);
   slurm::forget_sick_machines(job);
   slurm::Lease::offer(job);
@@ -62,12 +68,13 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
 }
 
 void play_slurm_role(const Job& job, const std::string& role) {
+  job.check_format();
   if (role == "core" || role == "extra") return slurm::run_batch_script(job, role == "core");
   if (role == "suspend") return suspend_running_job(job);
   if (job.final_status()) return;  // It ended just now, and a node that joined would resume it.
   node::Options node = slurm::describe_node(slurm::read_submission(job).node);
   if (role == "extra-node") node.preemptible = true;
-  become_node(job, node);
+  become_node(open_to_start(job.name), node);
 }
 
 }  // namespace bellows::cli

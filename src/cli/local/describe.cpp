@@ -18,6 +18,7 @@
 #include "base/types.hpp"
 #include "cli/os/process.hpp"
 #include "node/entry.hpp"
+#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -113,8 +114,9 @@ wire::Settings describe_program(const Launch& launch) {
     throw Error("{} is not a Bellows program, or ended before it called program.run()",
                 launch.program());
   }
-  if (!settings.has_computation()) {
-    throw Error("{} was built with an older Bellows; build it again", launch.program());
+  if (settings.format() != store::kFormat) {
+    throw Error("{} was built with {} Bellows than this command; build it again with this one",
+                launch.program(), settings.format() < store::kFormat ? "an older" : "a newer");
   }
   return settings;
 }

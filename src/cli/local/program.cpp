@@ -98,6 +98,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   const wire::Settings answer = describe_program(launch);
   *settings.mutable_schema() = answer.schema();
   settings.set_binary_hash(answer.binary_hash());
+  settings.set_format(answer.format());
 
   wire::Computation& computation = *settings.mutable_computation();
   computation = answer.computation();

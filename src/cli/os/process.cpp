@@ -66,7 +66,10 @@ fs::path find_program(const std::string& name) {
 }
 
 fs::path this_program() {
-  return fs::read_symlink("/proc/self/exe");
+  constexpr std::string_view kReplaced = " (deleted)";
+  std::string path = fs::read_symlink("/proc/self/exe");
+  if (path.ends_with(kReplaced)) path.resize(path.size() - kReplaced.size());
+  return path;
 }
 
 void become(const Launch& launch) {

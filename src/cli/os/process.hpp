@@ -31,6 +31,7 @@ std::vector<std::string> environment_with(const std::string& name, const std::st
 /// beside this program. Throws Error.
 std::filesystem::path find_program(const std::string& name);
 
+/// Where it was started from. It may have been installed again since.
 std::filesystem::path this_program();
 
 /// Replaces this process, which keeps its id. Throws Error.

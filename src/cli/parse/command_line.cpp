@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "cli/client/home.hpp"
+#include "cli/local/opening.hpp"
 #include "cli/os/process.hpp"
 #include "cli/parse/arguments.hpp"
 #include "cli/parse/estimate.hpp"
@@ -65,8 +65,7 @@ Example:
   add_node_count(add, args, "How many nodes to start");
   add_json_flag(add, args.json);
   add_node_options(add, args.node);
-  add.callback(
-      [&args] { add_nodes(Job::open_to_run(args.folder), args.nodes, args.node, args.json); });
+  add.callback([&args] { add_nodes(args.folder, args.nodes, args.node, args.json); });
 }
 
 void add_cluster_commands(CLI::App& app, Arguments& args) {
@@ -104,7 +103,7 @@ Example:
   node.add_option("--name", args.node.name, "Unique in the job (default: HOST-PID)")
       ->option_text("NAME");
   add_node_options(node, args.node);
-  node.callback([&args] { become_node(open_as_own(args.folder), args.node); });
+  node.callback([&args] { become_node(open_to_start(args.folder), args.node); });
 }
 
 void add_release_command(CLI::App& app, Arguments& args) {
@@ -148,7 +147,7 @@ Example:
   bellows amend quake -- kestrel --grid 128,128,128 --steps 4000)");
   end_usage_with(amend, "-- PROGRAM ARGS...");
   add_computation_options(amend, args.job.settings);
-  amend.callback([&args] { amend_job(open_as_own(args.folder), args.job); });
+  amend.callback([&args] { amend_job(args.folder, args.job); });
   add_command(app, args, "cancel", "End the job for good",
               "Its history and checkpoints stay, for `events` and `export`.")
       .callback([&args] {

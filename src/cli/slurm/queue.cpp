@@ -18,6 +18,8 @@
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/marks.hpp"
+#include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
@@ -25,6 +27,7 @@ namespace {
 using Words = std::vector<std::string>;
 
 constexpr std::uint32_t kMaxArray = 1000;  // Slurm's default MaxArraySize allows no more.
+constexpr const char* kKeptCommand = "slurm/bellows";
 
 std::string shell_line(const Words& words) {
   std::string line;
@@ -45,7 +48,8 @@ Words without_inherited_settings() {
     const std::string name(*entry, std::strcspn(*entry, "="));
     const bool finds_cluster = name.starts_with("SLURM_CONF") || name == "SLURM_JWT";
     if ((inside_job && name.starts_with("SLURM") && !finds_cluster) ||
-        name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_") || name.starts_with("SINFO_")) {
+        name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_") || name.starts_with("SINFO_") ||
+        name == "SBATCH_SIGNAL") {
       env.push_back("--unset=" + name);
     }
   }
@@ -112,6 +116,12 @@ Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
   return options;
 }
 
+std::filesystem::path command_for(const Job& job) {
+  std::error_code absent;
+  const std::filesystem::path kept = job.path / kKeptCommand;
+  return std::filesystem::exists(kept, absent) ? kept : this_program();
+}
+
 /// Later options win, so the user's come after our defaults and before what must hold.
 Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& chosen,
              const Words& required) {
@@ -127,7 +137,7 @@ Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& c
   command.emplace_back("--ntasks-per-node=1");
   command.push_back("--chdir=" + working_directory(job, is_core));
   command.push_back("--wrap=exec" +
-                    shell_line({this_program(), "slurm", job.path, is_core ? "core" : "extra"}));
+                    shell_line({command_for(job), "slurm", job.path, is_core ? "core" : "extra"}));
   return command;
 }
 
@@ -230,7 +240,27 @@ void request_extras(const Job& job, const Submission& submission, std::uint32_t 
   }
 }
 
+void keep_command(const Job& job) try {
+  const std::filesystem::path kept = job.path / kKeptCommand;
+  store::write_verified(*job.disk, kKeptCommand, "new",
+                        store::read_file(*store::posix_disk("/proc/self"), "exe").value());
+  std::filesystem::permissions(kept, std::filesystem::perms::owner_all);
+  ask({kept, "--version"});
+} catch (const std::exception& error) {
+  job.disk->remove(kKeptCommand);  // JOB's file system may not run programs.
+  complain(fmt::format("warning: leave {} as it is while the job lasts, since no copy works ({})",
+                       this_program().string(), error.what()));
+}
+
 void check_submission(const Job& job, const Submission& submission) {
+  if (job.path.native().find_first_of("%\\") != std::string::npos) {
+    throw Error("Slurm cannot write its output in {}; choose a path with no % or backslash",
+                job.path.string());
+  }
+  // sbatch takes any beginning of an option that is its alone.
+  const auto is_signal = [](const std::string& option) { return option.starts_with("--si"); };
+  if (std::ranges::any_of(submission.core_options, is_signal))
+    throw Error("--signal would kill the core's nodes; leave it out, and see --margin");
   ask(with(core_command(job, submission, submission.core), "--test-only"));
   if (submission.extras > 0) {
     ask(with(extras_command(job, submission, submission.extras), "--test-only"));

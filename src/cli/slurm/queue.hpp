@@ -37,6 +37,9 @@ void request_extras(const Job& job, const Submission& submission, std::uint32_t 
 /// Throws Error if Slurm would refuse the core or the extras. Submits nothing.
 void check_submission(const Job& job, const Submission& submission);
 
+/// Copies `bellows` into JOB for the batch scripts, so that an upgrade outside disturbs nothing.
+void keep_command(const Job& job);
+
 /// One that has started meanwhile is left alone.
 void cancel_pending(const std::vector<Request>& requests);
 void cancel_all(const std::vector<Request>& requests);

@@ -258,7 +258,10 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
 
 void clear_final_status(Disk& job) {
   const auto segments = list_segments(job);
-  if (!segments.empty()) job.remove(final_status_path(segments.back().term));
+  // In this order, since whoever ends the job later does so in a later term.
+  const auto last = read_final_status(job);
+  if (segments.empty() || (last && wire::is_over(*last))) return;
+  job.remove(final_status_path(segments.back().term));
 }
 
 }  // namespace bellows::store

@@ -46,7 +46,8 @@ std::optional<Head> read_head(Disk& job);
 /// The status that the last coordinator left, if the job ended or was suspended in the newest term.
 std::optional<wire::JobStatus> read_final_status(Disk& job);
 
-/// Takes it back, for a suspended job that is about to be resumed.
+/// Takes it back, for a job that is about to be resumed. One that is over stays so, even if it is
+/// cancelled meanwhile.
 void clear_final_status(Disk& job);
 
 class HistoryWriter {

@@ -1,0 +1,45 @@
+#include "cli/local/opening.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/client/home.hpp"
+#include "cli/local/program.hpp"
+
+namespace bellows::cli {
+
+Job reopen(const Job& job, const JobLock& lock) {
+  Job now = Job::open_to_run(job.name);
+  if (now.is_copy) make_own(now, lock);
+  if (!now.settings.untold_amendment().empty()) tell_of_amendment(now, lock);
+  return now;
+}
+
+Job open_as_own(const std::string& folder) {
+  Job job = Job::open_to_run(folder);
+  if (!job.is_copy && job.settings.untold_amendment().empty()) return job;
+  return reopen(job, JobLock(job));
+}
+
+Job open_to_start(const std::string& folder) {
+  wait_for_writer(Job::open_to_run(folder));
+  Job::open_to_run(folder).check_format();
+  return open_as_own(folder);
+}
+
+void tell_of_amendment(Job& job, const JobLock& lock) {
+  drop_other_programs(job.path, job.settings);  // That fences off any node of the old program.
+  // Opened first, so that a `cancel` which comes after the status is read has a later term.
+  const auto history = job.open_history();
+  if (const auto last = job.final_status()) history->write_final_status(*last);
+  wire::Event event;
+  event.set_event("amended");
+  event.set_step(job.settings.amended_step());
+  event.set_text(fmt::format("{}", fmt::join(job.settings.command(), " ")));
+  event.set_why(job.settings.untold_amendment());
+  job.note_in_history(event);
+  job.settings.set_bygone_term(job.last_term());
+  job.settings.clear_untold_amendment();
+  lock.write_settings(job);
+}
+
+}  // namespace bellows::cli

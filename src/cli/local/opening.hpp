@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "cli/client/job.hpp"
+#include "cli/client/writer.hpp"
+
+// Opening a job in order to start or change it. A job may have business left over: a copy has yet
+// to become a job of its own, and an `amend` may have been cut off after its commit. These finish
+// that first. All throw Error.
+namespace bellows::cli {
+
+/// The job as it is now that the lock is held.
+Job reopen(const Job& job, const JobLock& lock);
+
+/// As Job::open_to_run(). It takes the lock only for business that is left over.
+Job open_as_own(const std::string& folder);
+
+/// The same, once no command is changing the job, and only if this Bellows can run it.
+Job open_to_start(const std::string& folder);
+
+/// The rest of an amendment whose settings have been committed. It can be done again.
+void tell_of_amendment(Job& job, const JobLock& lock);
+
+}  // namespace bellows::cli

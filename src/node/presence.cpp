@@ -1,0 +1,219 @@
+#include "node/presence.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <chrono>
+#include <cstring>
+#include <fstream>
+#include <future>
+#include <random>
+#include <sstream>
+#include <thread>
+#include <tuple>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/clock.hpp"
+#include "base/hash.hpp"
+#include "node/machine.hpp"
+#include "store/disk/posix_disk.hpp"
+
+// A file is named PLACE-TAG-PID-HOST, since a full disk may take its name and none of its bytes.
+namespace bellows::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Seconds kLookGap = 0.05;
+constexpr Seconds kLongestLookGap = 0.5;  // A disk that hung for everyone shows nobody's death.
+constexpr Seconds kLongestPatience = 30;
+constexpr std::chrono::milliseconds kRemovalPatience{500};
+constexpr const char* kNowhere = "nowhere";
+
+/// A large job must not keep the file server busy.
+Seconds beat_gap(const wire::Settings& job) {
+  return std::clamp(job.nodes() / 100.0, 1.0, 5.0);
+}
+
+/// The same for two processes only if each sees the other's locks in that folder.
+std::string place_of(const fs::path& folder) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  struct stat status{};
+  if (boot.empty() || stat(folder.c_str(), &status) != 0) return kNowhere;
+  return fmt::format("{:016x}",
+                     hash_bytes(fmt::format("{} {} {}", boot, status.st_dev, status.st_ino)));
+}
+
+Lookout::Other other_named(const std::string& name, bool is_alive) {
+  std::istringstream parts(name);
+  std::string pid;
+  std::string host;
+  for (int part = 0; part < 3; ++part) std::getline(parts, pid, '-');
+  std::getline(parts, host);
+  return {name, fmt::format("process {} on {}", pid, host), is_alive};
+}
+
+struct Sign {
+  std::string name;
+  bool is_locked = false;
+  bool is_dead = false;  ///< For certain.
+  std::string beat;
+  Seconds changed_at = 0;
+};
+
+/// Opens each file, since only that makes NFS ask its server. Some file systems cache its times all
+/// the same, so the beat is in its bytes too.
+std::vector<Sign> read_signs(const fs::path& folder) {
+  const std::string here = place_of(folder);
+  std::vector<Sign> signs;
+  for (const std::string& name : store::posix_disk(folder)->list("")) {
+    if (name.starts_with('.')) continue;
+    const int file = open((folder / name).c_str(), O_RDONLY | O_CLOEXEC);
+    if (file < 0 && (errno == ENOENT || errno == ESTALE)) continue;  // It has just been removed.
+    if (file < 0) throw Error("cannot open {}: {}", (folder / name).string(), std::strerror(errno));
+    struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+    const bool has_locks = fcntl(file, F_OFD_GETLK, &lock) == 0;
+    struct stat status{};
+    fstat(file, &status);
+    std::uint64_t count = 0;
+    if (read(file, &count, sizeof count) < 0) count = 0;
+    close(file);
+    const bool is_here = here != kNowhere && name.starts_with(here);
+    signs.push_back(
+        {.name = name,
+         .is_locked = has_locks && lock.l_type != F_UNLCK,
+         .is_dead = has_locks && lock.l_type == F_UNLCK && is_here,
+         .beat = fmt::format("{} {}.{}", count, status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
+         .changed_at = static_cast<Seconds>(status.st_mtim.tv_sec)});
+  }
+  return signs;
+}
+
+}  // namespace
+
+/// It goes by the folder's descriptor, so as to leave alone another job that takes the path.
+class Presence::File {
+ public:
+  explicit File(const fs::path& folder)
+      : tail_(fmt::format("{:08x}-{}-{}", std::random_device()(), getpid(), host_name())) {
+    mkdir(folder.c_str(), 0777);
+    folder_ = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    place_ = place_of(folder);
+  }
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() { close(folder_); }
+
+  /// It is locked before it has its name, or it would pass for a dead process's.
+  bool make() {
+    const std::string draft = "." + tail_;
+    const int file = openat(folder_, draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
+    if (file < 0) return false;
+    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    const bool is_locked = fcntl(file, F_OFD_SETLK, &lock) == 0;
+    const std::string wanted = fmt::format("{}-{}", is_locked ? place_ : kNowhere, tail_);
+    const bool is_made = renameat(folder_, draft.c_str(), folder_, wanted.c_str()) == 0;
+    close(is_made ? std::exchange(file_, file) : file);
+    if (is_made) name = wanted;
+    return is_made;
+  }
+
+  /// In a copy of the job that is made of hard links, it would show the copy as running too.
+  int links() const {
+    struct stat status{};
+    return fstatat(folder_, name.c_str(), &status, 0) == 0 ? static_cast<int>(status.st_nlink) : 0;
+  }
+
+  void keep_beating(Seconds gap, IfAbsent if_absent) {
+    const std::future<void> end = ending.get_future();
+    do {
+      if (if_absent == IfAbsent::kMakeAgain && links() != 1) make();
+      ++beats_;
+      std::ignore = pwrite(file_, &beats_, sizeof beats_, 0);
+      futimens(file_, nullptr);
+    } while (end.wait_for(std::chrono::duration<Seconds>(gap)) != std::future_status::ready);
+    close(file_);
+    unlinkat(folder_, name.c_str(), 0);
+    ended.set_value();
+  }
+
+  std::string name;
+  std::promise<void> ending;
+  std::promise<void> ended;
+
+ private:
+  const std::string tail_;
+  std::string place_;
+  int folder_ = -1;
+  int file_ = -1;
+  std::uint64_t beats_ = 0;
+};
+
+Presence::Presence(const fs::path& folder, const wire::Settings& job, IfAbsent if_absent)
+    : file_(std::make_shared<File>(folder)) {
+  if (!file_->make() && if_absent == IfAbsent::kStayAbsent)
+    throw Error("cannot write in {}: {}", folder.string(), std::strerror(errno));
+  std::thread(&File::keep_beating, file_, beat_gap(job), if_absent).detach();
+}
+
+Presence::~Presence() {
+  const std::future<void> removal = file_->ended.get_future();
+  file_->ending.set_value();
+  removal.wait_for(kRemovalPatience);
+}
+
+const std::string& Presence::name() const {
+  return file_->name;
+}
+
+bool Presence::is_shown() const {
+  return file_->links() > 0;
+}
+
+Lookout::Lookout(fs::path folder, const wire::Settings& job)
+    : folder_(std::move(folder)),
+      patience_(std::clamp(job.failure_timeout_s(), 4 * beat_gap(job), kLongestPatience)) {}
+
+std::vector<Lookout::Other> Lookout::look() {
+  const Seconds gap = std::min(steady_seconds() - looked_at_, kLongestLookGap);
+  looked_at_ = steady_seconds();
+  std::vector<Other> others;
+  for (const Sign& sign : read_signs(folder_)) {
+    const auto [entry, is_new] = watches_.try_emplace(sign.name, Watch{sign.beat});
+    Watch& watch = entry->second;
+    if (!is_new) watch.silence += gap;
+    if (sign.beat != watch.beat) watch = {.beat = sign.beat, .has_beaten = true};
+    if (sign.is_dead || (!sign.is_locked && watch.silence > patience_)) {
+      unlink((folder_ / sign.name).c_str());
+    } else {
+      others.push_back(other_named(sign.name, sign.is_locked || watch.has_beaten));
+    }
+  }
+  return others;
+}
+
+std::vector<Lookout::Other> Lookout::wait_until_deserted() {
+  const Seconds give_up = steady_seconds() + patience_;
+  for (;; sleep_for(kLookGap)) {
+    std::vector<Other> others = look();
+    if (others.empty()) return others;
+    std::erase_if(others, [](const Other& other) { return !other.is_alive; });
+    if (!others.empty() && steady_seconds() > give_up) return others;
+  }
+}
+
+std::vector<Lookout::Other> Lookout::guess() const {
+  std::vector<Other> others;
+  for (const Sign& sign : read_signs(folder_)) {
+    if (sign.is_locked || (!sign.is_dead && unix_seconds() < sign.changed_at + patience_))
+      others.push_back(other_named(sign.name, sign.is_locked));
+  }
+  return others;
+}
+
+}  // namespace bellows::node

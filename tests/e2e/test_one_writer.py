@@ -1,0 +1,176 @@
+"""Commands that change a job wait for each other, and never take a live job for a stopped one."""
+
+import contextlib
+import json
+import subprocess
+
+import pytest
+from harness import CONVERGE, FlakyDisk, program, wait_until
+from test_amend import go_on, output_of, solo
+
+
+def behind_a_gate(job, *command):
+    """The command, in a wrapper that held_at_the_gate() can hold up like a long main()."""
+    gate, held, wrapper = (job.folder / name for name in ("gate", "held", "wrapper"))
+    if not wrapper.exists():
+        wait = f"mv {gate} {held} 2>/dev/null && while [ -e {held} ]; do sleep 0.02; done"
+        wrapper.write_text(f'#!/bin/sh\n{wait}\nexec "$@"\n')
+        wrapper.chmod(0o700)
+    return (str(wrapper), *program(*command))
+
+
+def held_at_the_gate(job, start):
+    """Gives the process that `start` gives, and a function that lets it go on."""
+    (job.folder / "gate").touch()
+    process = start()
+    wait_until((job.folder / "held").exists, "the program to start")
+    return process, (job.folder / "held").unlink
+
+
+def test_a_node_that_was_started_with_the_old_arguments_is_refused(job):
+    job.create(1, behind_a_gate(job, "recipe", 10))
+    job.ledger()
+    node, let_go = held_at_the_gate(job, lambda: job.node("slow"))
+    job.command("amend", "--", *behind_a_gate(job, "recipe", 20))
+    let_go()
+    assert node.wait() == 1 and "amended" in node.stderr
+    assert go_on(job, 1) == solo(program("recipe", 20))[1]
+
+
+def give_it_a_start(process):
+    """For one that must wait its turn: time enough to do harm if it does not."""
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(1.5)
+
+
+def finished(job, command):
+    assert job.run(1, command).wait() == 0
+
+
+def test_amend_is_refused_while_nodes_wait_for_their_ledger(job):
+    ledger = job.start(["a", "b", "c"], program("recipe", 10**9), failure_timeout=2, save_every=2)
+    job.events.wait("saved", step=lambda step: step > 2)
+    coordinator = job.nodes[job.status()["coordinator"]]
+    ledger.kill()
+    coordinator.kill()
+    note = job.status()["note"]
+    assert "is alive" in note and "bellows ledger" in note and "nothing is running" not in note
+    assert "bellows ledger" in job.refused("amend", "--", *program("recipe", 5))
+    job.ledger()
+    assert job.events.wait("rollback")["source"] == "memory"
+
+
+def test_a_run_that_cannot_reach_the_job_is_refused(running, new_job):
+    """As on the next login node, from which the first one's loopback is out of reach."""
+    job = running(2, failure_timeout=2)
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
+        pytest.skip("needs root, for a network of its own")
+    elsewhere = ["unshare", "--net", "sh", "-c", 'ip link set lo up; exec "$@"', "-"]
+    second = [*elsewhere, *program("bellows", "run", job.path, "--nodes", 1)]
+    refusal = subprocess.run(second, capture_output=True, text=True, timeout=60)
+    assert refusal.returncode == 1 and "is alive" in refusal.stderr
+    job.command("checkpoint")
+
+
+def test_a_job_whose_nodes_died_on_other_machines_is_resumed(job):
+    job.start(["a"], program("recipe", 10**9), failure_timeout=2)
+    job.events.wait("step")
+    job.nodes["a"].kill()
+    (left,) = (job.path / "runners").iterdir()
+    left.rename(left.with_name("elsewhere-" + left.name.partition("-")[2]))
+    job.run(1)
+    job.events.wait("rollback")
+
+
+def test_two_amends_take_turns(job):
+    finished(job, behind_a_gate(job, "recipe", 10))
+
+    def amend(steps):
+        return job.spawn("amend", "--", *behind_a_gate(job, "recipe", steps))
+
+    first, let_go = held_at_the_gate(job, lambda: amend(20))
+    second = amend(30)
+    give_it_a_start(second)
+    let_go()
+    assert first.wait() == second.wait() == 0
+    assert json.loads((job.path / "settings.json").read_text())["amendments"] == 2
+    assert go_on(job, 1) == solo(program("recipe", 30))[1]
+
+
+def test_a_resume_does_not_write_back_what_was_amended_meanwhile(job):
+    job.create(1, behind_a_gate(job, "recipe", 10))
+    run, let_go = held_at_the_gate(job, lambda: job.spawn("run", nodes=1, threads=1))
+    job.command("amend", "--", *behind_a_gate(job, "recipe", 20))
+    let_go()
+    run.wait()  # It may have missed the old program's copy.
+    assert go_on(job, 1) == solo(program("recipe", 20))[1]
+
+
+def test_a_resume_does_not_undo_a_cancel(job):
+    job.create(1, behind_a_gate(job, "recipe", 10))
+    run, let_go = held_at_the_gate(job, lambda: job.spawn("run", nodes=1, threads=1))
+    job.command("cancel")
+    let_go()
+    assert run.wait() == 1 and "cancelled" in run.stderr
+    assert job.status()["state"] == "failed"
+
+
+def test_a_node_that_starts_during_amend_runs_the_new_program(job):
+    job.create(1, behind_a_gate(job, "recipe", 10))
+    job.ledger()
+    command = behind_a_gate(job, "recipe", 20)
+    amend, let_go = held_at_the_gate(job, lambda: job.spawn("amend", "--", *command))
+    node = job.node("a")
+    give_it_a_start(node)
+    let_go()
+    assert amend.wait() == node.wait() == 0
+    assert job.status()["outcome"] == solo(program("recipe", 20))[1]
+
+
+def test_a_command_that_was_killed_holds_up_no_other(job):
+    job.create(1, behind_a_gate(job, "recipe", 10))
+    command = behind_a_gate(job, "recipe", 20)
+    amend, let_go = held_at_the_gate(job, lambda: job.spawn("amend", "--", *command))
+    amend.kill()
+    let_go()
+    assert go_on(job, 1) == solo(program("recipe", 10))[1]
+
+
+@pytest.mark.parametrize("part", ["/settings.json", "/final-status/", "/events/"])
+def test_an_amend_that_meets_a_failure_is_done_wholly_or_not_at_all(job, part):
+    finished(job, CONVERGE.command(10))
+    disk = FlakyDisk(job.folder)
+    disk.spoil("write", "fail", part)
+    is_amended = job.spawn("amend", "--", *CONVERGE.command(20), env=disk.env).wait() == 0
+    assert is_amended == (part != "/settings.json")
+    assert job.status()["state"] == ("suspended" if is_amended else "finished")
+    output, digest = solo(CONVERGE.command(20 if is_amended else 10))
+    assert go_on(job, 1) == digest and output_of(job) == output
+    assert job.command("events").count('"amended"') == is_amended
+    assert len(list(job.path.glob("program/*"))) == 1
+
+
+def with_format(job, number):
+    path = job.path / "settings.json"
+    path.write_text(json.dumps({**json.loads(path.read_text()), "format": number}))
+    return path.read_text()
+
+
+def test_a_job_of_an_older_bellows_is_left_alone_until_it_is_amended(job):
+    finished(job, program("recipe", 10))
+    job.command("amend", "--", *program("recipe", 20))
+    settings = with_format(job, 0)
+    for verb, options in ("run", {"nodes": 1}), ("add", {"nodes": 1}), ("node", {}), ("ledger", {}):
+        assert "bellows amend" in job.refused(verb, **options)
+    assert (job.path / "settings.json").read_text() == settings
+    assert "wrote step 10 " in job.command("export", job.folder / "out.h5")
+    assert "from step 10 " in job.command("amend", "--", *program("recipe", 20))
+    assert go_on(job, 1) == solo(program("recipe", 20))[1]
+
+
+def test_a_job_of_a_newer_bellows_is_left_alone(job):
+    job.create(1, program("recipe", 10))
+    settings = with_format(job, 1000)
+    assert "newer" in job.refused("run", nodes=1)
+    assert "newer" in job.refused("amend", "--", *program("recipe", 20))
+    assert (job.path / "settings.json").read_text() == settings

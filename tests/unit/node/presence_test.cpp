@@ -1,0 +1,56 @@
+#include "node/presence.hpp"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/check.hpp"
+
+namespace bellows::node {
+namespace {
+
+namespace fs = std::filesystem;
+using IfAbsent = Presence::IfAbsent;
+
+class Presences : public ::testing::Test {
+ protected:
+  void SetUp() override { fs::create_directories(folder_); }
+  void TearDown() override { fs::remove_all(folder_); }
+
+  const fs::path folder_ = fs::temp_directory_path() / fmt::format("presence-{}", getpid());
+  const wire::Settings job_;
+  Lookout lookout_{folder_, job_};
+};
+
+TEST_F(Presences, OneOnThisMachineIsKnownAtOnceToBeAliveOrDead) {
+  std::string name;
+  {
+    const Presence presence(folder_, job_, IfAbsent::kStayAbsent);
+    name = presence.name();
+    EXPECT_TRUE(lookout_.look().at(0).is_alive);
+    EXPECT_THAT(lookout_.guess().at(0).who, ::testing::HasSubstr(std::to_string(getpid())));
+    fs::copy_file(folder_ / name, folder_ / (name + "-killed"));
+    EXPECT_EQ(lookout_.look().size(), 1U);
+  }
+  EXPECT_TRUE(lookout_.wait_until_deserted().empty());
+}
+
+TEST_F(Presences, OneElsewhereIsAliveIfItBeatsThoughItsLockDoesNotShow) {
+  const fs::path file = folder_ / "elsewhere-0-12-far-away";
+  std::ofstream(file) << "1";
+  EXPECT_FALSE(lookout_.look().at(0).is_alive);
+  std::ofstream(file) << "2";
+  EXPECT_TRUE(lookout_.look().at(0).is_alive);
+  EXPECT_EQ(lookout_.look().at(0).who, "process 12 on far-away");
+}
+
+TEST_F(Presences, ACommandLearnsThatItWasTakenForDead) {
+  const Presence presence(folder_, job_, IfAbsent::kStayAbsent);
+  EXPECT_TRUE(presence.is_shown());
+  fs::remove(folder_ / presence.name());
+  EXPECT_FALSE(presence.is_shown());
+}
+
+}  // namespace
+}  // namespace bellows::node
