@@ -44,15 +44,21 @@ Job Job::open_to_run(const std::string& folder) {
 
 std::optional<wire::JobStatus> Job::final_status() const {
   auto last = store::read_final_status(*disk);
-  if (!last || settings.untold_amendment().empty() || is_cancelled(*last)) return last;
-  // Another command may have told of it since, and the new program may have run.
-  if (store::read_settings(*disk).value_or(settings).untold_amendment().empty()) return last;
+  if (!last || is_cancelled(*last) || !has_untold_amendment()) return last;
   // An amended job that had finished or failed is like one that a user has suspended.
   last->set_state(wire::SUSPENDED);
   last->set_outcome(wire::kSuspendedOnRequest);
   last->set_checkpoint_step(settings.amended_step());
   last->clear_needs_mending();
   return last;
+}
+
+std::string Job::untold_amendment_path() const {
+  return settings.computation().folder() + "/untold";
+}
+
+bool Job::has_untold_amendment() const {
+  return settings.amendments() > 0 && disk->size(untold_amendment_path()).has_value();
 }
 
 void Job::check_format() const {

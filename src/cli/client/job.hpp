@@ -26,6 +26,11 @@ struct Job {
   /// The status that the job left, if it has ended or is suspended.
   std::optional<wire::JobStatus> final_status() const;
 
+  /// A file that says what the last amendment changed. It is there from before the settings name
+  /// the new program until the rest of JOB has been told. No node starts meanwhile.
+  std::string untold_amendment_path() const;
+  bool has_untold_amendment() const;
+
   /// Throws Error, saying how to go on, unless this Bellows can run the job's program.
   void check_format() const;
 

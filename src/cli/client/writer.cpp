@@ -26,7 +26,7 @@ void wait_for(const Lookout::Other& writer, const Job& job, Seconds since) {
 
 // Each shows itself before it looks, so of two at least one sees the other. The one with the later
 // name then steps back.
-JobLock::JobLock(const Job& job) {
+JobLock::JobLock(const Job& job) : job_name_(job.name) {
   const auto folder = job.path / node::kWritersFolder;
   Lookout lookout(folder, job.settings);
   for (const Seconds began = steady_seconds();;) {
@@ -43,9 +43,13 @@ JobLock::JobLock(const Job& job) {
   }
 }
 
-void JobLock::write_settings(const Job& job) const {
+void JobLock::check_held() const {
   if (!is_held())
-    throw Error("another command has taken over {} while this one stood still", job.name);
+    throw Error("another command has taken over {} while this one stood still", job_name_);
+}
+
+void JobLock::write_settings(const Job& job) const {
+  check_held();
   store::write_settings(*job.disk, job.settings);
 }
 

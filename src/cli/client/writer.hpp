@@ -18,10 +18,12 @@ class JobLock {
   /// False if this process has stood still for so long that another has taken it for dead.
   bool is_held() const { return presence_->is_shown(); }
 
-  /// Commits the job's settings. Throws Error unless the lock is still held.
+  /// Both throw Error unless it is held.
+  void check_held() const;
   void write_settings(const Job& job) const;
 
  private:
+  const std::string job_name_;
   std::optional<node::Presence> presence_;
 };
 

@@ -13,6 +13,7 @@
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -103,7 +104,6 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   check_state_fits(job.settings, amended);
   *amended.mutable_schema() = job.settings.schema();
   *amended.mutable_home() = home_of(job.path);
-  amended.set_untold_amendment(changes(job.settings, amended));
   return amended;
 }
 
@@ -115,6 +115,9 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   const auto checkpoint = choose_checkpoint(job);
   if (checkpoint) check_program(job.path, amended.settings, &checkpoint->cursor());
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
+  amended.settings.set_bygone_term(term);
+  store::replace_file(*job.disk, amended.untold_amendment_path(), "new",
+                      changes(job.settings, amended.settings));
   // A node that was on its way in when the lock was taken has not waited for it.
   if (job.last_term() != term) {
     throw Error("{0} has been resumed or cancelled meanwhile; see `bellows status {0}`", job.name);
@@ -140,8 +143,8 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   if (const auto last = job.final_status(); last && is_cancelled(*last))
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
 
-  Job amended = commit(job, options, term, lock);
-  const std::string what = amended.settings.untold_amendment();
+  const Job amended = commit(job, options, term, lock);
+  const std::string what = changes(job.settings, amended.settings);
   try {
     tell_of_amendment(amended, lock);
   } catch (const Error& error) {

@@ -4,19 +4,20 @@
 
 #include "cli/client/home.hpp"
 #include "cli/local/program.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::cli {
 
 Job reopen(const Job& job, const JobLock& lock) {
   Job now = Job::open_to_run(job.name);
   if (now.is_copy) make_own(now, lock);
-  if (!now.settings.untold_amendment().empty()) tell_of_amendment(now, lock);
+  if (now.has_untold_amendment()) tell_of_amendment(now, lock);
   return now;
 }
 
 Job open_as_own(const std::string& folder) {
   Job job = Job::open_to_run(folder);
-  if (!job.is_copy && job.settings.untold_amendment().empty()) return job;
+  if (!job.is_copy && !job.has_untold_amendment()) return job;
   return reopen(job, JobLock(job));
 }
 
@@ -26,7 +27,8 @@ Job open_to_start(const std::string& folder) {
   return open_as_own(folder);
 }
 
-void tell_of_amendment(Job& job, const JobLock& lock) {
+void tell_of_amendment(const Job& job, const JobLock& lock) {
+  lock.check_held();
   drop_other_programs(job.path, job.settings);  // That fences off any node of the old program.
   // Opened first, so that a `cancel` which comes after the status is read has a later term.
   const auto history = job.open_history();
@@ -35,11 +37,10 @@ void tell_of_amendment(Job& job, const JobLock& lock) {
   event.set_event("amended");
   event.set_step(job.settings.amended_step());
   event.set_text(fmt::format("{}", fmt::join(job.settings.command(), " ")));
-  event.set_why(job.settings.untold_amendment());
+  event.set_why(store::read_file(*job.disk, job.untold_amendment_path()).value_or(""));
   job.note_in_history(event);
-  job.settings.set_bygone_term(job.last_term());
-  job.settings.clear_untold_amendment();
-  lock.write_settings(job);
+  job.disk->remove(job.untold_amendment_path());
+  store::sync_path(*job.disk, job.untold_amendment_path());
 }
 
 }  // namespace bellows::cli

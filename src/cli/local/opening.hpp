@@ -20,6 +20,6 @@ Job open_as_own(const std::string& folder);
 Job open_to_start(const std::string& folder);
 
 /// The rest of an amendment whose settings have been committed. It can be done again.
-void tell_of_amendment(Job& job, const JobLock& lock);
+void tell_of_amendment(const Job& job, const JobLock& lock);
 
 }  // namespace bellows::cli
