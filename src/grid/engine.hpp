@@ -58,6 +58,7 @@ struct Decision {
   Bytes trail;                      ///< Where the program's loop stands: a wire::Trail.
   std::vector<wire::Snapshot> snapshots;  ///< Of the tiles as they are before `phase`.
   bool is_inside_iteration = false;       ///< So the fields may be no state that a user would know.
+  bool is_debut = false;                  ///< The job has never run `phase` before.
 };
 
 /// A tile's cells in memory, with room for halos. One thread at a time may use it.
@@ -85,7 +86,7 @@ class Tile {
 
   /// Runs superstep step() + 1. Every face of step() must have been absorbed. Throws Error, naming
   /// the tile and the superstep, if the kernel throws.
-  virtual Partial compute(std::uint32_t phase, std::string_view globals) = 0;
+  virtual Partial compute(std::uint32_t phase, std::string_view globals, bool is_debut = false) = 0;
 
   /// One face for each neighbour, with the fields that changed in the last superstep; or with all
   /// that any phase reads through a halo, if the tile has not computed since it was made.

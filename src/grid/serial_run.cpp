@@ -25,7 +25,7 @@ void SerialRun::advance() {
     std::vector<Face>& inbox = inboxes_[step_ % 2][id];
     for (const Face& face : inbox) tiles_[id]->absorb(face);
     inbox.clear();
-    total.merge(tiles_[id]->compute(*decision_.phase, decision_.globals));
+    total.merge(tiles_[id]->compute(*decision_.phase, decision_.globals, decision_.is_debut));
     post(tiles_[id]->faces());
   }
   decision_ = engine_->decide(++step_, *decision_.phase, decision_.globals, decision_.trail, total);

@@ -30,11 +30,10 @@ void Sampler::begin(Step step, Seconds now) {
 std::optional<Seconds> Sampler::reserve(TileId tile, Step step, bool is_owed, Seconds now) {
   const std::lock_guard lock(mutex_);
   if (!step_ || step > *step_) begin(step, now);
-  if (checked_.contains(tile)) return std::nullopt;
+  if (!is_owed && checked_.contains(tile)) return std::nullopt;
   // Until a plain run has been timed, a check might take minutes.
   const Seconds cost = std::max(check_s_, kRunsInACheck * run_s_.value_or(kBurst));
-  const bool must = is_owed && step == first_step_;
-  if (!must && (cost > credit_ || step != *step_)) {
+  if (!is_owed && (cost > credit_ || step != *step_)) {
     has_passed_over_ = true;
     return std::nullopt;
   }

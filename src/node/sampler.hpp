@@ -18,10 +18,9 @@ class Sampler {
 
   /// Whether any run in this superstep may be checked. If so, each should be timed. It is cheap.
   bool looks_at(Step step);
-  bool is_first(Step step) const { return step == first_step_; }
 
   /// If this run is to be checked, gives the time that has been set aside for it. The one tile that
-  /// `is_owed` a check gets it when the phase first runs, whatever that costs.
+  /// `is_owed` a check gets it whatever that costs.
   std::optional<Seconds> reserve(TileId tile, Step step, bool is_owed, Seconds now);
 
   void checked(Seconds took, Seconds reserved);

@@ -47,9 +47,9 @@ class SpotChecker {
       : common_(std::move(common)), phase_(std::move(phase)) {}
 
   void run(grid::KernelContext& real) try {
-    if (!sampler_.looks_at(real.step)) return run_for_real(real);
-    if (const auto reserved =
-            sampler_.reserve(real.tile, real.step, is_middle(real.box), clock_())) {
+    if (!sampler_.looks_at(real.step) && !real.is_debut) return run_for_real(real);
+    if (const auto reserved = sampler_.reserve(real.tile, real.step,
+                                               real.is_debut && is_middle(real.box), clock_())) {
       const Seconds began = clock_();
       check(real);
       sampler_.checked(clock_() - began, *reserved);
@@ -120,7 +120,7 @@ class SpotChecker {
   void check(grid::KernelContext& real) try {
     const Seconds until = clock_() + Sampler::kBurst;
     const Outcome clean = rehearse_watching_writes(real);
-    const std::size_t first = sampler_.is_first(real.step) ? 0 : ++later_checks_;
+    const std::size_t first = real.is_debut ? 0 : ++later_checks_;
     for (std::size_t tried = 0; tried < grid::kPoisons.size(); ++tried) {
       const grid::Poison& poison = grid::kPoisons[(first + tried) % grid::kPoisons.size()];
       if (rehearse(real, poison, kWide) != clean) investigate(real, poison, clean);
@@ -240,6 +240,7 @@ std::shared_ptr<const grid::Definition> with_spot_checks(
   for (grid::PhaseSpec& phase : checked->phases) {
     if (phase.kernel) phase.kernel = wrap(phase);
   }
+  checked->marks_debuts = true;
   if (!definition->loop) return checked;
   checked->loop = [common](grid::LoopContext& context) {
     common->has_run_loop = true;

@@ -56,6 +56,7 @@ class KernelContext {
   std::uint32_t tile = 0;
   std::uint64_t step = 0;
   std::string_view globals;
+  bool is_debut = false;  ///< The job has never run this kernel before. Spot checks ask that.
 
  protected:
   ~KernelContext() = default;
@@ -159,7 +160,8 @@ struct Definition {
   std::function<bool(LoopContext&)> loop;  ///< One iteration. It gives whether to go on.
   bool uses_between = false;
   Phase first_phase{0};
-  bool is_in_check_mode = false;  ///< The loop is run twice, and all seams are compared.
+  bool is_in_check_mode = false;  ///< The loop is run twice.
+  bool marks_debuts = false;      ///< See KernelContext::is_debut.
   std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;
   std::uint64_t expected_steps = 0;

@@ -156,6 +156,7 @@ void LoopRun::begin_iteration() {
   next.set_first_step(step);
   next.set_globals(globals);
   next.mutable_opening()->Swap(trail_.mutable_opening());
+  next.mutable_phases_run()->Swap(trail_.mutable_phases_run());
   if (definition_.uses_between) {
     if (planned.id >= declared_phases_)
       throw Error("it chose a phase that this program did not declare");
@@ -190,8 +191,12 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
     decision_.phase = phase;
     decision_.globals = globals;
     decision_.globals += after_globals;
+    const bool is_debut =
+        definition_.marks_debuts && std::ranges::count(trail_.phases_run(), phase) == 0;
+    decision_.is_debut = is_debut;
     trail_.set_has_returned(false);
     fiber_.pause();
+    if (is_debut) trail_.add_phases_run(phase);
   }
   ++step;
   decision_ = {};

@@ -147,6 +147,7 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
   return run_user_code(call(step), [&] {
     globals = globals.substr(0, definition_.first_globals.size());
     wire::Trail trail = parse(bytes);
+    trail.clear_phases_run();  // They were the other program's.
     const bool had_returned = trail.has_returned();
     if (!had_returned && step > trail.first_step()) {
       wire::Trail::Amendment& amendment = *trail.add_amendments();

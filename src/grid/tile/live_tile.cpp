@@ -45,6 +45,7 @@ void LiveTile::start() {
   run.box = box_;
   run.tile = id_;
   run.globals = blueprint_->definition->first_globals;
+  run.is_debut = true;
   run_user_code({.function = "the start kernel", .tile = id_}, [&] {
     for (const Kernel& kernel : blueprint_->definition->starts) kernel(run);
     start_ = run.finish();
@@ -60,7 +61,7 @@ bool LiveTile::copy_pinned(std::uint32_t phase) {
   return pins_.copy_out(blueprint_->phases[phase].changed);
 }
 
-Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
+Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is_debut) {
   const Definition& definition = *blueprint_->definition;
   if (phase >= definition.phases.size() || globals.size() < definition.first_globals.size()) {
     throw Error("superstep {} has a phase or globals that are not this program's", step_ + 1);
@@ -75,6 +76,7 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals) {
   run.tile = id_;
   run.step = step_ + 1;
   run.globals = globals;
+  run.is_debut = is_debut;
   Partial partial = run_user_code({"phase", spec.name.c_str(), id_, run.step}, [&] {
     fill_edges(definition, blueprint_->phases[phase].halos, run);
     spec.kernel(run);

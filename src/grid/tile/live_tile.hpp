@@ -30,7 +30,7 @@ class LiveTile final : public Tile {
   Partial take_start() override { return std::exchange(start_, {}); }
   void absorb(const Face& face) override;
   bool copy_pinned(std::uint32_t phase) override;
-  Partial compute(std::uint32_t phase, std::string_view globals) override;
+  Partial compute(std::uint32_t phase, std::string_view globals, bool is_debut) override;
   std::vector<Face> faces() const override;
   Face face(Side side) const override;
   void fill_halo(Side side, const Tile& neighbour) override;

@@ -199,6 +199,33 @@ TEST_F(SpotChecks, KeepWhatTheyHaveProvedThoughTheErrorIsDropped) {
   EXPECT_THAT(proved->fault()->what(), testing::ContainsRegex("^phase 'p' failed .* in doubt$"));
 }
 
+TEST_F(SpotChecks, OweALongKernelItsCheckOnceInAJobAndNotOnceInEachProcess) {
+  Program<> program({.extent = {1}});
+  program.field<int>("u");
+  const Phase slow = program.phase("slow").kernel([this](auto&) {
+    now += 10;
+    ++runs;
+  });
+  program.loop([=](auto& loop) { return loop.run(slow).step() < 9; });
+  const auto process = [&] {
+    return engine_of(node::with_spot_checks(program.definition(), [this] { return now; }));
+  };
+  const auto runs_on_a_newcomer = [&](const SerialRun& job, const Decision& decision) {
+    const auto newcomer = process();
+    const auto tile =
+        newcomer->unpack(0, job.step(), std::array{PackedField{0, share(Bytes(4, 0))}}, "");
+    runs = 0;
+    tile->compute(*decision.phase, decision.globals, decision.is_debut);
+    return runs;
+  };
+  SerialRun job(process());
+  EXPECT_EQ(runs_on_a_newcomer(job, job.decision()), 3);
+  job.advance();
+  const Decision next = job.decision();
+  EXPECT_EQ(runs_on_a_newcomer(job, next), 1);
+  EXPECT_EQ(runs_on_a_newcomer(job, process()->take_over(1, next.globals, next.trail)), 3);
+}
+
 TEST_F(SpotChecks, TakeLittleMoreMemoryThanAFlatTile) {
   Program<> program({.extent = {1024, 1024, 1}});
   const auto u = program.field<double>("u");

@@ -205,7 +205,8 @@ void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
     tile.absorb_in_place(item.filled);
     for (const grid::Face& face : item.faces) tile.absorb(face);
     item.faces.clear();
-    const grid::Partial partial = tile.compute(turn.cursor->phase(), turn.cursor->globals());
+    const grid::Partial partial =
+        tile.compute(turn.cursor->phase(), turn.cursor->globals(), turn.cursor->is_debut());
     for (grid::SideSet left = item.remote; left != 0; left &= left - 1)
       item.faces.push_back(tile.face(std::countr_zero(left)));
     if (!partial.is_identity()) turn.partials[tile.step()].merge(partial);

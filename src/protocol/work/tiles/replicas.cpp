@@ -173,7 +173,8 @@ void Replicas::compute(Slot& slot, const Run& run) {
     const Seconds began_at = world.now();
     const Seconds copying = tile->copy_pinned(run.cursor->phase()) ? world.now() - began_at : 0;
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
-    auto partial = tile->compute(run.cursor->phase(), run.cursor->globals());
+    auto partial =
+        tile->compute(run.cursor->phase(), run.cursor->globals(), run.cursor->is_debut());
     // All that the kernel produced: fields and lists, and reductions and output too.
     const std::uint64_t hash = run.hashed ? tile->hash() + partial.hash() : 0;
     return Computed{run, std::move(partial), tile->faces(), hash, -copying};
