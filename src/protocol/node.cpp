@@ -51,6 +51,7 @@ class Node::Parts {
   SpeedTest speed_test_{context_, contacts_};
   Exit exit_{context_};
   Copies copies_;
+  DiskWork::Checkpoint checkpoint_;
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
@@ -149,7 +150,7 @@ void Node::Parts::follow_view() {
     return exit_.leave(record);
   }
   if (!previous || previous->record().term() != record.term()) election_.reset();
-  if (!work_ || work_->era() != record.era()) work_.emplace(context_, copies_);
+  if (!work_ || work_->era() != record.era()) work_.emplace(context_, copies_, checkpoint_);
   contacts_.forget_strangers();
   gather_.view_changed();
   watch_.view_changed();

@@ -221,5 +221,55 @@ TEST_P(Checkpoints, OneThatIsLateIsWarnedOf) {
   EXPECT_THAT(warnings(), Contains(HasSubstr("a checkpoint is late")));
 }
 
+/// Nodes are lost more often than the store can write one. The parameter picks who is struck.
+TEST_P(Checkpoints, TheyEndWhateverNodesAreLost) {
+  constexpr Seconds kEvery = 60;
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_checkpoint_every_s(kEvery);
+    scenario.settings.set_failure_timeout_s(15);
+    scenario.part_s = kEvery / 3 / 6;
+    scenario.parts_take_turns = true;
+  };
+  begin(6);
+  run_until_event("checkpoint");
+  Seconds last = cluster().now();
+  Seconds next_loss = last;
+  for (auto count = events("checkpoint").size(); count < 6 && cluster().failure().empty();) {
+    run_for(0.5);
+    if (events("checkpoint").size() > count) last = cluster().now();
+    count = events("checkpoint").size();
+    ASSERT_LT(cluster().now() - last, 2 * kEvery);
+    if (cluster().now() < next_loss) continue;
+    next_loss = cluster().now() + 9 + GetParam();
+    auto alive = cluster().alive();
+    Process* victim = GetParam() % 2 == 0 ? &cluster().process(cluster().record().coordinator())
+                                          : cluster().random().pick(alive);
+    victim->crash();
+    run_for(1);
+    for (int number = 0; number < 6; ++number) start(number);
+  }
+  EXPECT_FALSE(on_disk().empty());
+}
+
+TEST_P(Checkpoints, NobodyIsBlamedForAStoreThatIsSlowForAllWhoWrite) {
+  begin(4, 2);
+  cluster().scenario().part_s = 15 * kTimeout;
+  ask_for_checkpoint();
+  run_for(2 * kTimeout + GetParam());
+  start(4);
+  start(5);
+  run_until_event("checkpoint");
+  EXPECT_THAT(events("sick"), IsEmpty());
+}
+
+TEST_P(Checkpoints, NobodyIsBlamedForFindingNoRoom) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(4); };
+  begin(4);
+  sicken(victim(), MountHealth::kFindsNoRoom);
+  run_for(100);
+  machine(victim()).mount = {};
+  EXPECT_THAT(events("sick"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -60,6 +60,7 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_flag("--failing-disk", overrides.failing_disk, "A full disk refuses reads too");
   app.add_flag("--short-steps", overrides.short_steps, "Supersteps so short that nodes run ahead");
   app.add_flag("--snapshots", overrides.snapshots, "The program asks for snapshots");
+  app.add_flag("--slow-store", overrides.slow_store, "A checkpoint takes a third of its interval");
   app.add_flag("--sick-nodes", overrides.sick_nodes, "A node lives on, and misbehaves");
   Harshness& harshness = overrides.harshness;
   app.add_flag("--refusals", harshness.refusals,

@@ -117,6 +117,12 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   scenario.ledger_latency = random.spread(1e-3, 0.1);
   scenario.disk_latency = random.spread(1e-3, 0.1);
   scenario.busy_s = (step_s * random.uniform(15, 40) + 10) / (overrides.short_steps ? 4 : 1);
+  if (overrides.slow_store) {
+    constexpr Seconds kEvery = 12;
+    scenario.settings.set_checkpoint_every_s(kEvery);
+    scenario.part_s = kEvery / 3 / machines;
+    scenario.parts_take_turns = true;
+  }
   scenario.request_gap_s = scenario.busy_s / random.between(2, 10);
   // Otherwise the job ends only once all is quiet, and no fault would ever meet its end.
   if (random.chance(0.1)) scenario.workload.end_at(random.between(1, 15));

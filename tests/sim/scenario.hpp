@@ -37,6 +37,7 @@ struct Overrides {
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
   bool short_steps = false;           ///< See Scenario.
+  bool slow_store = false;            ///< Checkpoints are often under way when a fault strikes.
   bool snapshots = false;             ///< The program asks for some.
   double late_faces = 0;              ///< See Fabric.
   std::optional<double> chunk_scale;  ///< See Fabric.
@@ -77,6 +78,8 @@ struct Scenario {
   Seconds disk_latency = 0;
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.
   std::optional<Seconds> copy_s;  ///< The same for packing, checking or unpacking a tile.
+  std::optional<Seconds> part_s;  ///< The same for writing a part of a checkpoint.
+  bool parts_take_turns = false;  ///< The store takes one at a time.
   Seconds busy_s = 0;             ///< Requests and faults come for this long.
   Seconds request_gap_s = 0;      ///< The mean time between two requests.
   Seconds slowest_step_s = 0;     ///< With everything on the weakest machine.

@@ -22,6 +22,11 @@ wire::Order carried_over(const wire::Order& order) {
   if (order.has_snapshot_step()) next.set_snapshot_step(order.snapshot_step());
   next.set_saved_step(order.saved_step());
   next.set_checkpoint_step(order.checkpoint_step());
+  next.set_checkpoint_was_lost(order.checkpoint_was_lost());
+  if (order.has_checkpoint()) {
+    *next.mutable_checkpoint() = order.checkpoint();
+    next.mutable_checkpoint()->set_is_carried_over(true);
+  }
   return next;
 }
 
@@ -112,7 +117,7 @@ void Coordinator::hand_over(wire::Record record) {
 void Coordinator::publish(wire::Record record) {
   if (record.coordinator() != context_.self()) return hand_over(std::move(record));
   if (record.era() != office_.order().era()) {
-    checkpointer_.abandon();
+    checkpointer_.new_era();
     snapshotter_.new_era();
     saver_.reset();
     stepper_.new_era();

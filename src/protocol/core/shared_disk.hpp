@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include "protocol/core/tasks.hpp"
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -26,6 +28,8 @@ class SharedDisk {
     });
     task.done = [this, finish = std::move(task.done)](Seconds took) {
       --calls_;
+      if (took >= slowest_call())
+        std::tie(slowest_call_, slowest_at_) = std::pair(took, world_.now());
       silent_since_ = world_.now();
       finish(took);
     };
@@ -36,6 +40,14 @@ class SharedDisk {
   Seconds hang_time() const { return hang_time_; }
   /// A call that waits behind others, while those do return, does not hang.
   bool hangs() const { return calls_ > 0 && world_.now() >= silent_since_ + hang_time_; }
+  Seconds silent_for() const { return calls_ > 0 ? world_.now() - silent_since_ : 0; }
+  /// Of those that have returned of late.
+  Seconds slowest_call() const {
+    return world_.now() < slowest_at_ + tuning::kSlowCallRemembered * slowest_call_ ? slowest_call_
+                                                                                    : 0;
+  }
+  void wrote_part() { wrote_part_at_ = world_.now(); }
+  Seconds since_part() const { return world_.now() - wrote_part_at_; }
   /// Empty if the last call went well, and none hangs.
   std::string trouble() const {
     return hangs() ? fmt::format("the shared disk has not answered for {:.0f} s", hang_time_)
@@ -47,6 +59,9 @@ class SharedDisk {
   const Seconds hang_time_;
   int calls_ = 0;
   Seconds silent_since_ = 0;
+  Seconds slowest_call_ = 0;
+  Seconds slowest_at_ = 0;
+  Seconds wrote_part_at_ = -kNever;
   std::string error_;
 };
 

@@ -301,10 +301,15 @@ inline constexpr Seconds kDiskPatience = 60;
 /// How long a job waits for snapshots that cannot be written, before it gives its nodes back.
 inline constexpr Seconds kLeastSnapshotPatience = 120;
 inline constexpr Seconds kMostSnapshotPatience = 3600;
+/// In lengths of the call: how long it shows that the store is slow. A deputy's may begin as it
+/// ends.
+inline constexpr double kSlowCallRemembered = 4;
 /// A part may give way to other traffic for this long. A whole drain is over sooner.
 inline constexpr Seconds kLongestWriting = 300;
 /// Of that time: what is left to a checkpoint however late it is.
 inline constexpr double kLeastWritingTime = 0.1;
+/// By one node. With one each, the parts of nodes that have been lost would have no standby.
+inline constexpr int kMostPartsStoodBy = 2;
 /// A snapshot gives way to a resize for this long, and no save is called late sooner.
 inline constexpr Seconds kGivesWay = 30;
 /// A drained leaver writes for this long before it asks for a deputy, as it may be nearly done.

@@ -15,8 +15,8 @@ namespace {
 template <class Wanted, class Visit>
 void for_each_tile(const Context& context, const wire::Writing& writing, Wanted wanted,
                    Visit visit) {
-  const auto layout = context.layout(writing.layout());
-  if (!layout) return;
+  const auto* layout = layout_of(context, writing);
+  if (layout == nullptr) return;
   std::optional<grid::Selection> selection;
   if (writing.has_snapshot()) selection.emplace(context.settings().schema(), writing.snapshot());
   for (TileId tile = 0; tile < context.tile_count(); ++tile) {
@@ -39,6 +39,11 @@ wire::Writing& writing_named(wire::Order* order, const std::string& name) {
   }
   BELLOWS_CHECK(order->checkpoint().name() == name);
   return *order->mutable_checkpoint();
+}
+
+const wire::Layout* layout_of(const Context& context, const wire::Writing& writing) {
+  if (writing.has_owners()) return &writing.owners();
+  return writing.is_carried_over() ? nullptr : context.layout(writing.layout()).get();
 }
 
 bool is_written_under(const wire::Order& order, std::uint64_t layout) {
@@ -74,7 +79,7 @@ wire::Manifest manifest_of(const Context& context, const wire::Writing& writing)
   manifest.set_job_id(context.settings().job_id());
   manifest.set_name(writing.name());
   *manifest.mutable_schema() = context.settings().schema();
-  if (const auto layout = context.layout(writing.layout())) {
+  if (const auto* layout = layout_of(context, writing)) {
     *manifest.mutable_writers() = layout->nodes();
     *manifest.mutable_writer_of_tile() = layout->owners();
   }

@@ -15,6 +15,9 @@ const wire::Writing& writing_named(const wire::Order& order, const std::string& 
 /// The order must have it.
 wire::Writing& writing_named(wire::Order* order, const std::string& name);
 
+/// Says whose part each tile is in. Null if this node does not know.
+const wire::Layout* layout_of(const Context& context, const wire::Writing& writing);
+
 /// Whether the order still needs that layout to tell who writes what.
 bool is_written_under(const wire::Order& order, std::uint64_t layout);
 

@@ -9,7 +9,7 @@
 
 namespace bellows::protocol {
 
-Work::Work(Context& context, Copies& copies)
+Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint)
     : context_(context),
       copies_(copies),
       era_(context.record().era()),
@@ -23,7 +23,7 @@ Work::Work(Context& context, Copies& copies)
                  saves_.pin_if_wanted(replica);
                  route(faces, false);
                }),
-      saves_(context, copies, replicas_, receiver_),
+      saves_(context, copies, checkpoint, replicas_, receiver_),
       scrubber_(context, copies),
       sender_(context, feeds_, saves_),
       share_(context),

@@ -25,7 +25,7 @@ namespace bellows::protocol {
 /// All that a node does with tiles in one era. A recovery keeps only the copies.
 class Work : private Replicas::Rules {
  public:
-  Work(Context& context, Copies& copies);
+  Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint);
 
   std::uint64_t era() const { return era_; }
 

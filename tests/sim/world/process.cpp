@@ -348,6 +348,10 @@ Seconds Process::price(const protocol::Task& task) {
   // A tile's faces are at most a tenth of it.
   if (std::string_view(task.name) == "faces" && scenario.copy_s)
     return *scenario.copy_s / 10 * machine_.slowdown;
+  if (std::string_view(task.name) == "checkpoint" && scenario.part_s) {
+    if (!scenario.parts_take_turns) return *scenario.part_s;
+    return cluster_.job_volume()->take_turn(cluster_.now(), *scenario.part_s);
+  }
   switch (task.pool) {
     case protocol::Pool::kDecide:
       return 0;

@@ -99,7 +99,7 @@ class Volume::Mount::FileWriter : public Writer, public Patcher {
     const Volume& volume = *mount_.volume_;
     const bool is_over_quota = volume.quota_ && path_.starts_with("checkpoints") &&
                                volume.bytes_of_checkpoints() + bytes.size() > *volume.quota_;
-    if (volume.full_ || is_over_quota) {
+    if (volume.full_ || is_over_quota || mount_.suffers(MountHealth::kFindsNoRoom, path_)) {
       file_->bytes.append(bytes.substr(0, bytes.size() / 2));
       throw store::NoRoom("cannot write {}: no space left on device", path_);
     }

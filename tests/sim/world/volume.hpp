@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -15,7 +16,15 @@ namespace bellows::sim {
 
 /// What is wrong with one machine's way to the shared disk.
 struct MountHealth {
-  enum Kind : std::uint8_t { kWell, kFailsReads, kFlipsReads, kFailsWrites, kFlipsWrites, kHangs };
+  enum Kind : std::uint8_t {
+    kWell,
+    kFailsReads,
+    kFlipsReads,
+    kFailsWrites,
+    kFlipsWrites,
+    kHangs,
+    kFindsNoRoom
+  };
   Kind kind = kWell;
   std::string paths;  ///< Only those that have this in them. The history is spared, but for hangs.
   double hangs_until = 0;  ///< In the cluster's time.
@@ -39,6 +48,12 @@ class Volume {
 
   void set_full(bool full) { full_ = full; }
   bool is_full() const { return full_; }
+
+  /// How long it is until a write that takes the server so long is done, after those before it.
+  double take_turn(double now, double takes) {
+    busy_until_ = std::max(busy_until_, now) + takes;
+    return busy_until_ - now;
+  }
 
   /// Checkpoints may take up this much in all.
   void set_quota(std::size_t bytes) { quota_ = bytes; }
@@ -71,6 +86,7 @@ class Volume {
   Entries entries_;
   std::vector<FreshName> fresh_names_;
   bool full_ = false;
+  double busy_until_ = 0;
   std::optional<std::size_t> quota_;
   std::optional<std::string> failing_;
 };

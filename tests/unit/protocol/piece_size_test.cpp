@@ -16,6 +16,7 @@ struct Path {
   Seconds jitter = 0;
   Seconds seeds_queue = 0;  ///< Stands in the link after the first second.
   bool rate_known = false;
+  Seconds turn = 0;  ///< What each piece waits for.
 };
 
 struct Outcome {
@@ -35,7 +36,8 @@ Outcome write(const Path& path) {
         path.latency + queue + seeds + path.jitter * std::generate_canonical<double, 32>(random);
     size.arrived(bytes, took, seeds > 0);
     left -= static_cast<double>(bytes);
-    outcome.took += took;
+    size.waited(path.turn, took);
+    outcome.took += path.turn + took;
     outcome.longest_queue = std::max(outcome.longest_queue, queue);
   }
   return outcome;
@@ -71,6 +73,11 @@ TEST(PieceSize, IsDoneInTimeThoughTheServerIsSlowToAnswer) {
 
 TEST(PieceSize, IsNotStarvedByAnErraticServer) {
   EXPECT_LT(write({.latency = 0.02, .jitter = 0.2}).took, 700);
+}
+
+/// A node makes one call to the disk at a time, and a snapshot's are long.
+TEST(PieceSize, IsDoneInTimeThoughEachPieceWaitsForItsTurn) {
+  EXPECT_LT(write({.bytes_per_s = 1e8, .part_bytes = 6e9, .turn = 1}).took, 330);
 }
 
 }  // namespace

@@ -218,8 +218,9 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   const bool is_retired = retirement_of(office_.draft(), node) != nullptr;
   const bool may_rejoin = is_set_aside(office_.draft(), node);
   office_.changes.announce(may_rejoin ? "set_aside" : "lost", member.info().name(), why);
-  if (checkpointer_.is_written_by(node)) checkpointer_.abandon();
-  if (!recovery_.can_do_without(member)) {
+  if (recovery_.can_do_without(member)) {
+    if (checkpointer_.is_written_by(node)) checkpointer_.abandon();
+  } else {
     if (contacts_.is_gone(node) || contacts_.is_overdue(contacts_.heard_at(node)))
       recovery_.count_setback();
     recovery_.begin(fmt::format("node {} was lost", member.info().name()));

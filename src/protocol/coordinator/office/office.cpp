@@ -150,7 +150,7 @@ bool Office::may_be_in(std::uint64_t layout, NodeId node) const {
 }
 
 Step Office::step_in_memory() const {
-  if (order_.era() == draft().era() && order_.has_kept()) return order_.kept().step();
+  if (is_running()) return order_.kept().step();
   return stock.era == draft().era() ? stock.whole_save : std::max(saved_step, order_.kept().step());
 }
 

@@ -307,7 +307,8 @@ void Saver::order_if_called_for(bool may_wait) {
                                 save.layout() != in_force &&
                                 save.layout() == save.source_layout() && has_leavers(save.layout());
   if (current.has_save() && !holds_up_leavers) return;
-  const bool replicate = office_.are_saves_on() && (holds_up_leavers || is_due()) &&
+  const bool replicate = office_.are_saves_on() &&
+                         (holds_up_leavers || is_due() || checkpointer_.needs_real_save()) &&
                          !would_expose_needlessly(in_force);
   if (!replicate && !checkpointer_.is_wanted()) return;
   if (!may_wait || !wait_for_room()) order(in_force, replicate);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace bellows::protocol {
@@ -33,12 +34,34 @@ DiskTrial::Round DiskTrial::count() const {
     if (answer.found_damage()) ++round.found_damage;
     if (member.info().id() == accused_) {
       round.accused = &answer;
-    } else if (answer.error().empty() && answer.took_s() < round.took) {
+      continue;
+    }
+    round.slowest_call = std::max(round.slowest_call, answer.slowest_call_s());
+    if (answer.has_since_part_s())
+      round.since_part = std::min(round.since_part, answer.since_part_s());
+    if (answer.error().empty() && answer.took_s() < round.took) {
       round.succeeded = &member;
       round.took = answer.took_s();
     }
   }
   return round;
+}
+
+bool DiskTrial::has_failed_alone(const Round& round) const {
+  // On a disk that is all but full, one file fits and the others do not.
+  if (round.succeeded == nullptr || round.accused->is_out_of_room()) return false;
+  if (!round.accused->hangs()) return true;
+  const Seconds hang_time = office_.context.shared_disk().hang_time();
+  const Seconds silent = round.accused->took_s();
+  // On a disk that is slow for all, some are just in time and some just too late.
+  if (round.took >= hang_time / 4 || silent <= 2 * round.slowest_call) return false;
+  // And one that has no part to write finds it quick. That is no evidence against several who have.
+  const auto hangs_too = [&](const wire::Member& member) {
+    return member.info().id() != accused_ &&
+           !office_.report_of(member.info().id()).disk_trouble().empty();
+  };
+  return office_.order().trial().task() != wire::DiskTrial::WRITE || round.since_part < silent ||
+         std::ranges::none_of(office_.draft().members(), hangs_too);
 }
 
 std::optional<DiskTrial::Verdict> DiskTrial::review() {
@@ -49,10 +72,7 @@ std::optional<DiskTrial::Verdict> DiskTrial::review() {
   if (!is_clear && !round.is_whole && !office_.context.due(round_ends_)) return std::nullopt;
 
   Verdict verdict{.accused = accused_, .found_damage = round.found_damage};
-  // On a disk that is slow for all, some are just in time and some just too late.
-  const bool is_alone =
-      has_failed && round.succeeded != nullptr &&
-      (!round.accused->hangs() || round.took < office_.context.shared_disk().hang_time() / 4);
+  const bool is_alone = has_failed && has_failed_alone(round);
   // A disk that fills, or gets room, in the middle of a round can make anyone seem alone.
   if (is_alone && ++times_alone_ < (round.accused->hangs() ? 2 : 5)) {
     begin_round();

@@ -38,12 +38,15 @@ class DiskTrial {
     const wire::TrialReport* accused = nullptr;
     const wire::Member* succeeded = nullptr;  ///< The fastest of the others that did.
     Seconds took = kNever;                    ///< For that one.
+    Seconds slowest_call = 0;                 ///< That any of the others has seen return of late.
+    Seconds since_part = kNever;              ///< Since any of them wrote the end of a part.
     int found_damage = 0;
     bool is_whole = true;
   };
 
   void begin_round();
   Round count() const;
+  bool has_failed_alone(const Round& round) const;
 
   Office& office_;
   std::uint64_t id_ = 0;

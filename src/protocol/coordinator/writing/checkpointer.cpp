@@ -6,6 +6,17 @@
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// Nodes forget layouts as an era ends, and a successor may never have known this one.
+void enclose_layout(const Context& context, wire::Writing& order) {
+  const auto layout = context.layout(order.layout());
+  if (order.has_owners() || !layout) return;
+  *order.mutable_owners() = *layout;
+  order.mutable_owners()->clear_keepers();
+}
+
+}  // namespace
 
 Checkpointer::Attempt::Attempt(Office& office, const wire::Writing& order)
     : manifest(manifest_of(office.context, order)),
@@ -72,6 +83,8 @@ void Checkpointer::ride_on(wire::SaveOrder& save) {
   order.set_step(save.step());
   order.set_layout(save.layout());
   order.set_began_at(context.job_time());
+  order.set_wants_standbys(office_.order().checkpoint_was_lost());
+  if (order.wants_standbys()) enclose_layout(context, order);
   order.set_within_s(time_allowed());
   *office_.edit_order().mutable_checkpoint() = order;
   auto& waiting = attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
@@ -96,19 +109,41 @@ void Checkpointer::save_dropped(const wire::SaveOrder& save) {
 
 void Checkpointer::inherit() {
   const auto& order = office_.order().checkpoint();
-  if (order.has_cursor() && office_.context.layout(order.layout())) {
+  if (order.is_carried_over())
+    enclose_layout(office_.context, *office_.edit_order().mutable_checkpoint());
+  if (order.has_cursor() && layout_of(office_.context, order) != nullptr) {
     attempt_.emplace(office_, order);
   } else {
+    if (order.is_carried_over()) office_.edit_order().set_checkpoint_was_lost(true);
     office_.edit_order().clear_checkpoint();
   }
 }
 
 // ---- Giving one up.
 
+void Checkpointer::new_era() {
+  if (!attempt_) return;
+  enclose_layout(office_.context, *office_.edit_order().mutable_checkpoint());
+  if (!attempt_->manifest.has_cursor()) lose();
+}
+
+/// What lies beyond the save that the job has gone back to may be the very reason for that. And a
+/// packed era has a checkpoint of its own to write.
+bool Checkpointer::is_left_behind() const {
+  const auto& restore = office_.draft().restore();
+  const auto& order = office_.order().checkpoint();
+  return order.is_carried_over() &&
+         (!order.has_owners() || restore.source() != wire::Restore::MEMORY || restore.packed() ||
+          restore.cursor().step() < order.step());
+}
+
+void Checkpointer::lose() {
+  office_.edit_order().set_checkpoint_was_lost(true);
+  abandon();
+}
+
 bool Checkpointer::is_written_by(NodeId node) const {
-  const bool is_in_order =
-      attempt_ && office_.order().checkpoint().name() == attempt_->manifest.name();
-  return is_in_order && !is_publishing() && attempt_->parts.depend_on(node);
+  return attempt_ && !is_publishing() && attempt_->parts.depend_on(node);
 }
 
 void Checkpointer::clear_attempt() {
@@ -175,6 +210,8 @@ void Checkpointer::review() {
   if (is_publishing()) {
     attempt_->trouble =
         office_.context.shared_disk().hangs() ? office_.context.shared_disk().trouble() : "";
+  } else if (attempt_ && is_left_behind()) {
+    lose();
   } else if (attempt_ && !attempt_->error.empty()) {
     // If the fault is this node's, its successor publishes the checkpoint.
     if (!triage_.doubts_own_disk()) fail(std::string(attempt_->error));
@@ -186,7 +223,7 @@ void Checkpointer::review() {
 void Checkpointer::follow_parts() {
   const auto [kind, trouble] = attempt_->parts.review();
   attempt_->trouble = trouble;
-  if (kind == Headway::kLost) return abandon();
+  if (kind == Headway::kLost) return lose();
   if (kind == Headway::kFailed || kind == Headway::kSpoilt) return fail(trouble);
   if (kind == Headway::kOutOfRoom) return run_out_of_room(trouble);
   if (kind == Headway::kUnderWay) return;
@@ -220,7 +257,6 @@ void Checkpointer::publish() {
 
 void Checkpointer::could_not_publish(const std::string& error) {
   attempt_->is_publishing = false;
-  if (office_.order().checkpoint().name() != attempt_->manifest.name()) return fail(error);
   attempt_->error = error;
 }
 
@@ -238,6 +274,7 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   const Seconds began = attempt_->began_at;
   const Seconds now = office_.context.job_time();
   const auto waiting = std::move(attempt_->waiting);
+  office_.edit_order().clear_checkpoint_was_lost();
   clear_attempt();
   const Step last_reported = reported_.value_or(office_.chronicle.inherited().checkpoint);
   // One whose coordinator did not live to report it has now displaced one that was reported.

@@ -41,6 +41,11 @@ class Checkpointer {
   /// Takes up the one that a predecessor left in the order.
   void inherit();
 
+  /// The one under way goes on, if the job goes back to a save that is no older.
+  void new_era();
+  /// Whether the next must ride on a save that is kept, so that it can outlast a loss.
+  bool needs_real_save() const { return office_.order().checkpoint_was_lost() && is_wanted(); }
+
   /// Gives up the one under way. Whoever waits for it waits for the next.
   void abandon();
   void fail(const std::string& error);
@@ -71,6 +76,8 @@ class Checkpointer {
   bool is_between_iterations() const;
   bool is_publishing() const { return attempt_ && attempt_->is_publishing; }
   Seconds time_allowed() const;
+  bool is_left_behind() const;
+  void lose();
   void follow_parts();
   void run_out_of_room(const std::string& error);
   void publish();

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace bellows::protocol {
@@ -12,16 +13,21 @@ using Report = wire::PartReport;
 
 }  // namespace
 
-/// For a successor, a part is written if its node has been let off work without a deputy.
+/// For a successor, a part is written if its node has been let off work without a deputy. But since
+/// an earlier era it may have been lost.
 Parts::Parts(Office& office, std::string name) : office_(office), name_(std::move(name)) {
   for (const NodeId owner : owners_of_parts(office.context, order())) {
     ++count_;
     const auto* member = find_member(office.draft(), owner);
-    if (member != nullptr && member->working()) unwritten_.insert(owner);
+    if (order().is_carried_over() || (member != nullptr && member->working()))
+      unwritten_.insert(owner);
   }
   for (const auto& deputy : order().deputies()) {
     if (deputy.stage() == Deputy::HOLDS) unwritten_.insert(deputy.part());
     if (deputy.stage() == Deputy::DONE) unwritten_.erase(deputy.part());
+  }
+  for (const auto& standby : order().standbys()) {
+    if (standby.stage() == Deputy::DONE) unwritten_.erase(standby.part());
   }
 }
 
@@ -50,6 +56,14 @@ int Parts::fetching(NodeId part) const {
   return -1;
 }
 
+/// For a node that has had the part. It may have heard an order without this checkpoint, from a
+/// coordinator that died then. Those who keep it say so as an era begins.
+bool Parts::holds(NodeId node, NodeId part) const {
+  const bool has_forgotten = order().is_carried_over() && !report_of(node, part).holds() &&
+                             office_.report_of(node).node() == node;
+  return find_member(office_.draft(), node) != nullptr && !has_forgotten;
+}
+
 bool Parts::depend_on(NodeId node) const {
   return std::ranges::any_of(unwritten_,
                              [&](NodeId part) { return carriers(part).back() == node; });
@@ -59,6 +73,7 @@ Headway Parts::review() {
   for (const NodeId part : std::set(unwritten_)) {
     follow_fetch(part);
     note_if_written(part);
+    if (order().wants_standbys()) review_standby(part);
   }
   if (unwritten_.empty()) return {Headway::kWritten};
   if (2 * unwritten_.size() <= count_)
@@ -117,7 +132,8 @@ void Parts::note_if_written(NodeId part) {
 Headway Parts::review(NodeId part) {
   const auto nodes = carriers(part);
   const auto* carrier = find_member(office_.draft(), nodes.back());
-  if (carrier == nullptr) return {Headway::kLost, "a node was lost"};
+  if (!holds(nodes.back(), part))
+    return promote_standby(part) ? Headway{} : Headway{Headway::kLost, "a node was lost"};
   const auto& report = report_of(nodes.back(), part);
   if (report.state() == Report::BUSY) return {};
   const auto trouble = report.trouble().empty()
@@ -170,13 +186,19 @@ bool Parts::appoint_deputy(NodeId part, NodeId from) {
     if (best == 0 || rank(node) < rank(best)) best = node;
   }
   if (best == 0) return may_come;
-  auto& deputy = *edit_order().add_deputies();
+  *edit_order().add_deputies() = errand(part, from, best);
+  return true;
+}
+
+wire::Writing::Deputy Parts::errand(NodeId part, NodeId from, NodeId to) const {
+  Deputy deputy;
   deputy.set_part(part);
   deputy.set_from(from);
-  deputy.set_to(best);
+  deputy.set_to(to);
   deputy.set_since(office_.context.job_time());
   for (const TileId tile : tiles_of_part(office_.context, order(), part)) deputy.add_tiles(tile);
-  return true;
+  BELLOWS_CHECK(!deputy.tiles().empty());
+  return deputy;
 }
 
 bool Parts::is_fit(const wire::Member& member) const {
@@ -191,6 +213,78 @@ bool Parts::is_fit(const wire::Member& member) const {
                          : member.working() && !is_draining(member);
   return stays && !unfit_.contains(node) &&
          std::ranges::none_of(office_.report_of(node).parts(), has_failed);
+}
+
+// ---- Standbys.
+
+/// Its index, or -1.
+int Parts::standby(NodeId part) const {
+  const auto& standbys = order().standbys();
+  const auto found = std::ranges::find(standbys, part, &Deputy::part);
+  return found == standbys.end() ? -1 : static_cast<int>(found - standbys.begin());
+}
+
+void Parts::review_standby(NodeId part) {
+  const int index = standby(part);
+  const NodeId carrier = carriers(part).back();
+  if (!unwritten_.contains(part)) {
+    // A successor could not ask a node that has died since.
+    auto& entry = index < 0 ? *edit_order().add_standbys() : *edit_order().mutable_standbys(index);
+    entry.Clear();
+    entry.set_part(part);
+    return entry.set_stage(Deputy::DONE);
+  }
+  if (index < 0) {
+    if (holds(carrier, part)) appoint_standby(part);
+    return;
+  }
+  const auto& entry = order().standbys(index);
+  const auto* member = find_member(office_.draft(), entry.to());
+  const auto& report = report_of(entry.to(), part);
+  if (report.state() == Report::FAILED || report.state() == Report::SPOILT)
+    unfit_.insert(entry.to());
+  const bool is_fetching = entry.stage() == Deputy::FETCHES && !report.holds();
+  // One that has become a leaver is still better than none.
+  const bool is_of_use = member != nullptr && entry.to() != carrier &&
+                         (is_fit(*member) || !holds(carrier, part)) &&
+                         holds(is_fetching ? entry.from() : entry.to(), part);
+  if (!is_of_use) {
+    edit_order().mutable_standbys()->DeleteSubrange(index, 1);
+  } else if (entry.stage() == Deputy::FETCHES && report.holds()) {
+    edit_order().mutable_standbys(index)->set_stage(Deputy::HOLDS);
+    edit_order().mutable_standbys(index)->clear_tiles();
+  }
+}
+
+void Parts::appoint_standby(NodeId part) {
+  const auto nodes = carriers(part);
+  const auto& from = find_member(office_.draft(), nodes.back())->info();
+  std::map<NodeId, int> load;
+  for (const auto& other : order().standbys()) ++load[other.to()];
+  const auto rank = [&](const wire::NodeInfo& node) {
+    return std::tuple(node.host() == from.host(), load[node.id()], node.rack() == from.rack());
+  };
+  const wire::NodeInfo* best = nullptr;
+  for (const auto& member : office_.draft().members()) {
+    const auto& node = member.info();
+    if (std::ranges::count(nodes, node.id()) > 0 || load[node.id()] >= tuning::kMostPartsStoodBy ||
+        !is_fit(member))
+      continue;
+    if (best == nullptr || rank(node) < rank(*best)) best = &node;
+  }
+  if (best != nullptr) *edit_order().add_standbys() = errand(part, from.id(), best->id());
+}
+
+bool Parts::promote_standby(NodeId part) {
+  const int index = standby(part);
+  if (index < 0 || order().standbys(index).stage() != Deputy::HOLDS) return false;
+  auto deputy = order().standbys(index);
+  deputy.set_from(carriers(part).back());
+  edit_order().mutable_standbys()->DeleteSubrange(index, 1);
+  if (const int other = fetching(part); other >= 0)
+    edit_order().mutable_deputies()->DeleteSubrange(other, 1);
+  *edit_order().add_deputies() = std::move(deputy);
+  return true;
 }
 
 }  // namespace bellows::protocol

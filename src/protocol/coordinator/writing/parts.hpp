@@ -30,6 +30,9 @@ struct Headway {
 
 /// Follows the parts of a checkpoint or a snapshot to the disk. A part that its node cannot write,
 /// or has no time left for, goes to a *deputy*, which fetches the tiles and writes the same file.
+///
+/// If the order wants them, each part also has a *standby*, which fetches the tiles and only holds
+/// them. It becomes the deputy if the part's node is lost.
 class Parts {
  public:
   /// The order must have one of that name.
@@ -56,6 +59,12 @@ class Parts {
   Headway review(NodeId part);
   bool is_far_behind() const;
   bool appoint_deputy(NodeId part, NodeId from);
+  Deputy errand(NodeId part, NodeId from, NodeId to) const;
+  bool holds(NodeId node, NodeId part) const;
+  int standby(NodeId part) const;
+  void review_standby(NodeId part);
+  void appoint_standby(NodeId part);
+  bool promote_standby(NodeId part);
   bool is_fit(const wire::Member& member) const;
 
   Office& office_;

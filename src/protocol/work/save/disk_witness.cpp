@@ -47,6 +47,7 @@ void DiskWitness::advance() {
   wire::TrialReport report;
   report.set_error(disk.trouble());
   report.set_hangs(has_hung_ = true);
+  report.set_took_s(disk.silent_for());
   answer(std::move(report));
 }
 
@@ -61,7 +62,10 @@ void DiskWitness::begin(const wire::DiskTrial& trial) {
     wire::TrialReport report;
     report.set_error(result.error);
     report.set_found_damage(result.is_damage);
+    report.set_is_out_of_room(result.is_out_of_room);
     report.set_took_s(result.took);
+    report.set_slowest_call_s(context_.shared_disk().slowest_call());
+    report.set_since_part_s(context_.shared_disk().since_part());
     answer(std::move(report));
   });
 }

@@ -4,19 +4,37 @@
 
 namespace bellows::protocol {
 
+DiskWork::DiskWork(Context& context, Copies& copies, Checkpoint& checkpoint, Replicas& replicas,
+                   Receiver& receiver)
+    : context_(context),
+      copies_(copies),
+      checkpoint_(checkpoint),
+      replicas_(replicas),
+      receiver_(receiver),
+      tasks_(context.world()) {
+  if (!checkpoint_) return;
+  checkpoint_->new_era(receiver_, tasks_);
+  writings_[checkpoint_->name()].parts = checkpoint_;
+}
+
 void DiskWork::order_changed() {
   const auto& order = context_.order();
+  if (checkpoint_ && checkpoint_->name() != order.checkpoint().name()) checkpoint_.reset();
   if (order.has_checkpoint()) add(order.checkpoint());
   for (const auto& snapshot : order.snapshots()) add(snapshot);
   for (auto next = writings_.begin(); next != writings_.end();) {
     const auto& wanted = writing_named(order, next->first);
-    next->second.parts.order_changed();
+    next->second.parts->order_changed();
     next = wanted.name().empty() ? writings_.erase(next) : std::next(next);
   }
 }
 
 void DiskWork::add(const wire::Writing& order) {
-  const auto [entry, is_new] = writings_.try_emplace(order.name(), *this, order.name());
+  const auto [entry, is_new] = writings_.try_emplace(order.name());
+  auto& parts = entry->second.parts;
+  if (is_new)
+    parts = std::make_shared<PartWriting>(context_, copies_, receiver_, tasks_, order.name());
+  if (!order.has_snapshot()) checkpoint_ = parts;
   if (is_new && order.has_snapshot() && !order.has_manifest())
     entry->second.taking.emplace(context_, replicas_, order);
 }
@@ -32,10 +50,10 @@ void DiskWork::advance(const LinkUse& link) {
     // The order of a new era can come before its record does.
     if (writing_named(context_.order(), name).name().empty()) continue;
     if (writing.taking && writing.taking->is_done()) {
-      writing.parts.begin(writing.taking->hand_over());
+      writing.parts->begin(writing.taking->hand_over());
       writing.taking.reset();
     }
-    writing.parts.advance(link);
+    writing.parts->advance(link);
   }
 }
 
@@ -44,28 +62,28 @@ void DiskWork::begin_checkpoint(const std::vector<TileId>& tiles) {
   std::vector<store::Copy> copies;
   copies.reserve(tiles.size());
   for (const TileId tile : tiles) copies.push_back(*copies_.find(order.step(), tile));
-  writings_.at(order.name()).parts.begin({std::move(copies)});
+  writings_.at(order.name()).parts->begin({std::move(copies)});
 }
 
 bool DiskWork::has_begun_checkpoint() const {
   const auto found = writings_.find(context_.order().checkpoint().name());
-  return found != writings_.end() && found->second.parts.has_begun();
+  return found != writings_.end() && found->second.parts->has_begun();
 }
 
 bool DiskWork::is_needed() const {
   return std::ranges::any_of(writings_, [](const auto& entry) {
-    return entry.second.taking || entry.second.parts.is_needed();
+    return entry.second.taking || entry.second.parts->is_needed();
   });
 }
 
 void DiskWork::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
-  writings_.at(pull.part_of()).parts.load(receiver, pull, std::move(loaded));
+  writings_.at(pull.part_of()).parts->load(receiver, pull, std::move(loaded));
 }
 
 Supply::Stock DiskWork::stock(NodeId receiver, const wire::Pull& pull) const {
   const auto found = writings_.find(pull.part_of());
   return found == writings_.end() ? Supply::Stock::kMissing
-                                  : found->second.parts.stock(receiver, pull);
+                                  : found->second.parts->stock(receiver, pull);
 }
 
 }  // namespace bellows::protocol

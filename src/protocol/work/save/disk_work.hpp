@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,12 +14,11 @@ namespace bellows::protocol {
 /// What this node does for the checkpoint and the snapshots that are in the order.
 class DiskWork : public Supply {
  public:
-  DiskWork(Context& context, Copies& copies, Replicas& replicas, Receiver& receiver)
-      : context_(context),
-        copies_(copies),
-        replicas_(replicas),
-        receiver_(receiver),
-        tasks_(context.world()) {}
+  /// What a node has in hand of the checkpoint, if anything. It outlasts an era.
+  using Checkpoint = std::shared_ptr<PartWriting>;
+
+  DiskWork(Context& context, Copies& copies, Checkpoint& checkpoint, Replicas& replicas,
+           Receiver& receiver);
 
   /// To be called before any tile can pass the order's step.
   void order_changed();
@@ -38,16 +38,15 @@ class DiskWork : public Supply {
 
  private:
   struct InHand {
-    InHand(DiskWork& work, const std::string& name)
-        : parts(work.context_, work.copies_, work.receiver_, work.tasks_, name) {}
     std::optional<SnapshotTaking> taking;
-    PartWriting parts;
+    std::shared_ptr<PartWriting> parts;
   };
 
   void add(const wire::Writing& order);
 
   Context& context_;
   Copies& copies_;
+  Checkpoint& checkpoint_;
   Replicas& replicas_;
   Receiver& receiver_;
   Tasks tasks_;

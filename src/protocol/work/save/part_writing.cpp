@@ -26,14 +26,25 @@ void PartWriting::begin(Result<std::vector<store::Copy>> copies) {
   start_writing(part);
 }
 
+void PartWriting::new_era(Receiver& receiver, Tasks& tasks) {
+  receiver_ = &receiver;
+  clearing_up_ = &tasks;
+  std::erase_if(parts_, [](const auto& entry) { return !entry.second.awaited.empty(); });
+  report();
+}
+
 void PartWriting::order_changed() {
   const auto& order = this->order();
   std::set<NodeId> wanted;
   if (!order.name().empty() && !order.has_manifest()) wanted.insert(context_.self());
-  for (const auto& deputy : order.deputies()) {
-    if (deputy.stage() == Deputy::DONE) wanted.erase(deputy.part());
-    if (deputy.stage() != Deputy::DONE && deputy.to() == context_.self())
+  std::map<NodeId, const Deputy*> to_fetch;
+  for (const auto* list : {&order.standbys(), &order.deputies()}) {
+    for (const auto& deputy : *list) {
+      if (deputy.stage() == Deputy::DONE) wanted.erase(deputy.part());
+      if (deputy.stage() == Deputy::DONE || deputy.to() != context_.self()) continue;
       wanted.insert(deputy.part());
+      if (deputy.stage() == Deputy::FETCHES) to_fetch[deputy.part()] = &deputy;
+    }
   }
   const auto& assembly = order.assembly();
   for (int share = 0; share < assembly.shares_size(); ++share) {
@@ -43,18 +54,25 @@ void PartWriting::order_changed() {
   }
   for (auto part = parts_.begin(); part != parts_.end();)
     part = wanted.contains(part->first) ? std::next(part) : drop(part);
-  for (const auto& deputy : order.deputies()) {
-    const bool is_mine = deputy.to() == context_.self() && wanted.contains(deputy.part());
-    if (is_mine && !parts_.contains(deputy.part())) fetch(deputy);
+  for (const auto& [owner, deputy] : to_fetch) {
+    const auto part = parts_.find(owner);
+    if (part != parts_.end() && !part->second.awaited.empty() &&
+        part->second.source != deputy->from())
+      drop(part);
+    if (wanted.contains(owner) && !parts_.contains(owner)) fetch(*deputy);
   }
+  for (auto& [owner, part] : parts_) write_if_due(part);
 }
 
 PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
-  if (part->second.awaited > 0)
-    receiver_.cancel_if([&](const wire::Pull& pull) { return pull.part_of() == name_; });
+  if (const auto& awaited = part->second.awaited; !awaited.empty()) {
+    receiver_->cancel_if([&](const wire::Pull& pull) {
+      return pull.part_of() == name_ && awaited.contains(pull.tile());
+    });
+  }
   const auto writer = part->second.writer;
   if (writer && part->second.report.state() != Report::WRITTEN) {
-    clearing_up_.run(
+    clearing_up_->run(
         Pool::kCheckpoint, "discard part", {}, [writer] { writer->discard(); }, [](auto) {});
   }
   const auto next = parts_.erase(part);
@@ -70,8 +88,17 @@ bool PartWriting::is_needed() const {
       return deputy.part() == entry.first && deputy.from() == context_.self() &&
              deputy.stage() != Deputy::FETCHES;
     };
-    return entry.second.report.state() != Report::WRITTEN && std::ranges::none_of(deputies, has_it);
+    return entry.second.report.state() != Report::WRITTEN && is_to_write(entry.first) &&
+           std::ranges::none_of(deputies, has_it);
   });
+}
+
+/// Otherwise this node only stands by.
+bool PartWriting::is_to_write(NodeId part) const {
+  return part == context_.self() ||
+         std::ranges::any_of(order().deputies(), [&](const Deputy& deputy) {
+           return deputy.part() == part && deputy.to() == context_.self();
+         });
 }
 
 // ---- From one node to its deputy.
@@ -79,7 +106,8 @@ bool PartWriting::is_needed() const {
 void PartWriting::fetch(const Deputy& deputy) {
   const NodeId owner = deputy.part();
   auto& part = parts_.try_emplace(owner, context_.world(), owner).first->second;
-  part.awaited = deputy.tiles().size();
+  part.awaited.insert(deputy.tiles().begin(), deputy.tiles().end());
+  part.source = deputy.from();
   for (const TileId tile : deputy.tiles()) {
     Errand errand;
     errand.pull.set_tile(tile);
@@ -94,23 +122,32 @@ void PartWriting::fetch(const Deputy& deputy) {
       };
       // The receiver must hear that the cargo has been let go of, even if this part is gone.
       auto shelved = tasks_.guard([this, owner](auto copy) { fetched(owner, std::move(copy)); });
-      clearing_up_.run(Pool::kCopy, "shelve", tile, std::move(work),
-                       [shelved, done](auto copy) mutable {
-                         done();
-                         shelved(std::move(copy));
-                       });
+      clearing_up_->run(Pool::kCopy, "shelve", tile, std::move(work),
+                        [shelved, done](auto copy) mutable {
+                          done();
+                          shelved(std::move(copy));
+                        });
     };
-    receiver_.add(std::move(errand));
+    receiver_->add(std::move(errand));
   }
 }
 
 void PartWriting::fetched(NodeId owner, Result<store::Copy> copy) {
   const auto found = parts_.find(owner);
-  if (found == parts_.end() || found->second.awaited == 0) return;
+  if (found == parts_.end() || found->second.awaited.empty()) return;
   auto& part = found->second;
   if (!copy.value) return set_state(part, Report::FAILED, copy.error);
+  if (part.awaited.erase(copy.value->tile) == 0) return;
   part.copies.push_back(std::move(*copy.value));
-  if (--part.awaited == 0) start_writing(part);
+  if (!part.awaited.empty()) return;
+  part.report.set_holds(true);
+  report();
+  write_if_due(part);
+}
+
+void PartWriting::write_if_due(Part& part) {
+  if (part.report.holds() && !part.write && !part.has_ended && is_to_write(part.report.part()))
+    start_writing(part);
 }
 
 const store::Copy* PartWriting::find(TileId tile) const {
@@ -131,11 +168,11 @@ void PartWriting::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loade
   auto spoil = tasks_.guard([this](const std::string& error) {
     for (auto& [owner, part] : parts_) set_state(part, Report::SPOILT, error);
   });
-  clearing_up_.run(Pool::kCopy, "fetch", pull.tile(), work,
-                   [spoil, loaded](Result<Cargo> cargo) mutable {
-                     if (!cargo.value) spoil(cargo.error);
-                     loaded(std::move(cargo.value));
-                   });
+  clearing_up_->run(Pool::kCopy, "fetch", pull.tile(), work,
+                    [spoil, loaded](Result<Cargo> cargo) mutable {
+                      if (!cargo.value) spoil(cargo.error);
+                      loaded(std::move(cargo.value));
+                    });
 }
 
 // ---- To the disk.
@@ -149,9 +186,8 @@ void PartWriting::start_writing(Part& part) {
     return writer->is_done();
   };
   part.piece_size.emplace(part.writer->size(), order().within_s());
-  part.report.set_holds(true);
   // Until an owner has something to say, the coordinator takes it to be busy.
-  if (part.report.part() != context_.self()) report();
+  part.report.set_holds(true);
 }
 
 void PartWriting::start_assembling(int share) {
@@ -207,15 +243,17 @@ void PartWriting::advance(Part& part, const LinkUse& link) {
 }
 
 void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
-  const auto done = [this, &part, bytes](Result<bool> is_done) {
+  const auto done = [this, &part, bytes, asked_at = context_.now()](Result<bool> is_done) {
     part.is_busy = false;
     if (!is_done.value) return failed(part, is_done);
     if (*is_done.value) {
       part.copies.clear();
+      context_.shared_disk().wrote_part();
       return set_state(part, Report::WRITTEN);
     }
     if (!part.writer || !part.writer->is_remote()) return;
     part.piece_size->arrived(bytes, is_done.took, !context_.record().resizes().empty());
+    part.piece_size->waited(context_.now() - asked_at - is_done.took, is_done.took);
     part.yields_until = context_.now() - is_done.took + part.piece_size->longest_gap(bytes);
   };
   BELLOWS_CHECK(!part.is_busy && !part.has_ended);

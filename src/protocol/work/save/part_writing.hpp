@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,19 +25,24 @@ struct LinkUse {
 };
 
 /// What this node has in hand of one checkpoint or snapshot: its own part, any that it is the
-/// deputy for, and any share in putting a snapshot's parts together. If the shared disk is across
-/// the network they go in pieces, after all else that the node has to send. A part's tiles are kept
-/// until it is written, for a deputy to fetch. A share goes from the disk to the disk.
+/// deputy or the standby for, and any share in putting a snapshot's parts together. If the shared
+/// disk is across the network they go in pieces, after all else that the node has to send. A part's
+/// tiles are kept until it is written, for a deputy to fetch. A share goes from the disk to the
+/// disk.
 class PartWriting : public Supply {
  public:
-  /// `tasks` outlives this, and clears up after it.
+  /// `tasks` is the era's, like `receiver`, and clears up after this.
   PartWriting(Context& context, Copies& copies, Receiver& receiver, Tasks& tasks, std::string name)
       : context_(context),
         copies_(copies),
-        receiver_(receiver),
-        clearing_up_(tasks),
+        receiver_(&receiver),
+        clearing_up_(&tasks),
         tasks_(context.world()),
         name_(std::move(name)) {}
+
+  /// A checkpoint goes on through a rollback. Only what was being fetched is begun again.
+  void new_era(Receiver& receiver, Tasks& tasks);
+  const std::string& name() const { return name_; }
 
   /// Begins this node's own part.
   void begin(Result<std::vector<store::Copy>> copies);
@@ -59,7 +65,8 @@ class PartWriting : public Supply {
     Tasks tasks;
     wire::PartReport report;
     std::vector<store::Copy> copies;
-    std::size_t awaited = 0;                    ///< Tiles that a deputy has yet to fetch.
+    std::set<TileId> awaited;                   ///< Those that have yet to be fetched.
+    NodeId source = 0;                          ///< Of those.
     std::shared_ptr<store::PartWriter> writer;  ///< Null for a share.
     /// Writes at most so much more, off the protocol's thread. Returns whether that was all.
     std::function<bool(std::optional<std::uint64_t>)> write;
@@ -75,6 +82,8 @@ class PartWriting : public Supply {
   const wire::Writing& order() const { return writing_named(context_.order(), name_); }
   void fetch(const wire::Writing::Deputy& deputy);
   void fetched(NodeId owner, Result<store::Copy> copy);
+  bool is_to_write(NodeId part) const;
+  void write_if_due(Part& part);
   void start_writing(Part& part);
   void start_assembling(int share);
   Parts::iterator drop(Parts::iterator part);
@@ -88,8 +97,8 @@ class PartWriting : public Supply {
 
   Context& context_;
   Copies& copies_;
-  Receiver& receiver_;
-  Tasks& clearing_up_;
+  Receiver* receiver_;
+  Tasks* clearing_up_;
   Tasks tasks_;
   const std::string name_;
   bool has_begun_ = false;

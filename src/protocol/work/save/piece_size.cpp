@@ -16,7 +16,13 @@ std::uint64_t PieceSize::next(double link_bytes_per_s) const {
   const double most = link_bytes_per_s > 0
                           ? std::max(link_bytes_per_s * tuning::kPieceDelay, needed)
                           : tuning::kMostPieceBytes;
-  return static_cast<std::uint64_t>(std::max(std::min(bytes_, most), tuning::kLeastPieceBytes));
+  return static_cast<std::uint64_t>(
+      std::max({std::min(bytes_, most), owed_bytes_, tuning::kLeastPieceBytes}));
+}
+
+/// Its own time counts for no more than the wait, or on a slow server each would outgrow the last.
+void PieceSize::waited(Seconds wait, Seconds took) {
+  owed_bytes_ = std::min(least_rate_ * (wait + std::min(wait, took)), tuning::kMostPieceBytes);
 }
 
 void PieceSize::arrived(std::uint64_t bytes, Seconds took, bool is_resizing) {

@@ -18,6 +18,9 @@ class PieceSize {
   /// `link_bytes_per_s` is zero if it is not known.
   std::uint64_t next(double link_bytes_per_s) const;
   void arrived(std::uint64_t bytes, Seconds took, bool is_resizing);
+  /// The last piece had to wait so long for its turn, behind snapshots say. The next makes up for
+  /// it.
+  void waited(Seconds wait, Seconds took);
 
   /// However much else there is to send, the next piece follows one of this size within this time.
   Seconds longest_gap(std::uint64_t bytes) const {
@@ -27,6 +30,7 @@ class PieceSize {
  private:
   double least_rate_;
   double bytes_ = tuning::kLeastPieceBytes;
+  double owed_bytes_ = 0;
   Seconds base_ = kNever;
   Seconds least_of_round_ = kNever;
   int pieces_ = 0;

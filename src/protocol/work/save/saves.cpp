@@ -22,14 +22,15 @@ std::optional<Step> step_of(bool exists, const wire::SaveOrder& save) {
 
 }  // namespace
 
-Saves::Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& receiver)
+Saves::Saves(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint, Replicas& replicas,
+             Receiver& receiver)
     : context_(context),
       copies_(copies),
       replicas_(replicas),
       receiver_(receiver),
       tasks_(context.world()),
       headroom_(context, copies),
-      disk_work_(context, copies, replicas, receiver) {}
+      disk_work_(context, copies, checkpoint, replicas, receiver) {}
 
 void Saves::order_changed() {
   const auto& order = context_.order();
@@ -142,7 +143,10 @@ void Saves::limit_waiting() {
 void Saves::begin_part_if_pinned() {
   if (!duty_ || !duty_->error.empty()) return;
   const auto& name = duty_->order.checkpoint();
-  if (name.empty() || name != context_.order().checkpoint().name() ||
+  const auto& checkpoint = context_.order().checkpoint();
+  // The order of a new era can come before its record, with a checkpoint that this node has
+  // dropped.
+  if (name.empty() || name != checkpoint.name() || checkpoint.is_carried_over() ||
       disk_work_.has_begun_checkpoint())
     return;
   if (level() >= wire::SAVE_PINNED) disk_work_.begin_checkpoint(duty_->owned);

@@ -20,7 +20,8 @@ namespace bellows::protocol {
 /// those that it is keeper of, serves other keepers, and writes its share of a checkpoint.
 class Saves : public Supply {
  public:
-  Saves(Context& context, Copies& copies, Replicas& replicas, Receiver& receiver);
+  Saves(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint, Replicas& replicas,
+        Receiver& receiver);
 
   void order_changed();
 
