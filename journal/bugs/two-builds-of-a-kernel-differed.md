@@ -8,7 +8,7 @@ four. The sign of a NaN can differ between them too.
 
 **Fix.** A source file that is compiled with OpenMP has only the plain build. Elsewhere the job fixes the choice, along with that
 of the maths library: `--portable-math` means the plain build on every node, and the door compares it. Functions marked
-`BELLOWS_VECTORISED` are still chosen by the processor, before the runtime can have a say.
+`BELLOWS_VECTORISED` are still chosen by the processor, before the runtime can have a say, so only [the probe](door-never-compared-a-result.md) compares them.
 
 **Test.** `test_sums_in_vector_lanes_do_not_depend_on_the_processor`, in `tests/e2e/test_one_computation.py`.
 

@@ -11,6 +11,7 @@
 #include "grid/program.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
+#include "node/computation/probe.hpp"
 #include "node/computation/teams.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
@@ -53,6 +54,9 @@ int verify_self(std::shared_ptr<const grid::Definition> definition) try {
   if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
   const wire::Settings& job = asked.settings();
   if (const auto difference = find_difference(*definition, job)) throw Error("{}", *difference);
+  if (asked.wants_probe() && !repeat_probe(*definition, job.computation().probe())
+                                  .SerializeToFileDescriptor(kDescriptionDescriptor))
+    throw Error("cannot answer `bellows`");
   const auto engine = grid::make_engine(std::move(definition), job.schema());
   const wire::Cursor& cursor = asked.cursor();
   if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());

@@ -233,15 +233,37 @@ def test_sums_in_vector_lanes_do_not_depend_on_the_processor(job):
     assert job.digest() == plain
 
 
-def test_matmul_gets_only_processors_of_one_kind(job):
-    def create_on_another_kind(settings):
+def pretend_that_it_differed(job, name):
+    def change(settings):
         for ingredient in settings["computation"]["ingredients"]:
-            if "kind of processor" in ingredient.get("name", ""):
+            if name in ingredient.get("name", ""):
                 ingredient["hash"] = "1"
 
+    edit_settings(job, change)
+
+
+def test_matmul_gets_only_processors_of_one_kind(job):
     job.create(1, program("labels"))
-    edit_settings(job, create_on_another_kind)
+    pretend_that_it_differed(job, "kind of processor")
     assert "libgfortran" in job.refused("run", nodes=1)
+
+
+def test_long_double_functions_are_compared_if_they_are_called(job):
+    job.create(1, program("recipe", 5, "long", "0.5"))
+    pretend_that_it_differed(job, "expl")
+    assert "expl()" in job.refused("run", nodes=1)
+
+
+def test_another_machine_must_get_the_same_from_the_kernels(job, monkeypatch):
+    """The door knows nothing of why they might differ."""
+    command = program("fickle", "--steps", 3, "--pace", 0)
+    job.create(1, command)
+    edit_settings(job, lambda job: job["computation"].setdefault("probe", {}).update(machine="1"))
+    with monkeypatch.context() as patch:
+        patch.setenv("FICKLE", "odd")
+        assert "what phase 'spread' gives" in job.refused("run", nodes=1)
+    job.run(1)
+    assert job.digest() == solo(command)
 
 
 def test_other_edge_rules_are_refused(job, monkeypatch):

@@ -37,6 +37,7 @@ double take(const std::string& way, const char* path) {
   if (way == "stdio") value = read_descriptor(dup(fileno(std::fopen(path, "r"))));
   if (way == "size") value = take("open", path) + 1e-3 * std::filesystem::file_size(path);
   if (way == "log") dprintf(open(path, O_RDWR | O_CREAT, 0666), "process %d\n", getpid());
+  if (way == "long") value = static_cast<double>(std::exp(std::strtold(path, nullptr)));
   if (way == "glance") take("stream", path);
   if (way == "plugin" || way == "visitor") {
     void* const library = dlopen(path, RTLD_NOW);

@@ -8,6 +8,7 @@
 namespace bellows::cli {
 
 wire::Settings describe_program(const Launch& launch);
-void verify_program(const Launch& launch, const wire::Candidacy& asked);
+/// Gives the program's probe, if that was wanted.
+wire::Probe verify_program(const Launch& launch, const wire::Candidacy& asked);
 
 }  // namespace bellows::cli

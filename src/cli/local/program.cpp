@@ -79,6 +79,16 @@ void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
   store::sync_path(*disk, to);
 }
 
+/// Tries the job's program as a node would run it, which also settles what its probe is.
+void try_as_node(const fs::path& job, wire::Settings& settings) {
+  wire::Candidacy asked;
+  *asked.mutable_settings() = settings;
+  asked.set_wants_probe(true);
+  const wire::Probe repeated =
+      verify_program(program_launch(job, settings, node::kVerifyVariable, ""), asked);
+  *settings.mutable_computation()->mutable_probe() = repeated;
+}
+
 }  // namespace
 
 void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
@@ -126,11 +136,11 @@ void keep_program(const fs::path& job, wire::Settings& settings) {
   }
   check_fit_for_loader(job / folder / "lib");
   try {
-    check_program(job, settings);
+    try_as_node(job, settings);
   } catch (const Error& error) {
     // It may look for files beside itself, or JOB's file system may not run programs.
     computation.set_runs_in_place(true);
-    check_program(job, settings);
+    try_as_node(job, settings);
     fs::remove_all(job / folder / "bin");
     fs::remove_all(job / folder / "lib");
     fmt::print(stderr,

@@ -1,5 +1,6 @@
 #include "node/computation/arithmetic.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -87,6 +88,22 @@ std::vector<wire::Ingredient> probe_arithmetic() {
   probe("tanh", [](auto x) { return std::tanh(4 * x); });
   probe("erf", [](auto x) { return std::erf(4 * x); });
   found.push_back(ingredient("whether kernels use AVX2", detail::may_use_avx2() ? 1 : 0));
+  return found;
+}
+
+// By name, or every program would count as calling them.
+wire::Ingredient probe_long_double() {
+  std::vector<std::uint64_t> hashes;
+  for (const char* name : {"expl", "logl", "log1pl", "atanl", "sinl", "tanl"}) {
+    const auto function = reinterpret_cast<long double (*)(long double)>(dlsym(RTLD_DEFAULT, name));
+    if (function == nullptr) continue;
+    hashes.push_back(sample<double>([&](long double x) {
+      const long double result = function(4 * x);
+      return static_cast<double>(result - static_cast<double>(result));  // Its last digits.
+    }));
+  }
+  wire::Ingredient found = ingredient("what expl() and its like give", hash_of(hashes));
+  found.set_path("expl");
   return found;
 }
 

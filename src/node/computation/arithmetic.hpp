@@ -11,6 +11,9 @@ namespace bellows::node {
 /// what each function of the maths library gives for a fixed set of arguments.
 std::vector<wire::Ingredient> probe_arithmetic();
 
+/// Those of `long double`, which rest on instructions that may differ between makes of processor.
+wire::Ingredient probe_long_double();
+
 /// The vector instructions of this processor, by which `library` chooses its algorithms.
 wire::Ingredient probe_processor(const std::string& library);
 

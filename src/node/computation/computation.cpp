@@ -13,6 +13,7 @@
 #include "node/computation/file_calls.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/mapped_file.hpp"
+#include "node/computation/probe.hpp"
 
 namespace bellows::node {
 namespace {
@@ -35,6 +36,7 @@ wire::Computation take_stock(const grid::Definition& definition, const wire::Com
       find_libraries(inputs != nullptr ? inputs->closed_libraries() : std::vector<std::string>());
   add(libraries.counted);
   add(probe_arithmetic());
+  if (libraries.calls_long_double) add({probe_long_double()});
   for (const std::string& library : libraries.self_tuning) add({probe_processor(library)});
   add({declarations_of(definition)});
   return found;
@@ -102,6 +104,8 @@ std::optional<std::string> find_edited_schema(const wire::Settings& job) {
 void describe_computation(const grid::Definition& definition, wire::Settings& settings) {
   *settings.mutable_computation() = take_stock(definition, nullptr);
   settings.mutable_computation()->set_hwcaps(hwcaps_to_match(false));
+  *settings.mutable_computation()->mutable_probe() =
+      run_probe(definition, settings.schema().tiles());
   settings.set_binary_hash(binary_hash());
 }
 
@@ -135,7 +139,10 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
     expected.erase(jobs);
   }
   if (!expected.empty()) return explain(*expected.begin()->second, "is missing on this node");
-  return consequence;
+  if (consequence) return consequence;
+  const std::optional<Ingredient> result = find_other_result(definition, job.computation().probe());
+  if (result && !is_exempt(*result, job)) return explain(*result, "differs");
+  return std::nullopt;
 }
 
 }  // namespace bellows::node

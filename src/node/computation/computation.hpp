@@ -12,7 +12,8 @@
 // one of these once, when main() has reached run(). Both throw Error.
 namespace bellows::node {
 
-/// For a job that is being created or amended. Fills in the binary's hash and the computation.
+/// For a job that is being created or amended. `settings` has the schema, and gets the binary's
+/// hash and the computation.
 void describe_computation(const grid::Definition& definition, wire::Settings& settings);
 
 /// The door that every node comes through. Says in one line how this process differs from the job,

@@ -36,6 +36,9 @@ constexpr std::array kHarmless{"_Zn*", "_Zd*", "_init", "_fini", "_end", "_edata
 
 constexpr std::array kSelfTuning{"libopenblas*", "libmkl*", "libblis*", "libfftw*"};
 
+constexpr std::array kLongDouble{"exp*l",  "log*l",  "powl",  "sin*l",   "cos*l", "tan*l", "asin*l",
+                                 "acos*l", "atan*l", "erf*l", "?gammal", "cexpl", "clogl", "cpowl"};
+
 bool matches_any(std::span<const char* const> patterns, const std::string& text) {
   return std::ranges::any_of(
       patterns, [&](const char* pattern) { return fnmatch(pattern, text.c_str(), 0) == 0; });
@@ -52,6 +55,12 @@ struct Object {
   bool counts = false;
 
   std::string name() const { return std::filesystem::path(path).filename(); }
+
+  bool calls_long_double() const {
+    const auto is_one = [](const std::string& name) { return matches_any(kLongDouble, name); };
+    return counts && !path.starts_with("/lib") && !path.starts_with("/usr/lib") &&
+           std::ranges::any_of(linkage.imports, is_one);
+  }
 
   bool is_needed_by(const Object& other) const {
     return std::ranges::any_of(other.linkage.needed, [&](const std::string& needed) {
@@ -126,6 +135,7 @@ Libraries find_libraries(const std::vector<std::string>& closed) {
   }
 
   Libraries found;
+  found.calls_long_double = std::ranges::any_of(objects, &Object::calls_long_double);
   bool has_matmul = objects[0].linkage.has_matmul;
   for (const Object& object : std::span(objects).subspan(1)) {
     if (!object.counts) continue;

@@ -13,6 +13,8 @@ struct Libraries {
   std::vector<wire::Ingredient> counted;
   /// The names of what is known to pick an algorithm to suit the processor.
   std::vector<std::string> self_tuning;
+  /// The program, or a library that is not the system's, calls such a function as expl().
+  bool calls_long_double = false;
 };
 
 /// The shared libraries in this process that can bear on a result: those that the program needs or

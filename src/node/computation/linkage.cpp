@@ -50,6 +50,8 @@ Linkage read_linkage(std::string_view file) {
       }
     } else if (section.sh_type == SHT_DYNSYM) {
       for (const Elf64_Sym& symbol : table<Elf64_Sym>(contents(section))) {
+        if (symbol.st_shndx == SHN_UNDEF)
+          linkage.imports.push_back(text_at(strings, symbol.st_name));
         if (symbol.st_shndx == SHN_UNDEF || symbol.st_shndx == SHN_ABS) continue;
         const std::string& name = *linkage.exports.insert(text_at(strings, symbol.st_name)).first;
         if (ELF64_ST_BIND(symbol.st_info) == STB_GLOBAL) linkage.strong_exports.push_back(name);

@@ -11,6 +11,7 @@ namespace bellows::node {
 struct Linkage {
   std::string soname;
   std::vector<std::string> needed;
+  std::vector<std::string> imports;
   std::unordered_set<std::string> exports;
   std::vector<std::string> strong_exports;  ///< Without such as a template's instances.
   /// It calls Fortran's MATMUL on reals, or has that linked in.

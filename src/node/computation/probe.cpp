@@ -1,0 +1,166 @@
+#include "node/computation/probe.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <clocale>
+#include <cmath>
+#include <cstring>
+#include <functional>
+#include <limits>
+#include <memory>
+
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
+#include "base/clock.hpp"
+#include "base/hash.hpp"
+#include "grid/program.hpp"
+#include "grid/tile/array_shape.hpp"
+#include "node/computation/arithmetic.hpp"
+#include "node/computation/sandbox.hpp"
+
+namespace bellows::node {
+namespace {
+
+using wire::Ingredient;
+
+/// Of processor time for one kernel, and of waiting after which no more are begun.
+struct Limits {
+  Seconds each;
+  Seconds all;
+};
+constexpr Limits kAtCreation{0.25, 2};
+constexpr Limits kAtTheDoor{1, 8};  // The node may be slower.
+
+std::uint64_t describe_machine() {
+  unsigned model = 0;
+#ifdef __x86_64__
+  unsigned unused = 0;
+  __get_cpuid(1, &model, &unused, &unused, &unused);
+#endif
+  return hash_bytes(fmt::format("{} {} {} {} {} {} {}", probe_processor("").hash(), model,
+                                sysconf(_SC_NPROCESSORS_ONLN), sysconf(_SC_LEVEL1_DCACHE_SIZE),
+                                sysconf(_SC_LEVEL2_CACHE_SIZE), sysconf(_SC_LEVEL3_CACHE_SIZE),
+                                std::setlocale(LC_ALL, nullptr)));
+}
+
+template <class Real>
+void make_up(std::byte* values, std::size_t bytes, std::uint64_t& state) {
+  for (std::size_t at = 0; at + sizeof(Real) <= bytes; at += sizeof(Real)) {
+    state = state * 6364136223846793005U + 1442695040888963407U;
+    const auto value = static_cast<Real>(1 + static_cast<double>(state >> 11) * 0x1p-55);
+    std::memcpy(values + at, &value, sizeof value);
+  }
+}
+
+/// Reals lie between 1 and 1.25, with all their digits in use. The margin serves as the halo.
+void make_up_cells(const grid::Definition& definition, grid::KernelContext& tile) {
+  std::uint64_t state = 1;
+  for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
+    const grid::FieldSpec& spec = definition.fields[field];
+    if (spec.per_tile || !spec.type.starts_with('f')) continue;
+    const grid::RawView view = tile.write(field);
+    const grid::ArrayShape shape(spec, view.box, view.bounds);
+    const auto fill = spec.type == "f32" ? make_up<float> : make_up<double>;
+    const Box whole = shape.relative(view.bounds);
+    shape.for_each_row(whole, [&](Index row) {
+      fill(const_cast<std::byte*>(shape.array_of(view)) + row, shape.row_bytes(whole), state);
+    });
+  }
+}
+
+/// Made-up cells may give NaNs where real ones never do, and a NaN's sign depends on the build.
+template <class Real>
+void make_nans_alike(Bytes& cells) {
+  constexpr Real kNan = std::numeric_limits<Real>::quiet_NaN();
+  for (std::size_t at = 0; at + sizeof(Real) <= cells.size(); at += sizeof(Real)) {
+    Real value{};
+    std::memcpy(&value, &cells[at], sizeof value);
+    if (std::isnan(value)) std::memcpy(&cells[at], &kNan, sizeof kNan);
+  }
+}
+
+/// Of the middle tile, after the program's start if there is no `phase`.
+std::uint64_t try_kernel(const grid::Definition& definition, const TileCounts& tiles,
+                         std::optional<std::uint32_t> phase) {
+  auto tried = std::make_shared<grid::Definition>(definition);
+  if (phase) tried->starts = {[&](grid::KernelContext& tile) { make_up_cells(definition, tile); }};
+  Triple counts{1, 1, 1};
+  std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
+  const auto engine = grid::make_engine(tried, grid::schema_of(definition, counts));
+  const TileId middle = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
+  const std::unique_ptr<grid::Tile> tile = engine->start(middle);
+  for (grid::Side side = 0; side < engine->side_count(); ++side) {
+    if (engine->neighbour(middle, side)) tile->absorb_in_place(grid::SideSet{1} << side);
+  }
+  const grid::Partial partial =
+      phase ? tile->compute(*phase, definition.first_globals) : tile->take_start();
+  std::uint64_t hash = grid::Partial(middle, partial.columns(), {}).hash();
+  for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
+    Bytes cells = tile->pack(field);
+    if (definition.fields[field].type == "f32") make_nans_alike<float>(cells);
+    if (definition.fields[field].type == "f64") make_nans_alike<double>(cells);
+    hash = hash_bytes(cells, hash);
+  }
+  return hash;
+}
+
+const Ingredient* find(const wire::Probe& probe, const std::string& name) {
+  const auto found = std::ranges::find(probe.results(), name, &Ingredient::name);
+  return found == probe.results().end() ? nullptr : &*found;
+}
+
+/// Runs only the kernels that have a result in `earlier`, if there is that.
+wire::Probe try_kernels(const grid::Definition& definition, const TileCounts& tiles,
+                        const Limits& limits, const wire::Probe* earlier) {
+  wire::Probe probe;
+  *probe.mutable_tiles() = tiles;
+  probe.set_machine(describe_machine());
+  const Seconds until = steady_seconds() + limits.all;
+  const auto attempt = [&](const std::string& kernel, std::optional<std::uint32_t> phase) {
+    const std::string name = fmt::format("what {} gives on a probe tile", kernel);
+    if (steady_seconds() > until || (earlier != nullptr && find(*earlier, name) == nullptr)) return;
+    const auto hash =
+        run_in_sandbox([&] { return try_kernel(definition, tiles, phase); }, limits.each);
+    if (!hash) return;
+    Ingredient& result = *probe.add_results();
+    result.set_name(name);
+    result.set_path("probe");
+    result.set_hash(*hash);
+  };
+  for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase)
+    attempt(fmt::format("phase '{}'", definition.phases[phase].name), phase);
+  attempt("the start", std::nullopt);
+  return probe;
+}
+
+}  // namespace
+
+wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles) {
+  return try_kernels(definition, tiles, kAtCreation, nullptr);
+}
+
+wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& first) {
+  wire::Probe second = try_kernels(definition, first.tiles(), kAtTheDoor, &first);
+  auto& results = *second.mutable_results();
+  const auto differs = [&](const Ingredient& result) {
+    return find(first, result.name())->hash() != result.hash();
+  };
+  results.erase(std::remove_if(results.begin(), results.end(), differs), results.end());
+  return second;
+}
+
+std::optional<Ingredient> find_other_result(const grid::Definition& definition,
+                                            const wire::Probe& job) {
+  if (job.results().empty() || job.machine() == describe_machine()) return std::nullopt;
+  const wire::Probe ours = try_kernels(definition, job.tiles(), kAtTheDoor, &job);
+  for (const Ingredient& result : ours.results()) {
+    if (find(job, result.name())->hash() != result.hash()) return result;
+  }
+  return std::nullopt;
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "bellows/detail/definition.hpp"
+#include "wire/job.pb.h"
+
+// The ingredients are what is known to bear on an answer. The probe is for the rest, such as a
+// library that is linked in and tunes itself: it runs the start and each phase on one tile.
+namespace bellows::node {
+
+using TileCounts = google::protobuf::RepeatedField<std::uint32_t>;
+
+/// A kernel that does anything but compute, or takes long, has no
+/// result: made-up cells may rightly upset it.
+wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles);
+
+/// In a second process on the same machine. Gives the results that came out the same, and which
+/// other machines can therefore be held to.
+wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& first);
+
+/// The first result that is not the job's. A machine that is like the job's own is not probed: a
+/// fault of one node is for comparisons on real tiles to find, which can tell whose it is.
+std::optional<wire::Ingredient> find_other_result(const grid::Definition& definition,
+                                                  const wire::Probe& job);
+
+}  // namespace bellows::node
