@@ -8,6 +8,7 @@ was then dropped with all its other copies, and some of those were the only ones
 
 **Fix.** A copy that cannot be read is never held against its node. A file that is gone is damage. After any other error the tile's other holder
 is used. If there is none, the node tries again every 2 s for a minute, since the disk may come back.
+A job that must stop writes its save from the other holders in the same way.
 
 **Test.** `UnreadableCopy` in `tests/scripted/copies_test.cpp`, and `Shelf.AFileThatIsGoneIsDamage`.
 

@@ -61,6 +61,25 @@ TEST_P(UnreadableCopy, ItsOtherHolderServesAndItsNodeStays) {
   expect_rollback_from_memory();
 }
 
+TEST_P(UnreadableCopy, AJobThatMustStopWritesItsSaveFromTheOtherHolders) {
+  begin_spilling();
+  node(1).scratch().set_failing("spill");
+  cluster().tell(&sim::Watcher::on_fault, Fault{FaultKind::kSpillDamage, {&machine(1)}});
+  for (int number = 0; number < 4; ++number)
+    machine(number).poison = [](TileId, Step) { return Ailment::kHang; };
+  run_for(2);
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until([&] { return cluster().alive().empty(); });
+  for (int number = 0; number < 4; ++number) {
+    machine(number).poison = nullptr;
+    start(number);
+  }
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+}
+
 TEST_P(UnreadableCopy, TheOnlyOneIsWaitedFor) {
   begin_spilling();
   node(1).scratch().set_failing("spill");

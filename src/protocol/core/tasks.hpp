@@ -12,6 +12,7 @@
 #include "base/check.hpp"
 #include "protocol/world.hpp"
 #include "store/disk/disk.hpp"
+#include "store/shelf/shelf.hpp"
 
 namespace bellows::protocol {
 
@@ -23,7 +24,7 @@ struct Result {
   Seconds took = 0;
   bool is_damage = false;
   bool is_out_of_room = false;
-  bool is_out_of_memory = false;
+  bool is_unreadable = false;
 };
 
 /// The tasks that bring a saved copy to life, on the compute threads.
@@ -76,7 +77,7 @@ class Tasks {
         result->error = error.what();
         result->is_damage = dynamic_cast<const Damage*>(&error) != nullptr;
         result->is_out_of_room = dynamic_cast<const store::NoRoom*>(&error) != nullptr;
-        result->is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+        result->is_unreadable = dynamic_cast<const store::Unreadable*>(&error) != nullptr;
       }
     };
     auto finish = [result, done = std::move(done)](Seconds took) mutable {

@@ -18,6 +18,8 @@ Buffer fetch_verified(const Blob& blob) try {
   auto bytes = blob.fetch();
   if (!blob.is_intact(bytes)) throw Error("a saved copy is damaged");
   return bytes;
+} catch (const Unreadable&) {
+  throw;
 } catch (const Error& error) {
   throw Damage("{}", error.what());
 }

@@ -44,10 +44,16 @@ class Shelf::Store {
     const File file = spilled_.at(key);
     lock.unlock();
     const auto read = std::make_shared<Buffer>();
-    use_disk([read, file, disk = scratch_] {
-      if (!disk->size(file.path)) throw Damage("the scratch file {} is gone", file.path);
-      *read = Buffer::copy_of(disk->read(file.path, 0, file.size));
-    });
+    try {
+      use_disk([read, file, disk = scratch_] {
+        if (!disk->size(file.path)) throw Damage("the scratch file {} is gone", file.path);
+        *read = Buffer::copy_of(disk->read(file.path, 0, file.size));
+      });
+    } catch (const Damage&) {
+      throw;
+    } catch (const Error& error) {
+      throw Unreadable("{}", error.what());
+    }
     Buffer bytes = *read;
     if (bytes.size() != file.size || hash_bytes(bytes.text()) != hash) {
       throw Damage("the scratch file {} is truncated or damaged", file.path);

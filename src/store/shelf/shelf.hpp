@@ -13,6 +13,12 @@
 
 namespace bellows::store {
 
+/// The disk would not give a blob that was spilled. Unlike Damage, that may pass.
+class Unreadable : public Error {
+ public:
+  using Error::Error;
+};
+
 /// Immutable bytes, in memory or spilled to disk. Dropping a reference never blocks.
 class Blob {
  public:
@@ -20,7 +26,7 @@ class Blob {
   virtual std::uint64_t size() const = 0;
   virtual std::uint64_t hash() const = 0;
 
-  /// May block. Throws Error if the bytes were spilled and come back damaged or not at all.
+  /// May block. If the bytes were spilled, it may throw Damage or Unreadable.
   virtual Buffer fetch() const = 0;
 
   /// Whether what fetch() gave still has the hash, though it may never have left memory.

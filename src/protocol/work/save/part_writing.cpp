@@ -266,11 +266,14 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
 
 void PartWriting::failed(Part& part, const Result<bool>& result) {
   if (part.writer && result.is_damage) forget_damaged_copy(part, result.error);
+  if (result.is_unreadable) copies_.distrust(result.error);
+  if (result.is_unreadable && context_.record().restore().packed()) find_unreadable_copies(part);
+  const bool is_spoilt = result.is_damage || result.is_unreadable;
   // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
-  if (part.writer && order().has_snapshot() && !result.is_damage)
+  if (part.writer && order().has_snapshot() && !is_spoilt)
     part.retry_at = context_.after(tuning::kRetry);
   part.report.set_is_out_of_room(result.is_out_of_room);
-  set_state(part, result.is_damage ? Report::SPOILT : Report::FAILED, result.error);
+  set_state(part, is_spoilt ? Report::SPOILT : Report::FAILED, result.error);
 }
 
 /// Or else every recovery would count on it again.
@@ -282,6 +285,19 @@ void PartWriting::forget_damaged_copy(const Part& part, const std::string& damag
     return copies_.distrust(damage);
   }
   copies_.distrust();
+}
+
+/// No tile is live to be saved afresh, so the next try must be given to their other holders.
+void PartWriting::find_unreadable_copies(const Part& part) {
+  for (const auto& copy : part.copies) {
+    const auto read = [copy] {
+      for (const auto& field : copy.fields) field.blob->fetch();
+    };
+    clearing_up_.run(Pool::kCopy, "scrub", copy.tile, read,
+                     [&copies = copies_, step = copy.step, tile = copy.tile](const auto& result) {
+                       copies.set_unreadable(step, tile, result.is_unreadable);
+                     });
+  }
 }
 
 void PartWriting::set_state(Part& part, Report::State state, const std::string& trouble) {

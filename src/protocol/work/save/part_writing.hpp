@@ -90,6 +90,7 @@ class PartWriting : public Supply {
   void advance(Part& part, const LinkUse& link);
   void write_piece(Part& part, std::uint64_t bytes, bool is_paced);
   void failed(Part& part, const Result<bool>& result);
+  void find_unreadable_copies(const Part& part);
   void forget_damaged_copy(const Part& part, const std::string& damage);
   void set_state(Part& part, wire::PartReport::State state, const std::string& trouble = "");
   void report();

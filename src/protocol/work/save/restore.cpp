@@ -84,7 +84,9 @@ void Restore::not_made(TileId tile, const Result<Restored>& result) {
   const auto& restore = context_.record().restore();
   const Step step = restore.cursor().step();
   const bool is_from_memory = restore.source() == wire::Restore::MEMORY;
-  if (restore.source() == wire::Restore::START || (is_from_memory && result.is_out_of_memory))
+  // A failed allocation, say, is this node's fault and not the copy's.
+  if (restore.source() == wire::Restore::START ||
+      (is_from_memory && !result.is_damage && !result.is_unreadable))
     return context_.report_fault(result.error, step);
   if (is_from_memory) {
     if (result.is_damage || context_.has_passed(gives_up_at_)) {
