@@ -6,7 +6,9 @@
 
 **Fix.** Spot checks now look for writes to what is only read, halo included, and for writes beyond the array. Writes to the margin of a field that the phase changes are harmless, and pass.
 And no save reuses a copy unseen: the owner first compares it with the live field. So a write in a single superstep stops the job at the next save, or at the last.
-A rare write to the halo alone, or to a field that is changed before the next save, is still left to the samples.
+
+**Still open.** A rare write to the halo alone, or to a field that is changed before the next save, is left to the samples. To see it, every run would have to hash its inputs before and after.
+Check mode finds it. `rare-halo-write` in `tests/e2e/test_slips.py` is expected to fail.
 
 **Test.** `SpotChecks.CatchAWriteToWhatIsOnlyRead...`, and `rare-write` in `tests/e2e/test_slips.py`.
 

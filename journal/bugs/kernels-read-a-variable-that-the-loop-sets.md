@@ -6,7 +6,7 @@
 
 **Fix.** Check mode forks a second process before the loop has run, and has it repeat every run of a phase's kernel. The results must be the same.
 In a job, a process that runs the loop keeps the input of one run of each kernel, and repeats it with each later spot check. If the results have changed, the job stops.
-A variable that is set once, before any kernel has run, looks constant from within that process. In a job, only a comparison between nodes shows it.
+A variable that is set once, before any kernel has run, looks constant from within that process. In a job, it is the comparison between nodes that shows it.
 
 **Test.** `rate` and `rate-set-once` in `tests/e2e/test_slips.py`.
 

@@ -6,7 +6,9 @@
 
 **Fix.** Each process remembers the first iteration that it decided. Once it has taken over or rolled back, it decides that again: after 1, 2, 4, 8... decisions, and always before the job may end.
 By then the variable has moved on, the decision differs, and the job stops. A process that makes every decision once replays nothing: its answer is right, and a replay would itself move the variable.
-A job does not compare the lines that the loop emits, and can miss a private counter that matters only once in many iterations. Check mode finds both.
+
+**Still open.** A job does not compare the lines that the loop emits, and misses a private counter that matters only once in many iterations. Check mode finds both, by making every decision twice.
+A job could do that too once it is interrupted, at twice the loop's time and with all that it prints doubled; that has not been tried. The last test of `tests/e2e/test_slips.py` is expected to fail.
 
 **Test.** `TimeLoop.ABodyThatKeepsItsOwnTime...`, and `own-count` in `tests/e2e/test_slips.py`.
 

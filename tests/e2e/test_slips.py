@@ -53,7 +53,8 @@ def test_a_slip_stops_an_undisturbed_job(job, slip, complaint):
 
 
 def test_a_kernel_that_reads_a_variable_of_the_loop_stops_the_job(job):
-    start(job, "rate", 5000)
+    """On one node, so that no comparison with another finds it first."""
+    job.start("a", program("slipper", "rate", 10**6), tile="16,16")
     expect_stop(job, "keep that in the globals")
 
 
@@ -76,15 +77,47 @@ def test_check_mode_finds_state_that_the_loop_keeps(slip):
     assert alone.returncode == 1 and "keep that in the globals" in alone.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/a-rare-read-beyond-the-halo.md: an integer has no NaN",
+def still_open(page):
+    return pytest.mark.xfail(
+        strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{page}"
+    )
+
+
+@pytest.mark.parametrize(
+    "slip",
+    [
+        pytest.param("rare-label", marks=still_open("a-rare-read-beyond-the-halo.md")),
+        pytest.param("rare-random", marks=still_open("an-impure-kernel-finished.md")),
+        pytest.param(
+            "rare-halo-write", marks=still_open("a-kernel-wrote-a-field-that-it-only-reads.md")
+        ),
+    ],
 )
-def test_a_rare_read_of_an_undeclared_corner_of_integers_stops_the_run():
+def test_a_slip_that_no_sample_meets_stops_the_run(slip):
     environment = {**os.environ, "BELLOWS_TILE": "16,16"}
-    command = program("slipper", "rare-label", 120)
+    command = program("slipper", slip, 120)
+    checked = subprocess.run(
+        command, env={**environment, "BELLOWS_CHECK": "1"}, capture_output=True
+    )
+    assert checked.returncode == 1 and b"superstep 107" in checked.stderr
     alone = subprocess.run(command, env=environment, capture_output=True, text=True)
     if alone.returncode == 0:
         pytest.fail(f"it finished, with {alone.stdout}")
-    assert "declared halo" in alone.stderr
+    assert "in doubt" in alone.stderr
+
+
+@still_open("the-loop-kept-its-own-time.md")
+def test_a_private_count_that_seldom_matters_stops_a_job_that_is_resumed(job, reference):
+    command = program("slipper", "own-rare-count", 10**6)
+    job.run(1, command, tile="32,32")
+    job.events.wait("step")
+    job.command("suspend")
+    job.runner.wait()
+    command = program("slipper", "own-rare-count", job.status()["checkpoint_step"] + 300)
+    job.command("amend", "--", *command)
+    job.run(1)
+    end = ending(job)
+    if end["event"] != "finished":
+        assert "in doubt" in end["why"]
+    elif end["digest"] != reference(command, tile="32,32"):
+        pytest.fail("it finished with another digest than the same program alone")

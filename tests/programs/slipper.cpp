@@ -48,15 +48,21 @@ int main(int argc, char** argv) {
     if (slip == "rare-corner" && is_rare_step) out(x, y) += in(x - 1, y - 1);
     if (slip == "rare-label" && is_rare_step) out(x, y) += kinds(x - 1, y - 1);
     if (slip == "rare-write" && is_rare_step) const_cast<int&>(kinds(x + 5, y + 5)) = 7;
-    if (slip == "random") out(x, y) += 1e-9 * std::rand();  // NOLINT: it is the slip.
+    if (slip == "rare-halo-write" && is_rare_step) const_cast<int&>(kinds(x - 1, y)) = 7;
+    if (slip == "random" || (slip == "rare-random" && is_rare_step))
+      out(x, y) += 1e-9 * std::rand();  // NOLINT: it is the slip.
   };
   const auto spread = program.phase("spread").reads({u, kind}, {}).writes(u).kernel(kernel);
+  const auto warm = program.phase("warm").updates(u).kernel([=](auto& tile) {
+    tile.for_each([&](Index i, Index j, Index) { tile.write(u)(i, j) += 100; });
+  });
 
   std::uint64_t done = 0;
   program.loop([&](auto& loop) {
     if (slip == "rate-set-once") rate = 0.1;
     if (slip == "rate") rate = 0.2 / static_cast<double>(1 + loop.step() / 50);
     loop.run(spread);
+    if (slip == "own-rare-count" && ++done == 200) loop.run(warm);
     return (slip == "own-count" ? ++done : loop.step()) < steps;
   });
   return program.run();
