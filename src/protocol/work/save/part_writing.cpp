@@ -293,10 +293,10 @@ void PartWriting::find_unreadable_copies(const Part& part) {
     const auto read = [copy] {
       for (const auto& field : copy.fields) field.blob->fetch();
     };
-    clearing_up_.run(Pool::kCopy, "scrub", copy.tile, read,
-                     [&copies = copies_, step = copy.step, tile = copy.tile](const auto& result) {
-                       copies.set_unreadable(step, tile, result.is_unreadable);
-                     });
+    clearing_up_->run(Pool::kCopy, "scrub", copy.tile, read,
+                      [&copies = copies_, step = copy.step, tile = copy.tile](const auto& result) {
+                        copies.set_unreadable(step, tile, result.is_unreadable);
+                      });
   }
 }
 
