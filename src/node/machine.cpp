@@ -1,12 +1,16 @@
 #include "node/machine.hpp"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <climits>
+#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -15,6 +19,7 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "base/hash.hpp"
 
 namespace bellows::node {
 namespace {
@@ -90,6 +95,25 @@ std::uint64_t resident_bytes() {
   std::uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
   return resident_pages * static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
+std::uint64_t pid_space() {
+  static const std::uint64_t kSpace = [] {
+    std::string boot;
+    std::error_code unknown;
+    const fs::path pids = fs::read_symlink("/proc/self/ns/pid", unknown);
+    if (unknown || !(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return 0UL;
+    return hash_bytes(boot + pids.string());
+  }();
+  return kSpace;
+}
+
+bool has_exited(std::uint32_t pid) {
+  pollfd process{.fd = static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), .events = POLLIN};
+  if (process.fd < 0) return kill(static_cast<pid_t>(pid), 0) != 0 && errno == ESRCH;
+  const bool is_over = poll(&process, 1, 0) == 1;
+  close(process.fd);
+  return is_over;
 }
 
 void raise_file_limit() {

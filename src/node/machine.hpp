@@ -20,6 +20,11 @@ std::uint64_t resident_bytes();
 /// Since the process was started, and so before its program was loaded. Zero if that is not known.
 Seconds process_age();
 
+/// The same for all processes that see the same pids, until the machine restarts. Zero if unknown.
+std::uint64_t pid_space();
+/// Also if its parent has yet to notice.
+bool has_exited(std::uint32_t pid);
+
 /// Lifts the limit on open files as far as is allowed: a coordinator hears from every newcomer.
 void raise_file_limit();
 

@@ -149,6 +149,7 @@ class Process {
     info.set_host(options_.host_id);
     info.set_rack(options_.rack);
     info.set_pid(getpid());
+    info.set_pid_space(pid_space());
     info.set_threads(options_.threads);
     info.set_memory_bytes(tile_budget(options_.memory_bytes));
     std::error_code unknown;

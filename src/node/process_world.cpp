@@ -149,6 +149,10 @@ void ProcessWorld::disconnect(NodeId node) {
   transport_->disconnect(node);
 }
 
+bool ProcessWorld::has_died(const wire::NodeInfo& node) const {
+  return node.pid_space() != 0 && node.pid_space() == pid_space() && has_exited(node.pid());
+}
+
 void ProcessWorld::run(protocol::Task task) {
   ThreadPool& chosen = pool(task.pool);
   chosen.post([this, &chosen, task = std::move(task)](const std::string& thread) mutable {

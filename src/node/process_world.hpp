@@ -56,6 +56,7 @@ class ProcessWorld final : public protocol::World {
   Seconds unix_time() const override;
   void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) override;
   void disconnect(NodeId node) override;
+  bool has_died(const wire::NodeInfo& node) const override;
   void run(protocol::Task task) override;
   void serve(std::shared_ptr<protocol::KernelSource> source) override {
     server_.serve(std::move(source));

@@ -108,6 +108,10 @@ class World {
   /// Drops the connections to a node, and whatever is queued on them.
   virtual void disconnect(NodeId node) = 0;
 
+  /// Whether that node's process is known to have ended, as only a node on its machine can know. A
+  /// refused connection is no proof: a firewall or a wrong address refuses them too.
+  virtual bool has_died(const wire::NodeInfo& /*node*/) const { return false; }
+
   virtual void run(Task task) = 0;
 
   /// Has the threads of Pool::kCompute serve this source, in place of any before. It may be null.

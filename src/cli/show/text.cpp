@@ -154,7 +154,7 @@ std::string status_page(const wire::JobStatus& status, std::size_t max_nodes) {
 std::optional<std::string> event_line(const wire::Event& event) {
   const std::string& kind = event.event();
   if (kind == "output") return event.text();
-  if (kind == "warning") return "warning: " + event.why();
+  if (kind == "warning" || kind == "last_copy") return "warning: " + event.why();
   if (kind == "released") return event.node() + " is released";
   if (kind == "sick")
     return fmt::format("{} is sick, and is retired: {}", event.node(), event.why());

@@ -48,9 +48,10 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       resizer_(office_, survey_),
       deadline_(office_, survey_),
       demands_(office_, survey_, resizer_, deadline_),
-      releaser_(office_, saver_, checkpointer_),
       recovery_(office_, survey_, checkpointer_),
-      detector_(office_, tree.contacts, recovery_, checkpointer_),
+      last_copy_(office_, tree.contacts, recovery_),
+      releaser_(office_, saver_, checkpointer_, last_copy_),
+      detector_(office_, tree.contacts, recovery_, last_copy_, checkpointer_),
       desk_({office_, tree.contacts, survey_, detector_, resizer_.planning(), demands_,
              checkpointer_}) {
   if (succession != nullptr) inherit(office_, *succession);
@@ -69,6 +70,10 @@ bool Coordinator::is_over() const {
 
 bool Coordinator::may_change_record() const {
   return stage_ <= Stage::kInOffice && !has_ended(office_.draft());
+}
+
+bool Coordinator::awaits_handover() const {
+  return stage_ == Stage::kHandingOver && office_.scribe.is_ledger_away() && office_.is_running();
 }
 
 void Coordinator::take_office() {
@@ -133,6 +138,10 @@ void Coordinator::publish(wire::Record record) {
 // ---- What comes in.
 
 void Coordinator::receive(const wire::Peer& from, const wire::Message& message) {
+  // First, since a node that was restarted needs the name of its old self.
+  for (const NodeId node : message.join().dead()) {
+    if (stage_ == Stage::kInOffice && may_change_record()) detector_.hear_of_death(node);
+  }
   if (message.has_join() && may_change_record()) desk_.receive(from, message.join());
   if (message.has_suspicion()) suspect(from.id, message.suspicion());
   if (!message.has_request()) return;
@@ -186,6 +195,7 @@ void Coordinator::advance() {
     read_reports();
     if (office_.draft().era() == record.era() && !has_ended(office_.draft())) step();
     if (stage_ == Stage::kInOffice && may_change_record()) review();
+    if (awaits_handover()) review_while_handing_over();
     if (auto order = office_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
     office_.total = nullptr;
   }
@@ -211,7 +221,8 @@ void Coordinator::step() {
     office_.needs_review = true;
   }
   if (office_.next_cursor) {
-    if (!is_restoring && may_change_record() && checkpointer_.is_wanted_at_boundary())
+    if (!is_restoring && (may_change_record() || awaits_handover()) &&
+        checkpointer_.is_wanted_at_boundary())
       saver_.review_at_boundary();
     const bool suspends =
         context_.record().suspending() && !checkpointer_.awaits_end_of_iteration();
@@ -262,11 +273,19 @@ void Coordinator::review() {
       context_.after(has_business() ? tuning::kBusyReview : context_.heartbeat_interval());
 }
 
+/// The successor may be a long time in coming, and saves and checkpoints need no ledger.
+void Coordinator::review_while_handing_over() {
+  if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
+  review_disk_work();
+  saver_.review();
+  next_review_ = context_.after(tuning::kBusyReview);
+}
+
 void Coordinator::review_disk_work() {
   const auto [replay, suspension] = snapshotter_.review();
   checkpointer_.review();
   lateness_.review();
-  if (office_.draft().restore().packed()) return;
+  if (office_.draft().restore().packed() || !may_change_record()) return;
   if (!suspension.empty()) return recovery_.stop_for_disk(suspension);
   if (replay.empty()) return;
   office_.chronicle.warn(replay);

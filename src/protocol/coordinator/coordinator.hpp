@@ -53,6 +53,7 @@ class Coordinator {
   enum class Stage : std::uint8_t { kOpening, kInOffice, kHandingOver, kHandedOver, kOver };
 
   bool may_change_record() const;
+  bool awaits_handover() const;
   void take_office();
   void committed(const wire::Record& record);
   void publish(wire::Record record);
@@ -60,6 +61,7 @@ class Coordinator {
   void read_reports();
   void step();
   void review();
+  void review_while_handing_over();
   void review_disk_work();
   bool has_business() const;
   void hand_over_if_leaving();
@@ -79,8 +81,9 @@ class Coordinator {
   Resizer resizer_;
   Deadline deadline_;
   Demands demands_;
-  Releaser releaser_;
   Recovery recovery_;
+  LastCopy last_copy_;
+  Releaser releaser_;
   Trials trials_{office_, recovery_};
   Detector detector_;
   Desk desk_;

@@ -4,6 +4,8 @@
 #include <set>
 #include <unordered_map>
 
+#include "protocol/coordinator/office/holders.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -52,27 +54,6 @@ void describe_nodes(const Survey& survey, const View& view, wire::JobStatus& sta
   }
 }
 
-/// Only copies that are known to exist.
-std::set<NodeId> holders_of(const Office& office, const View& view, TileId tile) {
-  const auto& kept = office.order().kept();
-  const auto target = office.context.layout(kept.layout());
-  const auto source = office.context.layout(kept.source_layout());
-  std::set<NodeId> nodes;
-  const bool is_repaired = kept.level() >= wire::SAVE_SAFE && target && target->nodes_size() > 1;
-  const bool is_as_recovered = !office.order().has_cursor() || (kept.repair() && !is_repaired);
-  if (is_as_recovered && tile < office.recovered_copies.size())
-    nodes.insert(office.recovered_copies[tile].begin(), office.recovered_copies[tile].end());
-  if (!target) return nodes;
-  nodes.insert(owner_of(*target, tile));
-  if (kept.level() >= wire::SAVE_SAFE || office.still_safe == kept.id()) {
-    const bool stands_in = kept.level() < wire::SAVE_WHOLE && source;
-    const NodeId interim = stands_in ? interim_holder(view, *source, *target, tile) : 0;
-    nodes.insert(interim != 0 && !office.scribe.is_released(interim) ? interim
-                                                                     : keeper_of(*target, tile));
-  }
-  return nodes;
-}
-
 /// The nodes hear of a loss only once the history has it, which a slow disk can put off.
 bool has_lost_a_holder(const Office& office) {
   const auto& kept = office.order().kept();
@@ -114,7 +95,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   if (record.state() == wire::SUSPENDED) status.set_step(order.checkpoint_step());
   const bool gives_up_save = !order.has_cursor() && record.has_restore() &&
                              record.restore().source() != wire::Restore::MEMORY;
-  status.set_saved_step(gives_up_save ? 0 : order.saved_step());
+  status.set_saved_step(gives_up_save || !office.counts_as_saved() ? 0 : order.saved_step());
   status.set_checkpoint_step(order.checkpoint_step());
   // A ledger that was restored from an old copy has an older one than clients have seen.
   status.set_layout(std::max(record.layout().number(), office.chronicle.inherited().layout));

@@ -13,7 +13,7 @@ void Contacts::heard_pong(NodeId node, const wire::Pong& pong) {
   auto& contact = contacts_[node];
   contact.answered_at = context_.now();
   if (pong.has_asked_at()) contact.asked_at = std::max(contact.asked_at, pong.asked_at());
-  contact.gone = false;
+  contact.refused_at = -kNever;
   if (pong.coordinating()) contact.coordinated_at = context_.now();
 }
 
@@ -37,7 +37,7 @@ Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
   std::vector<const wire::Member*> others;
   for (const auto& member : record.members()) {
     const NodeId id = member.info().id();
-    if (any_work && !member.working()) continue;
+    if ((any_work && !member.working()) || (id != context_.self() && is_dead(member))) continue;
     if (id == context_.self()) {
       sample.has_own_vote = true;
     } else if (id == suspect) {
@@ -56,14 +56,14 @@ Sample Contacts::ping_sample(const wire::Record& record, NodeId suspect) {
 }
 
 std::uint32_t Contacts::support(const Sample& sample, Seconds since) const {
-  const auto has_answered = [&](NodeId node) { return !is_gone(node) && asked_at(node) >= since; };
-  return std::ranges::count_if(sample.nodes, has_answered) + (sample.has_own_vote ? 1 : 0);
+  const auto is_with_us = [&](NodeId node) { return has_answered(node, since); };
+  return std::ranges::count_if(sample.nodes, is_with_us) + (sample.has_own_vote ? 1 : 0);
 }
 
-bool Contacts::is_in_touch(const Sample& sample, Seconds since) const {
-  const auto is_silent = [&](NodeId node) { return !is_gone(node) && asked_at(node) < since; };
-  return support(sample, since) >=
-         std::ranges::count_if(sample.nodes, is_silent) + (sample.has_suspect_a_vote ? 1 : 0);
+int Contacts::lead(const Sample& sample, Seconds since) const {
+  const int votes = static_cast<int>(sample.nodes.size()) + (sample.has_own_vote ? 1 : 0) +
+                    (sample.has_suspect_a_vote ? 1 : 0);
+  return 2 * static_cast<int>(support(sample, since)) - votes;
 }
 
 bool Contacts::is_overdue(Seconds last_heartbeat) const {

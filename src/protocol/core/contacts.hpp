@@ -15,14 +15,14 @@ struct Sample {
   bool has_suspect_a_vote = false;
 };
 
-/// When each peer was last heard from, and which are certainly dead.
+/// When each peer was last heard from, and which refuse connections.
 class Contacts {
  public:
   explicit Contacts(Context& context) : context_(context) {}
 
   void heard(NodeId node) { contacts_[node].heard_at = context_.now(); }
   void heard_pong(NodeId node, const wire::Pong& pong);
-  void found_gone(NodeId node) { contacts_[node].gone = true; }
+  void found_gone(NodeId node) { contacts_[node].refused_at = context_.now(); }
 
   Seconds heard_at(NodeId node) const { return find(node).heard_at; }
   /// When it last answered a ping: this shows that the way there works, and not only the way back.
@@ -31,21 +31,35 @@ class Contacts {
   /// while a link that crawls still brings a steady stream of late answers.
   Seconds asked_at(NodeId node) const { return find(node).asked_at; }
   Seconds coordinated_at(NodeId node) const { return find(node).coordinated_at; }
-  bool is_gone(NodeId node) const { return find(node).gone; }
+  /// It refuses connections. Most likely it is dead, but that is only this node's view.
+  bool is_gone(NodeId node) const { return find(node).refused_at != -kNever; }
+  /// An older refusal may have been the fault of this node's own link, which has healed.
+  bool has_refused_since(NodeId node, Seconds since) const {
+    return find(node).refused_at >= since;
+  }
+  /// Beyond doubt.
+  bool is_dead(const wire::Member& member) const {
+    return context_.world().has_died(member.info());
+  }
+  /// It has answered a ping that was sent since then, and is not gone.
+  bool has_answered(NodeId node, Seconds since) const {
+    return !is_gone(node) && asked_at(node) >= since;
+  }
 
   void ping(const wire::Peer& peer);
   void pong(const wire::Peer& peer, bool is_coordinating, const wire::Ping* ping = nullptr);
 
   /// Pings working members other than `suspect`: all, or in a large job some from all over the
-  /// tree.
+  /// tree. Only those that are dead beyond doubt have no vote.
   Sample ping_sample(const wire::Record& record, NodeId suspect);
 
   /// The votes on this node's side, by those who have answered a ping that was sent since then.
   std::uint32_t support(const Sample& sample, Seconds since) const;
 
-  /// Whether this node's side is no smaller than the other.
-  /// If it is, the fault may well be this node's own.
-  bool is_in_touch(const Sample& sample, Seconds since) const;
+  /// By how many votes this node's side is larger than the other.
+  int lead(const Sample& sample, Seconds since) const;
+  /// If not, the fault may well be this node's own.
+  bool is_in_touch(const Sample& sample, Seconds since) const { return lead(sample, since) >= 0; }
 
   /// Whether what comes with every heartbeat has been missed, beyond doubt.
   bool is_overdue(Seconds last_heartbeat) const;
@@ -62,7 +76,7 @@ class Contacts {
     Seconds answered_at = -kNever;
     Seconds asked_at = -kNever;
     Seconds coordinated_at = -kNever;
-    bool gone = false;
+    Seconds refused_at = -kNever;  ///< Unless it has answered since.
   };
 
   Contact find(NodeId node) const;

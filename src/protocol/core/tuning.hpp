@@ -241,6 +241,9 @@ inline constexpr int kSuccessionRounds = 5;
 inline constexpr Seconds kElectionStagger = 0.15;
 /// Enough for a live coordinator to look at the ledger twice.
 inline constexpr Seconds kKnockPatience = 5;
+/// How long nodes that may have the last copy of a save are waited for, when no majority can say
+/// that they are lost. It outlasts a cable that is plugged back in, or a switch that restarts.
+inline constexpr Seconds kWaitForLastCopy = 120;
 
 // ---- Sick nodes.
 
@@ -394,6 +397,8 @@ inline constexpr std::uint64_t kFaceOverheadBytes = 128;
 /// Of the job's time, unless it says otherwise, and the most work that this may put at risk.
 inline constexpr double kSaveBudgetPercent = 2;
 inline constexpr Seconds kMostAtRisk = 180;
+/// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.
+inline constexpr Seconds kLongestGivingWay = 120;
 /// However cheap saves are, they are no closer than this, nor than so many supersteps.
 inline constexpr Seconds kLeastSaveInterval = 0.5;
 inline constexpr double kLeastStepsBetweenSaves = 4;

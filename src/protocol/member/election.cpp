@@ -69,7 +69,19 @@ void Election::found(const std::optional<LedgerEntry>& entry, const Files& files
   const bool was_knock_answered = hearsay_.learn_from_ledger(entry) && knocked_at_ != kNever;
   if (hearsay_.learn_coordinator(files.head) || was_knock_answered)
     unanswered_since_ = knocked_at_ = kNever;
+  if (was_knock_answered) note_coordinator_lives();
   decide(files);
+}
+
+/// Its refusals then say nothing more than a silence would.
+void Election::note_coordinator_lives() {
+  const wire::Peer& coordinator = hearsay_.head().coordinator;
+  if (std::exchange(known_to_live_, coordinator.id) == coordinator.id) return;
+  if (!contacts_.is_gone(coordinator.id)) return;
+  context_.world().log(
+      fmt::format("the job is running, but connections from here to its coordinator at {} are "
+                  "refused; check the firewall, and the --listen of the job's nodes",
+                  coordinator.address));
 }
 
 void Election::decide(const Files& files) {
@@ -130,6 +142,9 @@ void Election::ask() {
     *message.mutable_join()->mutable_info() = context_.config().info;
     message.mutable_join()->set_amendments(context_.settings().amendments());
     message.mutable_join()->set_age_s(context_.config().age_s + context_.now() - began_at_);
+    for (const auto& member : hearsay_.record().members()) {
+      if (contacts_.is_dead(member)) message.mutable_join()->add_dead(member.info().id());
+    }
     context_.send(hearsay_.head().coordinator, wire::Lane::kControl, std::move(message));
     asked_to_join_ = true;
   }
@@ -163,16 +178,19 @@ void Election::judge() {
 
 bool Election::may_depose() {
   const NodeId coordinator = hearsay_.head().coordinator.id;
-  const bool is_gone = contacts_.is_gone(coordinator);
-  if (is_gone && !is_joining()) return true;
+  if (is_coordinator_dead() && !is_joining()) return true;
+  const bool is_gone =
+      contacts_.has_refused_since(coordinator, asked_at_) && coordinator != known_to_live_;
   if (is_gone && !sample_) sample_ = contacts_.ping_sample(hearsay_.record(), coordinator);
   if (!sample_) return false;
 
-  const auto dead = [&](NodeId node) { return contacts_.is_gone(node); };
+  const bool have_all_had_time = context_.has_passed(asked_at_ + tuning::kProbePatience);
+  if (is_gone && !is_joining()) return is_sure() || have_all_had_time;
+  const auto refuses = [&](NodeId node) { return contacts_.is_gone(node); };
   // A ledger that has gone back may not list the members that there are.
   const bool knows_members = hearsay_.record().term() >= hearsay_.highest_term();
-  if (is_gone && knows_members && std::ranges::all_of(sample_->nodes, dead)) return true;
-  if (!context_.has_passed(asked_at_ + tuning::kProbePatience)) return false;
+  if (is_gone && knows_members && std::ranges::all_of(sample_->nodes, refuses)) return true;
+  if (!have_all_had_time) return false;
 
   const Seconds silence = context_.now() - std::max(unanswered_since_, contacts_.running_since());
   const Seconds timeout = context_.failure_timeout();
@@ -184,9 +202,15 @@ bool Election::may_depose() {
   return silence >= (is_sure() ? timeout : 2 * timeout);
 }
 
+bool Election::is_coordinator_dead() const {
+  const NodeId coordinator = hearsay_.head().coordinator.id;
+  const auto* member = find_member(hearsay_.record(), coordinator);
+  return contacts_.is_gone(coordinator) && member != nullptr && contacts_.is_dead(*member);
+}
+
 /// Otherwise this node may be the one that is cut off. One that holds nothing can never tell.
 bool Election::is_sure() const {
-  if (contacts_.is_gone(hearsay_.head().coordinator.id)) return true;
+  if (is_coordinator_dead()) return true;
   // By the ledger: the news that it has been put to work may be what was cut off.
   const auto* self = find_member(hearsay_.record(), context_.self());
   if (is_joining() || self == nullptr || !self->working()) return false;

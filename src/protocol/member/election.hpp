@@ -46,11 +46,13 @@ class Election {
   Seconds stagger() const;
   void look_up();
   void found(const std::optional<LedgerEntry>& entry, const Files& files);
+  void note_coordinator_lives();
   void decide(const Files& files);
   bool is_over(const Files& files) const;
   void ask();
   void judge();
   bool may_depose();
+  bool is_coordinator_dead() const;
   bool is_sure() const;
   void knock();
   void claim();
@@ -68,6 +70,7 @@ class Election {
   Seconds asked_at_ = 0;
   Seconds knocked_at_ = kNever;
   Seconds ledger_was_slow_at_ = -kNever;
+  NodeId known_to_live_ = 0;  ///< A coordinator that has answered a knock.
   int awaited_rounds_ = 0;
   bool has_claimed_ = false;
   std::optional<Sample> sample_;

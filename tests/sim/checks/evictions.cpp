@@ -113,6 +113,13 @@ class EvictionCheck : public Watcher {
              event.version() == written.version();
     };
     if (std::ranges::any_of(written.events(), is_loss)) return;
+    // A node that could have been evicted at once first hands over the save.
+    const auto is_put_off = [&](const wire::Event& event) {
+      if (event.event() != "last_copy" || event.version() != written.version()) return false;
+      const NodeId id = protocol::member_named(before, event.node())->info().id();
+      return retired_.contains(id) || !healthy(id);
+    };
+    if (std::ranges::any_of(written.events(), is_put_off)) return;
     const auto was_silent = [&](const wire::Member& member) {
       const Process& process = cluster_.process(member.info().id());
       return member.working() && (!process.alive() || suspect_until_.contains(&process.machine()));

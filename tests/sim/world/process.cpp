@@ -238,6 +238,11 @@ void Process::chunks_lost(NodeId node) {
   enter([this, node] { node_->chunks_lost(node); });
 }
 
+bool Process::has_died(const wire::NodeInfo& node) const {
+  const Process& other = cluster_.process(node.id());
+  return other.machine().spec.host == machine_.spec.host && !other.alive();
+}
+
 void Process::run(protocol::Task task) {
   if (!alive_) return;
   Pool& pool = pools_.at(static_cast<int>(task.pool));

@@ -79,6 +79,7 @@ class Process : public protocol::World, public Endpoint {
   Seconds unix_time() const override;
   void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) override;
   void disconnect(NodeId node) override;
+  bool has_died(const wire::NodeInfo& node) const override;
   void run(protocol::Task task) override;
   void serve(std::shared_ptr<protocol::KernelSource> source) override;
   void with_source_locked(const std::function<void()>& change) override;

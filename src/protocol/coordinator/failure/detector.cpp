@@ -34,7 +34,7 @@ void Detector::retire_crawler(NodeId node, const std::string& evidence) {
   if (std::ranges::any_of(cases_, may_be_dead) || !overdue_retirements(office_).empty()) return;
   const auto* member = find_member(office_.draft(), node);
   if (member == nullptr) return;
-  const bool may_hold_sole_copy = !recovery_.is_save_whole_without(node);
+  const bool may_hold_sole_copy = !last_copy_.is_safe_without(node);
   if (!may_hold_sole_copy && retire(office_, node, evidence, wire::Retirement::LOSE)) return;
   office_.chronicle.remind(
       fmt::format("{} crawls", node),
@@ -64,6 +64,13 @@ void Detector::probe(NodeId node) {
   if (node != office_.context.self()) open(node, office_.context.failure_timeout());
 }
 
+void Detector::hear_of_death(NodeId node) {
+  if (find_member(office_.draft(), node) == nullptr || node == office_.context.self()) return;
+  contacts_.found_gone(node);
+  evict(node, "it has stopped", wire::Departure::LOST);
+  office_.needs_review = true;
+}
+
 void Detector::open(NodeId node, Seconds patience) {
   const Seconds now = office_.context.now();
   auto& open_case = cases_.try_emplace(node, Case{now, kNever}).first->second;
@@ -72,7 +79,8 @@ void Detector::open(NodeId node, Seconds patience) {
 
 void Detector::review() {
   const auto is_ripe = [&](const auto& entry) {
-    return office_.context.due(entry.second.verdict_at - tuning::kProbePatience);
+    return is_refused(entry.first) ||
+           office_.context.due(entry.second.verdict_at - tuning::kProbePatience);
   };
   if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe), is_a_child_overdue())) {
     for (auto& entry : cases_) {
@@ -82,28 +90,101 @@ void Detector::review() {
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
-  if (const auto sentence = links_.review()) evict(sentence->node, sentence->why, sentence->how);
+  if (cases_.empty()) unheard_since_ = kNever;
+  if (!std::exchange(is_anyone_kept_, false) || office_.is_running()) stuck_since_ = kNever;
+  if (const auto sentence = links_.review(); sentence && may_put_out(sentence->node)) {
+    links_.carried_out(*sentence);
+    evict(sentence->node, sentence->why, sentence->how);
+  }
   evict_the_sick();
   std::erase_if(verdicts_, [&](const Verdict& verdict) { return review(verdict); });
+}
+
+/// Its connections are refused, and this node cannot tell for itself whether it is dead.
+bool Detector::is_refused(NodeId node) const {
+  const auto* member = find_member(office_.draft(), node);
+  return member != nullptr && contacts_.is_gone(node) && !contacts_.is_dead(*member);
 }
 
 bool Detector::review(NodeId node, Case& open_case) {
   auto& context = office_.context;
   const auto* member = find_member(office_.draft(), node);
   if (member == nullptr) return true;
-  if (contacts_.is_gone(node)) {
+  const bool is_gone = contacts_.is_gone(node);
+  if (is_gone && (!is_refused(node) || may_believe_refusal(*member, open_case))) {
     evict(node, "it has stopped", wire::Departure::LOST);
     return true;
   }
   // The ping comes first, since whoever asked for a probe may be waiting for a pong.
   if (context.every(context.heartbeat_interval() / 2, open_case.next_ping))
     contacts_.ping(peer_of(*member));
-  if (reached_at(node) > open_case.opened_at) return review_the_living(*member, open_case);
-  if (!may_convict(node, open_case)) return false;
+  if (!is_gone && reached_at(node) > open_case.opened_at)
+    return review_the_living(*member, open_case);
+  if (is_gone && !context.due(open_case.verdict_at)) return false;
+  if (!may_convict(node, open_case) || waits_for_the_save(*member, open_case)) return false;
   const auto neighbours = silent_neighbours_on_host(node, open_case.pressed_at);
-  evict(node, "it does not answer", wire::Departure::LOST);
+  evict(node, is_gone ? "it has stopped" : "it does not answer", wire::Departure::LOST);
   for (const NodeId other : neighbours) evict(other, "its host is silent", wire::Departure::LOST);
   return true;
+}
+
+/// A refusal is believed at once if the fault is not this node's own, and being wrong would cost no
+/// more than a rollback. Otherwise it counts as a silence, which leaves the other side time to act.
+bool Detector::may_believe_refusal(const wire::Member& member, const Case& open_case) const {
+  if (roll_call_.in_touch_for(open_case.pressed_at) < 0 ||
+      !contacts_.has_refused_since(member.info().id(), roll_call_.last_asked_at()))
+    return false;
+  return !member.working() || is_save_safe_with_those_heard(open_case.pressed_at);
+}
+
+bool Detector::is_save_safe_with_those_heard(Seconds since) const {
+  // Where most of a sample answers, so would most of the rest.
+  const bool has_majority = roll_call_.has_majority(since);
+  return last_copy_.is_safe_with([&](NodeId node) {
+    if (node == office_.context.self() || contacts_.has_answered(node, since)) return true;
+    return has_majority && !roll_call_.has_asked(node) && !contacts_.is_gone(node);
+  });
+}
+
+/// Those who cannot be heard may be well, and only cut off or paused. Without a majority on its
+/// side, this node gives up their save only after a long wait, since that costs less than the work.
+bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_case) {
+  const Seconds since = open_case.pressed_at;
+  if (!member.working() || contacts_.is_dead(member) || roll_call_.has_majority(since))
+    return false;
+  auto& context = office_.context;
+  // When a link heals, nodes answer one by one, and the last of them is no more lost than the
+  // first.
+  if (is_save_safe_with_those_heard(since))
+    return !context.due(last_waited_at_ + context.failure_timeout());
+  last_copy_.ask_everyone(since);
+  unheard_since_ = std::max(std::min(unheard_since_, context.now()), contacts_.running_since());
+  if (context.due(unheard_since_ + tuning::kWaitForLastCopy)) return false;
+  if (context.has_passed(unheard_since_ + tuning::kProbePatience)) {
+    last_waited_at_ = context.now();
+    office_.chronicle.remind(
+        "most cannot be reached",
+        fmt::format("node {} reaches no more than half of the job's nodes, and the others may have "
+                    "the only copies of the last save. It waits {:.0f} s for them, and then goes "
+                    "on from the last checkpoint",
+                    context.config().info.name(), tuning::kWaitForLastCopy));
+  }
+  return true;
+}
+
+/// For a node that is alive, and that the job cannot go on with. If it has the last copy of a saved
+/// tile, it must first give that up. One that cannot even say what it holds is waited for no longer
+/// than one that is silent.
+bool Detector::may_put_out(NodeId node) {
+  const auto verdict = last_copy_.judge(node);
+  if (verdict != LastCopy::Verdict::kMustStay) return verdict == LastCopy::Verdict::kMayGo;
+  auto& context = office_.context;
+  const auto* retirement = retirement_of(office_.draft(), node);
+  if (retirement != nullptr && retirement->how() == wire::Retirement::DRAIN) return false;
+  recovery_.write_save_first(node);
+  is_anyone_kept_ = true;
+  stuck_since_ = std::max(std::min(stuck_since_, context.now()), contacts_.running_since());
+  return cases_.empty() && context.due(stuck_since_ + tuning::kWaitForLastCopy);
 }
 
 /// A recovery waits for every working member, and one whose link crawls may not even hear of it, or
@@ -115,7 +196,7 @@ bool Detector::review_the_living(const wire::Member& member, const Case& open_ca
   if (is_quick || office_.is_running() || !member.working()) return true;
   if (roll_call_.in_touch_for(open_case.pressed_at) < office_.context.failure_timeout() / 2)
     return false;
-  if (recovery_.is_save_whole_without(node))
+  if (last_copy_.judge(node) == LastCopy::Verdict::kMayGo)
     evict(node, "it answers too slowly for the job to recover", wire::Departure::LOST);
   return true;
 }
@@ -163,6 +244,7 @@ std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds sin
 void Detector::evict_the_sick() {
   resign_if_cut_from_ledger();
   for (const auto& retirement : overdue_retirements(office_)) {
+    if (!may_put_out(retirement.id())) continue;
     if (retirement.id() == office_.context.self()) {
       stand_down(retirement);
     } else {
@@ -183,7 +265,7 @@ void Detector::resign_if_cut_from_ledger() {
     *office_.edit_order().mutable_resignation() = *own;
     resigns_at_ = context.now() + context.failure_timeout();
   }
-  if (context.due(resigns_at_) && recovery_.is_save_whole_without(context.self()))
+  if (context.due(resigns_at_) && last_copy_.judge(context.self()) == LastCopy::Verdict::kMayGo)
     context.stop(Outcome::Kind::kFailed, "this node was retired: " + own->evidence());
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/last_copy.hpp"
 #include "protocol/coordinator/failure/links.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/failure/roll_call.hpp"
@@ -16,13 +17,21 @@ namespace bellows::protocol {
 /// Looks into suspicions, and removes the nodes that are dead or cannot be worked with.
 class Detector {
  public:
-  Detector(Office& office, Contacts& contacts, Recovery& recovery, Checkpointer& checkpointer)
-      : office_(office), contacts_(contacts), recovery_(recovery), checkpointer_(checkpointer) {}
+  Detector(Office& office, Contacts& contacts, Recovery& recovery, LastCopy& last_copy,
+           Checkpointer& checkpointer)
+      : office_(office),
+        contacts_(contacts),
+        recovery_(recovery),
+        last_copy_(last_copy),
+        checkpointer_(checkpointer) {}
 
   void receive(NodeId accuser, const wire::Suspicion& suspicion);
 
   /// Finds out whether a member is alive, giving it the whole failure timeout to answer.
   void probe(NodeId node);
+
+  /// From a node on the same machine, which can look its process up.
+  void hear_of_death(NodeId node);
 
   /// A member has found that its own link crawls.
   void retire_crawler(NodeId node, const std::string& evidence);
@@ -48,6 +57,11 @@ class Detector {
   void open(NodeId node, Seconds patience);
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
+  bool is_refused(NodeId node) const;
+  bool may_believe_refusal(const wire::Member& member, const Case& open_case) const;
+  bool is_save_safe_with_those_heard(Seconds since) const;
+  bool waits_for_the_save(const wire::Member& member, const Case& open_case);
+  bool may_put_out(NodeId node);
   bool review_the_living(const wire::Member& member, const Case& open_case);
   void press(NodeId node, Case& open_case);
   bool may_convict(NodeId node, const Case& open_case) const;
@@ -62,12 +76,17 @@ class Detector {
   Office& office_;
   Contacts& contacts_;
   Recovery& recovery_;
+  LastCopy& last_copy_;
   Checkpointer& checkpointer_;
   RollCall roll_call_{office_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Links links_{office_, contacts_};
   Seconds resigns_at_ = kNever;
+  Seconds unheard_since_ = kNever;  ///< Since then, verdicts have waited only for the save's sake.
+  Seconds last_waited_at_ = -kNever;
+  Seconds stuck_since_ = kNever;  ///< Since then, a living node has kept the job from running.
+  bool is_anyone_kept_ = false;   ///< For that reason, in the last review.
 };
 
 }  // namespace bellows::protocol

@@ -106,9 +106,12 @@ std::optional<Links::Sentence> Links::sentence(const Ends& ends) {
     node = node == ends.first ? ends.second : ends.first;
   }
   const bool is_hopeless = std::ranges::count(sentenced_, name(node)) >= tuning::kTrials;
-  sentenced_.push_back(name(node));
-  if (sentenced_.size() > tuning::kMaxRemembered) sentenced_.pop_front();
   return Sentence{node, why, is_hopeless ? wire::Departure::REFUSED : wire::Departure::LOST};
+}
+
+void Links::carried_out(const Sentence& sentence) {
+  sentenced_.push_back(office_.name_of(sentence.node));
+  if (sentenced_.size() > tuning::kMaxRemembered) sentenced_.pop_front();
 }
 
 }  // namespace bellows::protocol

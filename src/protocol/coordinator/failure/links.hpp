@@ -29,6 +29,8 @@ class Links {
 
   /// Keeps the office's list of newcomers who are to be given no tiles for now.
   std::optional<Sentence> review();
+  /// Just before its node is evicted.
+  void carried_out(const Sentence& sentence);
 
   /// Nothing that the job is waiting for is in doubt.
   bool is_idle() const;

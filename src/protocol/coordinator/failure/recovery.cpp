@@ -100,9 +100,9 @@ void Recovery::count_setback() {
 /// No leaver is kept waiting for the disk on so little evidence.
 bool Recovery::should_write_first(const wire::Restore& restore) const {
   const auto& record = office_.draft();
-  return record.setbacks().count() >= tuning::kTrials &&
-         restore.source() == wire::Restore::MEMORY && !is_on_disk(restore.cursor()) &&
-         !salvage_.has_long_failed() &&
+  if (restore.source() != wire::Restore::MEMORY || is_on_disk(restore.cursor())) return false;
+  if (writes_first_in_ == record.era()) return true;
+  return record.setbacks().count() >= tuning::kTrials && !salvage_.has_long_failed() &&
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
 }
 
@@ -147,23 +147,33 @@ bool Recovery::can_do_without(const wire::Member& member) const {
                               [&](auto layout) { return office_.may_be_in(layout, node); });
 }
 
-bool Recovery::is_save_whole_without(NodeId node) const {
-  const auto& record = office_.draft();
-  if (office_.saved_step == 0 || (office_.is_running() && !office_.is_exposed())) return true;
-  const auto is_another = [&](NodeId id) {
-    return id != node && find_member(record, id) != nullptr;
+bool Recovery::has_stock() const {
+  return std::ranges::all_of(office_.draft().members(), [&](const wire::Member& member) {
+    return !member.working() || office_.report_of(member.info().id()).has_inventory();
+  });
+}
+
+bool Recovery::is_save_listed_by(const std::function<bool(NodeId)>& counts) const {
+  const auto is_counted = [&](const wire::Member& member) {
+    return member.working() && counts(member.info().id());
   };
-  if (!record.has_restore()) {
-    const auto stays = [&](const wire::Member& member) {
-      return member.working() && member.info().id() != node;
-    };
-    return find_save(survey_.situation(stays)).has_value();
+  return find_save(survey_.situation(is_counted)).has_value();
+}
+
+/// A repair needs no superstep either, and does without the disk.
+void Recovery::write_save_first(NodeId node) {
+  const auto& record = office_.draft();
+  const auto& name = office_.name_of(node);
+  const bool is_repairing = office_.is_running() && office_.order().save().repair();
+  if (record.has_restore() && !record.restore().packed() && !is_repairing) {
+    const auto why = fmt::format(
+        "node {} has to go, but may have the last copy of a saved tile, so "
+        "the job stops to write its save",
+        name);
+    office_.changes.announce("last_copy", name, why);
+    begin(why);
   }
-  const auto& copies = office_.recovered_copies;
-  const bool are_copies_known = !office_.is_running() || office_.order().kept().repair();
-  return are_copies_known && !copies.empty() && std::ranges::all_of(copies, [&](const auto& nodes) {
-           return std::ranges::any_of(nodes, is_another);
-         });
+  if (!record.has_restore()) writes_first_in_ = record.era();
 }
 
 void Recovery::review() {
@@ -177,10 +187,7 @@ void Recovery::review() {
   if (record.has_restore()) return check_restore();
   if (busy_ || !office_.scribe.is_settled()) return;
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
-  const bool has_stock = std::ranges::all_of(record.members(), [&](const wire::Member& member) {
-    return !member.working() || office_.report_of(member.info().id()).has_inventory();
-  });
-  if (!has_stock || !knows_the_last_save()) return;
+  if (!has_stock() || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
   office_.recovered_copies.clear();
   auto save = find_save(situation);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -44,8 +45,15 @@ class Recovery {
   /// Whether the job can go on without a rollback if this member is lost.
   bool can_do_without(const wire::Member& member) const;
 
-  /// Whether the last save is known to have a copy of every tile on some other member.
-  bool is_save_whole_without(NodeId node) const;
+  /// While stock is taken: every working member has listed its copies.
+  bool has_stock() const;
+  /// Whether these have between them listed every tile of the last save.
+  bool is_save_listed_by(const std::function<bool(NodeId)>& counts) const;
+  bool has_read_failed() const { return has_read_failed_; }
+
+  /// The job cannot go on with a node that has the last copy of a saved tile. So the save goes to
+  /// the disk, and no tile is computed. To be called in each review for as long as that holds.
+  void write_save_first(NodeId node);
 
   /// If a kernel got its node killed, it will next kill the node with the only copy of its tile. So
   /// the job does not come to that superstep again while the save is being repaired.
@@ -90,6 +98,7 @@ class Recovery {
   bool has_read_failed_ = false;  ///< So a save that is still in memory has to be written again.
   Seconds began_at_ = 0;
   std::optional<Step> overflowed_at_;  ///< The save of this step did not fit where it was held.
+  std::uint64_t writes_first_in_ = 0;  ///< An era.
   std::uint64_t enlisted_in_ = 0;      ///< Once an era, or a trickle of newcomers would hold it up.
 };
 

@@ -19,7 +19,8 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
   if (sample_ && !has_failed && is_answered()) {
     first_answered_at_ = std::min(first_answered_at_, context.now());
     last_asked_at_ = asked_at_;
-    sample_.reset();
+    answered_ = *std::exchange(sample_, std::nullopt);
+    office_.needs_review = true;
   }
   if (has_failed && asked_at_ > contacts_.running_since()) failed_at_ = context.now();
   // Where most have died no side has a majority, and the sides can compare only through the ledger.
@@ -55,6 +56,15 @@ void RollCall::begin_round() {
 bool RollCall::is_answered() const {
   const bool has_witness = sample_->nodes.size() > 1 || witnessed_ == asked_at_;
   return has_witness && contacts_.is_in_touch(*sample_, asked_at_);
+}
+
+/// A round ends at a tie, so its later answers count too.
+bool RollCall::has_majority(Seconds since) const {
+  return is_in_touch() && last_asked_at_ >= since && contacts_.lead(answered_, since) > 0;
+}
+
+bool RollCall::has_asked(NodeId node) const {
+  return std::ranges::count(answered_.nodes, node) > 0;
 }
 
 Seconds RollCall::in_touch_for(Seconds since) const {

@@ -22,6 +22,12 @@ class RollCall {
   bool advance(bool is_needed, bool is_in_doubt);
 
   bool is_in_touch() const { return first_answered_at_ != kNever; }
+  /// The beginning of the last round that was answered.
+  Seconds last_asked_at() const { return last_asked_at_; }
+  /// More than half have answered since then. To be in touch, half are enough.
+  bool has_majority(Seconds since) const;
+  /// In a large job, only a sample is.
+  bool has_asked(NodeId node) const;
   /// For how long after `since` every round has been answered by the larger side.
   Seconds in_touch_for(Seconds since) const;
 
@@ -38,6 +44,7 @@ class RollCall {
   Contacts& contacts_;
   Tasks tasks_;
   std::optional<Sample> sample_;  ///< Of a round that is waiting for answers.
+  Sample answered_;               ///< Of the last that had them.
   Seconds asked_at_ = -kNever;
   Seconds first_answered_at_ = kNever;  ///< Of an unbroken run of rounds,
   Seconds last_asked_at_ = -kNever;     ///< and the beginning of its last.

@@ -18,10 +18,14 @@ bool is_unexplained(const wire::Departure& gone) {
   return gone.why() == wire::Departure::LOST || gone.why() == wire::Departure::RECLAIMED;
 }
 
-/// The trial of another node for the same superstep.
+/// The trial of another node for the same superstep. Nodes run ahead of each other within a
+/// stretch, so a scheme that blows up fails on each in a superstep of its own.
 const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, Step step) {
   const auto found = std::ranges::find_if(record.retirements(), [&](const auto& other) {
-    return other.id() != node && other.has_on_trial() && other.on_trial().step() == step;
+    const Step tried = other.on_trial().step();
+    const Step reach = other.on_trial().running_s() > 0 ? 1 : tuning::kStepsInStretch;
+    return other.id() != node && other.has_on_trial() &&
+           std::max(tried, step) - std::min(tried, step) < reach;
   });
   return found == record.retirements().end() ? nullptr : &*found;
 }

@@ -119,9 +119,11 @@ void Draft::set_working(NodeId node, bool is_working) {
   edit_member(edit(), node).set_working(is_working);
 }
 
-void Draft::set_deadline(NodeId node, Seconds deadline, bool is_queued) {
+void Draft::set_deadline(NodeId node, Seconds deadline, Seconds last_deadline, bool is_queued) {
   auto& member = edit_member(is_queued ? edit_aside() : edit(), node);
   BELLOWS_CHECK(!member.has_deadline() || deadline < member.deadline());
+  if (!member.has_deadline() || last_deadline < member.last_deadline())
+    member.set_last_deadline(last_deadline);
   member.set_deadline(deadline);
   member.set_queued(is_queued);
 }
@@ -152,6 +154,10 @@ void Draft::keep(wire::Receipt receipt) {
   erase_if(kept, [&](const auto& earlier) { return earlier.request() == receipt.request(); });
   if (kept.size() >= tuning::kMaxReceipts) kept.DeleteSubrange(0, 1);
   *kept.Add() = std::move(receipt);
+}
+
+void Draft::vouch_for_save(Step step) {
+  if (step > record_.freed_by_save()) edit().set_freed_by_save(step);
 }
 
 void Draft::set_support(std::optional<std::uint32_t> support) {
@@ -226,6 +232,8 @@ void Draft::commit_restore(wire::Restore restore, wire::Layout layout) {
   // Clients are about to see this number, so the history must vouch for it.
   announce("restoring").set_layout(layout.number());
   *record_.mutable_layout() = std::move(layout);
+  // That superstep will be run again, and its next save may be of shadows that were never checked.
+  if (restore.cursor().step() < record_.freed_by_save()) record_.clear_freed_by_save();
   *record_.mutable_restore() = std::move(restore);
 }
 

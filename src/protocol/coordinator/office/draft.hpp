@@ -33,7 +33,7 @@ class Draft {
   /// `age_s` is that of its process. A coordinator that has elected itself is listed already.
   void admit(const wire::NodeInfo& node, Seconds age_s);
   void set_working(NodeId node, bool is_working);
-  void set_deadline(NodeId node, Seconds deadline, bool is_queued);
+  void set_deadline(NodeId node, Seconds deadline, Seconds last_deadline, bool is_queued);
   void call_up_queue();
   void remove(NodeId node, wire::Departure::Why why);
   /// Undoes remove().
@@ -41,7 +41,8 @@ class Draft {
   /// One that has gone turns out to have been sick.
   void refuse(NodeId departed);
   void keep(wire::Receipt receipt);
-  void set_freed_by_save(Step step) { edit().set_freed_by_save(step); }
+  /// A recovery may go back to this save, though the history does not name it.
+  void vouch_for_save(Step step);
   void set_support(std::optional<std::uint32_t> support);
   void name_successor(NodeId node);
   // Each of these two has one writer, which tools/check_protocol.py sees to.

@@ -143,6 +143,12 @@ bool Office::has_outgrown_save() const {
   return saved && in_force && saved->separation() < in_force->separation();
 }
 
+bool Office::counts_as_saved() const {
+  const auto layout = context.layout(order_.kept().layout());
+  const bool was_given_up = order_.has_exposed_after() && order_.exposed_after() == saved_step;
+  return !is_exposed() || (!was_given_up && !(layout && layout->nodes_size() == 1));
+}
+
 bool Office::may_be_in(std::uint64_t layout, NodeId node) const {
   if (layout == 0) return false;
   const auto known = context.layout(layout);

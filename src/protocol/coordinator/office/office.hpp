@@ -65,8 +65,6 @@ class Office {
   } stock;
   /// For each tile, who had a copy of the save that this era began from. Empty if none was used.
   std::vector<std::vector<NodeId>> recovered_copies;
-  /// A save that is marked exposed, but whose second copies go only once a release is published.
-  std::uint64_t still_safe = 0;
   /// Newcomers with a link that fails. They stay, but are given no tiles until it works.
   std::set<NodeId> cut_off;
   /// The nodes that have said that they would compute something else, by name.
@@ -94,6 +92,10 @@ class Office {
   bool is_exposed() const;
   /// The job has spread to more nodes, hosts or racks than the kept save has.
   bool has_outgrown_save() const;
+  /// The last save that was reported still has its two copies, or a repair is making them again.
+  bool counts_as_saved() const;
+  /// A checkpoint has come as far as the last save that was reported, if there is one.
+  bool is_save_on_disk() const { return order_.checkpoint_step() >= saved_step; }
   /// With less than this left, a deadline comes before all else.
   Seconds last_moments() const;
 

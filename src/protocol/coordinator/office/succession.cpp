@@ -18,6 +18,15 @@ void hand_on_last_save(const Office& office, wire::Record& record) {
   (*record.add_events() = office.chronicle.event("saved")).set_step(saved);
 }
 
+/// A save is reported a moment before it is kept, and a successor drops any that is not.
+void keep_reported_save(const Office& office, wire::Order& order) {
+  const auto& save = order.save();
+  if (office.saved_step <= order.saved_step() || save.step() != office.saved_step) return;
+  *order.mutable_kept() = save;
+  order.mutable_kept()->set_level(wire::SAVE_SAFE);
+  order.set_saved_step(office.saved_step);
+}
+
 }  // namespace
 
 const wire::Member* choose_successor(const Office& office) {
@@ -49,7 +58,8 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   const auto& unwritten = office.draft().events();
   if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
     succession.mutable_order()->clear_exposed_after();
-  const auto& kept = office.order().kept();
+  keep_reported_save(office, *succession.mutable_order());
+  const auto& kept = succession.order().kept();
   std::set needed{kept.layout(), kept.source_layout(), office.order().checkpoint().layout()};
   for (const auto& snapshot : office.order().snapshots()) needed.insert(snapshot.layout());
   for (const auto number : needed) {

@@ -64,10 +64,11 @@ void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new, bool is
         "the nodes that remain have too little memory and --scratch for a save, so saves will "
         "fail; release fewer, or suspend the job");
   } else if (*drain > within) {
-    reply.set_warning(fmt::format(
-        "the deadline of {:g} s cannot be met safely: the estimate is {:.1f} s. The "
-        "job will hurry, and at the deadline let go of the nodes whose data has a copy elsewhere",
-        within, *drain));
+    reply.set_warning(
+        fmt::format("the deadline of {:g} s cannot be met safely: the estimate is {:.1f} s. The "
+                    "job will hurry, write its last save to disk, and let go of the nodes as soon "
+                    "as that is safe",
+                    within, *drain));
     if (is_new) warned_of_.insert(reply.ids().begin(), reply.ids().end());
   }
   if (is_new && !reply.warning().empty()) office_.chronicle.warn(reply.warning());
@@ -110,8 +111,8 @@ void Deadline::warn(const wire::Member& leaver) {
   event.set_node(leaver.info().name());
   event.set_deadline(leaver.deadline());
   event.set_why(fmt::format(
-      "node {} is due back in {:.0f} s, and may be late. The job will hurry, and at the deadline "
-      "let go of the nodes whose data has a copy elsewhere",
+      "node {} is due back in {:.0f} s, and may be late. The job will hurry, write its last save "
+      "to disk, and let go of the nodes as soon as that is safe",
       leaver.info().name(), std::max(0.0, leaver.deadline() - office_.context.job_time())));
   office_.context.world().log(event.why());
   office_.chronicle.log(std::move(event));

@@ -63,7 +63,7 @@ void Demands::grant(wire::Receipt receipt, Seconds deadline) {
     event.set_request(receipt.request());
     event.set_id(receipt.ids(i));
     event.set_deadline(deadline);
-    mark(receipt.ids(i), deadline);
+    mark(receipt.ids(i), deadline, receipt.at() + release_within(office_.context.settings()));
   }
   office_.changes.keep(std::move(receipt));
 }
@@ -132,23 +132,23 @@ void Demands::review() {
   review_queue();
 }
 
-void Demands::mark(NodeId node, Seconds deadline) {
+void Demands::mark(NodeId node, Seconds deadline, Seconds may_stay_until) {
   const auto* member = find_member(office_.draft(), node);
   if (member == nullptr) return;
   const bool is_new = !is_wanted_back(office_.draft(), *member);
-  set_deadline(node, deadline);
+  set_deadline(node, deadline, may_stay_until);
   if (!is_new) return;
   note_wanted_back(office_, node);
   office_.changes.announce("release_requested", *member);
 }
 
-void Demands::set_deadline(NodeId node, Seconds deadline) {
+void Demands::set_deadline(NodeId node, Seconds deadline, Seconds may_stay_until) {
   const auto* known = find_member(office_.draft(), node);
   if (known == nullptr || (known->has_deadline() && known->deadline() <= deadline)) return;
   const bool is_new = !known->has_deadline();
   const bool was_draining = is_draining(*known);
   const bool queues = is_new && can_queue(*known, deadline);
-  office_.changes.set_deadline(node, deadline, queues);
+  office_.changes.set_deadline(node, deadline, std::max(deadline, may_stay_until), queues);
   if (queues) return;
   deadline_.leavers_changed();
   if (was_draining) return;

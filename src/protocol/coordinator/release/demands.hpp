@@ -33,8 +33,9 @@ class Demands {
  private:
   wire::Receipt choose(const wire::Request::Release& release) const;
   void grant(wire::Receipt receipt, Seconds deadline);
-  void mark(NodeId node, Seconds deadline);
-  void set_deadline(NodeId node, Seconds deadline);
+  /// For the sake of the save, the node may be kept past its deadline until `may_stay_until`.
+  void mark(NodeId node, Seconds deadline, Seconds may_stay_until = 0);
+  void set_deadline(NodeId node, Seconds deadline, Seconds may_stay_until = 0);
   bool can_queue(const wire::Member& leaver, Seconds deadline) const;
   bool can_wait_until(Seconds deadline);
   void review_queue();

@@ -12,23 +12,48 @@ namespace bellows::protocol {
 void Releaser::review() {
   // The job is writing its last save to disk, and then lets every node go.
   if (office_.draft().has_halt()) return;
-  std::vector<NodeId> free;
+  std::vector<NodeId> leavers;
   for (const auto& member : office_.draft().members()) {
-    if (member.has_deadline() && may_go(member)) free.push_back(member.info().id());
+    if (member.has_deadline()) leavers.push_back(member.info().id());
   }
-  for (const NodeId node : free) {
+  // One at a time, or two could each count on the other's copies.
+  for (const NodeId node : leavers) {
     const auto& member = *find_member(office_.draft(), node);
-    if (member.working() && office_.order().has_kept()) {
-      saver_.report_if_exposed(office_.order().kept());
-      office_.changes.set_freed_by_save(office_.order().kept().step());
-    }
-    if (leaves_tree_first(member)) continue;
-    // A sick node that nobody asked for must not exit as if all were well.
-    const bool is_released = is_wanted_back(office_.draft(), member);
-    office_.changes.announce(is_released ? "released" : "lost", member);
-    office_.changes.remove(node,
-                           is_released ? wire::Departure::RELEASED : wire::Departure::REFUSED);
+    if (may_go(member)) release(member);
   }
+  write_save_if_at_risk();
+}
+
+void Releaser::release(const wire::Member& leaver) {
+  const NodeId node = leaver.info().id();
+  if (leaver.working() && office_.order().has_kept()) {
+    BELLOWS_CHECK(last_copy_.is_safe_without(node));
+    if (!is_safe_to_release(node)) saver_.do_without(node);
+    saver_.report_if_exposed(office_.order().kept());
+    office_.changes.vouch_for_save(office_.order().kept().step());
+  }
+  if (leaves_tree_first(leaver)) return;
+  // A sick node that nobody asked for must not exit as if all were well.
+  const bool is_released = is_wanted_back(office_.draft(), leaver);
+  office_.changes.announce(is_released ? "released" : "lost", leaver);
+  office_.changes.remove(node, is_released ? wire::Departure::RELEASED : wire::Departure::REFUSED);
+}
+
+/// If a leaver may have to go before the save has two copies elsewhere, the disk takes its place.
+void Releaser::write_save_if_at_risk() {
+  const auto& order = office_.order();
+  if (!office_.is_running() || !order.has_kept() || office_.is_save_on_disk()) return;
+  if (office_.is_ending() || office_.draft().restore().packed()) return;
+  Seconds deadline = kNever;
+  for (const auto& member : office_.draft().members()) {
+    if (member.working() && member.has_deadline()) deadline = std::min(deadline, member.deadline());
+  }
+  if (deadline == kNever) return;
+  const auto next = next_layout(office_.context.record()).number();
+  const bool ends_on_one_node = saver_.awaits_checkpoint(next) && !saver_.awaits_second_node(next);
+  if (!order.hurry() && !saver_.is_stuck() && !ends_on_one_node) return;
+  const Seconds left = deadline - office_.context.job_time();
+  checkpointer_.write_kept(std::max(tuning::kExitMargin, tuning::kTimeInHand * left));
 }
 
 /// A machine may be switched off the moment that it is reported released, and its parent would wait
@@ -57,8 +82,15 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const auto is_open = [](const auto& one) { return one.has_on_trial() && one.was_working(); };
   const bool has_time = office_.context.job_time() < leaver.deadline() - office_.last_moments();
   if (has_time && std::ranges::any_of(office_.draft().retirements(), is_open)) return false;
+  if (is_safe_to_release(node) && last_copy_.is_safe_without(node)) return true;
   const bool is_overdue = office_.context.job_time() >= leaver.deadline() - tuning::kExitMargin;
-  return is_safe_to_release(node) || (is_overdue && release_exposed(node));
+  return is_overdue && (office_.is_save_on_disk() || is_out_of_time(leaver)) &&
+         release_exposed(leaver);
+}
+
+/// The machine will now be taken whatever the job does, so to wait would protect nothing.
+bool Releaser::is_out_of_time(const wire::Member& leaver) const {
+  return office_.context.job_time() >= leaver.last_deadline() - tuning::kExitMargin;
 }
 
 bool Releaser::has_no_tiles(NodeId node) const {
@@ -84,27 +116,37 @@ bool Releaser::is_safe_to_release(NodeId node) const {
   if (!office_.are_saves_on()) return true;
   const auto& kept = office_.order().kept();
   // After a recovery onto one node, leavers may have the only other copies.
-  if (is_needed_for_saves(node) || saver_.awaits_second_node(kept.layout())) return false;
+  if (is_needed_for_saves(node) || saver_.awaits_second_node(kept.layout()) ||
+      saver_.awaits_checkpoint(kept.layout()))
+    return false;
   return kept.level() == wire::SAVE_WHOLE ||
          (kept.level() == wire::SAVE_SAFE && office_.report_of(node).drained_of() == kept.id());
 }
 
-/// At the deadline one copy elsewhere is enough. The sole copy of anything never is.
-bool Releaser::release_exposed(NodeId node) {
+/// At the deadline the disk, or else one copy elsewhere, is enough. The last copy never is.
+bool Releaser::release_exposed(const wire::Member& leaver) {
+  const NodeId node = leaver.info().id();
   if (!office_.is_running()) return false;
   if (office_.may_be_in(office_.order().cursor().layout(), node)) return false;
-  if (checkpointer_.is_written_by(node) && !office_.draft().suspending()) checkpointer_.abandon();
-  if (!has_no_tiles(node) || !office_.are_saves_on()) return false;
-  // The era has no save yet, and the first does without it.
-  if (!office_.order().has_kept() && office_.order().has_save() && !is_in_next_save(node))
-    return true;
-  if (is_needed_for_saves(node)) {
-    saver_.accept_one_copy();
-    if (!saver_.can_spare_while_failing(node)) return false;
-    saver_.mark_exposed();
+  if (!office_.are_saves_on()) {
+    stop_writing(node);
+    return false;
   }
-  if (office_.order().kept().level() == wire::SAVE_SAFE) saver_.mark_exposed();
-  return true;
+  // The era has no save yet, and the first does without it.
+  const bool is_spared_by_first_save =
+      !office_.order().has_kept() && office_.order().has_save() && !is_in_next_save(node);
+  if (is_needed_for_saves(node) && !is_spared_by_first_save) {
+    const bool may_yet_be_freed = !saver_.is_stuck() && !is_out_of_time(leaver);
+    if (saver_.accept_one_copy() || may_yet_be_freed || !office_.order().has_kept()) return false;
+  }
+  if (last_copy_.judge(node) != LastCopy::Verdict::kMayGo) return false;
+  stop_writing(node);
+  return has_no_tiles(node);
+}
+
+/// For a leaver that has nothing else to stay for.
+void Releaser::stop_writing(NodeId leaver) {
+  if (checkpointer_.is_written_by(leaver) && !office_.draft().suspending()) checkpointer_.abandon();
 }
 
 }  // namespace bellows::protocol

@@ -11,6 +11,7 @@ namespace bellows::protocol {
 void Saver::reset() {
   final_digest_.reset();
   retry_at_ = 0;
+  is_held_up_ = false;
 }
 
 void Saver::repair(const wire::Cursor& cursor) {
@@ -101,14 +102,28 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (!save.replicate()) return drop();
   if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
-    if (!office_.chronicle.can_secure_output(save.step())) return;
-    if (save.step() > office_.first_unsafe_snapshot) return;
-    if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) keep(tally.level());
+    is_held_up_ = !office_.chronicle.can_secure_output(save.step()) ||
+                  save.step() > office_.first_unsafe_snapshot;
+    if (is_held_up_) return;
+    pinned_ = save.id();
+    const bool is_safe = tally.level() >= wire::SAVE_SAFE && !awaits_checkpoint(save.layout());
+    if (is_safe || one_copy_will_do_ == save.id()) return keep(tally.level());
+    if (office_.order().hurry()) vouch_for(save);
   } else if (tally.level() == wire::SAVE_WHOLE) {
     if (office_.order().kept().level() < wire::SAVE_SAFE) report_saved(save);
     office_.edit_order().mutable_kept()->set_level(wire::SAVE_WHOLE);
     drop();
   }
+}
+
+/// A leaver that is late may be killed, with the kept save. This one would then do, though it has
+/// one copy so far.
+void Saver::vouch_for(const wire::SaveOrder& save) {
+  if (std::exchange(vouched_for_, save.id()) == save.id()) return;
+  office_.scribe.when_output_is_safe([this, id = save.id(), step = save.step()] {
+    if (office_.order().save().id() == id && office_.is_running())
+      office_.changes.vouch_for_save(step);
+  });
 }
 
 /// Nodes drop the old save when they hear of this, so a successor must be able to find it out, and
@@ -119,6 +134,8 @@ void Saver::keep(wire::SaveLevel level) {
   if (level >= wire::SAVE_SAFE) report_saved(save);
   failures_ = 0;
   if (!save.repair()) budget_.succeeded();
+  gives_way_since_ = kNever;
+  given_up_for_drains_ = 0;
   BELLOWS_CHECK(!keeping_ && save.has_cursor() && save.replicate());
   keeping_ = true;
   const auto replace_kept = [this, save] {
@@ -153,6 +170,14 @@ bool Saver::awaits_second_node(std::uint64_t layout) const {
           std::ranges::count_if(office_.context.record().members(), stays) > 1);
 }
 
+bool Saver::awaits_checkpoint(std::uint64_t layout) const {
+  const auto is_leaving = [](const auto& member) {
+    return member.working() && member.has_deadline();
+  };
+  return !is_on_two_nodes(layout) && !office_.is_save_on_disk() && !is_known_to_be_exposed() &&
+         std::ranges::any_of(office_.draft().members(), is_leaving);
+}
+
 /// If the grow fails, a save on the one node must still be made in time.
 bool Saver::would_expose_needlessly(std::uint64_t layout) const {
   if (!awaits_second_node(layout)) return false;
@@ -178,32 +203,20 @@ void Saver::report_saved(const wire::SaveOrder& save) {
   if (is_kept(save)) office_.edit_order().set_saved_step(save.step());
 }
 
-void Saver::accept_one_copy() {
-  one_copy_will_do_ = office_.order().save().id();
-}
-
-bool Saver::can_spare_while_failing(NodeId leaver) {
-  const auto& kept = office_.order().kept();
-  const auto layout = office_.context.layout(kept.layout());
-  if (failures_ == 0 || keeping_ || !layout) return false;
-  if (kept.level() == wire::SAVE_WHOLE) was_whole_ = kept.id();
-  if (was_whole_ != kept.id() || flaw_.save() == kept.id()) return false;
-  const auto stays = [&](NodeId node) {
-    return node != leaver && find_member(office_.draft(), node) != nullptr;
-  };
-  for (TileId tile = 0; tile < office_.context.tile_count(); ++tile) {
-    if (!stays(owner_of(*layout, tile)) && !stays(keeper_of(*layout, tile))) return false;
-  }
+bool Saver::accept_one_copy() {
   const auto& save = office_.order().save();
-  if (office_.may_be_in(save.source_layout(), leaver)) drop();
-  return true;
+  one_copy_will_do_ = save.id();
+  return keeping_ || (office_.order().has_save() && !is_kept(save) && pinned_ == save.id() &&
+                      failed_ != save.id());
 }
 
-void Saver::mark_exposed() {
-  office_.edit_order().mutable_kept()->set_level(wire::SAVE_PINNED);
-  office_.still_safe = office_.order().kept().id();
-  office_.changes.touch();  // The release follows.
-  office_.scribe.when_published([this] { office_.still_safe = 0; });
+void Saver::do_without(NodeId leaver) {
+  const auto& save = office_.order().save();
+  if (!is_kept(save) && !keeping_ && office_.may_be_in(save.source_layout(), leaver)) drop();
+  auto& kept = *office_.edit_order().mutable_kept();
+  if (kept.level() == wire::SAVE_WHOLE && !office_.may_be_in(kept.layout(), leaver)) return;
+  kept.set_level_before_exposure(std::max(kept.level(), kept.level_before_exposure()));
+  kept.set_level(wire::SAVE_PINNED);
 }
 
 bool Saver::report_if_exposed(const wire::SaveOrder& save) {
@@ -215,8 +228,11 @@ bool Saver::report_if_exposed(const wire::SaveOrder& save) {
 }
 
 void Saver::drop() {
-  checkpointer_.save_dropped(office_.order().save());
+  const auto& save = office_.order().save();
+  if (save.replicate() && !is_kept(save) && gives_way_since_ != kNever) ++given_up_for_drains_;
+  checkpointer_.save_dropped(save);
   office_.edit_order().clear_save();
+  is_held_up_ = false;
   office_.context.again();
 }
 
@@ -249,6 +265,7 @@ std::optional<std::uint64_t> Saver::layout_to_drain_into() const {
 /// have tiles would be killed with them, so only their own save is the equal of their seeds.
 bool Saver::is_urgent(const wire::SaveOrder& save) const {
   const auto& order = office_.order();
+  if (is_starved()) return true;
   if (has_leavers(order.cursor().layout())) return save.layout() != order.cursor().layout();
   if (order.has_kept() && has_leavers(order.kept().layout())) return true;
   return !office_.context.record().resizes().empty() && budget_.is_overdue();
@@ -260,14 +277,27 @@ bool Saver::is_due() const {
   if (!order.has_kept() || kept.level() < wire::SAVE_WHOLE || has_leavers(kept.layout()))
     return true;
   if (flaw_.save() == kept.id()) return true;
-  if (office_.has_outgrown_save()) return true;
+  return office_.has_outgrown_save() || is_time_for_one();
+}
+
+bool Saver::is_time_for_one() const {
+  const auto& order = office_.order();
   const auto& settings = office_.context.settings();
-  if (settings.has_save_every()) return horizon_of(order) - kept.step() >= settings.save_every();
+  if (settings.has_save_every())
+    return horizon_of(order) - order.kept().step() >= settings.save_every();
   if (order.save_is_near()) return true;
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
   return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
+}
+
+/// One drain may put saves off, since its leavers would otherwise be killed with their tiles.
+/// Drains in a row may not, nor may one that never ends.
+bool Saver::is_starved() const {
+  return budget_.is_overdue() &&
+         (given_up_for_drains_ >= tuning::kTrials ||
+          office_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
 }
 
 void Saver::review() {
@@ -303,9 +333,9 @@ void Saver::order_if_called_for(bool may_wait) {
     return;
   }
   if (office_.are_saves_on() && has_leavers(in_force)) return review_in_drain();
-  const bool holds_up_leavers = current.has_save() && save.replicate() &&
-                                save.layout() != in_force &&
-                                save.layout() == save.source_layout() && has_leavers(save.layout());
+  const bool holds_up_leavers =
+      current.has_save() && save.replicate() && save.layout() != in_force &&
+      save.layout() == save.source_layout() && has_leavers(save.layout()) && !is_starved();
   if (current.has_save() && !holds_up_leavers) return;
   const bool replicate = office_.are_saves_on() &&
                          (holds_up_leavers || is_due() || checkpointer_.needs_real_save()) &&
@@ -326,7 +356,22 @@ void Saver::review_at_boundary() {
   order_if_called_for(false);
 }
 
+/// Whether a drain is no reason to put off a save of the layout in force. Then that is seen to.
+bool Saver::saves_in_spite_of_drain() {
+  const auto& save = office_.order().save();
+  const auto in_force = office_.order().cursor().layout();
+  gives_way_since_ = std::min(gives_way_since_, office_.context.now());
+  // The drain's own save cannot count before its commit.
+  const bool cannot_commit = office_.scribe.is_ledger_away() && office_.has_switched();
+  if ((!is_starved() && !cannot_commit) || would_expose_needlessly(in_force)) return false;
+  const bool is_under_way = office_.order().has_save() && save.layout() <= in_force;
+  if (!is_under_way && (is_starved() || is_time_for_one() || checkpointer_.is_wanted()))
+    order(in_force, true);
+  return true;
+}
+
 void Saver::review_in_drain() {
+  if (saves_in_spite_of_drain()) return;
   const auto& current = office_.order();
   const auto& save = current.save();
   const auto in_force = current.cursor().layout();
@@ -343,8 +388,8 @@ void Saver::review_in_drain() {
   // Any other save would be out of date by the time that it was done, and the links are needed.
   const bool carries_checkpoint =
       !save.checkpoint().empty() && save.checkpoint() == current.checkpoint().name();
-  const bool is_in_the_way =
-      current.has_save() && !is_kept(save) && save.layout() <= in_force && !carries_checkpoint;
+  const bool is_in_the_way = current.has_save() && !is_kept(save) && save.layout() <= in_force &&
+                             !carries_checkpoint && !office_.is_exposed();
   if (is_in_the_way) drop();
   if (!current.has_save() && checkpointer_.is_wanted()) order(in_force, false);
 }

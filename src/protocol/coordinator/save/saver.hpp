@@ -25,17 +25,21 @@ class Saver {
   /// For a checkpoint that must be of the boundary where the job now stands.
   void review_at_boundary();
 
-  /// A deadline has come: the save under way will do with one copy, and the job is exposed.
-  void accept_one_copy();
-  void mark_exposed();
-  /// When saves keep failing, no new one will free a leaver. It can still go at its deadline, if
-  /// every tile of the kept save has another holder. A save under way that needs it is dropped.
-  bool can_spare_while_failing(NodeId leaver);
+  /// A deadline has come: the save under way will do with one copy, and the job is exposed. Returns
+  /// whether it is about to be kept.
+  bool accept_one_copy();
+  /// A leaver is about to take its copies of the kept save along. A save that needs it is dropped.
+  void do_without(NodeId leaver);
+  /// Saves fail, or cannot count for the disk's sake, so leavers should not hope for one.
+  bool is_stuck() const { return failures_ > 0 || is_held_up_; }
   /// If a tile of this save has one copy only, says so, once for each save that was reported.
   bool report_if_exposed(const wire::SaveOrder& save);
 
   /// The layout has one node, and another has joined that could take over the leavers' copies.
   bool awaits_second_node(std::uint64_t layout) const;
+
+  /// The layout has one node, so leavers keep their copies until the last save is on disk.
+  bool awaits_checkpoint(std::uint64_t layout) const;
 
   /// Of the final state, once the job has finished and that has been pinned.
   std::optional<std::uint64_t> final_digest() const { return final_digest_; }
@@ -50,6 +54,7 @@ class Saver {
   void failed(const std::string& error);
   bool is_for_aborted_plan(const wire::SaveOrder& save) const;
   void progressed(const wire::SaveTally& tally);
+  void vouch_for(const wire::SaveOrder& save);
   void keep(wire::SaveLevel level);
   void report_saved(const wire::SaveOrder& save);
   bool is_on_two_nodes(std::uint64_t layout) const;
@@ -62,17 +67,23 @@ class Saver {
   std::optional<std::uint64_t> layout_to_drain_into() const;
   bool is_urgent(const wire::SaveOrder& save) const;
   bool is_due() const;
+  bool is_time_for_one() const;
+  bool is_starved() const;
 
   Seconds waited_for_room() const;
   bool wait_for_room();
   void order_if_called_for(bool may_wait);
+  bool saves_in_spite_of_drain();
   void review_in_drain();
   bool are_earlier_leavers_due() const;
   void order(std::uint64_t layout, bool replicate);
 
   Office& office_;
   Checkpointer& checkpointer_;
-  bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
+  bool keeping_ = false;      ///< The history is being synced, so that the save can be kept.
+  bool is_held_up_ = false;   ///< The save under way waits for output or a snapshot to be written.
+  std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
+  std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;
   wire::Flaw flaw_;
 
@@ -81,9 +92,10 @@ class Saver {
   bool is_near_ = false;
   Seconds near_since_ = 0;
   Seconds retry_at_ = 0;
-  std::uint64_t failed_ = 0;     ///< The last save that did.
-  int failures_ = 0;             ///< Since a save last succeeded.
-  std::uint64_t was_whole_ = 0;  ///< A kept save, before leavers took some of its copies along.
+  std::uint64_t failed_ = 0;          ///< The last save that did.
+  int failures_ = 0;                  ///< Since a save last succeeded.
+  Seconds gives_way_since_ = kNever;  ///< To drains, since a save was last kept.
+  int given_up_for_drains_ = 0;
   std::optional<std::uint64_t> final_digest_;
 };
 

@@ -1,6 +1,7 @@
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "store/checkpoint/checkpoints.hpp"
@@ -74,8 +75,7 @@ Seconds Checkpointer::time_allowed() const {
   return std::clamp(usual - late, tuning::kLeastWritingTime * usual, usual);
 }
 
-void Checkpointer::ride_on(wire::SaveOrder& save) {
-  BELLOWS_CHECK(!attempt_ && save.layout() == save.source_layout());
+wire::Writing Checkpointer::writing_of(const wire::SaveOrder& save, Seconds within) {
   auto& context = office_.context;
   wire::Writing order;
   order.set_name(
@@ -83,9 +83,31 @@ void Checkpointer::ride_on(wire::SaveOrder& save) {
   order.set_step(save.step());
   order.set_layout(save.layout());
   order.set_began_at(context.job_time());
+  order.set_within_s(within);
+  return order;
+}
+
+void Checkpointer::write_kept(Seconds within) {
+  const auto& [kept, under_way] = std::tie(office_.order().kept(), office_.order().checkpoint());
+  if (under_way.is_of_kept_save() && under_way.step() < office_.saved_step) abandon();
+  const auto layout = office_.context.layout(kept.layout());
+  const auto is_there = [&](NodeId node) { return find_member(office_.draft(), node) != nullptr; };
+  if (attempt_ || room_ == Room::kBeingMade || kept.step() < office_.saved_step || !layout ||
+      !std::ranges::all_of(layout->nodes(), is_there) ||
+      !office_.context.every(tuning::kProbeInterval, next_kept_at_))
+    return;
+  auto order = writing_of(kept, within);
+  *order.mutable_cursor() = kept.cursor();
+  order.set_is_of_kept_save(true);
+  *office_.edit_order().mutable_checkpoint() = order;
+  attempt_.emplace(office_, order);
+}
+
+void Checkpointer::ride_on(wire::SaveOrder& save) {
+  BELLOWS_CHECK(!attempt_ && save.layout() == save.source_layout());
+  auto order = writing_of(save, time_allowed());
   order.set_wants_standbys(office_.order().checkpoint_was_lost());
-  if (order.wants_standbys()) enclose_layout(context, order);
-  order.set_within_s(time_allowed());
+  if (order.wants_standbys()) enclose_layout(office_.context, order);
   *office_.edit_order().mutable_checkpoint() = order;
   auto& waiting = attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
   if (is_between_iterations()) {
@@ -168,6 +190,7 @@ void Checkpointer::fail(const std::string& error) {
   const auto waiting = std::exchange(attempt_->waiting, {});
   abandon();
   room_ = Room::kAsItIs;
+  next_kept_at_ = office_.context.now() + tuning::kLongestRetry;
   office_.chronicle.warn("a checkpoint failed: " + error);
   const Seconds every = office_.context.settings().checkpoint_every_s();
   if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every / 4);

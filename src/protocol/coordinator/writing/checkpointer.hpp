@@ -34,6 +34,10 @@ class Checkpointer {
   /// A stretch of supersteps could pass the one that it is waiting for.
   bool needs_every_boundary() const;
 
+  /// Has the kept save written, by the owners of its copies, unless a checkpoint is under way. That
+  /// needs no superstep and no new save. To be called for as long as it is wanted.
+  void write_kept(Seconds within);
+
   void ride_on(wire::SaveOrder& save);
   void save_pinned(const wire::SaveOrder& save);
   void save_dropped(const wire::SaveOrder& save);
@@ -78,6 +82,7 @@ class Checkpointer {
   Seconds time_allowed() const;
   bool is_left_behind() const;
   void lose();
+  wire::Writing writing_of(const wire::SaveOrder& save, Seconds within);
   void follow_parts();
   void run_out_of_room(const std::string& error);
   void publish();
@@ -93,6 +98,7 @@ class Checkpointer {
   std::vector<Done> exports_;    ///< Wait for one between iterations.
   bool has_iterations_ = false;  ///< Of more than one superstep.
   Seconds due_since_ = kNever;
+  Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
 

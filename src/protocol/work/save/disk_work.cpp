@@ -37,6 +37,8 @@ void DiskWork::add(const wire::Writing& order) {
   if (!order.has_snapshot()) checkpoint_ = parts;
   if (is_new && order.has_snapshot() && !order.has_manifest())
     entry->second.taking.emplace(context_, replicas_, order);
+  if (is_new && order.is_of_kept_save())
+    begin_checkpoint(tiles_of_part(context_, order, context_.self()));
 }
 
 void DiskWork::take_if_wanted(const Replica& replica) {
@@ -61,8 +63,14 @@ void DiskWork::begin_checkpoint(const std::vector<TileId>& tiles) {
   const auto& order = context_.order().checkpoint();
   std::vector<store::Copy> copies;
   copies.reserve(tiles.size());
-  for (const TileId tile : tiles) copies.push_back(*copies_.find(order.step(), tile));
-  writings_.at(order.name()).parts->begin({std::move(copies)});
+  auto& parts = *writings_.at(order.name()).parts;
+  for (const TileId tile : tiles) {
+    const auto* copy = copies_.find(order.step(), tile);
+    if (copy == nullptr)
+      return parts.begin({std::nullopt, fmt::format("its copy of tile {} is gone", tile)});
+    copies.push_back(*copy);
+  }
+  parts.begin({std::move(copies)});
 }
 
 bool DiskWork::has_begun_checkpoint() const {

@@ -232,8 +232,10 @@ void PartWriting::advance(Part& part, const LinkUse& link) {
   // A job that has stopped for this has no halos to protect, and nor has a leaver.
   const bool has_stopped = context_.order().cursor().finished() || context_.record().suspending() ||
                            context_.record().state() != wire::RUNNING;
-  // The job may soon be waiting for a snapshot, so that gives way only to a resize.
-  const bool is_urgent = order().has_snapshot() && context_.record().resizes().empty();
+  // The job may soon be waiting for a snapshot, and leavers for a checkpoint. Those give way only
+  // to a resize.
+  const bool is_urgent =
+      (order().has_snapshot() || context_.order().hurry()) && context_.record().resizes().empty();
   const bool is_paced =
       part.writer && !has_stopped && !is_urgent && (!is_drained || link.is_sending_tiles);
   if (is_paced && link.is_sending_tiles && !context_.due(part.yields_until)) return;

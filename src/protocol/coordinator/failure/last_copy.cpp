@@ -1,0 +1,79 @@
+#include "protocol/coordinator/failure/last_copy.hpp"
+
+#include <algorithm>
+#include <unordered_set>
+#include <utility>
+
+#include "protocol/coordinator/office/holders.hpp"
+
+namespace bellows::protocol {
+
+bool LastCopy::is_at_stake() const {
+  const auto& record = office_.draft();
+  // A coordinator that has just been elected knows of the last save only from the history.
+  if (!record.has_restore() && !office_.order().has_cursor() && !office_.chronicle.has_been_read())
+    return true;
+  if (record.has_restore() && !office_.is_running() &&
+      record.restore().source() != wire::Restore::MEMORY)
+    return false;
+  return office_.saved_step > 0 && (!office_.is_save_on_disk() || recovery_.has_read_failed());
+}
+
+const std::set<LastCopy::Holders>& LastCopy::holders() const {
+  const auto& kept = office_.order().kept();
+  const std::tuple as_of(office_.draft().era(), kept.id(), int{kept.level()},
+                         int{kept.level_before_exposure()});
+  if (std::exchange(holders_as_of_, as_of) == as_of) return holders_;
+  holders_.clear();
+  for (TileId tile = 0; tile < office_.context.tile_count(); ++tile)
+    holders_.insert(holders_of(office_, office_.context.view(), tile));
+  return holders_;
+}
+
+bool LastCopy::is_safe_with(const Stays& stays) const {
+  if (!is_at_stake()) return true;
+  std::unordered_set<NodeId> all;
+  for (const auto& member : office_.draft().members()) {
+    if (member.working()) all.insert(member.info().id());
+  }
+  const auto is_left = [&](NodeId node) { return all.contains(node) && stays(node); };
+  if (office_.draft().has_restore()) {
+    return std::ranges::all_of(
+        holders(), [&](const Holders& nodes) { return std::ranges::any_of(nodes, is_left); });
+  }
+  if (recovery_.is_save_listed_by(is_left)) return true;
+  // Too many have died, and nothing is left to protect.
+  return recovery_.has_stock() && !recovery_.is_save_listed_by([](NodeId) { return true; });
+}
+
+bool LastCopy::is_safe_without(NodeId node) const {
+  return is_safe_with([node](NodeId other) { return other != node; });
+}
+
+LastCopy::Verdict LastCopy::judge(NodeId node) {
+  if (!find_member(office_.draft(), node)->working()) return Verdict::kMayGo;
+  if (!is_safe_without(node)) return Verdict::kMustStay;
+  auto& context = office_.context;
+  // Over a link that crawls, nobody can be asked.
+  if (node == context.self() && !context.report().crawl().empty()) return Verdict::kMayGo;
+  const Seconds since = context.now() - tuning::kProbePatience;
+  const auto is_there = [&](NodeId other) {
+    if (other == node) return false;
+    return other == context.self() ||
+           (contacts_.heard_at(other) >= since && !contacts_.is_gone(other));
+  };
+  if (is_safe_with(is_there)) return Verdict::kMayGo;
+  ask_everyone(context.now() - tuning::kProbeInterval);
+  return Verdict::kAsking;
+}
+
+void LastCopy::ask_everyone(Seconds since) {
+  if (!office_.context.every(tuning::kProbeInterval, next_ping_)) return;
+  for (const auto& member : office_.draft().members()) {
+    const NodeId node = member.info().id();
+    if (member.working() && node != office_.context.self() && !contacts_.has_answered(node, since))
+      contacts_.ping(peer_of(member));
+  }
+}
+
+}  // namespace bellows::protocol

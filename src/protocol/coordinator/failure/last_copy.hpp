@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <tuple>
+
+#include "protocol/coordinator/failure/recovery.hpp"
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/core/contacts.hpp"
+
+namespace bellows::protocol {
+
+/// The one rule for every node that goes while it may be alive, whether it is evicted, retired or
+/// released: it stays for as long as it has the last copy of a saved tile that is not on disk.
+/// Nodes are judged one at a time, against the draft as it then is.
+class LastCopy {
+ public:
+  using Stays = std::function<bool(NodeId)>;
+
+  enum class Verdict : std::uint8_t {
+    kMayGo,
+    kAsking,  ///< Others have the copies, if they turn out to be there.
+    kMustStay,
+  };
+
+  LastCopy(Office& office, Contacts& contacts, const Recovery& recovery)
+      : office_(office), contacts_(contacts), recovery_(recovery) {}
+
+  /// Whether the last save would be no worse off if only these working members were left.
+  bool is_safe_with(const Stays& stays) const;
+  bool is_safe_without(NodeId node) const;
+
+  /// The same, but a holder counts only if it has just been heard: it may have died unnoticed. To
+  /// be called again until it has.
+  Verdict judge(NodeId node);
+
+  /// Pings the working members that have not answered since then, but not too often.
+  void ask_everyone(Seconds since);
+
+ private:
+  using Holders = std::set<NodeId>;
+
+  bool is_at_stake() const;
+  const std::set<Holders>& holders() const;
+
+  Office& office_;
+  Contacts& contacts_;
+  const Recovery& recovery_;
+  Seconds next_ping_ = 0;
+
+  // There are far fewer sets of holders than tiles, and hundreds of leavers may be judged at once.
+  mutable std::set<Holders> holders_;
+  mutable std::tuple<std::uint64_t, std::uint64_t, int, int> holders_as_of_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,262 @@
+// No decision of the job's own takes the last copy of a saved tile, and nothing starves saves.
+
+#include "script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class LastCopy : public Script {
+ protected:
+  LastCopy() { checks_last_copy_ = true; }
+
+  /// The cells of a tile take `crossing_s` over a link.
+  void begin_slowly(int nodes, int spare_machines, Seconds crossing_s) {
+    adjust_ = [=](Scenario& scenario) { scenario.fabric.chunk_scale *= crossing_s / 0.05; };
+    begin(nodes, spare_machines);
+    run_for(0.13 * GetParam());
+  }
+
+  bool is_gone(int number) { return machine(number).process == nullptr; }
+
+  std::vector<wire::Event> history(const std::string& kind) {
+    auto all = cluster().whole_history();
+    std::erase_if(all, [&](const wire::Event& event) { return event.event() != kind; });
+    return all;
+  }
+  Step saved_step() { return history("saved").back().step(); }
+
+  void expect_no_rollback_behind(Step step) {
+    for (const auto& rollback : history("rollback")) EXPECT_GE(rollback.step(), step);
+  }
+
+  void ask_for(const std::vector<int>& numbers, Seconds within) {
+    wire::Request request;
+    for (const int number : numbers) request.mutable_release()->add_names(machine(number).name);
+    request.mutable_release()->set_within_s(within);
+    client().ask(request);
+  }
+
+  /// Only this machine reaches the ledger, and it reaches no node.
+  void cut_off_with_ledger(int number, const std::vector<int>& others, Seconds lasts) {
+    cut({number}, others, lasts);
+    for (const int other : others) ++machine(other).ledger_cuts;
+    run_for(lasts);
+    for (const int other : others) --machine(other).ledger_cuts;
+  }
+
+  /// Returns once a drain's save has been reported, while leavers still stand in for its keepers.
+  Step drain_until_saved(const std::vector<int>& leavers) {
+    ask_for(leavers, 1000);
+    run_until_event("switch");
+    run_until_event("saved");
+    EXPECT_THAT(events("released"), IsEmpty());
+    return saved_step();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LastCopy, ::testing::Range(0, 4));
+
+// ---- Refusals and silences are one node's view.
+
+TEST_P(LastCopy, ANewcomerWhoseConnectionsAreRefusedDeposesNobody) {
+  begin(4, 1);
+  refuse(4, Ways::kOutward, 200);
+  start(4);
+  run_for(190);
+  EXPECT_THAT(events("coordinator"), ElementsAre("n0"));
+  EXPECT_THAT(events("lost"), IsEmpty());
+}
+
+TEST_P(LastCopy, AFirewallOnOneNodeCostsThatNodeAlone) {
+  begin(5);
+  const Step saved = saved_step();
+  refuse(GetParam() % 2, GetParam() < 2 ? Ways::kOutward : Ways::kBoth, 60);
+  run_for(50);
+  EXPECT_THAT(events("lost"), ElementsAre(machine(GetParam() % 2).name));
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, ANodeThatIsCutOffWithTheLedgerWaitsForTheOthers) {
+  begin(5);
+  const Step saved = saved_step();
+  GetParam() % 2 == 0 ? cut_off_with_ledger(0, {1, 2, 3, 4}, 100)
+                      : cut_off_with_ledger(2, {0, 1, 3, 4}, 100);
+  run_until_event("saved");
+  EXPECT_THAT(warnings(), Contains(HasSubstr("waits 120 s")));
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, ANewcomerWaitsForAJobThatIsPaused) {
+  begin(4, 1);
+  const Step saved = saved_step();
+  for (Process* process : cluster().alive()) process->pause(100);
+  start(4);
+  run_for(100);
+  run_until_event("saved");
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, TheLossOfMostNodesNeedsNoOperator) {
+  begin(5);
+  const Seconds began = cluster().now();
+  for (int number = GetParam() % 2; number < 4 + GetParam() % 2; ++number)
+    GetParam() < 2 ? node(number).crash() : node(number).cut_power();
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - began, 120 + 10 * kTimeout);
+}
+
+TEST_P(LastCopy, NodesThatAreRestartedWhereTheyWereAreNotWaitedFor) {
+  begin(5);
+  const Seconds began = cluster().now();
+  for (Process* process : cluster().alive()) process->crash();
+  for (int number = 0; number < 5; ++number) start(number);
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - began, 3 * kTimeout);
+}
+
+// ---- Nodes that are put out while they live.
+
+TEST_P(LastCopy, NodesThatHangTogetherHandOverTheSaveBeforeTheyGo) {
+  begin(6);
+  const Step saved = saved_step();
+  const auto& layout = cluster().record().layout();
+  for (const NodeId holder :
+       {protocol::owner_of(layout, 9 * GetParam()), protocol::keeper_of(layout, 9 * GetParam())})
+    cluster().process(holder).ail(Ailment::kHang);
+  run_until([&] { return events("sick").size() == 2; });
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, ANodeThatHangsStaysIfTheOtherHolderHasJustDiedUnnoticed) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(20); };
+  begin(4);
+  const Step saved = saved_step();
+  const auto& layout = cluster().record().layout();
+  Process& owner = cluster().process(protocol::owner_of(layout, 20 + GetParam()));
+  Process& keeper = cluster().process(protocol::keeper_of(layout, 20 + GetParam()));
+  owner.ail(Ailment::kHang);
+  run_for(19);
+  keeper.cut_power();
+  run_until_event("sick");
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, ASchemeThatBlowsUpWithinAStretchStopsTheJobWithItsSave) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload::without_reductions(64);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.settings.clear_save_every();
+    scenario.kernel_s.assign(scenario.workload.engine().tiling().tile_count(), 4e-4);
+    scenario.fabric.latency = 1e-4;
+    scenario.fabric.chunk_scale = 1;
+  };
+  begin(8);
+  const Step step = node(0).gauges().step + 40 + GetParam();
+  for (int number = 0; number < 8; ++number) {
+    machine(number).poison = [=](TileId, Step at) {
+      return at >= step + number / 3 ? std::optional(Ailment::kCrash) : std::nullopt;
+    };
+  }
+  run_until_event("failed");
+  EXPECT_LE(events("lost").size(), 1);
+  EXPECT_GE(history("checkpoint").back().step(), saved_step());
+  run_until([&] { return cluster().alive().empty(); });
+  for (Machine& machine : cluster().machines()) machine.poison = nullptr;
+  for (int number = 0; number < 4; ++number) start(number);
+  run_until_event("rollback");
+}
+
+// ---- Releases.
+
+TEST_P(LastCopy, LeaversDoNotTakeBothCopiesWhileSavesFail) {
+  adjust_ = [](Scenario& scenario) { scenario.shelf_bytes = 0; };
+  begin(6);
+  for (const int number : {0, 1}) node(number).scratch().set_full(true);
+  const Seconds began = cluster().now();
+  for (int number = 2; number < 6; ++number) node(number).demand_release(30);
+  run_until([&] { return is_gone(2) && is_gone(3) && is_gone(4) && is_gone(5); });
+  EXPECT_LT(cluster().now() - began, 30);
+  ASSERT_THAT(history("checkpoint"), SizeIs(::testing::Ge(1)));
+  EXPECT_GE(history("checkpoint").back().step(), saved_step());
+  for (Process* process : cluster().alive()) process->scratch().set_full(false);
+}
+
+TEST_P(LastCopy, ALeaverStaysWhileTheOtherHolderIsSilent) {
+  begin_slowly(5, 0, 1);
+  const Step saved = drain_until_saved({2, 3, 4});
+  fill_disk(10);
+  node(1).cut_power();
+  run_for(1);
+  for (const int number : {2, 3, 4}) node(number).demand_release(0);
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, ALossJustAfterAShortDeadlineCostsNoSave) {
+  begin_slowly(5, 0, 1);
+  const Step saved = drain_until_saved({2, 3, 4});
+  ask_for({2, 3, 4}, 0);
+  run_until([&] { return events("released").size() == 3; });
+  EXPECT_THAT(events("exposed"), SizeIs(1));
+  node(1).crash();
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, AShrinkToOneNodeWritesTheSaveFirst) {
+  begin(2, 1);
+  node(1).demand_release(120);
+  run_until([&] { return is_gone(1); });
+  const Step saved = saved_step();
+  node(0).crash();
+  start(0);
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, ALeaverGoesOnTimeThoughOutputHoldsSavesUp) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(64 << 10); };
+  begin(4);
+  fill_disk(60);
+  run_for(10);
+  const Seconds began = cluster().now();
+  node(3).demand_release(30);
+  run_until([&] { return is_gone(3); });
+  EXPECT_LT(cluster().now() - began, 30);
+  run_for(30);
+}
+
+// ---- Saves go on.
+
+TEST_P(LastCopy, SavesAndCheckpointsGoOnWhileTheLedgerHoldsUpARelease) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(5); };
+  begin(4);
+  node(GetParam() % 2).demand_release(120);
+  run_until_event(GetParam() < 2 ? "resize_begin" : "release_requested");
+  take_ledger_away(60);
+  run_for(20);
+  const auto [saves, checkpoints] = std::pair(events("saved").size(), events("checkpoint").size());
+  run_for(35);
+  EXPECT_GT(events("saved").size(), saves + 3);
+  EXPECT_GT(events("checkpoint").size(), checkpoints + 3);
+}
+
+// As soon as a drain has switched, the scheduler swaps another node, on short notice.
+TEST_P(LastCopy, DrainsInARowDoNotStarveSaves) {
+  begin_slowly(5, 60, 1);
+  const Seconds began = cluster().now();
+  for (int newest = 5; cluster().now() < began + 180; ++newest) {
+    start(newest);
+    node(newest == 5 ? 4 : newest - 1).demand_release(30);
+    run_until_event("switch");
+  }
+  EXPECT_GT(history("saved").back().t(), history("switch").front().t());
+}
+
+}  // namespace
+}  // namespace bellows::sim
