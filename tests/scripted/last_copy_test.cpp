@@ -29,7 +29,10 @@ class LastCopy : public Script {
     std::erase_if(all, [&](const wire::Event& event) { return event.event() != kind; });
     return all;
   }
-  Step saved_step() { return history("saved").back().step(); }
+  Step saved_step() {
+    const auto saves = history("saved");
+    return saves.empty() ? 0 : saves.back().step();
+  }
 
   void expect_no_rollback_behind(Step step) {
     for (const auto& rollback : history("rollback")) EXPECT_GE(rollback.step(), step);
@@ -147,23 +150,18 @@ TEST_P(LastCopy, ANodeThatHangsStaysIfTheOtherHolderHasJustDiedUnnoticed) {
 }
 
 TEST_P(LastCopy, ASchemeThatBlowsUpWithinAStretchStopsTheJobWithItsSave) {
-  adjust_ = [](Scenario& scenario) {
-    scenario.workload = Workload::without_reductions(64);
-    *scenario.settings.mutable_schema() = scenario.workload.schema();
-    scenario.settings.clear_save_every();
-    scenario.kernel_s.assign(scenario.workload.engine().tiling().tile_count(), 4e-4);
-    scenario.fabric.latency = 1e-4;
-    scenario.fabric.chunk_scale = 1;
-  };
-  begin(8);
-  const Step step = node(0).gauges().step + 40 + GetParam();
-  for (int number = 0; number < 8; ++number) {
+  begin(4);
+  run_for(0.4 * GetParam());
+  const Step step = node(0).gauges().step + 3;
+  for (int number = 0; number < 4; ++number) {
+    machine(number).steps_ahead = number;
     machine(number).poison = [=](TileId, Step at) {
-      return at >= step + number / 3 ? std::optional(Ailment::kCrash) : std::nullopt;
+      return at == step ? std::optional(Ailment::kCrash) : std::nullopt;
     };
   }
   run_until_event("failed");
   EXPECT_LE(events("lost").size(), 1);
+  ASSERT_THAT(history("checkpoint"), SizeIs(1));
   EXPECT_GE(history("checkpoint").back().step(), saved_step());
   run_until([&] { return cluster().alive().empty(); });
   for (Machine& machine : cluster().machines()) machine.poison = nullptr;
@@ -187,12 +185,16 @@ TEST_P(LastCopy, LeaversDoNotTakeBothCopiesWhileSavesFail) {
 }
 
 TEST_P(LastCopy, ALeaverStaysWhileTheOtherHolderIsSilent) {
-  begin_slowly(5, 0, 1);
+  adjust_ = [](Scenario& scenario) {
+    scenario.fabric.chunk_scale *= 20;
+    scenario.settings.set_release_within_s(2);
+  };
+  begin(5);
   const Step saved = drain_until_saved({2, 3, 4});
   fill_disk(10);
   node(1).cut_power();
   run_for(1);
-  for (const int number : {2, 3, 4}) node(number).demand_release(0);
+  for (const int number : {2, 3, 4}) node(number).demand_release(2);
   run_until_event("rollback");
   expect_no_rollback_behind(saved);
 }
@@ -220,7 +222,10 @@ TEST_P(LastCopy, AShrinkToOneNodeWritesTheSaveFirst) {
 }
 
 TEST_P(LastCopy, ALeaverGoesOnTimeThoughOutputHoldsSavesUp) {
-  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(64 << 10); };
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload.emit_in_each_superstep(64 << 10);
+    scenario.settings.set_release_within_s(30);
+  };
   begin(4);
   fill_disk(60);
   run_for(10);
@@ -252,10 +257,10 @@ TEST_P(LastCopy, DrainsInARowDoNotStarveSaves) {
   const Seconds began = cluster().now();
   for (int newest = 5; cluster().now() < began + 180; ++newest) {
     start(newest);
-    node(newest == 5 ? 4 : newest - 1).demand_release(30);
+    ask_for({newest - 1}, GetParam() < 2 ? 30 : 10);
     run_until_event("switch");
   }
-  EXPECT_GT(history("saved").back().t(), history("switch").front().t());
+  EXPECT_GT(saved_step(), history("switch").at(0).step());
 }
 
 }  // namespace

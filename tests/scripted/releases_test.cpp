@@ -226,5 +226,42 @@ TEST_P(Releases, ADeadlineIsKeptThoughSuperstepsSuddenlyGrowLong) {
   EXPECT_THAT(events("exposed"), IsEmpty());
 }
 
+class LastResort : public Releases {
+ protected:
+  LastResort() { checks_last_copy_ = true; }
+
+  /// Half of the time the coordinator is among the three.
+  void expect_three_back_in_time() {
+    const int first = GetParam() % 2;
+    const Seconds began = cluster().now();
+    for (int number = first; number < first + 3; ++number) node(number).demand_release(120);
+    run_until([&] { return is_gone(first) && is_gone(first + 1) && is_gone(first + 2); });
+    EXPECT_LT(cluster().now() - began, 120);
+    run_for(1);
+    EXPECT_THAT(events("released"), ::testing::SizeIs(3));
+    EXPECT_THAT(events("lost"), IsEmpty());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LastResort, ::testing::Range(0, 4));
+
+TEST_P(LastResort, LeaversGoOnTimeThoughNoSuperstepEnds) {
+  begin(5);
+  run_for(0.3 * GetParam());
+  auto& kernel_s = cluster().scenario().kernel_s;
+  const auto usual = kernel_s;
+  std::ranges::fill(kernel_s, 10);
+  run_for(2);
+  expect_three_back_in_time();
+  kernel_s = usual;
+  run_until_event("saved");
+}
+
+TEST_P(LastResort, LeaversGoOnTimeThoughTheirTilesCannotCross) {
+  adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 3 / 0.05; };
+  begin(4);
+  expect_three_back_in_time();
+  for (Seconds& each : cluster().scenario().kernel_s) each /= 10;  // The replay is a long one.
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -25,9 +25,8 @@ BUGS = {
     "a save reported with one copy": [
         (
             "protocol/coordinator/save/saver.cpp",
-            "if (tally.level() >= wire::SAVE_SAFE || one_copy_will_do_ == save.id()) "
-            "keep(tally.level());",
-            "keep(std::max(tally.level(), wire::SAVE_SAFE));",
+            "if (is_safe || one_copy_will_do_ == save.id()) return keep(tally.level());",
+            "return keep(std::max(tally.level(), wire::SAVE_SAFE));",
         )
     ],
     "no fencing of a deposed coordinator": [

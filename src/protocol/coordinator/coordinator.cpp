@@ -21,6 +21,7 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_checkpoint_s(order.checkpoint_s());
   if (order.has_snapshot_step()) next.set_snapshot_step(order.snapshot_step());
   next.set_saved_step(order.saved_step());
+  if (order.has_exposed_after()) next.set_exposed_after(order.exposed_after());
   next.set_checkpoint_step(order.checkpoint_step());
   next.set_checkpoint_was_lost(order.checkpoint_was_lost());
   if (order.has_checkpoint()) {
@@ -50,7 +51,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       demands_(office_, survey_, resizer_, deadline_),
       recovery_(office_, survey_, checkpointer_),
       last_copy_(office_, tree.contacts, recovery_),
-      releaser_(office_, saver_, checkpointer_, last_copy_),
+      releaser_(office_, saver_, checkpointer_, recovery_, last_copy_),
       detector_(office_, tree.contacts, recovery_, last_copy_, checkpointer_),
       desk_({office_, tree.contacts, survey_, detector_, resizer_.planning(), demands_,
              checkpointer_}) {

@@ -71,6 +71,7 @@ void Context::set_view(std::shared_ptr<const View> view) {
     fresh.set_serial(report_.serial());
     fresh.set_era(record().era());
     if (report_.has_leave_by()) fresh.set_leave_by(report_.leave_by());
+    fresh.set_asked_at(report_.asked_at());
     if (report_.has_fault()) *fresh.mutable_fault() = report_.fault();
     edit_report() = fresh;
   }

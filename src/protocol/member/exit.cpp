@@ -6,6 +6,7 @@ namespace bellows::protocol {
 
 void Exit::demand_release(Seconds within) {
   leave_by_ = std::min(leave_by_, context_.now() + within);
+  asked_at_ = std::min(asked_at_, context_.now());
 }
 
 void Exit::advance(bool is_coordinating, bool is_awaited) {
@@ -21,6 +22,7 @@ void Exit::advance(bool is_coordinating, bool is_awaited) {
   const Seconds deadline = context_.job_time() + leave_by_ - context_.now();
   if (!context_.report().has_leave_by() || deadline < context_.report().leave_by() - 1) {
     context_.edit_report().set_leave_by(deadline);
+    context_.edit_report().set_asked_at(deadline - (leave_by_ - asked_at_));
   }
 }
 

@@ -25,6 +25,7 @@ class Exit {
 
   Context& context_;
   Seconds leave_by_ = kNever;  ///< By this node's own clock.
+  Seconds asked_at_ = kNever;
 };
 
 }  // namespace bellows::protocol

@@ -113,6 +113,7 @@ class EvictionCheck : public Watcher {
              event.version() == written.version();
     };
     if (std::ranges::any_of(written.events(), is_loss)) return;
+    if (is_last_resort(before, written)) return;
     // A node that could have been evicted at once first hands over the save.
     const auto is_put_off = [&](const wire::Event& event) {
       if (event.event() != "last_copy" || event.version() != written.version()) return false;

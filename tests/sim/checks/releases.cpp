@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/core/view.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -102,6 +103,7 @@ class ReleaseCheck : public Watcher {
         if (member.deadline() <= written.written_at() + kExitMargin) may_be_exposed_ = true;
       }
     }
+    may_be_exposed_ = may_be_exposed_ || is_last_resort(before, written);
     // While the ledger is away, a deadline can be set and fall due between two records.
     for (const wire::Event& event : written.events()) {
       if (event.has_deadline() && event.deadline() <= written.written_at() + kExitMargin)
@@ -186,6 +188,18 @@ class ReleaseCheck : public Watcher {
 };
 
 }  // namespace
+
+bool is_last_resort(const wire::Record& before, const wire::Record& written) {
+  constexpr Seconds kMargin = 2;
+  const auto is_let_go = [&](const wire::Member& member) {
+    const auto* now = protocol::find_member(written, member.info().id());
+    const auto why = protocol::why_departed(written, member.info().id());
+    return member.working() && member.has_deadline() &&
+           written.written_at() >= member.last_deadline() - kMargin &&
+           (now != nullptr ? !now->working() : why == wire::Departure::RELEASED);
+  };
+  return written.era() > before.era() && std::ranges::any_of(before.members(), is_let_go);
+}
 
 std::unique_ptr<Watcher> check_releases(Cluster& cluster, const DrainClock& drains) {
   return std::make_unique<ReleaseCheck>(cluster, drains);

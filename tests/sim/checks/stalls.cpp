@@ -27,6 +27,8 @@ class StallCheck : public Watcher {
   void on_record(const wire::Record& before, const wire::Record& written) override {
     if (written.state() != wire::RUNNING) last_end_.reset();
     if (excused_) return;
+    // Only the wire may force that, as only the wire could excuse a late release.
+    if (is_last_resort(before, written) && drains_.soonest() > cluster_.now()) resuming_ = true;
     baseline_.on_record(written);
     if (written.layout().number() != before.layout().number()) on_commit(written);
     for (const wire::Member& member : written.members()) {

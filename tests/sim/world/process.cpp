@@ -401,7 +401,7 @@ bool Process::begin_kernel(const protocol::Task& task) {
   if (machine_.poison && !ailment_) ailment_ = machine_.poison(*task.tile, gauges().step + 1);
   if (!ailment_ || stuck_ != nullptr) return true;
   stuck_ = &task;
-  kernels_.back().step = gauges().step + 1;
+  kernels_.back().step = gauges().step + 1 + machine_.steps_ahead;
   log(fmt::format("its kernel for tile {} never ends", *task.tile));
   return false;
 }

@@ -184,7 +184,7 @@ bool Detector::may_put_out(NodeId node) {
   recovery_.write_save_first(node);
   is_anyone_kept_ = true;
   stuck_since_ = std::max(std::min(stuck_since_, context.now()), contacts_.running_since());
-  return cases_.empty() && context.due(stuck_since_ + tuning::kWaitForLastCopy);
+  return cases_.empty() && context.has_passed(stuck_since_ + tuning::kWaitForLastCopy);
 }
 
 /// A recovery waits for every working member, and one whose link crawls may not even hear of it, or

@@ -50,17 +50,21 @@ bool LastCopy::is_safe_without(NodeId node) const {
   return is_safe_with([node](NodeId other) { return other != node; });
 }
 
-LastCopy::Verdict LastCopy::judge(NodeId node) {
-  if (!find_member(office_.draft(), node)->working()) return Verdict::kMayGo;
-  if (!is_safe_without(node)) return Verdict::kMustStay;
+LastCopy::Verdict LastCopy::judge(const std::vector<NodeId>& going) {
   auto& context = office_.context;
+  std::unordered_set<NodeId> workers;
+  for (const NodeId node : going) {
+    if (find_member(office_.draft(), node)->working()) workers.insert(node);
+  }
+  if (workers.empty()) return Verdict::kMayGo;
+  const auto stays = [&](NodeId node) { return !workers.contains(node); };
+  if (!is_safe_with(stays)) return Verdict::kMustStay;
   // Over a link that crawls, nobody can be asked.
-  if (node == context.self() && !context.report().crawl().empty()) return Verdict::kMayGo;
+  if (!stays(context.self()) && !context.report().crawl().empty()) return Verdict::kMayGo;
   const Seconds since = context.now() - tuning::kProbePatience;
-  const auto is_there = [&](NodeId other) {
-    if (other == node) return false;
-    return other == context.self() ||
-           (contacts_.heard_at(other) >= since && !contacts_.is_gone(other));
+  const auto is_there = [&](NodeId node) {
+    const bool is_heard = contacts_.heard_at(node) >= since && !contacts_.is_gone(node);
+    return stays(node) && (node == context.self() || is_heard);
   };
   if (is_safe_with(is_there)) return Verdict::kMayGo;
   ask_everyone(context.now() - tuning::kProbeInterval);

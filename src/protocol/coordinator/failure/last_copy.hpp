@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 #include <tuple>
+#include <vector>
 
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/office/office.hpp"
@@ -33,7 +34,8 @@ class LastCopy {
 
   /// The same, but a holder counts only if it has just been heard: it may have died unnoticed. To
   /// be called again until it has.
-  Verdict judge(NodeId node);
+  Verdict judge(const std::vector<NodeId>& going);
+  Verdict judge(NodeId node) { return judge(std::vector{node}); }
 
   /// Pings the working members that have not answered since then, but not too often.
   void ask_everyone(Seconds since);

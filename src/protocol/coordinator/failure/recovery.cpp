@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
+#include "protocol/coordinator/office/succession.hpp"
 #include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {
@@ -147,6 +148,12 @@ bool Recovery::can_do_without(const wire::Member& member) const {
                               [&](auto layout) { return office_.may_be_in(layout, node); });
 }
 
+/// A leaver that coordinates can hand over now, or else only once the job runs again.
+bool Recovery::is_about_to_hand_over() const {
+  const auto& self = *find_member(office_.draft(), office_.context.self());
+  return self.has_deadline() && !self.working() && choose_successor(office_) != nullptr;
+}
+
 bool Recovery::has_stock() const {
   return std::ranges::all_of(office_.draft().members(), [&](const wire::Member& member) {
     return !member.working() || office_.report_of(member.info().id()).has_inventory();
@@ -185,7 +192,7 @@ void Recovery::review() {
     return begin("the save has been written");
   }
   if (record.has_restore()) return check_restore();
-  if (busy_ || !office_.scribe.is_settled()) return;
+  if (busy_ || !office_.scribe.is_settled() || is_about_to_hand_over()) return;
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
   if (!has_stock() || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);

@@ -72,6 +72,7 @@ class Recovery {
   };
 
   bool should_write_first(const wire::Restore& restore) const;
+  bool is_about_to_hand_over() const;
   void start_when_enough_have_joined();
   bool enlist_everyone();
   void check_restore();

@@ -63,7 +63,7 @@ void Demands::grant(wire::Receipt receipt, Seconds deadline) {
     event.set_request(receipt.request());
     event.set_id(receipt.ids(i));
     event.set_deadline(deadline);
-    mark(receipt.ids(i), deadline, receipt.at() + release_within(office_.context.settings()));
+    mark(receipt.ids(i), deadline, receipt.at());
   }
   office_.changes.keep(std::move(receipt));
 }
@@ -76,7 +76,7 @@ void Demands::recall(const std::vector<wire::Event>& events) {
     receipt.add_names(granted.node());
     receipt.add_ids(granted.id());
     office_.changes.keep(receipt);
-    mark(granted.id(), granted.deadline());
+    mark(granted.id(), granted.deadline(), granted.t());
   }
 }
 
@@ -123,32 +123,34 @@ wire::Receipt Demands::choose(const wire::Request::Release& release) const {
 void Demands::review() {
   for (const auto& member : office_.context.record().members()) {
     const auto& report = office_.report_of(member.info().id());
-    if (report.has_leave_by()) mark(member.info().id(), report.leave_by());
+    if (report.has_leave_by()) mark(member.info().id(), report.leave_by(), report.asked_at());
   }
   for (const auto& retirement : office_.draft().retirements()) {
     if (retirement.how() == wire::Retirement::DRAIN)
-      set_deadline(retirement.id(), retirement.at() + release_within(office_.context.settings()));
+      set_deadline(retirement.id(), retirement.at() + release_within(office_.context.settings()),
+                   retirement.at());
   }
   review_queue();
 }
 
-void Demands::mark(NodeId node, Seconds deadline, Seconds may_stay_until) {
+void Demands::mark(NodeId node, Seconds deadline, Seconds asked_at) {
   const auto* member = find_member(office_.draft(), node);
   if (member == nullptr) return;
   const bool is_new = !is_wanted_back(office_.draft(), *member);
-  set_deadline(node, deadline, may_stay_until);
+  set_deadline(node, deadline, asked_at);
   if (!is_new) return;
   note_wanted_back(office_, node);
   office_.changes.announce("release_requested", *member);
 }
 
-void Demands::set_deadline(NodeId node, Seconds deadline, Seconds may_stay_until) {
+void Demands::set_deadline(NodeId node, Seconds deadline, Seconds asked_at) {
   const auto* known = find_member(office_.draft(), node);
   if (known == nullptr || (known->has_deadline() && known->deadline() <= deadline)) return;
   const bool is_new = !known->has_deadline();
   const bool was_draining = is_draining(*known);
   const bool queues = is_new && can_queue(*known, deadline);
-  office_.changes.set_deadline(node, deadline, std::max(deadline, may_stay_until), queues);
+  const Seconds last = std::max(deadline, asked_at + release_within(office_.context.settings()));
+  office_.changes.set_deadline(node, deadline, last, queues);
   if (queues) return;
   deadline_.leavers_changed();
   if (was_draining) return;

@@ -33,9 +33,8 @@ class Demands {
  private:
   wire::Receipt choose(const wire::Request::Release& release) const;
   void grant(wire::Receipt receipt, Seconds deadline);
-  /// For the sake of the save, the node may be kept past its deadline until `may_stay_until`.
-  void mark(NodeId node, Seconds deadline, Seconds may_stay_until = 0);
-  void set_deadline(NodeId node, Seconds deadline, Seconds may_stay_until = 0);
+  void mark(NodeId node, Seconds deadline, Seconds asked_at);
+  void set_deadline(NodeId node, Seconds deadline, Seconds asked_at);
   bool can_queue(const wire::Member& leaver, Seconds deadline) const;
   bool can_wait_until(Seconds deadline);
   void review_queue();

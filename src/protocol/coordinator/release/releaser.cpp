@@ -10,8 +10,6 @@
 namespace bellows::protocol {
 
 void Releaser::review() {
-  // The job is writing its last save to disk, and then lets every node go.
-  if (office_.draft().has_halt()) return;
   std::vector<NodeId> leavers;
   for (const auto& member : office_.draft().members()) {
     if (member.has_deadline()) leavers.push_back(member.info().id());
@@ -22,6 +20,7 @@ void Releaser::review() {
     if (may_go(member)) release(member);
   }
   write_save_if_at_risk();
+  go_on_without_the_late();
 }
 
 void Releaser::release(const wire::Member& leaver) {
@@ -32,7 +31,11 @@ void Releaser::release(const wire::Member& leaver) {
     saver_.report_if_exposed(office_.order().kept());
     office_.changes.vouch_for_save(office_.order().kept().step());
   }
-  if (leaves_tree_first(leaver)) return;
+  if (!leaves_tree_first(leaver)) dismiss(leaver);
+}
+
+void Releaser::dismiss(const wire::Member& leaver) {
+  const NodeId node = leaver.info().id();
   // A sick node that nobody asked for must not exit as if all were well.
   const bool is_released = is_wanted_back(office_.draft(), leaver);
   office_.changes.announce(is_released ? "released" : "lost", leaver);
@@ -42,18 +45,61 @@ void Releaser::release(const wire::Member& leaver) {
 /// If a leaver may have to go before the save has two copies elsewhere, the disk takes its place.
 void Releaser::write_save_if_at_risk() {
   const auto& order = office_.order();
-  if (!office_.is_running() || !order.has_kept() || office_.is_save_on_disk()) return;
+  if (!office_.is_running() || order.kept().step() <= order.checkpoint_step()) return;
   if (office_.is_ending() || office_.draft().restore().packed()) return;
   Seconds deadline = kNever;
+  Seconds last_deadline = kNever;
   for (const auto& member : office_.draft().members()) {
-    if (member.working() && member.has_deadline()) deadline = std::min(deadline, member.deadline());
+    if (!member.working() || !member.has_deadline()) continue;
+    deadline = std::min(deadline, member.deadline());
+    if (may_own_tiles(member)) last_deadline = std::min(last_deadline, member.last_deadline());
   }
   if (deadline == kNever) return;
+  const Seconds now = office_.context.job_time();
+  const bool may_be_late =
+      now > last_deadline - tuning::kTimeInHand * release_within(office_.context.settings());
   const auto next = next_layout(office_.context.record()).number();
   const bool ends_on_one_node = saver_.awaits_checkpoint(next) && !saver_.awaits_second_node(next);
-  if (!order.hurry() && !saver_.is_stuck() && !ends_on_one_node) return;
-  const Seconds left = deadline - office_.context.job_time();
-  checkpointer_.write_kept(std::max(tuning::kExitMargin, tuning::kTimeInHand * left));
+  const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node;
+  if (may_be_late || (is_at_risk && !office_.is_save_on_disk()))
+    checkpointer_.write_kept(std::max(tuning::kExitMargin, tuning::kTimeInHand * (deadline - now)));
+}
+
+bool Releaser::may_own_tiles(const wire::Member& member) const {
+  return !office_.is_running() || office_.draft().restore().packed() ||
+         office_.may_be_in(office_.order().cursor().layout(), member.info().id());
+}
+
+/// The last resort, which needs no superstep. A leaver that is about to be killed with its tiles is
+/// released instead, and the job goes on from its last save. All who are due go or none does, since
+/// a new era would not help those that had to stay.
+void Releaser::go_on_without_the_late() {
+  if (office_.scribe.is_ledger_away()) return;
+  const auto& order = office_.order();
+  const Seconds soon = office_.context.job_time() + 2 * tuning::kExitMargin;
+  std::vector<NodeId> due;
+  bool is_anyone_late = false;
+  for (const auto& member : office_.draft().members()) {
+    if (!member.working() || !is_wanted_back(office_.draft(), member)) continue;
+    if (member.last_deadline() > soon + tuning::kExitMargin) continue;
+    due.push_back(member.info().id());
+    is_anyone_late = is_anyone_late || (member.last_deadline() <= soon && may_own_tiles(member));
+  }
+  // Without saves, or with one that only its owners have, far more than minutes could be lost.
+  const bool is_bounded =
+      office_.are_saves_on() &&
+      order.kept().step() <= std::max(office_.saved_step, order.checkpoint_step());
+  if (!is_anyone_late || !is_bounded || last_copy_.judge(due) != LastCopy::Verdict::kMayGo) return;
+  if (office_.saved_step > 0) saver_.report_exposed(office_.saved_step);
+  if (office_.draft().has_restore()) recovery_.begin("a leaver's deadline has come");
+  office_.changes.announce("warning").set_why(
+      "a deadline has come before the leavers' tiles could be moved, so the job lets them go, and "
+      "goes back to its last save");
+  for (const NodeId node : due) {
+    // A coordinator goes once it has handed over.
+    node == office_.context.self() ? office_.changes.set_working(node, false)
+                                   : dismiss(*find_member(office_.draft(), node));
+  }
 }
 
 /// A machine may be switched off the moment that it is reported released, and its parent would wait
@@ -78,6 +124,8 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (node == office_.context.self()) return false;
   if (!leaver.working()) return !leaver.queued() || !receives_in_drain(office_.draft(), node);
+  // The job is writing its last save to disk, and then lets every node go.
+  if (office_.draft().has_halt()) return false;
   // A second node may be about to fail as the first did, and the job then needs every copy.
   const auto is_open = [](const auto& one) { return one.has_on_trial() && one.was_working(); };
   const bool has_time = office_.context.job_time() < leaver.deadline() - office_.last_moments();

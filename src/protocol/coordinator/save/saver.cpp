@@ -110,7 +110,7 @@ void Saver::progressed(const wire::SaveTally& tally) {
     if (is_safe || one_copy_will_do_ == save.id()) return keep(tally.level());
     if (office_.order().hurry()) vouch_for(save);
   } else if (tally.level() == wire::SAVE_WHOLE) {
-    if (office_.order().kept().level() < wire::SAVE_SAFE) report_saved(save);
+    if (office_.order().kept().level() < wire::SAVE_SAFE) became_safe(save);
     office_.edit_order().mutable_kept()->set_level(wire::SAVE_WHOLE);
     drop();
   }
@@ -131,11 +131,8 @@ void Saver::vouch_for(const wire::SaveOrder& save) {
 void Saver::keep(wire::SaveLevel level) {
   auto save = office_.order().save();
   save.set_level(level);
-  if (level >= wire::SAVE_SAFE) report_saved(save);
+  if (level >= wire::SAVE_SAFE) became_safe(save);
   failures_ = 0;
-  if (!save.repair()) budget_.succeeded();
-  gives_way_since_ = kNever;
-  given_up_for_drains_ = 0;
   BELLOWS_CHECK(!keeping_ && save.has_cursor() && save.replicate());
   keeping_ = true;
   const auto replace_kept = [this, save] {
@@ -193,7 +190,10 @@ bool Saver::is_last_chance_to_save(Seconds deadline) const {
   return office_.context.job_time() + needed >= deadline;
 }
 
-void Saver::report_saved(const wire::SaveOrder& save) {
+void Saver::became_safe(const wire::SaveOrder& save) {
+  if (!save.repair()) budget_.succeeded();
+  gives_way_since_ = kNever;
+  given_up_for_drains_ = 0;
   if (!is_on_two_nodes(save.layout()) || save.step() <= office_.saved_step) return;
   BELLOWS_CHECK(save.has_cursor() && save.layout() <= office_.order().cursor().layout());
   office_.saved_step = save.step();
@@ -221,15 +221,19 @@ void Saver::do_without(NodeId leaver) {
 
 bool Saver::report_if_exposed(const wire::SaveOrder& save) {
   if (save.level() >= wire::SAVE_SAFE && is_on_two_nodes(save.layout())) return false;
+  return report_exposed(save.step());
+}
+
+bool Saver::report_exposed(Step step) {
   if (is_known_to_be_exposed()) return false;
   office_.edit_order().set_exposed_after(office_.saved_step);
-  office_.changes.announce("exposed").set_step(save.step());
+  office_.changes.announce("exposed").set_step(step);
   return true;
 }
 
 void Saver::drop() {
   const auto& save = office_.order().save();
-  if (save.replicate() && !is_kept(save) && gives_way_since_ != kNever) ++given_up_for_drains_;
+  if (save.replicate() && gives_way_since_ != kNever) ++given_up_for_drains_;
   checkpointer_.save_dropped(save);
   office_.edit_order().clear_save();
   is_held_up_ = false;

@@ -34,6 +34,7 @@ class Saver {
   bool is_stuck() const { return failures_ > 0 || is_held_up_; }
   /// If a tile of this save has one copy only, says so, once for each save that was reported.
   bool report_if_exposed(const wire::SaveOrder& save);
+  bool report_exposed(Step step);
 
   /// The layout has one node, and another has joined that could take over the leavers' copies.
   bool awaits_second_node(std::uint64_t layout) const;
@@ -56,7 +57,7 @@ class Saver {
   void progressed(const wire::SaveTally& tally);
   void vouch_for(const wire::SaveOrder& save);
   void keep(wire::SaveLevel level);
-  void report_saved(const wire::SaveOrder& save);
+  void became_safe(const wire::SaveOrder& save);
   bool is_on_two_nodes(std::uint64_t layout) const;
   bool is_known_to_be_exposed() const;
   bool would_expose_needlessly(std::uint64_t layout) const;
@@ -94,7 +95,7 @@ class Saver {
   Seconds retry_at_ = 0;
   std::uint64_t failed_ = 0;          ///< The last save that did.
   int failures_ = 0;                  ///< Since a save last succeeded.
-  Seconds gives_way_since_ = kNever;  ///< To drains, since a save was last kept.
+  Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
   int given_up_for_drains_ = 0;
   std::optional<std::uint64_t> final_digest_;
 };
