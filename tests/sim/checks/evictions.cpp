@@ -108,6 +108,8 @@ class EvictionCheck : public Watcher {
       return cluster_.process(member.info().id()).is_sick();
     };
     if (written.has_halt() && std::ranges::any_of(before.members(), is_sick)) return;
+    // Or because its snapshots have failed for minutes, and still do.
+    if (written.has_halt() && does_disk_fail()) return;
     const auto is_loss = [&](const wire::Event& event) {
       return (event.event() == "lost" || event.event() == "set_aside") &&
              event.version() == written.version();
@@ -131,6 +133,11 @@ class EvictionCheck : public Watcher {
     cluster_.fail("evictions: the job rolled back, and nobody was lost");
   }
 
+  bool does_disk_fail() {
+    const auto is_cut_off = [](const Machine& it) { return it.mount.kind != MountHealth::kWell; };
+    return cluster_.job_volume()->is_full() || std::ranges::any_of(cluster_.machines(), is_cut_off);
+  }
+
   bool healthy(NodeId id) {
     const Process& process = cluster_.process(id);
     const auto suspect = suspect_until_.find(&process.machine());
@@ -148,6 +155,7 @@ class EvictionCheck : public Watcher {
   bool verdicts_may_lapse_ = false;
   Seconds may_halt_until_ = 0;
   bool has_halted_ = false;
+  bool was_halt_called_for_ = false;
 };
 
 }  // namespace
