@@ -155,7 +155,6 @@ class EvictionCheck : public Watcher {
   bool verdicts_may_lapse_ = false;
   Seconds may_halt_until_ = 0;
   bool has_halted_ = false;
-  bool was_halt_called_for_ = false;
 };
 
 }  // namespace
