@@ -116,6 +116,10 @@ Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings, con
 
 Etcd::~Etcd() = default;
 
+void Etcd::hurry() {
+  gateway_->hurry();
+}
+
 std::optional<Entry> Etcd::read() {
   auto stored = ask(*gateway_, "/v3/kv/range", all_keys(prefix_), error_,
                     [&](const json& answer) { return entry_in(answer, prefix_); });

@@ -45,6 +45,9 @@ class Etcd {
   /// Deletes the entry from a site's etcd, as far as that answers. For a job that is over.
   void erase();
 
+  /// As Gateway::hurry().
+  void hurry();
+
   /// Why the last call gave nothing, in one line.
   const std::string& error() const { return error_; }
 

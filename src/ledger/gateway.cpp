@@ -101,7 +101,8 @@ std::optional<nlohmann::json> Gateway::call(const std::string& path,
   if (endpoints_.empty()) error_ = "the job has no ledger; start one with `bellows ledger`";
 
   const std::string body = request.dump();
-  const Seconds give_up = steady_seconds() + kNoNewAttemptAfter;
+  const Seconds give_up =
+      steady_seconds() + kNoNewAttemptAfter - (is_hurried_ ? kAttemptMilliseconds / 1000.0 : 0);
   for (std::size_t tried = 0; tried < endpoints_.size(); ++tried) {
     if (auto answer = post(endpoints_[current_ % endpoints_.size()], path, body)) return answer;
     ++current_;

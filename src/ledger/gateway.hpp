@@ -39,6 +39,9 @@ class Gateway {
   /// Tries the members in turn for a few seconds, so a request must be safe to repeat.
   std::optional<nlohmann::json> call(const std::string& path, const nlohmann::json& request);
 
+  /// From now on a call waits for no more than two members. The next call tries the others first.
+  void hurry() { is_hurried_ = true; }
+
   /// Of the member that answered the last call.
   std::string endpoint() const;
 
@@ -57,6 +60,7 @@ class Gateway {
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
   std::vector<std::string> endpoints_;
   std::size_t current_ = 0;
+  bool is_hurried_ = false;
   std::string error_;
 };
 

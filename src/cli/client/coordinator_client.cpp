@@ -38,7 +38,9 @@ wire::Peer peer_of(const wire::Member& member) {
 CoordinatorClient::CoordinatorClient(const Job& job)
     : job_(job),
       client_(net::load_credentials(job.path), job.settings),
-      etcd_(job.path, job.settings) {}
+      etcd_(job.path, job.settings) {
+  etcd_.hurry();  // `status` has 5 s, and two silent members of three are no ledger anyway.
+}
 
 std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
   if (job_.is_copy && !job_.final_status()) {
@@ -61,6 +63,13 @@ std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
   return std::nullopt;
 }
 
+std::optional<wire::Reply> CoordinatorClient::follow_up(const wire::Reply& release) {
+  wire::Request request;
+  request.set_id(release.id());
+  request.mutable_release();
+  return ask_once(request, kAskTimeout);
+}
+
 /// A release is not sent until a live coordinator is found, so it is known when it was first heard.
 bool CoordinatorClient::address(wire::Request& request) {
   if (!request.has_release() || request.release().first_term() != 0) return true;
@@ -70,6 +79,7 @@ bool CoordinatorClient::address(wire::Request& request) {
 }
 
 std::optional<wire::JobStatus> CoordinatorClient::status(Seconds patience, bool with_layout) {
+  was_ledger_away_ = false;
   const Seconds deadline = steady_seconds() + patience;
   const Seconds timeout = with_layout ? 3 * kAskTimeout : kAskTimeout;
   while (true) {
@@ -88,6 +98,7 @@ std::optional<wire::JobStatus> CoordinatorClient::glance() {
 
 std::optional<wire::Record> CoordinatorClient::read_record() {
   const auto entry = job_.is_copy ? std::nullopt : etcd_.read();
+  was_ledger_away_ = !entry;
   if (!entry) return std::nullopt;
   return entry->stamp.empty() ? wire::Record() : wire::unpack_record(entry->value);
 }

@@ -23,6 +23,9 @@ class CoordinatorClient {
   /// if the job ends first. Throws Error if the request is refused, or no coordinator is found.
   std::optional<wire::Reply> request(wire::Request request);
 
+  /// One try to learn how the release that gave this reply stands now. It releases nobody.
+  std::optional<wire::Reply> follow_up(const wire::Reply& release);
+
   /// From the coordinator, or as the job left it at its end. Nothing if neither is had in time.
   std::optional<wire::JobStatus> status(Seconds patience, bool with_layout = false);
 
@@ -32,6 +35,9 @@ class CoordinatorClient {
   /// What the ledger holds now: an empty record before any node has joined, and nothing if it
   /// does not answer.
   std::optional<wire::Record> read_record();
+
+  /// After status(): whether it has just waited for the ledger in vain.
+  bool was_ledger_away() const { return was_ledger_away_; }
 
   /// Tries a few of the record's members, spread over the tree.
   bool any_member_answers(const wire::Record& record);
@@ -53,6 +59,7 @@ class CoordinatorClient {
   const Job& job_;
   net::Client client_;
   ledger::Etcd etcd_;
+  bool was_ledger_away_ = false;
   std::uint64_t term_ = 0;
   std::optional<wire::Peer> peer_;
 };

@@ -9,9 +9,25 @@
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/history/history.hpp"
+#include "store/history/history_reader.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
+namespace {
+
+constexpr const char* kCancelledMark = "cancelled";
+
+wire::JobStatus status_when_cancelled(store::Disk& disk) {
+  const store::Summary history = store::summarise(disk);
+  wire::JobStatus status;
+  status.set_state(wire::FAILED);
+  status.set_outcome(wire::kCancelled);
+  status.set_step(history.last_step.value_or(0));
+  status.set_checkpoint_step(history.checkpoint);
+  return status;
+}
+
+}  // namespace
 
 Job Job::open(const std::string& folder) {
   if (access(folder.c_str(), R_OK | X_OK) != 0 && errno == EACCES) {
@@ -44,6 +60,7 @@ Job Job::open_to_run(const std::string& folder) {
 
 std::optional<wire::JobStatus> Job::final_status() const {
   auto last = store::read_final_status(*disk);
+  if ((!last || !is_over(*last)) && disk->size(kCancelledMark)) return status_when_cancelled(*disk);
   if (!last || is_cancelled(*last) || !has_untold_amendment()) return last;
   // An amended job that had finished or failed is like one that a user has suspended.
   last->set_state(wire::SUSPENDED);
@@ -51,6 +68,11 @@ std::optional<wire::JobStatus> Job::final_status() const {
   last->set_checkpoint_step(settings.amended_step());
   last->clear_needs_mending();
   return last;
+}
+
+void Job::mark_cancelled() const {
+  disk->create(kCancelledMark);
+  disk->sync_folder("");
 }
 
 std::string Job::untold_amendment_path() const {

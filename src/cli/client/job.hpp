@@ -26,6 +26,9 @@ struct Job {
   /// The status that the job left, if it has ended or is suspended.
   std::optional<wire::JobStatus> final_status() const;
 
+  /// Ends a job that has no node, with an empty file: for a disk that is too full for its history.
+  void mark_cancelled() const;
+
   /// A file that says what the last amendment changed. It is there from before the settings name
   /// the new program until the rest of JOB has been told. No node starts meanwhile.
   std::string untold_amendment_path() const;

@@ -81,7 +81,7 @@ Sighting look_at(const Job& job, CoordinatorClient& coordinator) {
   if (auto status = coordinator.status(kPatience)) {
     return {.status = *status, .nodes_answer = !has_ended(*status)};
   }
-  const auto record = coordinator.read_record();
+  const auto record = coordinator.was_ledger_away() ? std::nullopt : coordinator.read_record();
   const bool nodes_answer = record && coordinator.any_member_answers(*record);
   Sighting sighting{piece_together(store::summarise(*job.disk), record), "", nodes_answer};
   sighting.note = note_on(job, sighting);

@@ -43,7 +43,8 @@ class Supervisor {
   void watch();
   void tell_events();
   void tell_progress();
-  void look_after_processes();
+  void look_after_processes(const node::Options& node);
+  void replace(const Crew::Exit& exit, const node::Options& node);
   void give_up_if_deserted();
 
   const Job& job_;
@@ -56,6 +57,7 @@ class Supervisor {
   bool has_other_nodes_ = false;  ///< Than the crew's, when the coordinator last answered.
   bool is_blind_ = false;         ///< JOB could not be read just now.
   std::optional<wire::JobStatus> last_;
+  std::uint32_t replaced_ = 0;
   Seconds asked_at_ = 0;
   Seconds alive_at_ = 0;
   std::string last_complaint_;
@@ -77,7 +79,7 @@ wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const nod
     if (stop_signal() != 0) {
       throw Error("interrupted; resume from the last checkpoint with {}", job_.resume_command());
     }
-    look_after_processes();
+    look_after_processes(node);
     give_up_if_deserted();
     sleep_for(kPollGap);
   }
@@ -110,24 +112,38 @@ void Supervisor::tell_progress() {
   asked_at_ = steady_seconds();
   if (!status) return;
   alive_at_ = asked_at_;
+  // The history may be unable to say so.
+  if (status->state() == wire::RUNNING) has_its_nodes_ = true;
   has_other_nodes_ = std::ranges::any_of(status->nodes(), [this](const wire::NodeStatus& node) {
     return !crew_.includes(static_cast<pid_t>(node.info().pid()));
   });
   if (!has_ended(*status)) screen_.show_progress(*status);
 }
 
-void Supervisor::look_after_processes() {
-  for (const auto& [name, complaint] : crew_.take_roll()) {
+void Supervisor::look_after_processes(const node::Options& node) {
+  for (const Crew::Exit& exit : crew_.take_roll()) {
     watch();
     if (last_) return;
-    last_complaint_ = fmt::format(" ({} said: {})", name, complaint);
-    // The job would wait for ever for its full count.
-    if (!has_its_nodes_ && !is_blind_) throw Error("{} could not start: {}", name, complaint);
-    screen_.say(fmt::format("warning: {} exited: {}", name, complaint));
+    if (!has_its_nodes_ && !is_blind_) {
+      replace(exit, node);
+    } else if (!exit.was_killed) {
+      last_complaint_ = fmt::format(" ({} said: {})", exit.name, exit.complaint);
+      screen_.say(fmt::format("warning: {} exited: {}", exit.name, exit.complaint));
+    }
   }
   if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) {
     screen_.say("warning: " + *news);
   }
+}
+
+/// A job that is starting would wait for ever for its full count. One whose nodes are killed again
+/// and again, for want of memory say, cannot start.
+void Supervisor::replace(const Crew::Exit& exit, const node::Options& node) {
+  if (!exit.was_killed || replaced_++ == job_.settings.nodes())
+    throw Error("{} could not start: {}", exit.name, exit.complaint);
+  screen_.say(fmt::format("warning: {} died as it started ({}), and is replaced", exit.name,
+                          exit.complaint));
+  crew_.start(reserve_names(job_, 1), node);
 }
 
 void Supervisor::give_up_if_deserted() {

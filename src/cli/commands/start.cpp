@@ -23,11 +23,12 @@ namespace {
 constexpr Seconds kLedgerPatience = 5;
 constexpr Seconds kLedgerPollGap = 0.25;
 
-bool is_known_to_be_over(const Job& job) try {
-  const auto last = job.final_status();
-  return last && is_over(*last);
+/// Nothing unless the job is known to be over.
+std::optional<wire::JobStatus> end_of(const Job& job) try {
+  auto last = job.final_status();
+  return last && is_over(*last) ? last : std::nullopt;
 } catch (const Error&) {
-  return false;  // The job needs its ledger most when its disk fails.
+  return std::nullopt;  // The job needs its ledger most when its disk fails.
 }
 
 // Equal nodes get equal shares of the grid, which is what a user who adds some expects.
@@ -105,14 +106,15 @@ void serve_ledger(const Job& job, ledger::MemberOptions options) {
   }
   job.check_format();
   catch_stop_signals();
-  // One that is started for a job that is over already is wanted for what comes next.
-  bool has_served = !is_known_to_be_over(job);
+  // One that is started for a job that is over already is wanted for the amendment that comes next.
+  const auto found = end_of(job);
+  bool has_served = !found || is_cancelled(*found);
   LocalLedger member(job, std::move(options), "");
   if (stop_signal() != 0) return;
   print_line(fmt::format("the ledger of {} is at {}", job.name, member.endpoint()));
   for (; stop_signal() == 0; sleep_for(kLedgerPollGap)) {
     if (const auto news = member.revive()) print_line("warning: " + *news);
-    const bool over = is_known_to_be_over(job);
+    const bool over = end_of(job).has_value();
     if (over && has_served) return print_line("the job is over, and needs no ledger any more");
     has_served = has_served || !over;
   }

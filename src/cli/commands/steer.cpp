@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/sighting.hpp"
+#include "cli/client/writer.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
@@ -62,6 +64,22 @@ void print_release(const wire::Reply& reply, bool json) {
   if (!reply.warning().empty()) print_line("warning: " + reply.warning());
 }
 
+/// The leavers that `status` no longer lists, and whether each was released.
+std::map<std::string, bool> ask_who_has_gone(CoordinatorClient& coordinator,
+                                             const wire::Reply& release,
+                                             const wire::JobStatus& status) {
+  std::set<NodeId> absent(release.ids().begin(), release.ids().end());
+  for (const wire::NodeStatus& node : status.nodes()) absent.erase(node.info().id());
+  const auto now = absent.empty() ? std::nullopt : coordinator.follow_up(release);
+  std::map<std::string, bool> gone;
+  for (int index = 0; now && index < now->ids_size(); ++index) {
+    const std::string& name = now->names(index);
+    if (absent.contains(now->ids(index)))
+      gone[name] = std::ranges::count(now->released(), name) > 0;
+  }
+  return gone;
+}
+
 void wait_for_leavers(const Job& job, CoordinatorClient& coordinator, store::HistoryReader& history,
                       const wire::Reply& reply) {
   std::set<std::string> leavers(reply.names().begin(), reply.names().end());
@@ -72,10 +90,16 @@ void wait_for_leavers(const Job& job, CoordinatorClient& coordinator, store::His
     if (event.event() == "lost" && leavers.erase(event.node()) > 0) lost.push_back(event.node());
   };
   std::optional<wire::JobStatus> last;
-  wait_until(coordinator, [&] {
+  const auto have_gone = [&] {
     last = job.final_status();
     history.read_new_events(note);
     return leavers.empty() || last;
+  };
+  // The history says nothing while its disk is full.
+  wait_until(coordinator, have_gone, [&](const wire::JobStatus& status) {
+    for (const auto& [name, was_released] : ask_who_has_gone(coordinator, reply, status)) {
+      if (leavers.erase(name) > 0 && !was_released) lost.push_back(name);
+    }
   });
   // A job that finishes or suspends lets go of all its nodes.
   if (!leavers.empty() && (last->state() == wire::FAILED || last->needs_mending()))
@@ -103,6 +127,29 @@ void cancel_in_history(const Job& job, wire::JobStatus status) {
   history->append({&event, 1}, true);
   history->write_final_status(status);
   ledger::Etcd(job.path, job.settings).erase();
+}
+
+wire::JobStatus cancel_and_wait(const Job& job) {
+  CoordinatorClient coordinator(job);
+  const Sighting sighting = look_at(job, coordinator);
+  if (!sighting.nodes_answer && !is_over(sighting.status)) {
+    cancel_in_history(job, sighting.status);
+  }
+  wire::Request request;
+  request.mutable_cancel();
+  coordinator.request(request);
+  // This is answered before it is in the ledger, so it can be lost with its coordinator.
+  return wait_for_end(job, coordinator, [&](const auto&) { coordinator.request(request); });
+}
+
+/// Nodes do not look for the mark, so it is left only if there is none.
+wire::JobStatus cancel_even_on_a_full_disk(const Job& job) try {
+  return cancel_and_wait(job);
+} catch (const Error&) {
+  if (find_runner(job)) throw;
+  if (const auto last = job.final_status(); last && is_over(*last)) return *last;
+  job.mark_cancelled();
+  return job.final_status().value();
 }
 
 }  // namespace
@@ -179,17 +226,7 @@ void suspend_running_job(const Job& job) {
 
 void cancel_job(const Job& job) {
   slurm::withdraw_waiting(job);
-  CoordinatorClient coordinator(job);
-  const Sighting sighting = look_at(job, coordinator);
-  if (!sighting.nodes_answer && !is_over(sighting.status)) {
-    cancel_in_history(job, sighting.status);
-  }
-  wire::Request request;
-  request.mutable_cancel();
-  coordinator.request(request);
-  // This is answered before it is in the ledger, so it can be lost with its coordinator.
-  const wire::JobStatus last =
-      wait_for_end(job, coordinator, [&](const auto&) { coordinator.request(request); });
+  const wire::JobStatus last = cancel_even_on_a_full_disk(job);
   if (last.outcome() != wire::kCancelled)
     throw Error("nothing to cancel: {}", job.explain_end(last));
   print_line(fmt::format("{} (at step {})", last.outcome(), last.step()));

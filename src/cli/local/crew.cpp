@@ -24,7 +24,8 @@ std::vector<Crew::Exit> Crew::take_roll() {
   for (auto entry = own_.begin(); entry != own_.end();) {
     auto& [name, child] = *entry;
     const bool gone = !child.running();
-    if (gone && child.gave_up()) exits.push_back({name, child.last_words()});
+    if (gone && (child.gave_up() || child.was_killed()))
+      exits.push_back({name, child.last_words(), child.was_killed()});
     entry = gone ? own_.erase(entry) : std::next(entry);
   }
   return exits;

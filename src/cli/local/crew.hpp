@@ -19,6 +19,7 @@ class Crew {
   struct Exit {
     std::string name;
     std::string complaint;
+    bool was_killed = false;
   };
 
   /// The job must outlive this. Throws Error if it has a crew on this machine already.
@@ -27,7 +28,7 @@ class Crew {
 
   void start(const std::vector<std::string>& names, node::Options node);
 
-  /// Notes who has come and gone. Gives those of its own that have since exited with an error.
+  /// Notes who has come and gone. Gives those of its own that have since failed or been killed.
   std::vector<Exit> take_roll();
 
   bool empty();

@@ -100,6 +100,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ","))),
                 settings.directory()};
+  launch.set(node::kParentVariable, std::to_string(getpid()));
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
   launch.set(node::kKeptInputsVariable, "");
   forbid_teams(launch);

@@ -134,6 +134,10 @@ bool Child::gave_up() {
   return !running() && WIFEXITED(*wait_status_) && WEXITSTATUS(*wait_status_) != 0;
 }
 
+bool Child::was_killed() {
+  return !running() && WIFSIGNALED(*wait_status_);
+}
+
 int Child::exit_code() const {
   BELLOWS_CHECK(wait_status_.has_value());
   return WEXITSTATUS(*wait_status_);

@@ -56,6 +56,7 @@ class Child {
 
   /// Whether it has exited with an error, as opposed to succeeding or being killed.
   bool gave_up();
+  bool was_killed();
 
   /// Of one that gave up.
   int exit_code() const;

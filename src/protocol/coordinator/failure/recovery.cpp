@@ -237,7 +237,8 @@ void Recovery::start_when_enough_have_joined() {
   // A job that has run before resumes on any number of nodes that can hold it. So does one for
   // which all have come, if some of them were refused.
   const bool have_all_come = staying + office_.unfit.size() >= office_.context.settings().nodes();
-  const bool may_resume = (record.has_layout() || have_all_come) &&
+  const bool has_run = record.has_layout() || office_.chronicle.inherited().layout > 0;
+  const bool may_resume = (has_run || have_all_come) &&
                           office_.context.job_time() > last_arrival + tuning::kArrivalsSettle &&
                           plan::fits(survey_.situation().problem);
   if (staying < office_.context.settings().nodes() && !may_resume) return;

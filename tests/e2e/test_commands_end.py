@@ -1,0 +1,79 @@
+"""No command waits for ever for what will not come."""
+
+import contextlib
+import json
+import select
+import shutil
+import signal
+import socket
+import subprocess
+
+import pytest
+from harness import Job, program, wait_until
+
+ENDLESS = program("recipe", 10**9)
+
+
+def test_a_wrapper_that_would_keep_signals_from_the_node_is_refused(job):
+    wrapped = ("bash", "-c", '"$@"; exit', "-", *ENDLESS)
+    assert "`exec`" in job.refused("create", "--", *wrapped, nodes=1)
+
+
+@pytest.mark.parametrize("victims, code", [("n2", 0), ("n", 1)], ids=["one", "all"])
+def test_run_does_not_wait_for_a_node_that_was_killed_as_it_started(job, victims, code):
+    script = f"""[[ $BELLOWS_NODE == *'"name":"{victims}'* ]] && kill -9 $$; exec "$@" """
+    assert job.run(2, ("bash", "-c", script, "-", *program("recipe", 5))).wait(60) == code
+    assert "is replaced" in job.runner.stdout
+    assert code == 0 or "could not start" in job.runner.stderr
+
+
+def test_the_ledger_of_a_cancelled_job_exits(job):
+    job.create(1, ENDLESS)
+    job.command("cancel")
+    assert job.spawn("ledger").wait(60) == 0
+
+
+def test_a_job_that_has_run_resumes_on_fewer_nodes_though_its_ledger_is_empty(job):
+    ledger = job.start(["a", "b"], ENDLESS)
+    job.events.wait("step")
+    job.command("suspend")
+    ledger.signal(signal.SIGTERM)
+    ledger.wait()
+    shutil.rmtree(job.path / "ledger")
+    job.ledger()
+    job.node("c")
+    job.events.wait("rollback", source="checkpoint", timeout=60)
+
+
+@pytest.fixture
+def on_a_full_disk(tmp_path, small_disk):
+    folder, resize = small_disk
+    resize("400m")  # So little that the ledger keeps its data elsewhere.
+    with Job(tmp_path / "processes", folder / "job") as job:
+        job.start(["a", "b", "c"], ENDLESS, failure_timeout=2)
+        job.events.wait("step")
+        resize(shutil.disk_usage(folder).used + 2**20)
+        subprocess.run(["dd", "if=/dev/zero", f"of={folder}/filler", "bs=64k"], capture_output=True)
+        wait_until(lambda: any("history" in n.stderr for n in job.nodes.values()), "it to fail")
+        yield job
+
+
+def test_release_and_cancel_return_on_a_full_disk(on_a_full_disk):
+    job = on_a_full_disk
+    assert job.spawn("release", names="c", wait=True).wait(60) == 0
+    assert job.nodes["c"].wait() == 0
+    job.command("cancel")
+    assert job.status()["state"] == "failed"
+    assert "cancelled" in job.refused("node")
+
+
+def test_status_waits_for_no_more_than_two_silent_members(job):
+    """It has 5 s, and each takes 1.5."""
+    job.create(1, ENDLESS)
+    with contextlib.ExitStack() as stack:
+        silent = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
+        path = job.path / "settings.json"
+        urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in silent]
+        path.write_text(json.dumps({**json.loads(path.read_text()), "etcd": urls}))
+        assert job.status()["ledger_away"]
+        assert len(select.select(silent, [], [], 0)[0]) <= 2
