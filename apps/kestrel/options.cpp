@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include <cmath>
+#include <cstdlib>
 #include <iostream>
 #include <stdexcept>
 
@@ -85,6 +87,14 @@ std::optional<Options> parse_options(int argc, char** argv) {
   } catch (const CLI::CallForHelp&) {
     std::cout << app.help();
     return std::nullopt;
+  }
+  // Every comparison with a NaN is false, so it is within every range.
+  for (const CLI::Option* option : app.get_options()) {
+    if (option->get_name() == "--model" || option->get_name() == "--observed") continue;
+    for (const std::string& value : option->results()) {
+      if (!std::isfinite(std::strtod(value.c_str(), nullptr)))
+        throw std::invalid_argument(option->get_name() + " must be a finite number");
+    }
   }
   if (options.velocity_range[0] >= options.velocity_range[1]) {
     throw std::invalid_argument("--velocity-range must be MIN,MAX, with MIN below MAX");

@@ -59,7 +59,7 @@ SyntheticSurvey::SyntheticSurvey(const Scheme& scheme, int shots) {
   for (int axis = 0; axis < 3; ++axis) {
     const Index first = scheme.sponge();
     const Index length = scheme.extent()[axis] - 1 - 2 * first;
-    const Index gaps = length / gap;
+    const Index gaps = std::max<Index>(1, length / gap);
     for (Index n = 0; n <= gaps; ++n) lattice_[axis].push_back(first + n * length / gaps);
   }
 

@@ -142,3 +142,13 @@ def test_noise_fills_the_stated_size_and_changes_every_field(new_job):
     assert sum(field.nbytes for field in after) == pytest.approx(4 * 2**20, rel=0.02)
     for old, new in zip(before, after):
         assert np.mean(old != new) > 0.99 and len(np.unique(new)) > 0.98 * new.size
+
+
+def test_a_thick_sponge_leaves_receivers_at_its_faces():
+    output("--grid", "80,80,80", "--sponge", 38, "--steps", 1)
+
+
+@pytest.mark.parametrize("option", ["--spacing", "--frequency", "--duration"])
+def test_a_value_that_is_not_a_number_is_refused(option):
+    result = kestrel("--steps", 1, option, "nan")
+    assert result.returncode > 0 and option in result.stderr
