@@ -25,16 +25,20 @@ constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
 
 struct Abandoned {};
 
-/// As much as main() has, within reason. Pages that are never touched cost nothing.
-std::size_t stack_bytes() {
-  rlimit limit{};
-  getrlimit(RLIMIT_STACK, &limit);
-  return std::clamp<std::size_t>(limit.rlim_cur, std::size_t{8} << 20, std::size_t{256} << 20);
-}
-
 thread_local Fiber* entering = nullptr;
 
 }  // namespace
+
+std::size_t stack_bytes() {
+  constexpr std::size_t kStacksToFit = 512;  // Under `ulimit -v`, untouched pages count too.
+  rlimit stack{};
+  rlimit space{};
+  getrlimit(RLIMIT_STACK, &stack);
+  getrlimit(RLIMIT_AS, &space);
+  const std::size_t wanted =
+      stack.rlim_cur == RLIM_INFINITY ? space.rlim_cur / kStacksToFit : stack.rlim_cur;
+  return std::clamp(wanted, std::size_t{8} << 20, std::size_t{256} << 20);
+}
 
 /// The stack and the registers. Sanitizers must be told of each change of stack.
 struct Fiber::Machine {
@@ -140,6 +144,12 @@ void Fiber::resume() {
   entering = this;
   machine_->go_in();
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+}
+
+void Fiber::quit(std::exception_ptr error) {
+  error_ = std::move(error);
+  has_ended_ = true;
+  machine_->go_out(true);
 }
 
 void Fiber::pause() {

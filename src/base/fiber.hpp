@@ -1,10 +1,14 @@
 #pragma once
 
+#include <cstddef>
 #include <exception>
 #include <functional>
 #include <memory>
 
 namespace bellows {
+
+/// For the program's code: as much as main() has, within reason. Untouched pages cost nothing.
+std::size_t stack_bytes();
 
 /// A function with a stack of its own, so that it can pause at any depth of calls, in any language.
 /// It runs on the thread of whoever resumes it, and one thread at a time may do that.
@@ -21,6 +25,8 @@ class Fiber {
   void resume();
   /// For the body.
   void pause();
+  /// For a body that cannot be unwound: it ends here as it is, and resume() throws `error`.
+  void quit(std::exception_ptr error);
 
  private:
   struct Machine;

@@ -1,5 +1,7 @@
 #include "node/entry.hpp"
 
+#include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -9,7 +11,9 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/fiber.hpp"
 #include "grid/call.hpp"
+#include "grid/float_mode.hpp"
 #include "grid/program.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
@@ -28,6 +32,17 @@ namespace {
 [[gnu::constructor(101)]] void forbid_teams_before_main() {
   for (const char* name : kTeamSizeVariables) setenv(name, "1", 1);
   grid::forbid_teams_of_threads();
+}
+
+/// glibc gives a thread as much stack as main() may have, but only 2 MiB if that has no limit.
+void give_threads_large_stacks() {
+  rlimit limit{};
+  pthread_attr_t defaults;
+  getrlimit(RLIMIT_STACK, &limit);
+  if (limit.rlim_cur != RLIM_INFINITY || pthread_getattr_default_np(&defaults) != 0) return;
+  pthread_attr_setstacksize(&defaults, stack_bytes());
+  pthread_setattr_default_np(&defaults);
+  pthread_attr_destroy(&defaults);
 }
 
 // The variable is removed, so that a program which this one starts does not take it for its own.
@@ -77,6 +92,8 @@ int verify_self(std::shared_ptr<const grid::Definition> definition) try {
 }  // namespace
 
 int run_program(std::shared_ptr<const grid::Definition> definition) try {
+  grid::set_traps_aside();
+  give_threads_large_stacks();
   Inputs* const inputs = watched_inputs();
   unsetenv(kKeptInputsVariable);
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);

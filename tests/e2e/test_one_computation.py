@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -335,3 +336,27 @@ def test_a_large_input_that_is_edited_while_it_is_mapped_stops_the_job(job, tmp_
     with open(model, "r+") as file:
         file.write("2")
     assert f"{model} has changed" in job.events.wait("failed")["why"]
+
+
+def test_traps_hold_in_kernels_and_spare_the_runtime(job):
+    command = program("recipe", 5, "traps", "-", "lazy-trapping", "-")
+    job.run(1, command)
+    assert job.digest() == solo(command)
+
+
+def test_kernels_have_a_large_stack_when_it_has_no_limit(job):
+    command = program("recipe", 5, "lazy-stack", "-")
+    limits = resource.getrlimit(resource.RLIMIT_STACK)
+    resource.setrlimit(resource.RLIMIT_STACK, (limits[1], limits[1]))
+    try:
+        job.run(1, command)
+    finally:
+        resource.setrlimit(resource.RLIMIT_STACK, limits)
+    assert job.runner.wait() == 0
+
+
+def test_the_loop_may_not_wait_inside_a_parallel_region(job, monkeypatch):
+    monkeypatch.setenv("CROWD_RUNS_IN_REGION", "1")
+    job.run(1, program("crowd"))
+    assert job.runner.wait() == 1
+    assert "inside an OpenMP parallel region" in job.runner.stderr

@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 
 #include <bellows/bellows.hpp>
+#include <cstdlib>
 #include <string>
 
 #include "team.hpp"
@@ -36,6 +37,10 @@ int main(int argc, char** argv) {
     }
   });
   program.loop([=](auto& loop) {
+    if (std::getenv("CROWD_RUNS_IN_REGION") != nullptr) {
+#pragma omp parallel
+      loop.run(add);
+    }
     loop.emit(std::to_string(in_main) + " " + std::to_string(loop.run(add).result(in_kernel)));
     return false;
   });

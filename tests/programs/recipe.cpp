@@ -9,6 +9,7 @@
 
 #include <array>
 #include <bellows/bellows.hpp>
+#include <cfenv>
 #include <cmath>
 #include <cstdio>
 #include <cstdlib>
@@ -29,6 +30,11 @@ double read_descriptor(int file) {
   return has_text ? std::atof(text.data()) : 0;
 }
 
+[[gnu::noinline]] void fill_stack() {
+  std::array<volatile char, 3 << 20> scratch;
+  for (std::size_t at = scratch.size(); at > 0; at -= 1024) scratch[at - 1] = 1;
+}
+
 double take(const std::string& way, const char* path) {
   double value = 0;
   if (way == "stream") std::ifstream(path) >> value;
@@ -38,6 +44,9 @@ double take(const std::string& way, const char* path) {
   if (way == "size") value = take("open", path) + 1e-3 * std::filesystem::file_size(path);
   if (way == "log") dprintf(open(path, O_RDWR | O_CREAT, 0666), "process %d\n", getpid());
   if (way == "long") value = static_cast<double>(std::exp(std::strtold(path, nullptr)));
+  if (way == "traps") feenableexcept(FE_UNDERFLOW | FE_INVALID);
+  if (way == "trapping" && fegetexcept() == 0) throw std::runtime_error("the traps are off");
+  if (way == "stack") fill_stack();
   if (way == "glance") take("stream", path);
   if (way == "plugin" || way == "visitor") {
     void* const library = dlopen(path, RTLD_NOW);

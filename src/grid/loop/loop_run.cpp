@@ -8,8 +8,14 @@
 #include "grid/float_mode.hpp"
 #include "grid/loop/cell_reading.hpp"
 
+extern "C" [[gnu::weak]] int omp_get_level();
+
 namespace bellows::grid {
 namespace {
+
+int parallel_regions() {
+  return omp_get_level != nullptr ? omp_get_level() : 0;
+}
 
 // The trail goes down the tree with every superstep.
 constexpr std::size_t kMaxTrailBytes = std::size_t{4} << 20;
@@ -121,7 +127,9 @@ void LoopRun::conclude() {
   top == decision_.globals ? trail_.clear_globals() : trail_.set_globals(top);
   decision_.trail = trail_.SerializeAsString();
   trail_.set_globals(std::move(top));
-  if (decision_.trail.size() > kMaxTrailBytes) {
+  std::size_t allowed = kMaxTrailBytes;  // Output has a limit of its own.
+  for (const std::string& line : trail_.opening()) allowed += line.size() + kLineOverheadBytes;
+  if (decision_.trail.size() > allowed) {
     throw Error("one iteration took over {} MiB of reductions; let the body return more often",
                 kMaxTrailBytes >> 20);
   }
@@ -144,6 +152,7 @@ void LoopRun::iterate() {
 
 bool LoopRun::run_body() {
   const FloatModeGuard float_mode;
+  regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
   // It had returned before the job was amended, so the history has all that it had to say.
   if (trail_.has_returned()) output_ = {};
@@ -182,6 +191,12 @@ const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index c
 }
 
 void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals) {
+  // A waiting body may go on in another thread, or be ended by an exception. A region allows
+  // neither.
+  if (parallel_regions() > regions_around_) {
+    fiber_.quit(std::make_exception_ptr(
+        Error("it ran a superstep inside an OpenMP parallel region: remove that directive")));
+  }
   for (const wire::Trail::Amendment& amendment : trail_.amendments()) {
     if (amendment.step() == step && amendment.globals().size() == globals.size())
       globals = amendment.globals();

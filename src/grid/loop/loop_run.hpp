@@ -66,6 +66,7 @@ class LoopRun final : private LoopContext {
   bool has_strayed_ = false;
   std::uint64_t phases_hash_ = 0;
   std::uint64_t globals_hash_ = 0;
+  int regions_around_ = 0;  ///< OpenMP's, outside the body.
   int results_taken_ = 0;
   std::map<std::uint32_t, ReductionValues> results_;  ///< The latest of each, in this iteration.
   const PhaseSpec* last_phase_ = nullptr;

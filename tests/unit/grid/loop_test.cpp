@@ -297,6 +297,15 @@ TEST(Amending, NeverGivesOneReductionsResultForAnothers) {
   }
 }
 
+TEST(Starting, MayEmitMoreThanAnIterationMayReduce) {
+  Program program({.extent = {4}});
+  program.field<int>("u");
+  program.start([](auto& tile) { tile.emit(std::string(5 << 20, 'x')); });
+  program.phase("p").kernel([](auto&) {});
+  const SerialRun run = run_to_end(engine_of(repeated(program, 1), Triple{4, 1, 1}));
+  EXPECT_EQ(run.decision().output.size(), 1);
+}
+
 TEST(Between, CanBeAmendedToGoOn) {
   Program<int> program({.extent = {4}});
   program.field<int>("u");
