@@ -54,6 +54,8 @@ void leave_on_signals() {
   struct sigaction action{};
   action.sa_handler = leave;
   for (int number = 1; number < SIGRTMIN; ++number) sigaction(number, &action, nullptr);
+  // A sanitizer may put off a handler for as long as the code spins.
+  for (const int timer : {SIGPROF, SIGALRM}) std::signal(timer, SIG_DFL);
   sigprocmask(SIG_SETMASK, &action.sa_mask, nullptr);
 }
 
