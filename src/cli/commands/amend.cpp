@@ -124,9 +124,12 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   }
   lock.write_settings(amended);
   return amended;
-} catch (const Error&) {
+} catch (const Error& error) {
   // A write that reports failure may have taken effect all the same.
-  if (lock.is_held()) drop_other_programs(job.path, Job::open(job.name).settings);
+  if (Job::open(job.name).settings.amendments() != job.settings.amendments()) {
+    throw Error("{} may be amended: {}; give the command again", job.name, error.what());
+  }
+  if (lock.is_held()) drop_other_programs(job.path, job.settings);
   throw;
 }
 

@@ -29,6 +29,7 @@ Job open_to_start(const std::string& folder) {
 
 void tell_of_amendment(const Job& job, const JobLock& lock) {
   lock.check_held();
+  job.disk->sync_folder("");  // No power cut may bring back settings that name the old program.
   drop_other_programs(job.path, job.settings);  // That fences off any node of the old program.
   // Opened first, so that a `cancel` which comes after the status is read has a later term.
   const auto history = job.open_history();
