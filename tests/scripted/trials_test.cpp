@@ -182,6 +182,22 @@ TEST_P(Trial, NewcomersThatAllCrashDoNotStopTheJob) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+TEST_P(Trial, ANewcomerThatHangsDoesNotHoldUpTheDrainThatNeedsIt) {
+  begin(2, 1);
+  start(2);
+  run_until_event("joined");
+  node(2).ail(Ailment::kHang);
+  for (const int number : {0, 1}) node(number).demand_release(120);
+  for (const Seconds began = cluster().now(); cluster().now() < began + 20;) {
+    const Seconds last = cluster().now();
+    run_until_event("step");
+    ASSERT_LT(cluster().now() - last, 3.5) << "a superstep takes 1 s on one node";
+  }
+  node(2).crash();
+  run_until([&] { return cluster().alive().empty(); });
+  start(0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Trial, ::testing::Range(0, 6));
 
 }  // namespace

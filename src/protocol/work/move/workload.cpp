@@ -15,7 +15,10 @@ Workload::Workload(const Context& context, const ShadowMap& shadows, const Compa
   for (const auto& [tile, shadow] : shadows) {
     const auto& standing = comparisons.of(tile);
     Timing timing{standing.took_here, standing.took_there};
-    if (timing.there > 0) by_source_[shadow.source].add(timing);
+    if (timing.there > 0) {
+      by_source_[shadow.source].add(timing);
+      ended_.add(timing);
+    }
     // A kernel that is still running is the first sign that this node has begun to crawl. It does
     // not count as a cost, which would excuse a longer superstep.
     const Replica* replica = replicas.find(tile);
@@ -38,7 +41,7 @@ Seconds Workload::cost_of(TileId tile) const {
   if (standing.owners_cost == 0) return standing.took_here;
   const auto timed = by_source_.find(shadow->second.source);
   if (timed != by_source_.end()) return standing.owners_cost * timed->second.ratio();
-  return standing.owners_cost * tuning::kUntimedCost * (all_.there > 0 ? all_.ratio() : 1);
+  return standing.owners_cost * tuning::kUntimedCost * (ended_.there > 0 ? ended_.ratio() : 1);
 }
 
 Seconds Workload::load() const {

@@ -42,6 +42,7 @@ class Workload {
   const Comparisons& comparisons_;
   const Replicas& replicas_;
   std::map<NodeId, Timing> by_source_;  ///< Owners differ in speed.
+  Timing ended_;                        ///< Only these may raise a load.
   Timing all_;
   bool is_overrunning_ = false;
 };
