@@ -50,6 +50,7 @@ class StallCheck : public Watcher {
     if (event.event() == "rollback" && !resuming_) {
       cluster_.fail("stalls: a rollback to step {}, though no working node failed", event.step());
     }
+    if (event.why().find("stands still") != std::string::npos) stand_ = {.after = last_ended_};
     if (event.event() == "warning" && event.has_layout()) announced_in_ = event.layout();
     if (event.event() == "switch" && event.layout() == announced_in_)
       announced_after_ = event.step();
@@ -72,12 +73,19 @@ class StallCheck : public Watcher {
 
   void judge(Step ended, Seconds at) {
     const auto last_end = std::exchange(last_end_, at);
+    last_ended_ = ended;
     if (excused_ || !last_end) return;
     // The job learns that a crawl is over from the superstep after it.
     const Seconds since = std::exchange(last_began_, *last_end);
     const Seconds stall = at - *last_end - baseline_.with_crawlers(since);
     if (stall <= longest_stall_) return;
-    const bool is_announced = announced_after_ && ended == *announced_after_ + 1;
+    // It stood still, and then took this superstep under the old layout, to check its seeds.
+    if (stand_ && ended == stand_->after + 1 && announced_after_ != stand_->after) {
+      stand_->has_stalled = true;
+      return judge_stand();
+    }
+    const bool is_announced =
+        announced_after_ && ended == *announced_after_ + 1 && !(stand_ && stand_->has_stalled);
     if (!is_announced) cluster_.fail("stalls: step {} stalled for {:.2f} s", ended, stall);
     if (is_announced && !forced_in_.contains(announced_in_)) {
       cluster_.fail("stalls: step {} stalled for {:.2f} s, for a deadline that did not need it",
@@ -85,7 +93,17 @@ class StallCheck : public Watcher {
     }
   }
 
+  void on_end(const std::vector<wire::Event>& /*history*/) override {
+    if (stand_ && !stand_->was_forced) stand_->was_forced = false;
+    judge_stand();
+  }
+
  private:
+  struct Stand {
+    Step after = 0;
+    bool has_stalled = false;
+    std::optional<bool> was_forced;  ///< Known at the commit that follows.
+  };
   struct Span {
     Seconds from = 0;
     Seconds until = 0;
@@ -110,6 +128,14 @@ class StallCheck : public Watcher {
       return member.working() && member.has_deadline() && due < soonest;
     });
     if (is_forced) forced_in_.insert(written.layout().number());
+    if (stand_ && !stand_->was_forced) stand_->was_forced = is_forced;
+    judge_stand();
+  }
+
+  void judge_stand() {
+    if (excused_ || !stand_ || !stand_->has_stalled || stand_->was_forced.value_or(true)) return;
+    cluster_.fail("stalls: step {} stalled, for a deadline that did not need it",
+                  stand_->after + 1);
   }
 
   Cluster& cluster_;
@@ -122,6 +148,8 @@ class StallCheck : public Watcher {
   std::uint64_t announced_in_ = 0;  ///< The layout whose first superstep the job said would stall.
   std::optional<Step> announced_after_;
   std::set<std::uint64_t> forced_in_;
+  std::optional<Stand> stand_;
+  Step last_ended_ = 0;
   bool resuming_ = false;
   Seconds clock_offset_ = 0;  ///< From job time to the cluster's.
   std::map<const Machine*, Span> struck_;

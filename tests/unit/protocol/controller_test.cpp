@@ -188,17 +188,30 @@ TEST(Controller, TheJobDoesNotStandStillForADebtThatFreshSeedsWouldUndo) {
   EXPECT_TRUE(rule_on(job, {follower}).stands_still);
 }
 
-// Nothing replays while the job stands, so no check could ever clear it.
 TEST(Controller, AJobThatStandsStillMakesDoWithASlowerMachine) {
   Conditions job = drain(-5);
   job.planned_step_s = 4;
   job.stands_still = true;
   Follower follower = newcomer(7, 0, 1.7);
-  follower.is_checked = false;
   follower.is_caught_up = true;
   EXPECT_TRUE(rule_on(job, {follower}).commits);
   follower.slowdown = 5;
   EXPECT_FALSE(rule_on(job, {follower}).commits);
+}
+
+TEST(Controller, AJobThatStandsStillTakesOneStepToCheckItsSeeds) {
+  Conditions job = drain(-5);
+  job.planned_step_s = 4;
+  job.stands_still = true;
+  Follower follower = newcomer(4, 0);
+  follower.is_checked = follower.is_caught_up = false;
+  EXPECT_FALSE(rule_on(job, {follower}).needs_a_step);
+  follower.is_caught_up = true;
+  EXPECT_FALSE(rule_on(job, {follower}).commits);
+  EXPECT_TRUE(rule_on(job, {follower}).needs_a_step);
+  follower.is_checked = true;
+  EXPECT_TRUE(rule_on(job, {follower}).commits);
+  EXPECT_FALSE(rule_on(job, {follower}).needs_a_step);
 }
 
 TEST(Controller, LeaversSeedFirstOnlyInTheSuperstepInWhichTheSeedingEnds) {

@@ -144,8 +144,9 @@ bool must_stand_still(const Conditions& job, const Baseline& baseline, const Rul
   const Seconds step_s = ruling.longest_step_s;
   const Seconds to_boundary_after_next = std::max(0.0, step_s - job.elapsed_s) + step_s;
   const Seconds paid_by_then = job.seeding_left_s > 0 ? 0 : 2 * (step_s - baseline.now_s);
-  const Seconds needed =
-      std::max(to_boundary_after_next, job.seeding_left_s) + std::max(0.0, debt - paid_by_then);
+  const Seconds to_compare = job.seeding_left_s > 0 ? baseline.now_s : 0;
+  const Seconds needed = std::max(to_boundary_after_next, job.seeding_left_s) +
+                         std::max(0.0, debt - paid_by_then) + to_compare;
   return is_deep(job, baseline, debt) && job.seeding_left_s <= 2 * debt &&
          needed + job.stall_budget_s > job.time_left_s;
 }
@@ -195,13 +196,22 @@ Verdict verdict_on(const Conditions& job, const Baseline& baseline, const Follow
   if (!follower.is_heard) return Verdict::kSilent;
   if (is_too_slow(job, baseline, follower)) return Verdict::kTooSlow;
   if (!follower.is_seeded) return Verdict::kSeeding;
-  // A seed that is taken while the job stands has nothing to replay, and so nothing to check.
-  const bool is_ready = job.stands_still ? follower.is_caught_up && follower.is_current
-                                         : follower.is_checked && is_debt_small;
-  return is_ready ? Verdict::kReady : Verdict::kBehind;
+  const bool is_level =
+      job.stands_still ? follower.is_caught_up && follower.is_current : is_debt_small;
+  return is_level && follower.is_checked ? Verdict::kReady : Verdict::kBehind;
 }
 
-/// Seeds that are taken meanwhile go unchecked, so a newcomer must have been timed on others.
+/// A seed that is taken while the job stands has nothing to replay, and so nothing to compare.
+bool needs_a_step(const Conditions& job, std::span<const Follower> followers) {
+  const auto is_level = [](const Follower& it) {
+    return it.is_heard && it.is_seeded && it.is_caught_up && it.is_current;
+  };
+  return job.stands_still && std::ranges::all_of(followers, is_level) &&
+         !std::ranges::all_of(followers, &Follower::is_checked);
+}
+
+/// Seeds that are taken meanwhile are timed only at the end, so a newcomer must have been on
+/// others.
 bool may_stand_still_for(const Conditions& job, const Baseline& baseline,
                          const Follower& follower) {
   const bool is_timed = !follower.is_newcomer || follower.slowdown > 0 || follower.missed_s > 0;
@@ -242,6 +252,7 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
     if (!starts_afresh) deepest = std::max(deepest, debt);
   }
   ruling.waits |= ruling.commits;
+  ruling.needs_a_step = needs_a_step(job, followers);
   ruling.stands_still = may_stand_still && must_stand_still(job, baseline, ruling, deepest);
   BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);
   return ruling;

@@ -85,6 +85,8 @@ struct Ruling {
   bool commits = false;
   /// The deadline cannot be met within the stall budget, so the job is to stop until the commit.
   bool stands_still = false;
+  /// It stands, and all shadows are level with it. One more superstep would let them be checked.
+  bool needs_a_step = false;
   Seconds stall_s = 0;            ///< To be expected of the first superstep after a commit now.
   Seconds affordable_load_s = 0;  ///< For a newcomer.
   std::vector<Each> followers;

@@ -27,6 +27,7 @@ void Pace::review() {
     const Ruling& ruling = rule_on(resize);
     if (is_behind_a_drain(office_.context.record(), resize)) continue;
     if (ruling.waits) waited = std::max(waited, ruling.longest_step_s);
+    if (ruling.needs_a_step) let_one_step_pass();
     wants_stop |= ruling.stands_still && office_.has_switched();
   }
   const Seconds not_before = order.cursor().issued_at() + waited;
@@ -230,9 +231,15 @@ void Pace::stand_still() {
   office_.chronicle.warn("a deadline is near, so the job stands still until its shadows are ready");
 }
 
+void Pace::let_one_step_pass() {
+  stop_.value().passes_after = office_.order().cursor().step();
+  office_.context.again();
+}
+
 bool Pace::holds_the_job() const {
   if (office_.scribe.is_ledger_away()) return false;
   if (!stop_) return wants_stop_;
+  if (stop_->passes_after == office_.order().cursor().step()) return false;
   if (stop_->layout != office_.order().cursor().layout() || office_.context.now() >= stop_->until)
     return false;
   // The plan may be replaced meanwhile, but a drain that has come to nothing must not hold it.

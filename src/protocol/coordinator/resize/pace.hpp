@@ -52,6 +52,7 @@ class Pace {
   struct Stop {
     std::uint64_t layout = 0;  ///< That was in force.
     Seconds until = 0;
+    Step passes_after = kNoStep;  ///< The cursor whose successor is let through, for a check.
   };
 
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
@@ -64,6 +65,7 @@ class Pace {
   Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
   bool is_promise_open() const;
   void stand_still();
+  void let_one_step_pass();
 
   Office& office_;
   const Survey& survey_;
