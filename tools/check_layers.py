@@ -14,7 +14,7 @@ ORDER = {
     "src/plan": "problem geometry planner owners",
     "src/protocol": "carrier task_clock world core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history",
-    "src/protocol/work": "tiles save move",
+    "src/protocol/work": "tiles save move audit",
     "src/protocol/coordinator": "office sickness writing save failure resize release",
     "src/node": "computation",
     "src/cli": "os show client local slurm report commands parse",

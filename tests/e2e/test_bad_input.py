@@ -134,13 +134,14 @@ def test_a_kernel_that_throws_fails_the_job(job):
 
 
 def test_an_impure_kernel_aborts_the_resize(job):
-    job.run(2, (*GAUNTLET.command(pace=0.1), "--by-process"), no_balancing=True)
+    """On one node, since on two an audit would stop the job first."""
+    job.run(1, (*GAUNTLET.command(pace=0.1), "--by-process"), no_balancing=True)
     job.events.wait("step")
     before = job.layout()
     job.add(1)
     why = job.events.wait("resize_abort")["why"]
     assert "pure" in why and re.search(r"tile \d+", why)
-    job.events.wait("step", after=job.events.mark(), nodes=2)
+    job.events.wait("step", after=job.events.mark(), nodes=1)
     assert job.layout()["owners"] == before["owners"]
     assert not job.events.all("resize_commit")
     assert why in job.runner.stdout

@@ -157,12 +157,12 @@ def test_a_kernel_that_is_long_on_a_second_node_too_costs_no_node(job, reference
     assert [node.wait() for node in job.nodes.values()] == [0] * len(NAMES)
 
 
-def start_endless(job, odd=""):
-    job.create(3, program("fickle", "--steps", 10**6), tile="16,16", save_every=5)
+def start_endless(job, odd="", **options):
+    job.create(3, program("fickle", "--steps", 10**6), tile="16,16", save_every=5, **options)
     job.ledger()
     for name in "abc":
         job.node(name, env={"FICKLE": "odd"} if name in odd else None)
-    job.events.wait("saved")
+    job.events.wait("step" if odd else "saved")
 
 
 def test_a_newcomer_that_computes_wrongly_is_retired(job):
@@ -190,16 +190,31 @@ def test_a_slow_receivers_opinion_of_a_wrong_node_is_heard(job):
     job.ledger()
     for name, how in {"a": "", "b": "odd", "c": "sluggish"}.items():
         job.node(name, env={"FICKLE": how})
-    job.events.wait("saved")
-    job.release("b", wait=False)
+    job.events.wait("step")
+    job.attempt("release", "--names", "b")  # On a busy machine, an audit may have been quicker.
     assert "node b computes differently" in job.events.wait("failed")["why"]
 
 
-def test_a_working_node_that_computes_wrongly_stops_the_job_once_tiles_move(job):
-    start_endless(job, odd="b")
-    job.release("b", wait=False)
+class WrongAnswer(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="nothing computes that superstep twice")
+def test_a_fault_that_passes_before_anything_is_compared_gives_no_wrong_answer(job, reference):
+    command = program("fickle", "--steps", 20)
+    job.create(2, command, tile="16,16", no_balancing=True)
+    job.ledger()
+    for name in "ab":  # Whichever owns the first tile errs.
+        job.node(name, env={"FICKLE": "odd_once"})
+    if job.digest() != reference(command, tile="16,16"):
+        raise WrongAnswer
+
+
+def test_a_working_node_that_computes_wrongly_stops_the_job_though_no_tile_moves(job):
+    start_endless(job, odd="b", no_balancing=True)
     assert "node b computes differently" in job.events.wait("failed")["why"]
     assert all(node.wait() != 0 for node in job.nodes.values())
+    assert not job.events.all("resize_begin")
 
     # Its checkpoints may hold that node's results, so only the user's word can reopen it.
     refused = job.spawn("run", nodes=2)

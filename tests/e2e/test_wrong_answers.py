@@ -27,16 +27,9 @@ def test_a_shadow_that_differs_in_any_result_aborts_the_resize(job, kind):
 
 
 def test_results_of_a_node_that_is_outvoted_are_neither_resumed_nor_exported_in_silence(job):
-    """The newcomers both differ from it before either has the standing to outvote it."""
-    job.create(2, program("survey", "--steps", 10**6, "--nap", 500), no_balancing=True)
+    job.create(3, program("survey", "--steps", 10**6, "--nap", 500), no_balancing=True)
     job.ledger()
-    job.node("a"), job.node("odd", env={"SURVEY_ODD": "list"})
-    job.events.wait("step")
-    job.command("checkpoint")
-    job.node("b"), job.node("c")
-    job.events.wait("resize_commit")
-    if len(job.events.all("resize_abort")) < 2:  # On a busy machine only one was tried against it.
-        job.node("d")
+    job.node("a"), job.node("b"), job.node("odd", env={"SURVEY_ODD": "list"})
     assert "node odd " in job.events.wait("failed")["why"]
     assert "in doubt" in job.refused("run", nodes=1)
     assert "in doubt" in job.attempt("export", job.folder / "out.h5").stderr

@@ -144,6 +144,10 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
       fmt::print(stderr, "bellows: warning: this is not the final state, which is not on disk\n");
     if (end && wire::is_in_doubt(end->outcome()))
       fmt::print(stderr, "bellows: warning: {}\n", end->outcome());
+    if (end && !end->disputes().empty())
+      fmt::print(
+          stderr,
+          "bellows: warning: two nodes have computed different results, and that is not settled\n");
     print_line(fmt::format("wrote step {} to {}", manifest.cursor().step(), out));
     if (const double by_others = std::get<double>(outcome); by_others > 0)
       print_line(fmt::format("other processes wrote {:.0f}% of it", 100 * by_others));

@@ -18,10 +18,15 @@ struct Cargo {
   };
   Step step = 0;
   std::vector<Piece> pieces;
+  Bytes specimen;  ///< For an audit. It is mostly faces, and travels as they do: in a message.
 
   std::vector<Buffer> buffers() const;
   std::uint64_t size() const;
 };
+
+inline bool is_for_seed(const wire::Pull& pull) {
+  return !pull.has_step() && pull.audit() == 0;
+}
 
 /// Tells a receiver what is to come.
 wire::Offer offer_of(std::uint64_t transfer, const Cargo& cargo);

@@ -161,7 +161,7 @@ void Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t size) 
   auto& sent = context_.sent();
   if (transfer.pull.has_step()) {
     sent.set_save_bytes(sent.save_bytes() + size);
-  } else {
+  } else if (is_for_seed(transfer.pull)) {
     sent.set_seed_bytes(sent.seed_bytes() + size);
   }
   transfer.active_at = context_.now();

@@ -31,8 +31,8 @@ class Supply {
 /// bounds both its memory and the queue on its link.
 class Sender {
  public:
-  Sender(Context& context, Supply& seeds, Supply& saves)
-      : context_(context), seeds_(seeds), saves_(saves) {}
+  Sender(Context& context, Supply& seeds, Supply& saves, Supply& specimens)
+      : context_(context), seeds_(seeds), saves_(saves), specimens_(specimens) {}
 
   void receive(const wire::Peer& from, const wire::Pull& pull);
   void receive(NodeId from, const wire::Grant& grant);
@@ -54,7 +54,9 @@ class Sender {
     std::deque<std::uint64_t> grants;  ///< Not served yet. The receiver's window bounds them.
   };
 
-  Supply& supply(const wire::Pull& pull) const { return pull.has_step() ? saves_ : seeds_; }
+  Supply& supply(const wire::Pull& pull) const {
+    return is_for_seed(pull) ? seeds_ : pull.has_step() ? saves_ : specimens_;
+  }
   Seconds next_slot_for(wire::Purpose purpose) const;
   void start(NodeId receiver, const wire::Pull& pull);
   void offer(const Key& key, std::optional<Cargo> cargo);
@@ -66,6 +68,7 @@ class Sender {
   const std::uint64_t tile_bytes_ = context_.engine().packed_bytes(0);
   Supply& seeds_;
   Supply& saves_;
+  Supply& specimens_;
   std::list<std::pair<NodeId, wire::Pull>> waiting_;  ///< By urgency. Receivers bound their share.
   std::map<Key, Transfer> transfers_;
   RightOfWay right_of_way_;

@@ -6,6 +6,7 @@
 #include "protocol/coordinator/office/succession.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/status.hpp"
+#include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -166,14 +167,12 @@ void Coordinator::read_reports() {
     report.clear_costs();
     const bool is_current = report.era() == office_.draft().era() && may_change_record();
     if (is_current && !report.crawl().empty()) detector_.retire_crawler(node, report.crawl());
-    // Too late to abort: the tile that differs is about to be, or is already, the real one.
+    if (report.has_difference() && may_change_record()) disputes_.note(node, report.difference());
+    // Too late to abort: the tile is about to be, or is already, the real one.
     const auto& seeding = report.seeding();
     if (is_current && !seeding.mismatch().empty() && seeding.committed()) {
       office_.chronicle.warn("rolling back, because " + seeding.mismatch());
       recovery_.begin(seeding.mismatch());
-      // It owns the tile by now, and would compute it again with nobody to compare with.
-      if (seeding.has_differing_tile())
-        retire(office_, node, seeding.mismatch(), wire::Retirement::LOSE);
     }
     office_.file(std::move(report));
     next_review_ = std::min(
@@ -263,10 +262,11 @@ void Coordinator::review() {
     deadline_.review(!resizer_.planning().has_settled());
     hand_over_if_leaving();
   }
+  if (may_change_record() && office_.is_running()) disputes_.review();
   if (may_change_record() && office_.is_running()) {
     if (!office_.draft().restore().packed()) {
       resizer_.review();
-      ending_.review();
+      if (!disputes_.holds_the_end()) ending_.review();
     }
     saver_.review();
   }
@@ -299,7 +299,7 @@ bool Coordinator::has_business() const {
   };
   return !office_.is_running() || office_.draft().restore().packed() || !detector_.is_idle() ||
          !office_.draft().resizes().empty() || office_.is_ending() ||
-         !overdue_retirements(office_).empty() ||
+         !overdue_retirements(office_).empty() || has_open_dispute(office_.draft()) ||
          std::ranges::any_of(office_.draft().members(), is_in_transit);
 }
 

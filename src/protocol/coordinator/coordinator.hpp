@@ -5,6 +5,7 @@
 #include "protocol/coordinator/desk.hpp"
 #include "protocol/coordinator/ending.hpp"
 #include "protocol/coordinator/failure/detector.hpp"
+#include "protocol/coordinator/failure/disputes.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/failure/trials.hpp"
 #include "protocol/coordinator/office/office.hpp"
@@ -85,6 +86,7 @@ class Coordinator {
   LastCopy last_copy_;
   Releaser releaser_;
   Trials trials_{office_, recovery_};
+  Disputes disputes_{office_, survey_, recovery_};
   Detector detector_;
   Desk desk_;
   Stage stage_ = Stage::kOpening;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/core/differences.hpp"
+
 namespace bellows::protocol {
 
 void Ending::review() {
@@ -27,7 +29,7 @@ void Ending::review() {
 
 void Ending::finished(const std::string& error) {
   if (!error.empty()) return try_again(error);
-  if (!saver_.final_digest()) return;
+  if (!saver_.final_digest() || has_open_dispute(office_.draft())) return;
   office_.end_job(wire::FINISHED,
                   grid::digest_text(*saver_.final_digest(), office_.order().cursor().globals()));
 }

@@ -105,6 +105,9 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_exposed(office.is_exposed() || office.has_outgrown_save() ||
                      has_lost_a_holder(office));
   status.set_ledger_away(office.scribe.is_ledger_away());
+  for (const auto& dispute : record.disputes()) {
+    if (!dispute.is_settled()) *status.add_disputes() = dispute;
+  }
   status.set_suspending(record.suspending());
   status.set_checkpoint_s(order.checkpoint_s());
   if (const auto& found = survey.bottleneck().found(); found && !has_ended(record))

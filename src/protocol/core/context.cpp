@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "grid/slip.hpp"
+#include "protocol/core/differences.hpp"
 #include "protocol/core/writings.hpp"
 
 namespace bellows::protocol {
@@ -73,8 +74,11 @@ void Context::set_view(std::shared_ptr<const View> view) {
     if (report_.has_leave_by()) fresh.set_leave_by(report_.leave_by());
     fresh.set_asked_at(report_.asked_at());
     if (report_.has_fault()) *fresh.mutable_fault() = report_.fault();
+    if (report_.has_difference()) *fresh.mutable_difference() = report_.difference();
     edit_report() = fresh;
   }
+  if (report_.has_difference() && is_recorded(record(), self(), report_.difference()))
+    edit_report().clear_difference();
   again();
 }
 
@@ -149,6 +153,11 @@ void Context::report_fault(const std::string& what, Step step) {
   auto& fault = *edit_report().mutable_fault() = {};
   fault.set_what(what);
   fault.set_step(step);
+}
+
+void Context::report_difference(const wire::Comparison& difference) {
+  if (report_.has_difference() || is_recorded(record(), self(), difference)) return;
+  *edit_report().mutable_difference() = difference;
 }
 
 void Context::watch_calls() {

@@ -93,6 +93,11 @@ class Context {
   wire::Report& edit_report();
   /// This node has failed at a task of that superstep, which a second node should now try.
   void report_fault(const std::string& what, Step step);
+  /// This node has computed another result than a tile's owner did.
+  void report_difference(const wire::Comparison& difference);
+  /// The first step from which this process has owned a tile; kNoStep if it never has.
+  Step works_from() const { return works_from_; }
+  void note_work(Step from) { works_from_ = std::min(works_from_, from); }
   /// Reports a call of the program's that has crashed, or is taking far longer than a superstep;
   /// and a task of the runtime's own that does not end.
   void watch_calls();
@@ -125,6 +130,7 @@ class Context {
   Places places_{self()};
   std::map<std::uint64_t, std::shared_ptr<const wire::Layout>> layouts_;
   wire::Report report_;
+  Step works_from_ = kNoStep;
   Streaks streaks_;
   Seconds tasks_watched_at_ = world_.now();
   std::string hung_task_;

@@ -200,9 +200,32 @@ inline constexpr Seconds kArrivalsSettle = 3;
 /// might have to in turn.
 inline constexpr Seconds kDemandsSettle = 0.6;
 
+// ---- Audits and disputes.
+
+/// The first audit comes soon, so that a faulty node wastes little. The gaps then double, up to the
+/// second of these.
+inline constexpr Seconds kFirstAuditGap = 2;
+inline constexpr Seconds kLongestAuditGap = 600;
+/// An audit costs each node one kernel, so at most a superstep. These many lie between two.
+inline constexpr Step kStepsBetweenAudits = 100;
+/// An owner waits so many supersteps for the phase that it wants a specimen of.
+inline constexpr Step kStepsToAwaitPhase = 8;
+/// What an audit is given beyond those supersteps: a time, and that of so many tiles on a link.
+inline constexpr Seconds kAuditPatience = 30;
+inline constexpr double kTilesAheadOfSpecimen = 16;
+/// Of the stall budget: a kernel that takes longer is judged only at the end, or for a dispute.
+inline constexpr double kLongestUnfeltAudit = 0.1;
+/// Copying a larger tile would be felt too, so its owner keeps to its first specimen.
+inline constexpr std::uint64_t kLargestUnfeltSpecimenBytes = 64 << 20;
+/// A specimen's faces must fit in one message.
+inline constexpr std::size_t kMostSpecimenFaceBytes = 128 << 20;
+/// Of the time that a release may take: with less left, nothing waits for an audit.
+inline constexpr double kTimeLeftForAudits = 0.75;
+
 // ---- Bounds on what is kept.
 
-/// Of clients, and of nodes that wait to join: more than a whole cluster.
+/// Of clients, of nodes that wait to join, and of those that have worked: more than a whole
+/// cluster.
 inline constexpr std::size_t kMaxWaiting = 4096;
 /// Of disputes, evicted names, or news that is held back: enough for several racks.
 inline constexpr std::size_t kMaxRemembered = 256;

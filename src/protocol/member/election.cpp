@@ -92,6 +92,7 @@ void Election::decide(const Files& files) {
       wire::is_resumable(*files.final_status)) {
     hearsay_.learn_end(*files.final_status);
   }
+  if (files.final_status) hearsay_.learn_disputes(*files.final_status);
   if (record.amendments() > context_.settings().amendments())
     return context_.stop(Outcome::Kind::kFailed, wire::kAmendedSince);
   const bool is_member = find_member(record, context_.self()) != nullptr;

@@ -65,6 +65,12 @@ void Hearsay::learn_end(const wire::JobStatus& final_status) {
   record_.set_needs_mending(final_status.needs_mending());
 }
 
+void Hearsay::learn_disputes(const wire::JobStatus& final_status) {
+  if (final_status.term() < record_.term()) return;
+  *record_.mutable_disputes() = final_status.disputes();
+  for (auto& dispute : *record_.mutable_disputes()) dispute.clear_challenger_id();
+}
+
 /// The history would tell of a ledger that went back, but not of what happened while its disk was
 /// full. And with no member left to ask, a ledger that looks sound may have gone back too.
 bool Hearsay::may_have_forgotten() const {
@@ -96,8 +102,12 @@ wire::Record Hearsay::claim() const {
     record.clear_needs_mending();
     // Whoever resumes the job has had the chance to mend its nodes.
     record.clear_retirements();
-    record.clear_disputes();
+    for (auto& dispute : *record.mutable_disputes()) dispute.clear_challenger_id();
   }
+  // A dispute stands until it is settled, but another program could not repeat its superstep.
+  erase_if(*record.mutable_disputes(), [&](const wire::Dispute& dispute) {
+    return !dispute.has_comparison() || dispute.amendments() != record.amendments();
+  });
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);
   record.set_claims(record.claims() + 1);

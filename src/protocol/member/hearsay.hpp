@@ -22,6 +22,8 @@ class Hearsay {
   bool learn_coordinator(const std::optional<store::Head>& in_history);
   void assume_coordinator(store::Head head) { head_ = std::move(head); }
   void learn_end(const wire::JobStatus& final_status);
+  /// The ledger may have been wiped while the job was stopped.
+  void learn_disputes(const wire::JobStatus& final_status);
 
   const wire::Record& record() const { return record_; }
   const store::Head& head() const { return head_; }

@@ -25,7 +25,7 @@ Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint)
                }),
       saves_(context, copies, checkpoint, replicas_, receiver_),
       scrubber_(context, copies),
-      sender_(context, feeds_, saves_),
+      sender_(context, feeds_, saves_, specimens_),
       share_(context),
       tasks_(context.world()) {}
 
@@ -42,6 +42,7 @@ std::optional<wire::Tally> Work::advance() {
   scrubber_.advance();
   witness_.advance();
   restore_.advance();
+  judge_.advance();
   sender_.advance();
   receiver_.advance();
   replicas_.advance(saves_.has_tiles_to_pin());
@@ -78,6 +79,7 @@ void Work::follow_record_and_order() {
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
   if ((!new_view && !new_step) || order.is_held()) return;
+  if (new_step) specimens_.choose();
   if (replicas_.are_all_lent() && !is_at_rest()) {
     replicas_.recall();
     agenda_.begin();
@@ -97,11 +99,11 @@ void Work::follow_plan() {
   replicas_.reconsider_all();
 }
 
-/// Whether the threads can be left to themselves: no tile is moving, and no kernel is so long that
-/// it takes the Agenda to share the threads out.
+/// Whether the threads can be left to themselves: no tile is moving or to be made a specimen of,
+/// and no kernel is so long that it takes the Agenda to share the threads out.
 bool Work::is_at_rest() const {
   const auto& record = context_.record();
-  return record.resizes().empty() &&
+  return record.resizes().empty() && !specimens_.is_taking() &&
          record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
          shadows_.size() == 0 && replicas_.size() == duties_.owned.size() &&
          (context_.threads() <= 1 || replicas_.longest_cost() < tuning::kShortKernel);
@@ -132,6 +134,7 @@ void Work::restore() {
       share_.add(restore.cursor().step(), {}, 0);
     return;
   }
+  if (!duties_.owned.empty()) context_.note_work(restore.cursor().step());
   // Saved copies make way first, or the tiles and they together might not fit.
   reserve_memory();
   make_room([this] {
@@ -160,6 +163,7 @@ void Work::start_step() {
   duties_.step = cursor.step();
   duties_.horizon = horizon_of(context_.order());
   duties_.began_at = context_.now();
+  if (!duties_.owned.empty()) context_.note_work(duties_.step);
   if (!replicas_.are_all_lent()) agenda_.begin();
   if (!cursor.finished()) share_.begin(duties_.step + 1, duties_.horizon, duties_.owned.size());
   for_each_cursor(context_.order(), [&](const wire::Cursor& each) {
@@ -215,6 +219,12 @@ void Work::make_room_for_seeds() {
 
 // ---- Computing.
 
+std::optional<Run> Work::next_run(const Replica& replica) const {
+  auto run = agenda_.next_run(replica);
+  if (run && run->as_owner) specimens_.prepare(replica, *run);
+  return run;
+}
+
 void Work::computed(const Replica& replica, Computed computed) {
   saves_.pin_if_wanted(replica);
   if (!computed.run.as_owner) {
@@ -231,16 +241,19 @@ void Work::count(TileId tile, const Computed& computed) {
   const Step step = computed.run.cursor->step() + 1;
   share_.add(step, computed.partial, computed.took);
   if (computed.run.hashed) feeds_.forward_hash(tile, step, computed);
+  if (computed.run.look) specimens_.computed(computed);
   route(computed.faces, true);
 }
 
+/// A newcomer is put on trial for a shadow, which costs the job nothing. A working node is not.
 void Work::threw(TileId tile, const Run& run, const std::string& error) {
+  const Step step = run.cursor->step() + 1;
   // A shadow that is at odds with itself may only be on a faulty newcomer, which has done no harm.
-  if (run.as_owner || (grid::is_slip(error) && !grid::is_impurity(error))) {
-    context_.report_fault(error, run.cursor->step() + 1);
-  } else {
-    shadows_.diverged(tile, fmt::format("a shadow failed ({})", error));
-  }
+  if (run.as_owner || (grid::is_slip(error) && !grid::is_impurity(error)))
+    return context_.report_fault(error, step);
+  const auto what = fmt::format("a shadow failed ({})", error);
+  context_.view().is_working(context_.self()) ? shadows_.diverged(tile, what)
+                                              : context_.report_fault(what, step);
 }
 
 /// Only owners' faces reach owners, so nothing that is unchecked can touch the answer.

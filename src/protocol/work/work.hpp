@@ -8,6 +8,8 @@
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/gauges.hpp"
 #include "protocol/work/agenda.hpp"
+#include "protocol/work/audit/judge.hpp"
+#include "protocol/work/audit/specimens.hpp"
 #include "protocol/work/move/feeds.hpp"
 #include "protocol/work/move/shadows.hpp"
 #include "protocol/work/save/copies.hpp"
@@ -39,9 +41,7 @@ class Work : private Replicas::Rules {
   void fill(NodeGauges& gauges) const;
 
  private:
-  std::optional<Run> next_run(const Replica& replica) const override {
-    return agenda_.next_run(replica);
-  }
+  std::optional<Run> next_run(const Replica& replica) const override;
   Seconds earliest_start(const Replica& replica, const Run& run) const override {
     return agenda_.earliest_start(replica, run);
   }
@@ -87,6 +87,8 @@ class Work : private Replicas::Rules {
   Scrubber scrubber_;
   DiskWitness witness_{context_};
   Restore restore_{context_, copies_};
+  Specimens specimens_{context_};
+  Judge judge_{context_, receiver_};
   Sender sender_;
   Share share_;
   Duties duties_;

@@ -7,7 +7,7 @@ namespace {
 
 // In a job that stands still, no later comparison would ever close it.
 TEST(Comparisons, AnOutcomeThatItsSeedHasOvertakenLeavesNothingOpen) {
-  Comparisons comparisons;
+  Comparisons comparisons([](const wire::Comparison&) {});
   comparisons.start(7);
   comparisons.seeded(7, 100);
   comparisons.add_owners(7, 100, {.hash = 1});

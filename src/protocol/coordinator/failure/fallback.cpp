@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/core/differences.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
@@ -103,6 +104,7 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     const bool is_earlier_programs = manifest.cursor().amendments() != settings.amendments();
     if (is_earlier_programs && manifest.cursor().step() != settings.amended_step()) continue;
     if (is_passed_over(manifest.name())) continue;
+    if (manifest.cursor().step() >= first_step_to_repeat(office_.draft())) continue;
     if (!MessageDifferencer::Equals(manifest.schema(), settings.schema())) {
       return Choice{.objection =
                         fmt::format("its checkpoint of step {} has another grid, tiling or "
@@ -129,6 +131,12 @@ std::string Fallback::objection_to_start(const Listing& listing) const {
   const bool has_had_one = office_.order().checkpoint_step() > 0 || listing.has_condemned ||
                            !listing.damage.empty() || !condemned_.empty() || !doubted_.empty();
   if (!has_had_one || listing.may_start_again) return "";
+  if (const Step step = first_step_to_repeat(office_.draft()); step != kNoStep) {
+    return fmt::format(
+        "two nodes differed in superstep {}, and no checkpoint is from before that; to settle it, "
+        "let the job start again from step 0 by making an empty file named `{}` in its folder",
+        step, store::kStartAgain);
+  }
   return fmt::format(
       "{}, and none has been deleted; put one back from a backup, or let the job "
       "start again from step 0 by making an empty file named `{}` in its folder",

@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "plan/planner.hpp"
 #include "protocol/coordinator/office/succession.hpp"
+#include "protocol/core/differences.hpp"
 #include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {
@@ -229,7 +230,7 @@ void Recovery::start_when_enough_have_joined() {
   std::uint32_t staying = 0;
   Seconds last_arrival = 0;
   for (const auto& member : record.members()) {
-    if (!member.has_deadline()) ++staying;
+    if (!member.has_deadline() && !is_challenger(record, member)) ++staying;
     last_arrival = std::max(last_arrival, member.joined_at());
   }
   if (staying == 0) return office_.end_job(wire::SUSPENDED, "all its nodes were released");
@@ -250,10 +251,9 @@ void Recovery::start_when_enough_have_joined() {
 bool Recovery::enlist_everyone() {
   // Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
   const auto is_wanted = [&](const wire::Member& member) {
-    const auto& disputes = office_.draft().disputes();
     return !member.working() && !member.has_deadline() &&
            retirement_of(office_.draft(), member.info().id()) == nullptr &&
-           std::ranges::count(disputes, member.info().name(), &wire::Dispute::shadow) == 0;
+           !is_challenger(office_.draft(), member);
   };
   if (std::ranges::none_of(office_.draft().members(), is_wanted) ||
       enlisted_in_ == office_.draft().era()) {

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -116,7 +117,12 @@ void Draft::admit(const wire::NodeInfo& node, Seconds age_s) {
 }
 
 void Draft::set_working(NodeId node, bool is_working) {
-  edit_member(edit(), node).set_working(is_working);
+  auto& member = edit_member(edit(), node);
+  member.set_working(is_working);
+  auto& workers = *record_.mutable_workers();
+  if (!is_working || std::ranges::count(workers, member.info().name()) > 0) return;
+  if (std::cmp_greater_equal(workers.size(), tuning::kMaxWaiting)) workers.DeleteSubrange(0, 1);
+  record_.add_workers(member.info().name());
 }
 
 void Draft::set_deadline(NodeId node, Seconds deadline, Seconds last_deadline, bool is_queued) {
@@ -251,6 +257,7 @@ void Draft::set_suspending(const std::string& why) {
 
 void Draft::end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending) {
   if (has_ended(record_)) return;
+  BELLOWS_CHECK(state != wire::FINISHED || !has_open_dispute(record_));
   abort_resizes("the job has ended");
   edit().set_state(state);
   BELLOWS_CHECK(has_ended(record_));

@@ -117,6 +117,14 @@ bool Office::has_switched() const {
   return order_.cursor().layout() == context.record().layout().number();
 }
 
+bool Office::has_time_for_audits() const {
+  const Seconds needed = tuning::kTimeLeftForAudits * release_within(context.settings());
+  return std::ranges::none_of(draft().members(), [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() &&
+           member.deadline() < context.job_time() + needed;
+  });
+}
+
 Seconds Office::last_moments() const {
   return tuning::kTimeToTell * release_within(context.settings());
 }

@@ -98,6 +98,8 @@ class Office {
   bool is_save_on_disk() const { return order_.checkpoint_step() >= saved_step; }
   /// With less than this left, a deadline comes before all else.
   Seconds last_moments() const;
+  /// No leaver's deadline is so near that waiting for an audit could make it late.
+  bool has_time_for_audits() const;
 
   /// Whether the node owns tiles in that layout, or may: a successor need not know old layouts.
   bool may_be_in(std::uint64_t layout, NodeId node) const;

@@ -8,7 +8,7 @@
 
 #include "plan/planner.hpp"
 #include "protocol/coordinator/office/roster.hpp"
-#include "protocol/coordinator/resize/disputes.hpp"
+#include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -24,6 +24,11 @@ void Planning::recovered() {
   balancing_.start_afresh();
 }
 
+void Planning::pause(Seconds time) {
+  not_before_ = office_.context.now() + time;
+  no_drain_before_ = office_.context.now() + std::min(time, tuning::kPause);
+}
+
 // ---- What to plan next.
 
 bool Planning::are_leavers_left_with_tiles() const {
@@ -37,6 +42,7 @@ std::set<NodeId> Planning::waiting_newcomers() const {
   for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
     if (member.working() || member.has_deadline() || laggards_.is_set_aside(node)) continue;
+    if (is_challenger(record, member)) continue;
     if (!are_spares_known || !spares_.contains(node)) waiting.insert(node);
   }
   for (const auto& resize : record.resizes()) {
@@ -63,8 +69,7 @@ bool Planning::wants_newcomers(const wire::Resize& resize) const {
   const auto is_sender = [&](NodeId node) { return is_draining(*view.member(node)); };
   const auto senders = std::ranges::count_if(view.record().layout().nodes(), is_sender);
   if (senders == 0) return true;
-  return !is_a_newcomer_in_dispute(office_.draft()) && resize.nodes_size() < senders &&
-         2 * office_.bytes_done(resize) <= resize.bytes();
+  return resize.nodes_size() < senders && 2 * office_.bytes_done(resize) <= resize.bytes();
 }
 
 /// A new coordinator learns the costs only after a superstep, and a drain cannot wait for that.
@@ -109,12 +114,13 @@ bool Planning::has_room_for_wave() const {
 }
 
 std::optional<Aim> Planning::choose_aim() {
-  if (!office_.context.has_passed(not_before_) || !has_settled() || !survey_.is_informed())
+  if (!office_.context.has_passed(no_drain_before_) || !has_settled() || !survey_.is_informed())
     return {};
   const auto& record = office_.draft();
   if (has_tiles_on_leavers(office_.context.view(), record.layout()) &&
       (flaw_ || are_leavers_left_with_tiles()))
     return office_.has_switched() ? std::optional(Aim::kDrain) : std::nullopt;
+  if (!office_.context.has_passed(not_before_)) return {};
   if (flaw_) return Aim::kWave;
 
   // Leavers that have had their wait let the waves under way end, but no more begin.
@@ -124,7 +130,7 @@ std::optional<Aim> Planning::choose_aim() {
     return {};
   // A shadow that differs aborts every resize, and with it any drain.
   const bool is_draining = has_tiles_on_leavers(office_.context.view(), record.layout());
-  if (is_draining && is_a_newcomer_in_dispute(record)) return {};
+  if (is_draining && has_open_dispute(record)) return {};
   if (has_room_for_wave() && !waiting_newcomers().empty()) {
     return uplinks_.may_have_room() ? std::optional(Aim::kWave) : std::nullopt;
   }
@@ -135,17 +141,19 @@ std::optional<Aim> Planning::choose_aim() {
 // ---- From an aim to a resize.
 
 Situation Planning::situation_for(Aim aim) const {
-  const bool takes_newcomers =
-      aim == Aim::kWave || (aim == Aim::kDrain && !is_a_newcomer_in_dispute(office_.draft()));
+  const bool takes_newcomers = aim != Aim::kBalance;
   auto situation = survey_.situation([&](const wire::Member& member) {
     if (member.working()) return true;
+    if (is_challenger(office_.draft(), member)) return false;
     if (aim == Aim::kWave && receives_in_drain(office_.draft(), member.info().id())) return true;
     return takes_newcomers && !is_draining(member) && !laggards_.is_set_aside(member.info().id());
   });
   // A slow node is better than suspending the job.
   if (aim == Aim::kDrain && !plan::fits(situation.problem)) {
-    situation = survey_.situation(
-        [&](const wire::Member& member) { return !office_.cut_off.contains(member.info().id()); });
+    situation = survey_.situation([&](const wire::Member& member) {
+      return !office_.cut_off.contains(member.info().id()) &&
+             (member.working() || !is_challenger(office_.draft(), member));
+    });
   }
   auto& problem = situation.problem;
   for (const auto& member : office_.draft().members()) {
@@ -170,10 +178,9 @@ Situation Planning::situation_for(Aim aim) const {
   // Tiles that are about to change owner cannot be seeded until they have.
   const auto in_force = office_.context.layout(office_.order().cursor().layout());
   problem.frozen.resize(problem.owners.size());
-  const auto disputed = owners_to_avoid(office_.draft(), waiting_newcomers());
   for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
     const NodeId owner = owner_of(office_.draft().layout(), tile);
-    if (owner_of(*in_force, tile) != owner || disputed.contains(owner)) problem.frozen[tile] = true;
+    if (owner_of(*in_force, tile) != owner) problem.frozen[tile] = true;
   }
   return situation;
 }

@@ -34,7 +34,8 @@ class Planning {
   /// The resizes under way go on until their replacement is ready, which keeps what shadows it can.
   void replace_resizes_for(std::optional<std::string> flaw) { flaw_ = std::move(flaw); }
   bool is_replacing() const { return flaw_.has_value(); }
-  void pause(Seconds time) { not_before_ = office_.context.now() + time; }
+  /// A drain is put off by no more than a short one.
+  void pause(Seconds time);
 
   /// Even once the resizes under way are done.
   bool are_leavers_left_with_tiles() const;
@@ -81,6 +82,7 @@ class Planning {
   Seconds first_change_ = kNever;
   Seconds last_change_ = -kNever;
   Seconds not_before_ = 0;
+  Seconds no_drain_before_ = 0;
   std::uint64_t judged_ = 0;  ///< The last such drain that was looked at.
   std::set<NodeId> spares_;   ///< Newcomers for whom there were no tiles, as things stood.
   std::optional<Standing> spares_standing_;

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/coordinator/resize/disputes.hpp"
+#include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -21,7 +21,7 @@ void Resizer::review() {
   review_memory();
   // From here on the view can stand for the draft.
   if (is_busy() || !office_.scribe.is_settled()) return;
-  if (abort_on_mismatch() || stop_if_outvoted(office_)) return;
+  if (abort_on_mismatch() || is_answer_in_doubt(office_.draft())) return;
   laggards_.forget_old();
   if (!planning_.is_replacing()) planning_.replace_resizes_for(find_flaw());
   if (!planning_.is_replacing()) commit_if_ready();
@@ -32,56 +32,38 @@ void Resizer::review() {
 
 // ---- Resizes under way.
 
-/// A difference that is known already does not tell who is wrong. So the other receivers get a few
-/// supersteps to give their opinion, or the quickest would be the only one ever heard.
+/// A node whose results differ is in dispute. A working node whose shadow threw is tried again.
 bool Resizer::abort_on_mismatch() {
+  const auto& record = office_.draft();
   for (const auto& resize : office_.context.record().resizes()) {
-    NodeId repeated = 0;
-    bool is_opinion_awaited = false;
     for (const NodeId node : resize.nodes()) {
-      const auto& seeding = office_.seeding_of(resize, node);
-      if (seeding.mismatch().empty()) {
-        is_opinion_awaited = is_opinion_awaited || !seeding.checked();
-      } else if (seeding.has_differing_tile() &&
-                 is_in_dispute(office_.draft(), node,
-                               owner_of(office_.draft().layout(), seeding.differing_tile()))) {
-        repeated = node;
-      } else {
-        abort_for(node, seeding);
+      const auto* member = find_member(record, node);
+      if (const auto* dispute = member != nullptr ? challenge_by(record, *member) : nullptr) {
+        abort_for(mismatch_on(dispute->challenger(), describe(dispute->comparison())));
+        if (member->working()) planning_.pause(tuning::kPause);
         return true;
       }
+      const auto& mismatch = office_.seeding_of(resize, node).mismatch();
+      if (mismatch.empty()) continue;
+      abort_for(mismatch);
+      try_again_later();
+      return true;
     }
-    if (repeated == 0) continue;
-    if (std::exchange(in_doubt_, resize.id()) != resize.id()) {
-      opinions_due_ = office_.context.after(tuning::kPause / 2 + 2 * office_.order().step_s());
-    }
-    if (!is_opinion_awaited || office_.context.due(opinions_due_))
-      abort_for(repeated, office_.seeding_of(resize, repeated));
-    return true;
   }
   return false;
 }
 
-void Resizer::abort_for(NodeId node, const wire::Seeding& seeding) {
-  office_.chronicle.warn("a resize was aborted: " + seeding.mismatch());
-  office_.changes.abort_resizes(seeding.mismatch());
+void Resizer::abort_for(const std::string& mismatch) {
+  office_.chronicle.warn("a resize was aborted: " + mismatch);
+  office_.changes.abort_resizes(mismatch);
   planning_.replace_resizes_for(std::nullopt);
-  const bool is_newcomer = !office_.context.view().is_working(node);
-  if (is_newcomer) laggards_.set_aside(node);
-  // From now on a drain will do without newcomers, and that may be all that it needs.
-  const bool can_be_avoided =
-      is_newcomer && seeding.has_differing_tile() && !is_a_newcomer_in_dispute(office_.draft());
-  if (seeding.has_differing_tile()) {
-    const NodeId owner = owner_of(office_.draft().layout(), seeding.differing_tile());
-    note_dispute(office_, node, owner, seeding.mismatch());
-    if (has_ended(office_.draft())) return;
-  }
+}
+
+void Resizer::try_again_later() {
   planning_.pause(std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
   // Leavers cannot wait for ever, and a checkpoint needs no replay.
-  if (++mismatches_ >= tuning::kTrials && !can_be_avoided &&
-      planning_.are_leavers_left_with_tiles()) {
+  if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles())
     office_.suspend("its tiles cannot be moved, as the kernel is impure");
-  }
 }
 
 /// A receiver whose saved copies cannot make way takes no more seeds. If its disk alone fails, it
@@ -162,7 +144,6 @@ void Resizer::commit_prepared_wave() {
 }
 
 void Resizer::commit(const wire::Resize& resize, wire::Layout layout) {
-  note_agreement(office_, resize, office_.draft().layout());
   office_.changes.commit_resize(resize, std::move(layout), office_.order().cursor().step());
   mismatches_ = 0;
   pace_.committed(resize);

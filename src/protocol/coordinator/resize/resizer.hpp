@@ -35,7 +35,8 @@ class Resizer {
 
   bool is_busy() const { return busy_ || planning_.is_busy(); }
   bool abort_on_mismatch();
-  void abort_for(NodeId node, const wire::Seeding& seeding);
+  void abort_for(const std::string& mismatch);
+  void try_again_later();
   void review_memory();
   std::optional<std::string> find_flaw();
   void commit_if_ready();
@@ -51,8 +52,6 @@ class Resizer {
   Tasks tasks_;
   bool busy_ = false;  ///< A layout to commit is being made.
   std::optional<Prepared> prepared_;
-  std::uint64_t in_doubt_ = 0;  ///< The resize that waits for second opinions.
-  Seconds opinions_due_ = 0;
   Seconds lacks_memory_since_ = kNever;
   int mismatches_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -102,8 +103,10 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (!save.replicate()) return drop();
   if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
+    const bool is_disputed = save.step() >= first_step_to_repeat(office_.draft());
     is_held_up_ = !office_.chronicle.can_secure_output(save.step()) ||
-                  save.step() > office_.first_unsafe_snapshot;
+                  save.step() > office_.first_unsafe_snapshot ||
+                  (is_disputed && office_.has_time_for_audits());
     if (is_held_up_) return;
     pinned_ = save.id();
     const bool is_safe = tally.level() >= wire::SAVE_SAFE && !awaits_checkpoint(save.layout());

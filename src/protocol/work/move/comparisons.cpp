@@ -1,11 +1,10 @@
 #include "protocol/work/move/comparisons.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 #include "protocol/work/tiles/replica.hpp"
 
@@ -61,8 +60,14 @@ void Comparisons::compare(TileId tile, Step step) {
   entry.tried_at = ours->began_at;
   entry.is_checked = ours->hash == owners->hash;
   if (entry.is_checked || mismatch_) return;
-  mismatch_ = {tile, fmt::format("tile {} differs from its owner's after superstep {}", tile, step),
-               true};
+  wire::Comparison difference;
+  difference.set_tile(tile);
+  difference.set_step(step);
+  difference.set_phase(ours->phase);
+  difference.set_owners_hash(owners->hash);
+  difference.set_hash(ours->hash);
+  diverged(tile, describe(difference));
+  differs_(std::move(difference));
 }
 
 void Comparisons::diverged(TileId tile, std::string what) {

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/types.hpp"
+#include "wire/record.pb.h"
 
 namespace bellows::protocol {
 
@@ -15,7 +18,8 @@ class Comparisons {
   struct Outcome {
     std::uint64_t hash = 0;
     Seconds took = 0;
-    Seconds began_at = 0;  ///< In job time. Known only of ours.
+    Seconds began_at = 0;     ///< In job time. Known only of ours.
+    std::uint32_t phase = 0;  ///< Likewise.
   };
   /// What is known of one shadow.
   struct Standing {
@@ -31,8 +35,12 @@ class Comparisons {
   struct Mismatch {
     TileId tile = 0;
     std::string what;
-    bool is_of_results = false;  ///< Otherwise the shadow had none to compare.
   };
+
+  /// Told of each superstep whose results differ. It is for the listener to name the nodes.
+  using Differs = std::function<void(wire::Comparison)>;
+
+  explicit Comparisons(Differs differs) : differs_(std::move(differs)) {}
 
   /// For each seed. What an earlier one has shown of the tile's cost is kept.
   void start(TileId tile);
@@ -65,6 +73,7 @@ class Comparisons {
 
   void compare(TileId tile, Step step);
 
+  Differs differs_;
   std::map<TileId, Entry> tiles_;
   std::optional<Mismatch> mismatch_;
 };

@@ -1,11 +1,10 @@
 #include "protocol/work/move/progress.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <cmath>
 #include <tuple>
 
+#include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -75,9 +74,7 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   }
   seeding.set_lag_s(feed_lag());
   if (const auto& mismatch = comparisons_.mismatch()) {
-    seeding.set_mismatch(fmt::format("on node {}, {}: the kernel is impure, or a node is faulty",
-                                     context_.config().info.name(), mismatch->what));
-    if (mismatch->is_of_results) seeding.set_differing_tile(mismatch->tile);
+    seeding.set_mismatch(mismatch_on(context_.config().info.name(), mismatch->what));
     seeding.set_committed(owner_of(context_.record().layout(), mismatch->tile) == context_.self());
   }
   return seeding;

@@ -37,7 +37,7 @@ void Pulls::add(TileId tile, NodeId source) {
 
 void Pulls::drop(const std::set<TileId>& tiles) {
   receiver_.cancel_if(
-      [&](const wire::Pull& pull) { return !pull.has_step() && tiles.contains(pull.tile()); });
+      [&](const wire::Pull& pull) { return is_for_seed(pull) && tiles.contains(pull.tile()); });
   for (const TileId tile : tiles) {
     asked_.erase(tile);
     for (auto& [source, waiting] : waiting_) {

@@ -213,9 +213,18 @@ void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
 
 void Shadows::replayed(const Replica& replica, const Computed& computed) {
   const Seconds began_at = context_.job_time() - (context_.now() - computed.began_at);
-  comparisons_.add_ours(replica.id, replica.step, {computed.hash, computed.took, began_at});
+  comparisons_.add_ours(replica.id, replica.step,
+                        {computed.hash, computed.took, began_at, computed.run.cursor->phase()});
   subscriptions_.moved_on(replica.id);
   progress_.changed();
+}
+
+/// The owner's hash may come after the switch. What this node has computed since then is undone by
+/// going back to before the difference, so it does not count as work.
+void Shadows::report(wire::Comparison difference) {
+  difference.set_owner(shadows_.at(difference.tile()).source);
+  difference.set_has_worked(context_.works_from() < difference.step());
+  context_.report_difference(difference);
 }
 
 void Shadows::diverged(TileId tile, const std::string& why) {

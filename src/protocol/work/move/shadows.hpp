@@ -54,6 +54,7 @@ class Shadows {
   void pulled(wire::Pull& pull);
   void arrived(TileId tile, Result<Pulls::Unpacked> seed);
   void expect_seeds();
+  void report(wire::Comparison difference);
   bool can_take_over(TileId tile) const;
   void take_over();
 
@@ -63,7 +64,7 @@ class Shadows {
   Seeded seeded_;
   ShadowMap shadows_;
   Pulls pulls_;
-  Comparisons comparisons_;
+  Comparisons comparisons_{[this](wire::Comparison difference) { report(std::move(difference)); }};
   Subscriptions subscriptions_{context_, shadows_, replicas_};
   Progress progress_{context_, shadows_, comparisons_, replicas_, pulls_};
   std::vector<TileId> switched_;

@@ -171,12 +171,12 @@ void Replicas::compute(Slot& slot, const Run& run) {
   auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step),
                &world = context_.world()]() mutable {
     const Seconds began_at = world.now();
+    if (run.look) run.look(*tile, faces);
     const Seconds copying = tile->copy_pinned(run.cursor->phase()) ? world.now() - began_at : 0;
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
     auto partial =
         tile->compute(run.cursor->phase(), run.cursor->globals(), run.cursor->is_debut());
-    // All that the kernel produced: fields and lists, and reductions and output too.
-    const std::uint64_t hash = run.hashed ? tile->hash() + partial.hash() : 0;
+    const std::uint64_t hash = run.hashed ? hash_of_result(*tile, partial) : 0;
     return Computed{run, std::move(partial), tile->faces(), hash, -copying};
   };
   auto done = [this, id, tile = slot.tile, run, expected](Result<Computed> result) {

@@ -23,6 +23,8 @@ struct Run {
   std::int64_t rank = 0;  ///< The lowest goes first.
   bool as_owner = false;
   bool hashed = false;
+  /// If set, it is shown the tile and its faces just before the kernel, on the kernel's thread.
+  std::function<void(const grid::Tile&, std::span<const grid::Face>)> look;
 };
 
 struct Computed {
@@ -33,6 +35,11 @@ struct Computed {
   Seconds took = 0;      ///< Not counting copies for a save or a seed.
   Seconds began_at = 0;  ///< When it was handed to a thread.
 };
+
+/// Of all that a kernel produced: fields and lists, and reductions and output too.
+inline std::uint64_t hash_of_result(const grid::Tile& tile, const grid::Partial& partial) {
+  return tile.hash() + partial.hash();
+}
 
 /// Holds this node's live tiles. At rest, it lends them all to a Dataflow, and what it knows of
 /// them is then brought up to date as they reach the horizon. In a resize, where the order of

@@ -1,0 +1,224 @@
+#include "protocol/coordinator/failure/disputes.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/core/differences.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+std::string name_of(const wire::Record& record, NodeId node) {
+  if (const auto* member = find_member(record, node)) return member->info().name();
+  const auto gone = std::ranges::find(record.departures(), node, &wire::Departure::id);
+  return gone != record.departures().end() ? gone->name() : "(one that has gone)";
+}
+
+std::string summary(const wire::Dispute& dispute) {
+  return fmt::format("nodes {} and {} computed different results for tile {} in superstep {}",
+                     dispute.owner(), dispute.challenger(), dispute.comparison().tile(),
+                     dispute.comparison().step());
+}
+
+std::string accusation(const std::string& name, const std::string& evidence) {
+  return fmt::format("node {} computes differently from other nodes, or the kernel is impure ({})",
+                     name, evidence);
+}
+
+/// Names a node only if it is at odds with two others, and those with nobody else.
+std::string find_fault(const wire::Record& record) {
+  std::map<std::string, std::set<std::string>> opponents;
+  for (const auto& dispute : record.disputes()) {
+    if (dispute.is_settled()) continue;
+    opponents[dispute.owner()].insert(dispute.challenger());
+    opponents[dispute.challenger()].insert(dispute.owner());
+  }
+  const std::string evidence = summary(*first_dispute(record));
+  const auto has_several = [](const auto& entry) { return entry.second.size() > 1; };
+  const auto odd = std::ranges::find_if(opponents, has_several);
+  if (std::ranges::count_if(opponents, has_several) == 1 &&
+      odd->second.size() + 1 == opponents.size())
+    return accusation(odd->first, evidence);
+  return evidence + ", so the kernel is impure or one of them is faulty";
+}
+
+bool is_confirmed(const wire::Comparison& comparison, const Auditor::Opinions& opinions) {
+  return std::ranges::any_of(opinions, [&](const auto& entry) {
+    return are_of_same_superstep(entry.second, comparison) &&
+           entry.second.hash() == comparison.owners_hash();
+  });
+}
+
+}  // namespace
+
+void Disputes::note(NodeId challenger, wire::Comparison difference) {
+  const auto& record = office_.draft();
+  if (is_recorded(record, challenger, difference) ||
+      difference.tile() >= office_.context.tile_count())
+    return;
+  wire::Dispute dispute;
+  dispute.set_challenger(name_of(record, challenger));
+  dispute.set_challenger_id(challenger);
+  dispute.set_owner(name_of(record, difference.owner()));
+  dispute.set_amendments(record.amendments());
+  const auto* member = find_member(record, challenger);
+  const bool is_working = member != nullptr && member->working();
+  // A process knows its own past, but not that of an earlier one on its machine.
+  if (!is_working && std::ranges::count(record.workers(), dispute.challenger()) > 0)
+    difference.set_has_worked(true);
+  *dispute.mutable_comparison() = std::move(difference);
+  // Only so that its report, which may still be on its way, is not taken for news.
+  const auto is_needless = [&](const wire::Dispute& other) {
+    return other.is_settled() && office_.context.view().member(other.challenger_id()) == nullptr;
+  };
+  // The report is repeated until there is room.
+  const auto kept = record.disputes_size() - std::ranges::count_if(record.disputes(), is_needless);
+  if (std::cmp_greater_equal(kept, tuning::kMaxRemembered)) return;
+  office_.changes.announce("warning").set_why(summary(dispute) +
+                                              "; the job will not finish until that is settled");
+  erase_if(office_.changes.edit_disputes(), is_needless);
+  *office_.changes.edit_disputes().Add() = std::move(dispute);
+  office_.needs_review = true;
+}
+
+bool Disputes::holds_the_end() const {
+  return office_.order().cursor().finished() &&
+         (has_open_dispute(office_.draft()) || !auditor_.has_passed_the_end());
+}
+
+void Disputes::review() {
+  if (office_.draft().restore().packed()) return;
+  if (!has_open_dispute(office_.draft())) {
+    open_since_ = kNever;
+    return auditor_.review();
+  }
+  open_since_ = std::min(open_since_, office_.context.now());
+  const wire::Dispute dispute = *first_dispute(office_.draft());
+  if (!is_answer_in_doubt(office_.draft())) return pursue(dispute);
+  // The audit is only to tell the user which node it is.
+  if (office_.draft().suspending() || auditor_.inquire(dispute.comparison(), {}))
+    stop_in_doubt(find_fault(office_.draft()));
+}
+
+// ---- A dispute between an owner and a newcomer.
+
+void Disputes::pursue(const wire::Dispute& dispute) {
+  const auto& cursor = office_.order().cursor();
+  if (office_.draft().suspending() && !cursor.finished()) return stop_for_suspension(dispute);
+  if (cursor.step() < dispute.comparison().step()) {
+    if (cursor.finished()) stop_in_doubt(summary(dispute) + ", and a second run ended before it");
+    return auditor_.withdraw();
+  }
+  if (awaits_third_node()) return;
+  if (const auto opinions = auditor_.inquire(dispute.comparison(), judges_without_tiles()))
+    weigh(dispute, *opinions);
+}
+
+/// What goes to disk should be from before the difference, so that a resume can settle it.
+void Disputes::stop_for_suspension(const wire::Dispute& dispute) {
+  const bool is_past = horizon_of(office_.order()) >= dispute.comparison().step();
+  if (is_past && office_.order().has_kept() && can_go_back())
+    recovery_.stop(wire::SUSPENDED, office_.draft().outcome());
+}
+
+/// The challengers, and if the owner works alone, a few others.
+std::vector<NodeId> Disputes::judges_without_tiles() const {
+  const auto& record = office_.draft();
+  int wanted = record.layout().nodes_size() == 1 ? tuning::kTrials : 0;
+  std::vector<NodeId> judges;
+  for (const auto& member : record.members()) {
+    const NodeId node = member.info().id();
+    if (office_.may_be_in(office_.order().cursor().layout(), node)) continue;
+    if (is_challenger(record, member) || wanted-- > 0) judges.push_back(node);
+  }
+  return judges;
+}
+
+/// Nodes tend to come together, so the next may be on its way.
+bool Disputes::awaits_third_node() const {
+  const auto& record = office_.draft();
+  const auto is_impartial = [&](const auto& member) { return !is_challenger(record, member); };
+  return std::ranges::count_if(record.members(), is_impartial) < 2 &&
+         !office_.context.has_passed(open_since_ + office_.context.failure_timeout());
+}
+
+void Disputes::weigh(const wire::Dispute& dispute, const Auditor::Opinions& opinions) {
+  const auto& disputed = dispute.comparison();
+  const auto again = std::ranges::find_if(
+      opinions, [&](const auto& entry) { return are_of_same_superstep(entry.second, disputed); });
+  if (again != opinions.end() && again->second.owners_hash() != disputed.owners_hash()) {
+    const auto evidence = summary(dispute) + ", and the owner's was not given a second time";
+    // Otherwise the inputs may not have been the same, and any node may have spoilt them.
+    const bool is_owners_fault =
+        again->second.owners_hash() == disputed.hash() && is_confirmed(again->second, opinions);
+    return stop_in_doubt(is_owners_fault
+                             ? accusation(dispute.owner(), evidence)
+                             : evidence + ", so the kernel is impure or a node is faulty");
+  }
+  const bool is_decided = is_confirmed(disputed, opinions);
+  if (is_decided) convict(dispute);
+  if (convict_the_outvoted(opinions) || is_decided) return;
+
+  const bool has_a_judge = office_.draft().members_size() > 1;
+  if (again == opinions.end() && has_a_judge && can_go_back() &&
+      times_gone_back_++ < tuning::kTrials) {
+    office_.chronicle.warn("going back, to compute it again: " + summary(dispute));
+    return recovery_.begin(summary(dispute));
+  }
+  recovery_.stop(
+      wire::SUSPENDED,
+      fmt::format("{}, and no third node could check that; resumed on two nodes or more, "
+                  "the job goes back to before that superstep to settle it",
+                  summary(dispute)));
+}
+
+/// Those that differ once more, from an owner with whom a third node agrees. Returns whether there
+/// were any.
+bool Disputes::convict_the_outvoted(const Auditor::Opinions& opinions) {
+  bool has_convicted = false;
+  for (const auto& [judge, comparison] : opinions) {
+    const auto* member = find_member(office_.draft(), judge);
+    const auto* dispute = member != nullptr ? challenge_by(office_.draft(), *member) : nullptr;
+    if (dispute == nullptr || comparison.hash() == comparison.owners_hash() ||
+        !is_confirmed(comparison, opinions))
+      continue;
+    convict(wire::Dispute(*dispute));
+    has_convicted = true;
+  }
+  return has_convicted;
+}
+
+void Disputes::convict(const wire::Dispute& dispute) {
+  const auto& record = office_.draft();
+  const auto evidence = summary(dispute) + ", and a third node agreed with " + dispute.owner();
+  const auto* member =
+      dispute.challenger_id() != 0 ? member_named(record, dispute.challenger()) : nullptr;
+  if (member != nullptr && takes_part(record.layout(), member->info().id()))
+    return stop_in_doubt(accusation(dispute.challenger(), evidence));
+  for (auto& other : office_.changes.edit_disputes()) {
+    if (other.challenger() == dispute.challenger() && !other.comparison().has_worked())
+      other.set_is_settled(true);
+  }
+  times_gone_back_ = 0;
+  if (member == nullptr) return office_.changes.announce("warning").set_why("settled: " + evidence);
+  retire(office_, member->info().id(), evidence, wire::Retirement::LOSE);
+}
+
+/// Without giving up a save or a checkpoint. That is for the user to decide, by resuming the job.
+bool Disputes::can_go_back() const {
+  const auto& order = office_.order();
+  const Step last = order.has_kept() ? order.kept().step() : order.checkpoint_step();
+  return std::max(last, office_.saved_step) < first_step_to_repeat(office_.draft());
+}
+
+void Disputes::stop_in_doubt(const std::string& what) {
+  recovery_.stop(wire::FAILED, fmt::format("{}; {}", what, wire::kInDoubt));
+}
+
+}  // namespace bellows::protocol

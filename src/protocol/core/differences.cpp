@@ -1,0 +1,61 @@
+#include "protocol/core/differences.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+
+const wire::Dispute* first_dispute(const wire::Record& record) {
+  const auto turn = [](const wire::Dispute& dispute) {
+    return std::pair(!dispute.comparison().has_worked(), dispute.comparison().step());
+  };
+  const wire::Dispute* first = nullptr;
+  for (const auto& dispute : record.disputes()) {
+    if (!dispute.is_settled() && (first == nullptr || turn(dispute) < turn(*first)))
+      first = &dispute;
+  }
+  return first;
+}
+
+bool is_answer_in_doubt(const wire::Record& record) {
+  const auto* first = first_dispute(record);
+  return first != nullptr && first->comparison().has_worked();
+}
+
+Step first_step_to_repeat(const wire::Record& record) {
+  const auto* first = first_dispute(record);
+  return first == nullptr || is_answer_in_doubt(record) ? kNoStep : first->comparison().step();
+}
+
+const wire::Dispute* challenge_by(const wire::Record& record, const wire::Member& member) {
+  const auto found = std::ranges::find_if(record.disputes(), [&](const wire::Dispute& dispute) {
+    return !dispute.is_settled() && dispute.challenger_id() != 0 &&
+           dispute.challenger() == member.info().name();
+  });
+  return found == record.disputes().end() ? nullptr : &*found;
+}
+
+bool is_recorded(const wire::Record& record, NodeId challenger,
+                 const wire::Comparison& difference) {
+  return std::ranges::any_of(record.disputes(), [&](const wire::Dispute& dispute) {
+    return dispute.challenger_id() == challenger &&
+           are_of_same_superstep(dispute.comparison(), difference);
+  });
+}
+
+bool are_of_same_superstep(const wire::Comparison& one, const wire::Comparison& other) {
+  return one.tile() == other.tile() && one.step() == other.step();
+}
+
+std::string describe(const wire::Comparison& difference) {
+  return fmt::format("tile {} differs from its owner's after superstep {}", difference.tile(),
+                     difference.step());
+}
+
+std::string mismatch_on(const std::string& node, const std::string& what) {
+  return fmt::format("on node {}, {}: the kernel is impure, or a node is faulty", node, what);
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/bulk/receiver.hpp"
+#include "protocol/core/tasks.hpp"
+
+namespace bellows::protocol {
+
+/// The other half of an audit. It fetches an owner's specimen, computes that superstep again, and
+/// reports both results.
+class Judge {
+ public:
+  Judge(Context& context, Receiver& receiver)
+      : context_(context), receiver_(receiver), tasks_(context.world()) {}
+
+  void advance();
+
+ private:
+  NodeId whom_to_judge() const;
+  void fetch(NodeId owner);
+  void compute(NodeId owner, Cargo cargo);
+  void report(std::optional<wire::Comparison> comparison);
+
+  Context& context_;
+  Receiver& receiver_;
+  Tasks tasks_;
+  std::uint64_t audit_ = 0;
+};
+
+}  // namespace bellows::protocol
