@@ -53,6 +53,7 @@ void Script::begin(int nodes, int spare_machines, int rack_size) {
     checks_.push_back(std::move(drains));
   }
   cluster_->add(*this);
+  if (prepare_) prepare_();
   start(0);
   run_until_event("joined");
   for (int number = 1; number < nodes; ++number) {

@@ -54,6 +54,7 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
 
   // To be set before begin().
   std::function<void(Scenario&)> adjust_;
+  std::function<void()> prepare_;  ///< Once there are machines, and before any has a node.
   bool checks_last_copy_ = false;
   bool is_timed_ = false;  ///< Whether stalls and deadlines are judged too.
 

@@ -70,6 +70,7 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_flag("--lasting-full-disk", harshness.lasting_full_disk, "The disk is full for minutes");
   app.add_flag("--stuck-copies", harshness.stuck_copies, "Copying hangs, or all chunks are lost");
   app.add_flag("--last-copy", overrides.checks_last_copy, "Check that no decision loses a save");
+  app.add_flag("--wrong-node", overrides.wrong_node, "A machine computes wrong results");
   app.add_option("--late-faces", overrides.late_faces, "The chance that faces are held up");
   app.add_option_function<std::string>(
          "--weather", [&, weathers](const auto& name) { overrides.weather = weathers.at(name); },

@@ -5,11 +5,31 @@
 #include "sim/actors/client.hpp"
 #include "sim/actors/scheduler.hpp"
 #include "sim/checks/checks.hpp"
+#include "sim/checks/wrong_node.hpp"
 
 namespace bellows::sim {
 
+namespace {
+
+/// Such a job may have to stop, or to go back beyond a save, so the other checks do not apply.
+Verdict run_with_wrong_node(Cluster& cluster) {
+  WrongNode wrong(cluster);
+  Client client(cluster);
+  const Scheduler scheduler(cluster, client);
+  Nemesis nemesis(cluster);
+  const auto quiet = [&] { return cluster.now() > nemesis.quiet_from() && !client.waiting(); };
+  const auto progress = check_progress(cluster, quiet);
+  cluster.add(wrong);
+  cluster.add(*progress);
+  while (cluster.failure().empty() && !wrong.is_over()) cluster.timeline().step();
+  return {cluster.failure(), cluster.timeline().fingerprint(), cluster.now(), nemesis.coverage()};
+}
+
+}  // namespace
+
 Verdict run_seed(std::uint64_t seed, const Overrides& overrides, Verbosity verbosity) {
   Cluster cluster(seed, overrides, verbosity);
+  if (overrides.wrong_node) return run_with_wrong_node(cluster);
   Client client(cluster);
   const Scheduler scheduler(cluster, client);
   Nemesis nemesis(cluster);

@@ -43,6 +43,7 @@ struct Overrides {
   std::optional<double> chunk_scale;  ///< See Fabric.
   Harshness harshness;
   bool checks_last_copy = false;
+  bool wrong_node = false;  ///< One machine computes wrongly, for good or for a while.
 };
 
 struct MachineSpec {

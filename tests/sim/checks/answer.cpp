@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <utility>
 
 #include "sim/checks/checks.hpp"
@@ -20,6 +21,11 @@ class AnswerCheck : public Watcher {
   }
 
   void on_event(const wire::Event& event) override {
+    // A job is right to stop for a machine that errs. What it finishes with is checked all the
+    // same.
+    if (std::ranges::any_of(cluster_.machines(),
+                            [](const Machine& it) { return it.errs != nullptr; }))
+      return;
     if (event.event() == "failed" && !std::exchange(may_fail_, false))
       cluster_.fail("answer: the job failed: {}", event.why());
     // The kernels are pure, so a shadow that differs from its owner was fed wrongly.

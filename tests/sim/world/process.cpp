@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sim/world/cluster.hpp"
+#include "sim/world/wrong_engine.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -82,7 +83,8 @@ protocol::NodeConfig Process::make_config() {
   }
   return {.settings = scenario.settings,
           .info = info,
-          .engine = scenario.workload.shared_engine(),
+          .engine = machine_.errs ? with_errors(scenario.workload.shared_engine(), machine_.errs)
+                                  : scenario.workload.shared_engine(),
           .job_disk = job_disk_,
           .shelf = shelf_,
           .carrier = carrier_,

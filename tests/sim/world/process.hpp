@@ -35,6 +35,8 @@ struct Machine {
   /// What a kernel does here on that tile in that superstep, for a program with a fault of its own.
   std::function<std::optional<Ailment>(TileId, Step)> poison;
   Step steps_ahead = 0;  ///< How far into its stretch a kernel is taken to be, when it ails.
+  /// Whether a kernel that runs here now gives a wrong result. To be set before a node starts.
+  std::function<bool()> errs;
   Seconds clock_skew = 0;
   int ledger_cuts = 0;
   std::optional<Seconds> swaps_time_out;  ///< After so long, while reads are answered.

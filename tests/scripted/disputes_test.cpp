@@ -1,0 +1,199 @@
+// A machine that computes wrongly: for good or in passing, at work or as a newcomer.
+
+#include "base/check.hpp"
+#include "script.hpp"
+#include "wire/record_codec.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+using ::testing::StartsWith;
+
+class Dispute : public Script {
+ protected:
+  /// Machine `odd` errs in as many kernels as `errors_` says. No save overtakes a shadow.
+  void begin_with(int odd, int nodes, int spare_machines, int save_every = 1000) {
+    adjust_ = [=, this, more = adjust_](Scenario& scenario) {
+      scenario.settings.set_save_every(save_every);
+      scenario.settings.set_no_balancing(true);
+      if (more) more(scenario);
+    };
+    prepare_ = [=, this] { machine(odd).errs = [this] { return errors_ > 0 && errors_-- > 0; }; };
+    begin(nodes, spare_machines);
+  }
+
+  void run_until_disputed() {
+    run_until([&] { return !cluster().record().disputes().empty(); });
+  }
+
+  void run_until_settled() {
+    run_until([&] { return !warnings().empty() && warnings().back().starts_with("settled"); });
+  }
+
+  /// Gives the outcome. The job's nodes have exited, and it must not have finished.
+  std::string run_until_stopped() {
+    run_until([&] { return cluster().alive().empty(); });
+    EXPECT_THAT(events("finished"), IsEmpty());
+    return cluster().record().outcome();
+  }
+
+  std::string run_until_in_doubt() {
+    should_finish_ = false;
+    const std::string outcome = run_until_stopped();
+    EXPECT_THAT(outcome, EndsWith(wire::kInDoubt));
+    return outcome;
+  }
+
+  void ask_to_suspend() {
+    wire::Request request;
+    request.mutable_suspend();
+    client().ask(request);
+  }
+
+  void TearDown() override {
+    if (should_finish_) return Script::TearDown();
+    EXPECT_EQ(cluster().failure(), "");
+  }
+
+  static constexpr int kAlways = 1'000'000'000;
+  int errors_ = 0;
+  bool should_finish_ = true;
+};
+
+TEST_P(Dispute, AWrongNodeIsCaughtThoughNoTileMoves) {
+  begin_with(1, 3, 0);
+  errors_ = kAlways;
+  EXPECT_THAT(run_until_in_doubt(), StartsWith("node n1 computes differently"));
+  EXPECT_THAT(events("resize_begin"), IsEmpty());
+}
+
+TEST_P(Dispute, ANodeThatTurnsWrongInTheLastSuperstepsIsCaught) {
+  begin_with(0, 4, 0);
+  run_for(20);
+  errors_ = kAlways;
+  cluster().scenario().workload.end_soon();
+  EXPECT_THAT(run_until_in_doubt(), StartsWith("node n0 computes differently"));
+}
+
+TEST_P(Dispute, OfTwoWorkingNodesThatDifferNeitherIsBlamed) {
+  begin_with(1, 2, 0);
+  errors_ = kAlways;
+  cluster().scenario().workload.end_at(30);
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("one of them is faulty"));
+  EXPECT_THAT(events("checkpoint"), SizeIs(1));
+}
+
+TEST_P(Dispute, AnOwnerThatErrsForAMomentOfAMoveStopsTheJob) {
+  begin_with(1, 3, 1);
+  run_for(10);
+  start(3);
+  run_until([&] { return node(3).gauges().shadows > 0 && node(3).gauges().busy_s > 0; });
+  errors_ = kAlways;
+  run_until_disputed();
+  errors_ = 0;
+  run_until_in_doubt();
+  EXPECT_THAT(events("sick"), IsEmpty());
+}
+
+TEST_P(Dispute, AWrongNewcomerCostsNoRollback) {
+  errors_ = kAlways;
+  begin_with(3, 3, 1, 2);
+  start(3);
+  run_until_event("sick");
+  EXPECT_THAT(events("sick"), ElementsAre("n3"));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+TEST_P(Dispute, ANewcomerThatErrsOnceIsFoundOutByGoingBack) {
+  errors_ = 1;
+  begin_with(3, 3, 1);
+  start(3);
+  run_until_event("sick");
+  EXPECT_THAT(events("sick"), ElementsAre("n3"));
+  EXPECT_THAT(events("rollback"), SizeIs(1));
+}
+
+TEST_P(Dispute, ItIsSettledThoughTheNewcomerAndTheCoordinatorAreLost) {
+  errors_ = kAlways;
+  begin_with(3, 3, 1);
+  start(3);
+  run_until_disputed();
+  node(3).crash();
+  node(0).crash();
+  run_until_settled();
+  EXPECT_THAT(events("failed"), IsEmpty());
+}
+
+TEST_P(Dispute, WithNoThirdNodeTheJobStopsAndAResumeSettlesIt) {
+  errors_ = kAlways;
+  begin_with(1, 1, 2);
+  run_for(3);
+  start(1);
+  EXPECT_THAT(run_until_stopped(), HasSubstr("no third node"));
+  EXPECT_THAT(events("checkpoint"), SizeIs(1));
+  start(0);
+  start(2);
+  run_until_settled();
+}
+
+TEST_P(Dispute, AWrongOwnerIsNotForgivenByASuspension) {
+  errors_ = kAlways;
+  begin_with(0, 1, 2);
+  start(1);
+  run_until_disputed();
+  ask_to_suspend();
+  run_until_stopped();
+  if (GetParam() % 2 == 0) cluster().ledger().wipe();
+  start(1);
+  start(2);
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, NewcomersWhoseShadowsThrowAreRetiredAndHoldUpNoRelease) {
+  prepare_ = [this] {
+    for (const int number : {3, 4})
+      machine(number).errs = []() -> bool { throw Error("no licence on this machine"); };
+  };
+  begin(3, 2);
+  start(3);
+  start(4);
+  run_for(100);
+  EXPECT_THAT(events("sick"), SizeIs(2));
+  node(2).demand_release(20);
+  run_for(20);
+  EXPECT_THAT(events("released"), ElementsAre("n2"));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+// The seeds take so long that the job stands still for the last, which has nothing to replay.
+TEST_P(Dispute, NoSeedIsCommittedUnchecked) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload(2);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.kernel_s.assign(2, 2);
+    scenario.fabric.chunk_scale *= 48 / 0.05;
+  };
+  begin_with(1, 1, 1);
+  start(1);
+  run_until_event("joined");
+  node(0).demand_release(120);
+  const auto is_the_stop = [](const std::string& why) {
+    return why.find("stands still") != std::string::npos;
+  };
+  run_until([&] { return std::ranges::any_of(warnings(), is_the_stop); });
+  run_for(10);  // The shadow that it has is level by then, and has matched.
+  errors_ = kAlways;
+  run_until_stopped();
+  EXPECT_THAT(events("resize_commit"), IsEmpty());
+  should_finish_ = false;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Dispute, ::testing::Range(0, 4));
+
+}  // namespace
+}  // namespace bellows::sim
