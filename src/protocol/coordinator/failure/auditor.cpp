@@ -21,16 +21,19 @@ void Auditor::review() {
   office_.is_ending() ? review_last() : review_routine();
 }
 
-/// It gives way to any resize or release.
+/// It gives way to any resize or release, and does not begin while the job lacks a whole save.
 void Auditor::review_routine() {
   const auto& record = office_.draft();
+  const bool needs_save =
+      office_.order().has_save() && office_.order().kept().level() < wire::SAVE_WHOLE;
   const bool is_at_rest = record.resizes().empty() && office_.has_switched() &&
                           std::ranges::none_of(record.members(), &wire::Member::has_deadline);
   const Step step = office_.order().cursor().step();
   if (!is_at_rest || !is_open(Kind::kRoutine)) withdraw();
   if (!is_at_rest || record.layout().nodes_size() == 1) return;
   if (!office_.order().has_audit()) {
-    if (step >= next_step_ && office_.context.has_passed(next_at_)) open(Kind::kRoutine, {});
+    if (!needs_save && step >= next_step_ && office_.context.has_passed(next_at_))
+      open(Kind::kRoutine, {});
   } else if (collect()) {
     gap_ = std::min(2 * gap_, tuning::kLongestAuditGap);
     next_at_ = office_.context.now() + gap_;
