@@ -2,7 +2,9 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
+#include <stop_token>
 #include <utility>
 
 #include "base/buffer_pool.hpp"
@@ -16,6 +18,16 @@ constexpr std::size_t kFilesInARound = 256;  // So that the other chores are not
 // Saves that follow each other closely reuse their memory. Between others it goes back.
 constexpr std::uint64_t kRoundsToKeepSpares = 6;
 
+std::jthread repeat(std::function<void()> chore) {
+  return std::jthread([chore = std::move(chore)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any alarm;
+    while (!alarm.wait_for(lock, stop, kChoresEvery, [&] { return stop.stop_requested(); }))
+      chore();
+  });
+}
+
 }  // namespace
 
 Housekeeper::Housekeeper(const Options& options, const std::string& job_id)
@@ -24,7 +36,8 @@ Housekeeper::Housekeeper(const Options& options, const std::string& job_id)
   if (!options.trace.empty()) {
     trace_.emplace(own_file(options.trace, options.name, ".json"), options.name);
   }
-  thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+  sweeper_ = repeat([this] { sweep(); });
+  if (metrics_ || trace_) writer_ = repeat([this] { write_files(); });
 }
 
 Housekeeper::~Housekeeper() {
@@ -42,20 +55,15 @@ std::shared_ptr<store::Shelf> Housekeeper::shelf() {
 }
 
 void Housekeeper::finish() {
-  thread_ = {};
+  sweeper_ = {};
+  writer_ = {};
   write_files();
 }
 
-void Housekeeper::work(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any alarm;
-  while (!alarm.wait_for(lock, stop, kChoresEvery, [&] { return stop.stop_requested(); })) {
-    buffer_pool().free_idle(kRoundsToKeepSpares);
-    memory_.check();
-    if (const auto current = shelf()) current->sweep(kFilesInARound);
-    write_files();
-  }
+void Housekeeper::sweep() {
+  buffer_pool().free_idle(kRoundsToKeepSpares);
+  memory_.check();
+  if (const auto current = shelf()) current->sweep(kFilesInARound);
 }
 
 // A job does not fail for want of its metrics, so errors after the start are passed over.

@@ -3,7 +3,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <stop_token>
 #include <string>
 #include <thread>
 
@@ -15,7 +14,7 @@
 
 namespace bellows::node {
 
-/// A thread for the chores that may block, and that the protocol does not know of: giving memory
+/// Threads for the chores that may block, and that the protocol does not know of: giving memory
 /// and scratch space back, and writing the metrics and the trace.
 class Housekeeper {
  public:
@@ -30,11 +29,11 @@ class Housekeeper {
   /// Names the shelf of the current incarnation.
   void look_after(std::weak_ptr<store::Shelf> shelf);
 
-  /// Ends the thread, and writes the files a last time.
+  /// Ends the threads, and writes the files a last time.
   void finish();
 
  private:
-  void work(const std::stop_token& stop);
+  void sweep();
   void write_files();
   std::shared_ptr<store::Shelf> shelf();
 
@@ -43,7 +42,8 @@ class Housekeeper {
   MemoryGovernor memory_;
   std::optional<Metrics> metrics_;
   std::optional<Trace> trace_;
-  std::jthread thread_;
+  std::jthread sweeper_;
+  std::jthread writer_;  ///< Apart, since a folder that hangs must not hold up the sweeping.
 };
 
 }  // namespace bellows::node

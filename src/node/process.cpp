@@ -26,6 +26,8 @@
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
 #include "node/spot_checks.hpp"
+#include "node/timed_calls.hpp"
+#include "node/watchdog.hpp"
 #include "protocol/core/view.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
@@ -39,6 +41,8 @@ using protocol::Outcome;
 
 constexpr Seconds kMetricsEvery = 0.5;
 constexpr Seconds kWaitForTasksAtExit = 0.05;
+constexpr Seconds kPatienceAtExit = 15;  // To clear up, before the watchdog ends the process.
+constexpr Seconds kPatienceWithJob = 2;  // For a look at JOB that the node can do without.
 
 // A fenced node lets its tasks end before it rejoins, so that it never holds two sets of tiles.
 // Meanwhile it looks in the ledger, which may come to say that it is sick.
@@ -50,6 +54,18 @@ constexpr Seconds kWaitForFirstLedger = 30;
 constexpr Seconds kLedgerGapAtStart = 0.05;
 
 const char* const kInterrupted = "interrupted again, so this node left without being released";
+const char* const kHangsWhenFenced = "fenced off, and a kernel or a disk hangs; restart the node";
+
+int exit_code_of(const Outcome& outcome) {
+  return outcome.kind == Outcome::Kind::kDone ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+/// The node has left the job, and nothing that it still does is worth its machine.
+void watch_exit(const Outcome& outcome) {
+  if (outcome.kind == Outcome::Kind::kFenced)
+    return watchdog::must_move_on(kWaitForTasksToRejoin, EXIT_FAILURE, kHangsWhenFenced);
+  watchdog::must_move_on(outcome.linger_s + kPatienceAtExit, exit_code_of(outcome), outcome.why);
+}
 
 /// What a node keeps from one incarnation to the next.
 class Process {
@@ -116,16 +132,21 @@ class Process {
     ProcessWorld world(
         {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
         std::move(transport), std::make_unique<ledger::Etcd>(options_.job, settings_, seal_));
+    // For when it is fenced off. JOB is read for this, and may hang by then.
+    ledger::Etcd etcd(options_.job, settings_, seal_);
     protocol::Node node(world, std::move(config));
 
+    watchdog::may_be_needed();
     Outcome outcome = drive(world, node, *shelf);
+    watch_exit(outcome);
     world.shut_down();
     std::this_thread::sleep_for(std::chrono::duration<Seconds>(outcome.linger_s));
     if (outcome.kind == Outcome::Kind::kFenced) {
       log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
-      const std::optional<std::string> obstacle = wait_to_rejoin(world, tcp.id);
+      const std::optional<std::string> obstacle = wait_to_rejoin(world, etcd, tcp.id);
       if (!obstacle) return std::nullopt;
       outcome = {Outcome::Kind::kFailed, *obstacle};
+      watch_exit(outcome);
     }
     vacate_site_etcd();
     return leave(world, outcome);
@@ -134,7 +155,7 @@ class Process {
   /// The last coordinator does it. If it cannot, the keys expire by themselves.
   void vacate_site_etcd() const try {
     if (settings_.etcd().empty()) return;
-    const auto last = store::read_final_status(*folder_.disk());
+    const auto last = final_status();
     if (!last || !wire::is_over(*last) || last->coordinator() != options_.name) return;
     ledger::Etcd(options_.job, settings_, seal_).erase();
   } catch (const Error& error) {
@@ -189,9 +210,8 @@ class Process {
   }
 
   /// Gives the reason not to, if there is one.
-  std::optional<std::string> wait_to_rejoin(ProcessWorld& world, NodeId id) const {
-    const Seconds give_up = world.now() + kWaitForTasksToRejoin;
-    ledger::Etcd etcd(options_.job, settings_, seal_);
+  std::optional<std::string> wait_to_rejoin(ProcessWorld& world, ledger::Etcd& etcd,
+                                            NodeId id) const {
     while (!world.wait_for_tasks(kLedgerGapToRejoin)) {
       if (caught_crash()) return "fenced off after a crash";
       if (release_demanded_at()) return "this node was counted as lost before it could be released";
@@ -200,21 +220,25 @@ class Process {
       const auto* retirement = record ? protocol::retirement_of(*record, id) : nullptr;
       if (retirement != nullptr && !retirement->has_on_trial())
         return "this node was retired: " + retirement->evidence();
-      if (world.now() > give_up || has_job_ended())
-        return "fenced off, and a kernel or a disk hangs; restart the node";
+      if (has_job_ended()) return kHangsWhenFenced;
     }
     return std::nullopt;
   }
 
-  bool has_job_ended() const try {
-    return store::read_final_status(*folder_.disk()).has_value();
-  } catch (const Error&) {
+  /// Throws Error if JOB fails or hangs.
+  std::optional<wire::JobStatus> final_status() const {
+    const auto last = std::make_shared<std::optional<wire::JobStatus>>();
+    job_calls_([last, disk = folder_.disk()] { *last = store::read_final_status(*disk); });
+    return *last;
+  }
+
+  bool has_job_ended() const try { return final_status().has_value(); } catch (const Error&) {
     return false;
   }
 
   int leave(ProcessWorld& world, const Outcome& outcome) {
     const bool done = outcome.kind == Outcome::Kind::kDone;
-    const int code = done ? EXIT_SUCCESS : EXIT_FAILURE;
+    const int code = exit_code_of(outcome);
     const bool idle = world.wait_for_tasks(kWaitForTasksAtExit) && !exports_.is_writing();
     if (done) {
       log_->info(outcome.why);
@@ -238,6 +262,7 @@ class Process {
   const JobFolder folder_;
   const Presence presence_;
   const std::shared_ptr<ProvedSlip> proved_slip_ = std::make_shared<ProvedSlip>();
+  const TimedCalls job_calls_{"the job's folder", kPatienceWithJob};
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;
   const ScratchFolder scratch_;
@@ -250,7 +275,12 @@ class Process {
 int run_node(std::shared_ptr<const grid::Definition> definition, const Options& options) {
   watch_tls_allocations();
   raise_file_limit();
-  return Process(std::move(definition), options).run();
+  watchdog::holds_nothing(EXIT_SUCCESS, "released before it had joined");
+  const int code = Process(std::move(definition), options).run();
+  std::fflush(nullptr);
+  // What the program does after its run is its own affair, until its machine is asked for.
+  watchdog::holds_nothing(code, "the node has ended, and the program was still busy");
+  return code;
 }
 
 }  // namespace bellows::node

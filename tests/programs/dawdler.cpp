@@ -37,6 +37,10 @@ struct Cues {
 
 int main() {
   const Cues cues;
+  if (cues.has("slow to load")) {
+    cues.give("loading");
+    cues.await("loaded");
+  }
   bellows::Program<Globals> program({.extent = {32, 32}});
   const auto u = program.field<double>("u");
   const auto total = program.sum<double>();

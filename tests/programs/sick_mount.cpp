@@ -1,5 +1,6 @@
 // Preloaded into a node, this spoils its reads or writes of checkpoints' parts. SICK_MOUNT names a
 // file. While that exists, it says how: flip, eio or hang for reads, and stale or stuck for writes.
+// With `metrics`, it is the folder of the node's metrics that hangs.
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -12,12 +13,9 @@
 
 namespace {
 
-std::string sickness(int descriptor) {
+std::string sickness() {
   static const char* const control = std::getenv("SICK_MOUNT");
-  std::array<char, 1024> path{};
-  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
-  if (control == nullptr || readlink(link.c_str(), path.data(), path.size() - 1) < 0) return "";
-  if (std::string(path.data()).find("/part-") == std::string::npos) return "";
+  if (control == nullptr) return "";
   const auto file = static_cast<int>(syscall(SYS_openat, AT_FDCWD, control, O_RDONLY));
   if (file < 0) return "";
   std::array<char, 16> word{};
@@ -26,7 +24,19 @@ std::string sickness(int descriptor) {
   return word.data();
 }
 
+std::string sickness(int descriptor) {
+  std::array<char, 1024> path{};
+  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
+  if (readlink(link.c_str(), path.data(), path.size() - 1) < 0) return "";
+  return std::string(path.data()).find("/part-") == std::string::npos ? "" : sickness();
+}
+
 }  // namespace
+
+extern "C" int rename(const char* from, const char* to) noexcept {
+  while (std::string(to).ends_with(".prom") && sickness() == "metrics") sleep(1);
+  return static_cast<int>(syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to));
+}
 
 extern "C" ssize_t pread(int descriptor, void* to, size_t size, off_t offset) {
   while (sickness(descriptor) == "hang") sleep(1);

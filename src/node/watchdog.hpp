@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "base/types.hpp"
+
+// A thread that ends the process if the main thread does not, whatever that is stuck in: a mount
+// that hangs, a full pipe, or the program's own main(). It waits for no disk, pipe or log.
+//
+// It starts before main() in a process that is to be a node, and is told what the node holds.
+namespace bellows::node::watchdog {
+
+/// The node is no member, and holds nothing. So a SIGTERM or SIGINT ends it within seconds, with
+/// this code and line. This is how it starts.
+void holds_nothing(int exit_code, const std::string& why);
+
+/// The node may have the last copy of a saved tile, so only the protocol can say when it goes.
+void may_be_needed();
+
+/// As holds_nothing(), but the process ends after `patience` even if no signal comes.
+void must_move_on(Seconds patience, int exit_code, const std::string& why);
+
+}  // namespace bellows::node::watchdog

@@ -1,0 +1,45 @@
+"""A node's process ends when it should, whatever its main thread is stuck in."""
+
+import os
+import signal
+
+import pytest
+from harness import program, wait_until
+
+
+@pytest.fixture
+def loading_node(job, tmp_path):
+    """A node whose program is in its main(), until the file `loaded` is made."""
+    job.create(1, program("dawdler"))
+    (tmp_path / "slow to load").touch()
+    node = job.node("slow", env={"DAWDLER": str(tmp_path)})
+    wait_until((tmp_path / "loading").exists, "main() to begin")
+    return node
+
+
+def test_sigterm_does_not_wait_for_a_long_main(loading_node):
+    loading_node.signal(signal.SIGTERM)
+    assert loading_node.wait() == 0
+    assert "released before it had joined" in loading_node.stderr
+
+
+def test_sigterm_ends_a_node_whose_mount_hangs_as_it_starts(job, loading_node, tmp_path):
+    key = next(job.path.glob("**/*key*"))
+    key.unlink()
+    os.mkfifo(key)
+    (tmp_path / "loaded").touch()
+    with open(key, "wb"):  # This returns once the node has opened it, and its read then hangs.
+        loading_node.signal(signal.SIGTERM)
+        assert loading_node.wait() == 0
+
+
+def test_a_released_node_exits_though_its_metrics_hang(running, tmp_path):
+    job = running(2)
+    control = tmp_path / "sickness"
+    env = {"LD_PRELOAD": program("libsick_mount.so")[0], "SICK_MOUNT": str(control)}
+    node = job.node("leaver", env=env, metrics=tmp_path / "metrics")
+    job.wait_steady(3)
+    control.write_text("metrics")
+    node.signal(signal.SIGTERM)
+    job.events.wait("released")
+    assert node.wait() == 0
