@@ -49,9 +49,9 @@ class Node::Parts {
   Relay relay_{context_};
   Watch watch_{context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }};
   SpeedTest speed_test_{context_, contacts_};
-  Exit exit_{context_};
   Copies copies_;
   DiskWork::Checkpoint checkpoint_;
+  Exit exit_{context_, contacts_};
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
@@ -83,6 +83,8 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
       return broadcast_.tell(from);
     case Kind::kDismissal:
       return exit_.receive(message.dismissal());
+    case Kind::kFarewell:
+      return exit_.receive(from, message.farewell());
     case Kind::kTally:
       return gather_.receive(from.id, std::move(*message.mutable_tally()));
     case Kind::kReports:
@@ -183,6 +185,7 @@ void Node::Parts::seek_coordinator() {
 void Node::Parts::advance_parts() {
   follow_view();
   exit_.advance(coordinator_.has_value(), election_ && election_->is_awaited());
+  exit_.hold_deadline([this] { return copies_.inventory(); });
   if (context_.has_stopped()) return;
   context_.watch_calls();
   if (context_.has_view()) {

@@ -141,6 +141,10 @@ inline constexpr Seconds kUplinkRetry = 0.5;
 inline constexpr Seconds kPause = 5;
 /// For the ledger, the tree and a leaver's process to do their parts before its deadline.
 inline constexpr Seconds kExitMargin = 1;
+/// For the process alone, if a leaver goes without having been released.
+inline constexpr Seconds kLastExitMargin = 0.25;
+/// For how long it first asks those who should have its copies whether they stay.
+inline constexpr Seconds kFarewell = 3;
 /// How long a newcomer is set aside. The first time is short, since the verdict may be noise, and
 /// each is so many times the one before, up to the last.
 inline constexpr Seconds kAsideAtFirst = 5;

@@ -1,6 +1,9 @@
 #include "protocol/member/exit.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "wire/promises.hpp"
 
 namespace bellows::protocol {
 
@@ -24,6 +27,40 @@ void Exit::advance(bool is_coordinating, bool is_awaited) {
     context_.edit_report().set_leave_by(deadline);
     context_.edit_report().set_asked_at(deadline - (leave_by_ - asked_at_));
   }
+}
+
+/// A deadline that is shorter than the job's own is not worth a rollback.
+Seconds Exit::own_deadline() {
+  Seconds named = leave_by_;
+  const auto* self = context_.has_view() ? context_.view().member(context_.self()) : nullptr;
+  if (self != nullptr && is_wanted_back(context_.record(), *self)) {
+    asked_at_ = std::min(asked_at_, context_.now());
+    named = std::min(named, self->deadline() - context_.job_time() + context_.now());
+  }
+  return std::max(named, asked_at_ + wire::release_within(context_.settings()));
+}
+
+void Exit::hold_deadline(const std::function<wire::Inventory()>& list_copies) {
+  const Seconds last_moment = own_deadline() - tuning::kLastExitMargin;
+  if (context_.has_stopped() || !context_.due(last_moment - tuning::kFarewell)) return;
+  if (!context_.every(tuning::kProbeInterval, next_look_)) return;
+  if (!context_.has_passed(last_moment)) {
+    next_look_ = std::min(next_look_, last_moment);
+    context_.wake_at(next_look_);
+  }
+  const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies()) : std::nullopt;
+  if (!context_.has_passed(last_moment)) return;
+  if (!reason) return context_.stop(Outcome::Kind::kFailed, kLeftUnreleased);
+  if (!std::exchange(has_said_why_it_stays_, true))
+    context_.world().log("this node stays past its deadline, since " + *reason);
+}
+
+void Exit::receive(const wire::Peer& from, const wire::Farewell& farewell) {
+  if (farewell.has_stays()) return farewell_.hear(from.id, farewell);
+  wire::Message answer;
+  *answer.mutable_farewell() = farewell;
+  answer.mutable_farewell()->set_stays(own_deadline() == kNever);
+  context_.send_once(from, answer);
 }
 
 void Exit::leave(const wire::Record& record) {

@@ -1,31 +1,47 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
+#include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
+#include "protocol/member/farewell.hpp"
 
 namespace bellows::protocol {
+
+inline constexpr const char* kLeftUnreleased =
+    "this node was not released by its deadline, and left; the job has its saved tiles elsewhere";
 
 /// A node's way out of the job: it asks to be released, and stops with the right outcome.
 class Exit {
  public:
-  explicit Exit(Context& context) : context_(context) {}
+  Exit(Context& context, const Contacts& contacts)
+      : context_(context), farewell_(context, contacts) {}
 
   /// The scheduler wants this node back within so many seconds.
   void demand_release(Seconds within);
   /// `is_awaited`: it has asked to join, so the record may name it.
   void advance(bool is_coordinating, bool is_awaited);
+  /// No release may come, if this node is cut off or the ledger is away. So at its deadline it goes
+  /// by itself, with an error, unless the last save may need one of the copies that it lists.
+  void hold_deadline(const std::function<wire::Inventory()>& list_copies);
 
   /// The record says that this node is out, or that the job is over.
   void leave(const wire::Record& record);
   void receive(const wire::Dismissal& dismissal);
+  void receive(const wire::Peer& from, const wire::Farewell& farewell);
 
  private:
+  Seconds own_deadline();
   void leave_as(std::optional<wire::Departure::Why> why, const std::string& evidence);
 
   Context& context_;
-  Seconds leave_by_ = kNever;  ///< By this node's own clock.
+  Farewell farewell_;
+  // By this node's own clock.
+  Seconds leave_by_ = kNever;
   Seconds asked_at_ = kNever;
+  Seconds next_look_ = 0;
+  bool has_said_why_it_stays_ = false;
 };
 
 }  // namespace bellows::protocol

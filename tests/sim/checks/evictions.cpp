@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/core/tuning.hpp"
+#include "protocol/member/exit.hpp"
 #include "sim/checks/checks.hpp"
 #include "wire/record_codec.hpp"
 
@@ -89,6 +90,7 @@ class EvictionCheck : public Watcher {
     // Whether the job had reason to fail is for the check of the answer to judge.
     if (cluster_.record().state() == wire::FAILED) return;
     if (is_halted && has_halted_) return;
+    if (outcome.why == protocol::kLeftUnreleased) return;  // For the check of releases.
     // An eviction has been judged already.
     if (outcome.kind == protocol::Outcome::Kind::kFailed && !evicted_.contains(process.id()) &&
         !sickened_.contains(process.machine().name) &&

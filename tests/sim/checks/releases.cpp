@@ -5,7 +5,9 @@
 #include <set>
 
 #include "protocol/core/view.hpp"
+#include "protocol/member/exit.hpp"
 #include "sim/checks/checks.hpp"
+#include "wire/promises.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -38,11 +40,11 @@ class ReleaseCheck : public Watcher {
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
     for (const wire::Member& member : written.members()) {
-      if (member.has_deadline()) leavers_.insert(member.info().id());
+      if (member.has_deadline()) note_leaver(member.info().id());
     }
     check_exposure(before, written);
     for (const wire::Receipt& receipt : written.receipts()) {
-      leavers_.insert(receipt.ids().begin(), receipt.ids().end());
+      for (const NodeId id : receipt.ids()) note_leaver(id);
       if (receipts_.insert(receipt.request()).second) note_who_was_named(receipt.names());
     }
     if (before.state() == wire::SUSPENDED || before.state() == wire::FINISHED) {
@@ -73,6 +75,7 @@ class ReleaseCheck : public Watcher {
     using enum protocol::Outcome::Kind;
     const std::string& name = process.machine().name;
     const wire::JobState state = cluster_.record().state();
+    if (outcome.why == protocol::kLeftUnreleased) check_unreleased(process);
     if (outcome.kind != kDone || state == wire::FINISHED || state == wire::SUSPENDED) return;
     if (process.gauges().tiles > 0 && cluster_.member(process.id()) != nullptr) {
       cluster_.fail("releases: {} left with tiles", name);
@@ -89,7 +92,7 @@ class ReleaseCheck : public Watcher {
   void note_who_was_named(const auto& names) {
     for (const Machine& machine : cluster_.machines()) {
       if (machine.process != nullptr && std::ranges::count(names, machine.name) > 0)
-        leavers_.insert(machine.process->id());
+        note_leaver(machine.process->id());
     }
   }
 
@@ -159,8 +162,23 @@ class ReleaseCheck : public Watcher {
       cluster_.fail("releases: {} was late without a warning", released.node());
   }
 
+  /// It costs a rollback, so it is only for the very last moment, and for a drain that had no
+  /// chance.
+  void check_unreleased(const Process& process) {
+    const std::string& name = process.machine().name;
+    const auto since = leavers_.find(process.id());
+    const Seconds notice = wire::release_within(cluster_.scenario().settings);
+    if (since == leavers_.end() || cluster_.now() < since->second + notice - 1)
+      cluster_.fail("releases: {} left unreleased before its deadline", name);
+    if (cluster_.scenario().weather == Weather::kCalm && notice >= kPromised &&
+        drains_.soonest() <= cluster_.now())
+      cluster_.fail("releases: {} missed its deadline", name);
+  }
+
+  void note_leaver(NodeId id) { leavers_.try_emplace(id, cluster_.now()); }
+
   void on_demand(NodeId id, Seconds asked_at, Seconds within) {
-    leavers_.insert(id);
+    note_leaver(id);
     if (cluster_.scenario().weather != Weather::kCalm) return;
     expect_gone(id, asked_at + std::max(within, kPromised));
   }
@@ -177,7 +195,7 @@ class ReleaseCheck : public Watcher {
   Cluster& cluster_;
   const DrainClock& drains_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
-  std::set<NodeId> leavers_;
+  std::map<NodeId, Seconds> leavers_;  ///< Since when.
   std::set<std::uint64_t> receipts_;
   std::map<std::string, Seconds> asked_at_;  ///< In job time, like the warnings.
   std::set<Seconds> warnings_;
