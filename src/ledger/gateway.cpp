@@ -15,8 +15,12 @@ namespace {
 
 // A request that reaches etcd during an election can hang long after the election is over, so it is
 // better to give up early and ask again.
-constexpr long kAttemptMilliseconds = 1500;
-constexpr Seconds kNoNewAttemptAfter = (2 * kAttemptMilliseconds + 500) / 1000.0;
+constexpr Seconds kPatience = 1.5;
+// But without an election it waits for etcd's disk, and to ask again only adds a sync to the queue.
+constexpr long kLongestAttemptMilliseconds = 30'000;
+constexpr long kProbeMilliseconds = 500;
+constexpr int kPollMilliseconds = 50;
+constexpr Seconds kNoNewAttemptAfter = 2 * kPatience + 1;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{32} << 20;
 
 std::size_t collect(char* data, std::size_t, std::size_t size, void* target) {
@@ -24,6 +28,16 @@ std::size_t collect(char* data, std::size_t, std::size_t size, void* target) {
   if (answer.size() + size > kMaxAnswerBytes) return 0;
   answer.append(data, size);
   return size;
+}
+
+bool is_write(const std::string& path) {
+  return path == "/v3/kv/txn" || path == "/v3/kv/put";
+}
+
+/// Counts etcd's elections. Empty if this is no answer of etcd's.
+std::string raft_term(const nlohmann::json& answer) {
+  const nlohmann::json::json_pointer term("/header/raft_term");
+  return answer.contains(term) ? answer.at(term).dump() : "";
 }
 
 CURL* make_curl() {
@@ -68,8 +82,9 @@ Access site_access(std::vector<std::string> urls) {
 Gateway::Gateway(Access access)
     : access_(std::move(access)),
       headers_(nullptr, curl_slist_free_all),
-      curl_(make_curl(), curl_easy_cleanup) {
-  BELLOWS_CHECK(curl_ != nullptr);
+      curl_(make_curl(), curl_easy_cleanup),
+      transfers_(curl_multi_init(), curl_multi_cleanup) {
+  BELLOWS_CHECK(curl_ != nullptr && transfers_ != nullptr);
   // The second makes a member that is cut off say so at once; the third saves a round trip.
   for (const char* header :
        {"Content-Type: application/json", "Grpc-Metadata-hasleader: true", "Expect:"}) {
@@ -81,7 +96,7 @@ Gateway::Gateway(Access access)
   curl_easy_setopt(curl, CURLOPT_PROXY, "");
   curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, kAttemptMilliseconds);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, kLongestAttemptMilliseconds);
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, collect);
 
   const net::Credentials& files = access_.credentials;
@@ -124,7 +139,11 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
   curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.data());
   curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &text);
-  if (const CURLcode code = curl_easy_perform(curl); code != CURLE_OK) {
+  if (endpoint != last_endpoint_) raft_term_.clear();
+  last_endpoint_ = endpoint;
+  // Whoever only looks, and has never heard from this member, is better served by the next.
+  if (const CURLcode code = perform(is_write(path) || !raft_term_.empty()); code != CURLE_OK) {
+    raft_term_.clear();
     error_ = fmt::format("etcd at {}: {}", endpoint, curl_easy_strerror(code));
     return std::nullopt;
   }
@@ -132,6 +151,7 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
   nlohmann::json answer = nlohmann::json::parse(text, nullptr, false);
   if (answer.contains("result")) answer = nlohmann::json(answer["result"]);  // From a stream.
+  raft_term_ = raft_term(answer);
   // Every answer of etcd's has a header. Without one, silence about a key must not be believed.
   if (status == 200 && answer.contains("header")) return answer;
   const bool explained = answer.contains("error") && answer["error"].is_string();
@@ -139,6 +159,41 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
                        explained ? answer["error"].get<std::string>()
                                  : fmt::format("unexpected answer (HTTP {})", status));
   return std::nullopt;
+}
+
+CURLcode Gateway::perform(bool may_wait_for_disk) {
+  CURLM* transfers = transfers_.get();
+  if (curl_multi_add_handle(transfers, curl_.get()) != CURLM_OK) return CURLE_OUT_OF_MEMORY;
+  Seconds give_up = steady_seconds() + kPatience;
+  int running = 0;
+  while (curl_multi_perform(transfers, &running) == CURLM_OK && running > 0) {
+    if (steady_seconds() >= give_up) {
+      if (!may_wait_for_disk || !is_only_slow()) break;
+      give_up = steady_seconds() + kPatience;
+    }
+    curl_multi_poll(transfers, nullptr, 0, kPollMilliseconds, nullptr);
+  }
+  const CURLMsg* done = curl_multi_info_read(transfers, &running);
+  const CURLcode code = done != nullptr ? done->data.result : CURLE_OPERATION_TIMEDOUT;
+  curl_multi_remove_handle(transfers, curl_.get());
+  return code;
+}
+
+/// The member lives, and has the leader that it had. It can tell that without its disk.
+bool Gateway::is_only_slow() {
+  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> probe(curl_easy_duphandle(curl_.get()),
+                                                                  curl_easy_cleanup);
+  if (!probe) return false;
+  std::string text;
+  curl_easy_setopt(probe.get(), CURLOPT_URL, (last_endpoint_ + "/v3/maintenance/status").c_str());
+  curl_easy_setopt(probe.get(), CURLOPT_POSTFIELDS, "{}");
+  curl_easy_setopt(probe.get(), CURLOPT_POSTFIELDSIZE, 2L);
+  curl_easy_setopt(probe.get(), CURLOPT_WRITEDATA, &text);
+  curl_easy_setopt(probe.get(), CURLOPT_TIMEOUT_MS, kProbeMilliseconds);
+  if (curl_easy_perform(probe.get()) != CURLE_OK) return false;
+  const auto status = nlohmann::json::parse(text, nullptr, false);
+  if (raft_term_.empty()) raft_term_ = raft_term(status);
+  return status.contains("leader") && raft_term(status) == raft_term_;
 }
 
 std::string to_base64(std::string_view bytes) {

@@ -36,7 +36,8 @@ class Gateway {
  public:
   explicit Gateway(Access access);
 
-  /// Tries the members in turn for a few seconds, so a request must be safe to repeat.
+  /// Tries the members in turn for a few seconds, so a request must be safe to repeat. One that
+  /// only waits for its disk is given longer.
   std::optional<nlohmann::json> call(const std::string& path, const nlohmann::json& request);
 
   /// From now on a call waits for no more than two members. The next call tries the others first.
@@ -54,10 +55,15 @@ class Gateway {
  private:
   std::optional<nlohmann::json> post(const std::string& endpoint, const std::string& path,
                                      const std::string& body);
+  CURLcode perform(bool may_wait_for_disk);
+  bool is_only_slow();
 
   Access access_;
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> transfers_;
+  std::string last_endpoint_;
+  std::string raft_term_;  ///< In its last answer.
   std::vector<std::string> endpoints_;
   std::size_t current_ = 0;
   bool is_hurried_ = false;

@@ -17,8 +17,12 @@ constexpr Seconds kLongestBackoff = 0.25;
 
 // The kernel waits a whole second before it repeats a lost SYN, and full queues do lose them.
 constexpr Seconds kFirstPatience = 0.1;
-// A link that has healed must show it soon, or it is taken to be still bad.
-constexpr Seconds kLongestPatience = 0.8;
+
+// A link that has healed must show it soon, or it is taken to be still bad. But an attempt must
+// outlast any round trip at which a handshake fits in the failure timeout.
+Seconds longest_patience(Seconds failure_timeout) {
+  return std::max(0.8, failure_timeout / 5);
+}
 
 constexpr int kChecksInATimeout = 16;
 
@@ -78,7 +82,7 @@ void Link::dial_again_if_unheard() {
     return set_alarm(deadline_, &Link::give_up_waiting);
   }
   connection_->close();
-  patience_ = std::min(patience_ * 2, kLongestPatience);
+  patience_ = std::min(patience_ * 2, longest_patience(station_.options.failure_timeout));
   dial();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 #include <future>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -153,6 +154,30 @@ TEST_F(TransportTest, ADialThatIsNotHeardIsMadeAfresh) {
     return local_ports.size() >= 2;
   }));
   EXPECT_TRUE(a.failures.empty());
+}
+
+TEST_F(TransportTest, ADialComesToOutlastALongRoundTrip) {
+  asio::io_context io;
+  asio::ip::tcp::acceptor deaf(io, Endpoint(asio::ip::address_v4::loopback(), 0));
+  deaf.listen(0);
+  asio::ip::tcp::socket filler(io);
+  filler.connect(deaf.local_endpoint());
+
+  End a(options());
+  a.transport->send({1, format_endpoint(deaf.local_endpoint())}, Lane::kHalo, numbered(0));
+  const std::string syn_sent = fmt::format(" 0100007F:{:04X} 02 ", deaf.local_endpoint().port());
+  std::map<std::string, Clock::time_point> old_enough_at;
+  EXPECT_TRUE(run_until({&a}, [&] {
+    const Clock::time_point now = Clock::now();
+    std::ifstream sockets("/proc/net/tcp");
+    for (std::string line; std::getline(sockets, line);) {
+      const std::size_t at = line.find(syn_sent);
+      if (at == std::string::npos) continue;
+      if (now > old_enough_at.try_emplace(line.substr(at - 4, 4), from_now(1.2)).first->second)
+        return true;
+    }
+    return false;
+  }));
 }
 
 TEST_F(TransportTest, ABrokenConnectionToALivePeerIsAReset) {
