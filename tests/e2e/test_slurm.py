@@ -25,6 +25,22 @@ def slurm(job):
         yield cluster
 
 
+@pytest.fixture
+def before(slurm, tmp_path, monkeypatch):
+    """Has some shell run before each call of one of Slurm's commands."""
+    folder = tmp_path / "bin"
+    folder.mkdir()
+    path = os.environ["PATH"]
+    monkeypatch.setenv("PATH", f"{folder}:{path}")
+
+    def put(command, script):
+        real = shutil.which(command, path=path)
+        (folder / command).write_text(f'#!/bin/sh\n{script}\nexec {real} "$@"\n')
+        (folder / command).chmod(0o755)
+
+    return put
+
+
 def submit(job, *options, nodes=2, extras=2):
     command = GAUNTLET.command(pace=0.4)
     job.command("submit", SCAVENGE, *options, "--", *command, nodes=nodes, extras=extras)
@@ -319,6 +335,80 @@ def test_no_node_starts_before_the_core_has_gathered(job, slurm):
     assert not job.events.all("joined") and not list(job.path.glob("logs/nodes-*"))
     slurm.run("scancel", other)
     job.wait_steady(2)
+
+
+def test_a_busy_controller_is_waited_out(job, slurm, before, tmp_path):
+    """The first sinfo, srun and sbatch that a batch script calls each fail."""
+    for command in ("sinfo", "srun", "sbatch"):
+        once = f'[ "${{PWD##*/}}" = logs ] && mkdir {tmp_path}/{command} 2>/dev/null'
+        before(command, f'if {once}; then echo "{command}: Socket timed out" >&2; exit 1; fi')
+    submit(job, nodes=1, extras=0)
+    job.wait_steady(1)
+    slurm.run("scontrol", "update", f"JobId={core_of(slurm)[0]}", NEAR_THE_LIMIT)
+    job.events.wait("rollback")
+    assert not list(job.path.glob("slurm/sick/*"))
+
+
+def test_a_leader_takes_over_without_the_controller(job, slurm, before):
+    submit(job, nodes=3, extras=0)
+    job.wait_steady(3)
+    job.events.wait("saved", step=lambda step: step > 0)
+    before("sinfo", "exit 1")
+    signal_machine(job, slurm, leader_of(job, slurm), signal.SIGKILL)
+    job.events.wait("rollback")
+
+
+def test_suspend_holds_while_the_core_gathers(job, slurm):
+    submit(job, extras=0)
+    job.wait_steady(2)
+    job.command("suspend")
+    wait_for_empty_queue(slurm)
+    other = slurm.sbatch("sleep 3600", "--nodes=5")
+    wait_until(lambda: other in slurm.queue("--states=R"), "the other job")
+    job.command("submit", nodes=2)
+    wait_until(lambda: len(slurm.queue("--states=R")) == 2, "the first machine")
+    job.command("suspend")
+    wait_until(lambda: slurm.queue() == [other], "the core to go")
+    assert job.status()["state"] == "suspended"
+
+
+def test_cancel_holds_though_the_core_has_just_gathered(job, slurm, before, tmp_path):
+    wait = f"touch {tmp_path}/asked; until [ -e {tmp_path}/cancelled ]; do sleep 0.1; done"
+    before("squeue", f'case "$PWD" in */logs) {wait};; esac')
+    submit(job, "--together", extras=0)
+    wait_until((tmp_path / "asked").exists, "the leader to look at the queue")
+    job.command("cancel")
+    (tmp_path / "cancelled").touch()
+    wait_for_empty_queue(slurm)
+    assert job.status()["state"] == "failed" and not job.events.all("joined")
+
+
+def test_a_job_that_is_left_without_nodes_gets_another_core(job, slurm):
+    submit(job, extras=0)
+    job.wait_steady(2)
+    job.release(any=2)
+    suspended = job.events.wait("suspended")
+    assert job.events.wait("rollback")["step"] == suspended["step"]
+
+
+@pytest.mark.long
+def test_a_node_that_leaves_a_shared_allocation_is_started_again(job, slurm):
+    submit(job, "--together", extras=0)
+    job.wait_steady(2)
+    (name,) = job.release(any=1)["names"]
+    job.events.wait("joined", node=name, after=job.events.mark())
+
+
+@pytest.mark.long
+def test_an_extra_that_is_preempted_before_its_step_is_told(job, slurm, before, tmp_path):
+    wait = f"until [ -e {tmp_path}/preempted ]; do sleep 0.1; done"
+    before("srun", f'case "$*" in *extra-node) {wait};; esac')
+    submit(job, nodes=5, extras=1)
+    (extra,) = wait_until(lambda: slurm.queue("--states=R", "--partition=scavenge"), "the extra")
+    urgent = slurm.sbatch("sleep 3600", "--partition=urgent", "--nodes=1")
+    wait_until(lambda: slurm.show(extra).get("PreemptTime", "None") != "None", "the preemption")
+    (tmp_path / "preempted").touch()
+    wait_until(lambda: urgent in slurm.queue("--states=R"), "the urgent job")
 
 
 def test_a_job_that_only_waits_can_be_withdrawn(job, slurm):

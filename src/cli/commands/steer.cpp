@@ -205,7 +205,7 @@ void checkpoint_job(const Job& job) {
 }
 
 void suspend_job(const Job& job) {
-  slurm::withdraw_waiting(job);
+  slurm::withdraw(job);
   suspend_running_job(job);
 }
 
@@ -225,7 +225,7 @@ void suspend_running_job(const Job& job) {
 }
 
 void cancel_job(const Job& job) {
-  slurm::withdraw_waiting(job);
+  slurm::withdraw(job);
   const wire::JobStatus last = cancel_even_on_a_full_disk(job);
   if (last.outcome() != wire::kCancelled)
     throw Error("nothing to cancel: {}", job.explain_end(last));

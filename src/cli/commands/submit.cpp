@@ -60,6 +60,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   slurm::write_submission(job, submission);
   slurm::keep_command(job);
   slurm::close_gate(job);
+  slurm::mark_wanted(job);
   slurm::forget_sick_machines(job);
   slurm::Lease::offer(job);
   const std::string id = slurm::request_core(job, submission, submission.core, {});

@@ -8,6 +8,9 @@
 namespace bellows::cli::slurm {
 namespace {
 
+// "MACHINE ADDRESS". It is handed down to steps and jobs, which may run elsewhere.
+constexpr const char* kAddressVariable = "BELLOWS_SLURM_ADDRESS";
+
 std::uint64_t number(const char* name) {
   return std::strtoull(variable(name).c_str(), nullptr, 10);
 }
@@ -57,12 +60,23 @@ std::vector<Request> other_requests(const Job& job) {
   return requests;
 }
 
+std::string find_own_address() {
+  const std::string prefix = machine_name() + " ";
+  const std::string known = variable(kAddressVariable);
+  if (known.starts_with(prefix)) return known.substr(prefix.size());
+  std::string address;
+  insist(kPatienceWithSlurm, [&] { address = address_of(machine_name()); });
+  if (address.empty()) throw Error("sinfo gives no address for {}; give --listen", machine_name());
+  setenv(kAddressVariable, (prefix + address).c_str(), 1);
+  return address;
+}
+
 node::Options describe_node(node::Options node) {
   const std::string machine = machine_name();
   if (node.name.empty()) node.name = node_name();
   if (node.host_id.empty()) node.host_id = machine;
   if (node.rack.empty()) node.rack = leaf_switch();
-  if (node.listen.empty()) node.listen = address_of(machine);
+  if (node.listen.empty()) node.listen = find_own_address();
   if (node.threads == 0) node.threads = static_cast<std::uint32_t>(number("SLURM_CPUS_ON_NODE"));
   if (node.memory_bytes == 0) node.memory_bytes = memory_bytes();
   if (node.scratch.empty()) node.scratch = variable("SLURM_TMPDIR");
@@ -70,11 +84,16 @@ node::Options describe_node(node::Options node) {
 }
 
 // A site's defaults may end the whole step when one task exits, which here is a mere release.
-Launch srun_nodes(const Job& job, bool is_core) {
-  return {
+Launch srun_nodes(const Job& job, bool is_core, const std::string& machine) {
+  Launch launch{
       {find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0", "--no-kill",
        "--mpi=none", this_program(), "slurm", job.path, is_core ? "core-node" : "extra-node"},
       environment_with("SLURM_EXPORT_ENV", "ALL")};
+  if (machine.empty()) return launch;
+  // The first step still has that machine's cores, for as long as any of its tasks runs.
+  launch.command.insert(launch.command.begin() + 1,
+                        {"--overlap", "--nodes=1", "--ntasks=1", "--nodelist=" + machine});
+  return launch;
 }
 
 }  // namespace bellows::cli::slurm

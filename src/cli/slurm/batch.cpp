@@ -4,12 +4,13 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "cli/local/nodes.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/leader.hpp"
 #include "cli/slurm/lease.hpp"
 #include "cli/slurm/marks.hpp"
+#include "cli/slurm/steps.hpp"
+#include "cli/slurm/succession.hpp"
 #include "cli/slurm/supply.hpp"
 
 namespace bellows::cli::slurm {
@@ -30,7 +31,6 @@ class BatchScript {
   BatchScript(const Job& job, bool is_core)
       : job_(job),
         is_core_(is_core),
-        log_(log_path(job, "nodes-" + allocation_id())),
         lease_(job, allocation_id(), is_core ? kCorePatience : kExtraPatience) {}
 
   void run();
@@ -42,32 +42,36 @@ class BatchScript {
   void step_down(Seconds rest);
   void notice_scancel();
   void blame_machine();
+  void see_to_clearing_up();
 
   const Job& job_;
   const bool is_core_;
-  const std::filesystem::path log_;
   Lease lease_;
   std::optional<Leader> leader_;  ///< After the lease, so that its etcd is gone before that is.
-  std::optional<Child> srun_;
+  std::optional<Steps> steps_;
   Seconds may_lead_from_ = -kLeastReign;
   bool has_noticed_stop_ = false;
 };
 
 void BatchScript::run() {
+  or_warn([this] {
+    if (read_submission(job_).node.listen.empty()) find_own_address();
+  });
   if (!wait_for_gate()) return;
-  srun_.emplace(srun_nodes(job_, is_core_), log_);
+  if (!insist(kPatienceWithSlurm, [this] { steps_.emplace(job_, is_core_); })) return;
   for (; must_stay(); sleep_for(kPollGap)) {
     or_warn([this] { notice_scancel(); });
     or_warn([this] { contend(); });
+    or_warn([this] { steps_->look_after(); });
     if (leader_) or_warn([this] { leader_->look_after_job(); });
   }
   or_warn([this] { notice_scancel(); });
   or_warn([this] { blame_machine(); });
-  if (leader_) or_warn([this] { leader_->leave(); });
+  or_warn([this] { leader_ ? leader_->leave() : see_to_clearing_up(); });
   if (!is_core_) or_warn([this] { make_way(job_); });
   const Seconds deadline = steady_seconds() + kExitPatience;
-  while (srun_->running() && steady_seconds() < deadline) sleep_for(kPollGap);
-  if (srun_->gave_up()) throw Error("the node failed; see {}", log_.string());
+  while (steps_->running() && steady_seconds() < deadline) sleep_for(kPollGap);
+  steps_->check();
 }
 
 /// Returns false if there is nothing to run a node for. Only the core resumes a job.
@@ -75,8 +79,15 @@ bool BatchScript::wait_for_gate() {
   for (; stop_signal() == 0; sleep_for(kGateGap)) {
     std::optional<wire::JobStatus> last;
     bool is_open = false;
-    const auto look = [&] { is_open = !(last = job_.final_status()) && is_gate_open(job_); };
+    bool is_still_wanted = false;
+    const auto look = [&] {
+      is_open = !(last = job_.final_status()) && is_gate_open(job_);
+      is_still_wanted = is_wanted(job_);
+    };
     if (!or_warn(look)) continue;
+    // The leader may have asked for more just as the user withdrew the job.
+    if (!is_still_wanted && leader_) or_warn([this] { cancel_pending(other_requests(job_)); });
+    if (!is_still_wanted) return false;
     if (is_open) return true;
     if (!is_core_ || (last && is_over(*last))) return false;
     or_warn([this] { contend(); });
@@ -87,10 +98,10 @@ bool BatchScript::wait_for_gate() {
 }
 
 bool BatchScript::must_stay() {
-  if (!leader_) return srun_->running();
+  if (!leader_) return steps_->running();
   bool has_ended = false;
   or_warn([&] { has_ended = job_.final_status().has_value(); });
-  return !has_ended && (srun_->running() || leader_->is_suspending());
+  return !has_ended && (steps_->running() || leader_->is_suspending());
 }
 
 /// Throws Error if this machine should lead and cannot.
@@ -123,18 +134,28 @@ void BatchScript::notice_scancel() {
   const std::vector<Request> others = other_requests(job_);
   if (std::ranges::any_of(others, &Request::is_core) || !is_gate_open(job_)) return;
   print_line("suspending, because Slurm is ending the core");
+  mark_unwanted(job_);
   close_gate(job_);
   cancel_pending(others);
 }
 
 /// A node that was killed, or that ended with the job, says nothing about its machine.
 void BatchScript::blame_machine() {
-  constexpr int kFirstSignalCode = 128;  // As srun reports a task that was killed.
-  if (!srun_->gave_up() || srun_->exit_code() >= kFirstSignalCode || stop_signal() != 0) return;
+  if (!steps_->has_node_failed() || stop_signal() != 0) return;
   if (job_.final_status() || read_submission(job_).together) return;
   print_line(fmt::format("warning: the node on {} failed, so that machine is not asked for again",
                          machine_name()));
   mark_sick(job_, machine_name());
+}
+
+/// The job may have ended just as its leader left. Whoever clears up closes the gate.
+void BatchScript::see_to_clearing_up() {
+  const Seconds deadline = steady_seconds() + kExitPatience;
+  for (; steady_seconds() < deadline && stop_signal() == 0; sleep_for(kPollGap)) {
+    const auto last = job_.final_status();
+    if (!last || !is_gate_open(job_)) return;
+    if (lease_.hold()) return clear_up(job_, *last);
+  }
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/renewal.hpp"
+#include "cli/slurm/succession.hpp"
 #include "cli/slurm/supply.hpp"
 
 namespace bellows::cli::slurm {
@@ -19,8 +20,7 @@ constexpr Seconds kUsualGap = 30;
 /// For a node's Slurm job to end after the node has left, and for the job that it made way for to
 /// start.
 constexpr Seconds kSettling = 8;
-constexpr Seconds kExitPatience = 10;   // For nodes to exit by themselves once the job has ended.
-constexpr Seconds kJoinPatience = 600;  // For a node to join once its machine has been granted.
+constexpr Seconds kExitPatience = 10;  // For the final status, once this node has exited.
 
 }  // namespace
 
@@ -48,10 +48,12 @@ void Leader::gather() {
   const std::vector<Request> requests = list_requests(job_);
   const std::size_t excused =
       std::min<std::size_t>(sick_machines(job_).size(), std::max(1U, submission_.core / 20));
+  if (!is_wanted(job_)) return;  // Slurm may have taken long to answer.
   if (running_core(requests) + excused < submission_.core) {
     if (steady_seconds() > settled_at_) top_up_core(job_, submission_, requests);
     return;
   }
+  term_at_opening_ = newest_term();
   store::clear_final_status(*job_.disk);
   open_gate(job_);
   waiting_since_ = settled_at_ = steady_seconds();
@@ -60,10 +62,19 @@ void Leader::gather() {
 
 void Leader::look_after_job() {
   keep_house();
-  if (!is_gate_open(job_)) return suspend();
-  if (steady_seconds() < next_look_ || stop_signal() != 0) return;
+  if (is_gate_open(job_) && !is_wanted(job_)) close_gate(job_);
+  if (!is_gate_open(job_)) return hand_on();
+  if (stop_signal() != 0) return;
+  if (steady_seconds() >= renew_at_) return renew();
+  if (steady_seconds() < next_look_) return;
+  next_look_ = steady_seconds() + kSettling;  // If Slurm does not answer.
+  const std::vector<Request> requests = list_requests(job_);
   next_look_ = steady_seconds() + kUsualGap;
-  review(list_requests(job_));
+  review(requests);
+}
+
+std::uint64_t Leader::newest_term() const {
+  return store::read_head(*job_.disk).value_or(store::Head()).term;
 }
 
 // It must say so before its own node, alone with the ledger, takes all the others for dead.
@@ -98,6 +109,8 @@ void Leader::hear(const wire::Event& event) {
   if (const auto text = event_line(event)) print_line(*text);
   const std::string& kind = event.event();
   if (kind == "step" && !std::exchange(has_seen_step_, true)) look_within(0);
+  attendance_.hear(event, steady_seconds());
+  if (kind == "joined") look_within(kSettling);  // It may have been preempted already.
   if (kind == "released" || kind == "lost") {
     settled_at_ = steady_seconds() + kSettling;
     look_within(kSettling);
@@ -111,56 +124,76 @@ void Leader::hear(const wire::Event& event) {
 }
 
 void Leader::review(const std::vector<Request>& requests) {
+  renew_at_ = kNoTimeLimit;
   for (const Request& request : requests) {
     if (!request.is_core || request.is_pending) continue;
     const Seconds spare =
         request.time_limit - request.time_used - margin_before(request.time_limit, submission_);
-    if (spare <= 0) return renew(requests);
-    look_within(std::min(spare, kUsualGap));
+    renew_at_ = std::min(renew_at_, steady_seconds() + spare);
   }
+  if (steady_seconds() >= renew_at_) return;
+  or_warn([&] { pass_on_preemptions(requests); });
   if (steady_seconds() < settled_at_) return look_within(settled_at_ - steady_seconds());
-  if (is_under_preemption(requests)) look_within(kSettling);
+  if (std::ranges::any_of(requests, &Request::is_preempted)) look_within(kSettling);
+  if (has_waited_in_vain()) return give_up(requests);
   or_warn([&] { top_up_core(job_, submission_, requests); });
+  or_warn([&] { drop_idle_machines(requests); });
   // Sooner, extras would only wait for the core, and leave the job to start on nodes that may go.
-  if (has_seen_step_) return top_up_extras(job_, submission_, requests);
-  if (steady_seconds() > waiting_since_ + kJoinPatience) drop_mute_machines(requests);
+  if (has_seen_step_) top_up_extras(job_, submission_, requests);
 }
 
-/// A new job waits for all of its core, so one machine that hangs as it starts would hold it up.
-void Leader::drop_mute_machines(const std::vector<Request>& requests) {
+/// No node has coordinated since the gate was opened, so none holds anything.
+bool Leader::has_waited_in_vain() const {
+  return !has_seen_step_ && steady_seconds() > waiting_since_ + kJoinPatience &&
+         term_at_opening_ == newest_term();
+}
+
+void Leader::give_up(const std::vector<Request>& requests) {
+  print_line(fmt::format(
+      "warning: no node has been able to start the job in {:.0f} s, so its machines are given "
+      "back; see {}/nodes-*.log, and then resume it with {}",
+      kJoinPatience, (job_.path / kLogFolder).string(), job_.resume_command()));
+  cancel_all(requests);
+  mark_unwanted(job_);
+}
+
+void Leader::drop_idle_machines(const std::vector<Request>& requests) {
   const auto status = coordinator_.glance();
-  if (!status || status->state() != wire::STARTING || submission_.together) return;
-  for (const Request& request : requests) {
-    const auto is_there = [&](const wire::NodeStatus& node) {
-      return machine_of(node.info().name()) == request.machine;
-    };
-    if (request.is_pending || std::ranges::any_of(status->nodes(), is_there)) continue;
-    if (request.time_used < kJoinPatience) continue;
+  const std::set<std::string> seen_idle = std::exchange(seen_idle_, {});
+  if (!status) return;
+  const Seconds now = steady_seconds();
+  for (const Request& request : attendance_.idle(requests, *status, now - waiting_since_, now)) {
+    look_within(kSettling);
+    seen_idle_.insert(request.id);
+    if (!seen_idle.contains(request.id)) continue;  // Its node may have left this very moment.
     print_line(
-        fmt::format("warning: the node on {} has not joined, and is replaced", request.machine));
-    mark_sick(job_, request.machine);
+        fmt::format("warning: the node on {} is not in the job, and is replaced", request.machine));
+    or_warn([&] { mark_sick(job_, request.machine); });
     cancel_all({request});
   }
 }
 
-/// The next core is asked for first, because this one may not live to see its checkpoint. If Slurm
-/// cannot be asked, the checkpoint matters more.
-void Leader::renew(std::vector<Request> requests) {
+void Leader::renew() {
   print_line("suspending, because the core is near its time limit");
-  or_warn([&] {
-    cancel_pending(requests);
-    if (!is_worth_renewing(submission_)) {
-      if (submission_.renew)
-        print_line("warning: core after core has got the job no further; give it a longer --time");
-      return;
-    }
-    const std::string id = request_core(job_, submission_, submission_.core, requests);
-    print_line("it goes on as Slurm job " + id);
-    ++submission_.renewals_in_vain;  // Until the checkpoint shows otherwise.
-    write_submission(job_, submission_);
-  });
+  if (!is_worth_renewing(submission_)) {
+    if (submission_.renew)
+      print_line("warning: core after core has got the job no further; give it a longer --time");
+    mark_unwanted(job_);
+  }
   close_gate(job_);
   suspend();
+  or_warn([this] { cancel_pending(list_requests(job_)); });
+  next_look_ = 0;
+  hand_on();
+}
+
+/// The next core is asked for meanwhile, because this one may not live to see its checkpoint.
+void Leader::hand_on() {
+  suspend();
+  if (has_asked_for_next_core_ || steady_seconds() < next_look_ || !is_wanted(job_)) return;
+  next_look_ = steady_seconds() + kSettling;
+  ask_for_next_core(job_, submission_);
+  has_asked_for_next_core_ = true;
 }
 
 /// It is tried again for as long as it fails, since the disk may recover before the time is up.
@@ -180,32 +213,19 @@ void Leader::leave() {
   for (;; sleep_for(kPollGap)) {
     const auto last = job_.final_status();
     keep_house();
-    if (last) return clear_up(*last);
+    if (last) return clear_up(job_, *last);
     const auto status = has_node_left_ ? std::nullopt : coordinator_.glance();
     const bool goes_on = status && !has_ended(*status) && !status->suspending();
     if (has_node_left_ || goes_on || steady_seconds() > deadline) break;
   }
   // This may be the last script. A job that never stepped would only fail again.
-  if (!has_seen_step_ || stop_signal() != 0 || !is_gate_open(job_)) return;
-  top_up_core(job_, submission_, other_requests(job_));
-}
-
-void Leader::clear_up(const wire::JobStatus& last) {
-  const bool is_renewal =
-      last.state() == wire::SUSPENDED && !last.needs_mending() && !is_gate_open(job_);
-  close_gate(job_);
-  std::vector<Request> requests = other_requests(job_);
-  if (is_renewal)
-    std::erase_if(requests,
-                  [](const Request& request) { return request.is_core && request.is_pending; });
-  cancel_pending(requests);
-  if (is_renewal && last.checkpoint_step() > submission_.resumed_from) {
-    submission_.renewals_in_vain = 0;
-    submission_.resumed_from = last.checkpoint_step();
-    or_warn([&] { write_submission(job_, submission_); });
-  }
-  print_line(job_.explain_end(last));
-  dismiss(job_, requests, kExitPatience);
+  if (!has_seen_step_ || stop_signal() != 0) return;
+  // Others can try for longer, if there are any. Until then the ledger is this script's to serve.
+  insist(kUsualGap, [this] {
+    if (!is_wanted(job_)) return;
+    if (is_gate_open(job_)) return top_up_core(job_, submission_, other_requests(job_));
+    ask_for_next_core(job_, submission_);
+  });
 }
 
 void Leader::look_within(Seconds delay) {

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <cstdint>
+#include <limits>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/job.hpp"
 #include "cli/local/ledger.hpp"
+#include "cli/slurm/attendance.hpp"
 #include "cli/slurm/queue.hpp"
 #include "cli/slurm/submission.hpp"
 #include "store/history/history_reader.hpp"
@@ -38,14 +42,19 @@ class Leader {
   void leave();
 
  private:
+  static constexpr Seconds kNoTimeLimit = std::numeric_limits<Seconds>::max();
+
   void keep_house();
   bool is_in_touch();
   void hear(const wire::Event& event);
   void review(const std::vector<Request>& requests);
-  void drop_mute_machines(const std::vector<Request>& requests);
-  void renew(std::vector<Request> requests);
+  std::uint64_t newest_term() const;
+  bool has_waited_in_vain() const;
+  void give_up(const std::vector<Request>& requests);
+  void drop_idle_machines(const std::vector<Request>& requests);
+  void renew();
+  void hand_on();
   void suspend();
-  void clear_up(const wire::JobStatus& last);
   void look_within(Seconds delay);
 
   const Job& job_;
@@ -53,13 +62,18 @@ class Leader {
   store::HistoryReader history_;
   std::optional<LocalLedger> ledger_;
   CoordinatorClient coordinator_;
-  std::optional<Child> suspender_;  ///< Apart, so that the ledger is looked after meanwhile.
-  Seconds next_look_ = 0;           ///< At Slurm's queue.
+  Attendance attendance_;
+  std::set<std::string> seen_idle_;  ///< Allocations, at the last look.
+  std::optional<Child> suspender_;   ///< Apart, so that the ledger is looked after meanwhile.
+  Seconds next_look_ = 0;            ///< At Slurm's queue.
   Seconds settled_at_;  ///< Until then the queue may not show what has happened to the nodes.
+  Seconds renew_at_ = kNoTimeLimit;  ///< Remembered, since Slurm may not answer by then.
   Seconds next_suspension_ = 0;
   Seconds next_probe_ = 0;
   std::optional<Seconds> out_of_touch_since_;
-  Seconds waiting_since_;  ///< For the first superstep.
+  Seconds waiting_since_;                         ///< For the first superstep.
+  std::optional<std::uint64_t> term_at_opening_;  ///< If this leader opened the gate.
+  bool has_asked_for_next_core_ = false;
   bool has_seen_step_ = false;
   bool has_node_left_ = false;  ///< This script's own, by the history.
 };

@@ -7,11 +7,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kWanted = "slurm/wanted";
 constexpr const char* kGate = "slurm/open";
 const std::string kSickFolder = "slurm/sick";
 constexpr std::chrono::hours kQuarantine{24};
 
 }  // namespace
+
+bool is_wanted(const Job& job) {
+  return job.disk->size(kWanted).has_value();
+}
+
+void mark_wanted(const Job& job) {
+  job.disk->create(kWanted);
+}
+
+void mark_unwanted(const Job& job) {
+  job.disk->remove(kWanted);
+}
 
 bool is_gate_open(const Job& job) {
   return job.disk->size(kGate).has_value();

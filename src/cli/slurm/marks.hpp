@@ -9,6 +9,13 @@
 // Error if the disk fails.
 namespace bellows::cli::slurm {
 
+/// What the user wants: that the job run, from `submit` until `suspend`, `cancel` or an `scancel`
+/// of its core. Only while it is wanted is anything asked of Slurm. To stop needs no room on the
+/// disk.
+bool is_wanted(const Job& job);
+void mark_wanted(const Job& job);
+void mark_unwanted(const Job& job);
+
 /// The gate is opened once the core has gathered, and lets the batch scripts start their nodes.
 /// To close it asks the leader to suspend the job.
 bool is_gate_open(const Job& job);

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/marks.hpp"
@@ -275,8 +276,14 @@ void cancel_all(const std::vector<Request>& requests) {
   cancel({"scancel", "--quiet"}, requests);
 }
 
-void withdraw_waiting(const Job& job) try {
-  if (job.was_submitted()) cancel_pending(list_requests(job));
+void signal_nodes(const std::vector<Request>& requests) {
+  cancel({"scancel", "--quiet", "--signal=TERM"}, requests);
+}
+
+void withdraw(const Job& job) try {
+  if (!job.was_submitted()) return;
+  mark_unwanted(job);
+  cancel_pending(list_requests(job));
 } catch (const Error& error) {
   fmt::print(stderr, "bellows: warning: requests may be left in Slurm's queue: {}\n", error.what());
 }
@@ -284,8 +291,19 @@ void withdraw_waiting(const Job& job) try {
 std::string address_of(const std::string& node_name) {
   const Words lines =
       ask({"sinfo", "--all", "--noheader", "--Node", "--nodes=" + node_name, "--format=%o"});
-  if (lines.empty()) throw Error("sinfo does not know the node {}; give --listen", node_name);
-  return lines.back();
+  return lines.empty() ? "" : lines.back();
+}
+
+bool insist(Seconds patience, const std::function<void()>& action) {
+  constexpr Seconds kLongestGap = 16;
+  constexpr Seconds kSignalGap = 0.25;
+  const Seconds deadline = steady_seconds() + patience;
+  for (Seconds gap = 1; !or_warn(action); gap = std::min(2 * gap, kLongestGap)) {
+    const Seconds next_try = steady_seconds() + gap;
+    while (stop_signal() == 0 && steady_seconds() < next_try) sleep_for(kSignalGap);
+    if (stop_signal() != 0 || steady_seconds() > deadline) return false;
+  }
+  return true;
 }
 
 }  // namespace bellows::cli::slurm

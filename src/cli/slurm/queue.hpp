@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -44,10 +45,19 @@ void keep_command(const Job& job);
 void cancel_pending(const std::vector<Request>& requests);
 void cancel_all(const std::vector<Request>& requests);
 
-/// Cancels all that waits for a job, if it was ever submitted. It only warns if it cannot.
-void withdraw_waiting(const Job& job);
+/// Sends SIGTERM to their nodes, as Slurm does when it preempts.
+void signal_nodes(const std::vector<Request>& requests);
 
-/// The address that Slurm itself reaches a node at.
+/// Marks the job as no longer wanted, if it was ever submitted, and cancels all that waits for it.
+/// It only warns if it cannot.
+void withdraw(const Job& job);
+
+/// The address that Slurm itself reaches a node at. Empty if it knows no such node.
 std::string address_of(const std::string& node_name);
+
+/// A busy controller fails now and then, so this tries again, until the time is up or the script is
+/// told to stop. It warns of failures, and returns whether the action succeeded.
+bool insist(Seconds patience, const std::function<void()>& action);
+inline constexpr Seconds kPatienceWithSlurm = 600;
 
 }  // namespace bellows::cli::slurm

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "wire/record_codec.hpp"
+
 namespace bellows::cli::slurm {
 
 Seconds margin_before(Seconds time_limit, const Submission& submission) {
@@ -21,9 +23,18 @@ void note_checkpoint(Submission& submission, Seconds took) {
   submission.checkpoint_s = std::max(took, kMemory * submission.checkpoint_s);
 }
 
-bool is_worth_renewing(const Submission& submission) {
+bool is_getting_anywhere(const Submission& submission) {
   constexpr std::uint32_t kMostInVain = 3;
-  return submission.renew && submission.renewals_in_vain < kMostInVain;
+  return submission.renewals_in_vain < kMostInVain;
+}
+
+bool is_worth_renewing(const Submission& submission) {
+  return submission.renew && is_getting_anywhere(submission);
+}
+
+bool can_go_on(const wire::JobStatus& last, bool was_asked_by_leader) {
+  if (last.state() != wire::SUSPENDED || last.needs_mending()) return false;
+  return was_asked_by_leader || last.outcome() != wire::kSuspendedOnRequest;
 }
 
 }  // namespace bellows::cli::slurm

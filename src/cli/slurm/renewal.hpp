@@ -2,6 +2,7 @@
 
 #include "base/types.hpp"
 #include "cli/slurm/submission.hpp"
+#include "wire/client.pb.h"
 
 // When a core that nears its time limit makes way for the next, and whether one follows.
 namespace bellows::cli::slurm {
@@ -14,6 +15,13 @@ Seconds margin_before(Seconds time_limit, const Submission& submission);
 void note_checkpoint(Submission& submission, Seconds took);
 
 /// False once several cores in a row have left the job no further than they found it.
+bool is_getting_anywhere(const Submission& submission);
+
+/// That, and the user has not said to stop at the time limit.
 bool is_worth_renewing(const Submission& submission);
+
+/// Whether a job that has ended so, and is still wanted, needs only another core to go on.
+/// `was_asked_by_leader`: the gate had been closed.
+bool can_go_on(const wire::JobStatus& last, bool was_asked_by_leader);
 
 }  // namespace bellows::cli::slurm

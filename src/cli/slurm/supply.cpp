@@ -41,6 +41,11 @@ void top_up_extras(const Job& job, const Submission& submission,
   print_line("asked Slurm for " + counted(submission.extras - present, "extra node"));
 }
 
+void pass_on_preemptions(std::vector<Request> requests) {
+  std::erase_if(requests, [](const Request& one) { return one.is_pending || !one.is_preempted; });
+  signal_nodes(requests);
+}
+
 void make_way(const Job& job) {
   std::vector<Request> extras = list_requests(job);
   std::erase_if(extras, [](const Request& request) { return request.is_core; });

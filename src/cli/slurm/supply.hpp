@@ -24,6 +24,10 @@ bool is_under_preemption(const std::vector<Request>& requests);
 void top_up_extras(const Job& job, const Submission& submission,
                    const std::vector<Request>& requests);
 
+/// Slurm signals only the steps that there are when it preempts, so a node that started later has
+/// not been told. To one that has, a second signal is nothing.
+void pass_on_preemptions(std::vector<Request> requests);
+
 /// For an extra to call before it gives up its machine.
 void make_way(const Job& job);
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/record_codec.hpp"
+
 namespace bellows::cli::slurm {
 namespace {
 
@@ -27,6 +29,18 @@ TEST(Renewal, ACoreThatEndedWithoutACheckpointLeavesTheNextMoreTime) {
   EXPECT_TRUE(is_worth_renewing(submission));
   ++submission.renewals_in_vain;
   EXPECT_FALSE(is_worth_renewing(submission));
+}
+
+TEST(Renewal, OnlyASuspensionThatNobodyMustSeeToGoesOnByItself) {
+  wire::JobStatus last;
+  last.set_state(wire::SUSPENDED);
+  last.set_outcome("it does not fit on the nodes that remain");
+  EXPECT_TRUE(can_go_on(last, false));
+  last.set_outcome(wire::kSuspendedOnRequest);
+  EXPECT_FALSE(can_go_on(last, false));
+  EXPECT_TRUE(can_go_on(last, true));
+  last.set_needs_mending(true);
+  EXPECT_FALSE(can_go_on(last, true));
 }
 
 }  // namespace

@@ -1,0 +1,84 @@
+#include "cli/slurm/steps.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <string>
+
+#include "base/check.hpp"
+#include "base/clock.hpp"
+#include "base/environment.hpp"
+#include "cli/local/nodes.hpp"
+#include "cli/show/text.hpp"
+#include "cli/slurm/allocation.hpp"
+#include "cli/slurm/marks.hpp"
+
+namespace bellows::cli::slurm {
+namespace {
+
+constexpr Seconds kRetryGap = 8;
+constexpr int kFirstSignalCode = 128;  // As srun reports a task that was killed.
+
+/// srun fails alike whether its task did, or the controller. Only its words tell.
+bool tells_of_a_task(const std::filesystem::path& log) {
+  std::ifstream lines(log);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("srun: ") && line.find(": task") != std::string::npos) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Steps::Steps(const Job& job, bool is_core)
+    : job_(job),
+      is_core_(is_core),
+      log_(log_path(job, "nodes-" + allocation_id())),
+      began_(steady_seconds()),
+      next_try_(began_ + kRetryGap) {
+  const std::string machines = variable("SLURM_JOB_NUM_NODES");
+  if (!machines.empty() && machines != "1") history_.emplace(*job.disk).skip_to_end();
+  first_.emplace(srun_nodes(job_, is_core_), log_);
+}
+
+void Steps::look_after() {
+  if (steady_seconds() >= next_try_ && has_failed_to_start() && running()) {
+    print_line("warning: srun is tried again: " + first_->last_words());
+    next_try_ = steady_seconds() + kRetryGap;
+    first_.emplace(srun_nodes(job_, is_core_), log_);
+  }
+  if (!history_) return;
+  later_.remove_if([](Child& step) { return !step.running(); });
+  history_->read_new_events(
+      [this](const wire::Event& event) { attendance_.hear(event, steady_seconds()); });
+  for (const std::string& node : attendance_.take_absent(steady_seconds())) {
+    const std::string machine = machine_of(node);
+    if (node != fmt::format("{}-{}", machine, allocation_id())) continue;
+    if (stop_signal() != 0 || !is_wanted(job_) || !is_gate_open(job_)) continue;
+    if (std::ranges::count(sick_machines(job_), machine) > 0) continue;
+    print_line(fmt::format("the node on {} has left, and is started again", machine));
+    later_.emplace_back(srun_nodes(job_, is_core_, machine), log_);
+  }
+}
+
+bool Steps::running() {
+  if (first_->running() || std::ranges::any_of(later_, &Child::running)) return true;
+  const bool has_time = stop_signal() == 0 && steady_seconds() < began_ + kPatienceWithSlurm;
+  bool is_needed = true;
+  if (!has_time || !has_failed_to_start()) return false;
+  or_warn([&] { is_needed = is_wanted(job_) && is_gate_open(job_); });
+  return is_needed;
+}
+
+bool Steps::has_node_failed() {
+  return first_->gave_up() && first_->exit_code() < kFirstSignalCode && tells_of_a_task(log_);
+}
+
+bool Steps::has_failed_to_start() {
+  return first_->gave_up() && first_->exit_code() < kFirstSignalCode && !tells_of_a_task(log_);
+}
+
+void Steps::check() {
+  if (first_->gave_up()) throw Error("the node failed; see {}", log_.string());
+}
+
+}  // namespace bellows::cli::slurm

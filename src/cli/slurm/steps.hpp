@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <list>
+#include <optional>
+
+#include "cli/client/job.hpp"
+#include "cli/os/process.hpp"
+#include "cli/slurm/attendance.hpp"
+#include "store/history/history_reader.hpp"
+
+namespace bellows::cli::slurm {
+
+/// The `srun`s that run an allocation's nodes. There is one, unless the allocation has several
+/// machines: Slurm takes none of those back by itself, so a node that leaves one is started again.
+class Steps {
+ public:
+  /// Starts the nodes. The job must outlive this.
+  Steps(const Job& job, bool is_core);
+
+  /// Call it often.
+  void look_after();
+
+  /// Or is about to be tried again.
+  bool running();
+
+  /// Whether a node exited with an error, as opposed to being killed, or never started.
+  bool has_node_failed();
+
+  /// Throws Error if the nodes ended with one.
+  void check();
+
+ private:
+  bool has_failed_to_start();
+
+  const Job& job_;
+  const bool is_core_;
+  const std::filesystem::path log_;
+  const Seconds began_;
+  Seconds next_try_;
+  std::optional<Child> first_;
+  std::list<Child> later_;
+  std::optional<store::HistoryReader> history_;  ///< Only with several machines.
+  Attendance attendance_;
+};
+
+}  // namespace bellows::cli::slurm

@@ -1,0 +1,67 @@
+#include "cli/slurm/succession.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include "cli/show/text.hpp"
+#include "cli/slurm/allocation.hpp"
+#include "cli/slurm/marks.hpp"
+#include "cli/slurm/queue.hpp"
+#include "cli/slurm/renewal.hpp"
+#include "cli/slurm/supply.hpp"
+
+namespace bellows::cli::slurm {
+namespace {
+
+constexpr Seconds kExitPatience = 10;  // For nodes to exit by themselves once the job has ended.
+
+bool is_waiting_core(const Request& request) {
+  return request.is_core && request.is_pending;
+}
+
+/// Returns whether there is a next core.
+bool provide_next_core(const Job& job, const wire::JobStatus& last, bool is_renewal) {
+  Submission submission = read_submission(job);
+  const bool has_got_further = last.checkpoint_step() > submission.resumed_from;
+  // A renewal was judged when it began.
+  if (!is_renewal && !has_got_further && !is_getting_anywhere(submission)) {
+    print_line("warning: core after core has got the job no further, so no other is asked for");
+    return false;
+  }
+  insist(kPatienceWithSlurm, [&] { ask_for_next_core(job, submission); });
+  if (has_got_further) {
+    submission.renewals_in_vain = 0;
+    submission.resumed_from = last.checkpoint_step();
+    or_warn([&] { write_submission(job, submission); });
+  }
+  return is_wanted(job);
+}
+
+}  // namespace
+
+void ask_for_next_core(const Job& job, Submission& submission) {
+  const std::vector<Request> requests = list_requests(job);
+  if (std::ranges::any_of(requests, is_waiting_core) || !is_wanted(job)) return;
+  const std::string id = request_core(job, submission, submission.core, requests);
+  ++submission.renewals_in_vain;  // Until the checkpoint shows otherwise.
+  or_warn([&] { write_submission(job, submission); });
+  print_line("it goes on as Slurm job " + id);
+}
+
+void clear_up(const Job& job, const wire::JobStatus& last) {
+  const bool is_renewal = !is_gate_open(job);
+  // What waits while the gate is open was to join the job that has just ended.
+  if (!is_renewal) or_warn([&] { cancel_pending(other_requests(job)); });
+  close_gate(job);
+  print_line(job.explain_end(last));
+  const bool goes_on =
+      is_wanted(job) && can_go_on(last, is_renewal) && provide_next_core(job, last, is_renewal);
+  insist(kExitPatience, [&] {
+    std::vector<Request> requests = other_requests(job);
+    if (goes_on) std::erase_if(requests, is_waiting_core);
+    cancel_pending(requests);
+    dismiss(job, requests, kExitPatience);
+  });
+}
+
+}  // namespace bellows::cli::slurm

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "cli/client/job.hpp"
+#include "cli/slurm/submission.hpp"
+
+// What follows a core that ends. Only the script that holds the lease may call these.
+namespace bellows::cli::slurm {
+
+/// Asks for a core to start when this one has ended, unless one waits already. It can be called
+/// again if it throws Error, even if Slurm took the request all the same.
+void ask_for_next_core(const Job& job, Submission& submission);
+
+/// After the job has ended, leaves in the queue a next core if it is to go on, and nothing else.
+void clear_up(const Job& job, const wire::JobStatus& last);
+
+}  // namespace bellows::cli::slurm
