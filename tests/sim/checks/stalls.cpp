@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sim/checks/baseline.hpp"
+#include "protocol/member/exit.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -22,6 +23,11 @@ class StallCheck : public Watcher {
     const Machine* machine = fault.machines[0];
     Span& span = struck_[machine];
     span = {cluster_.now(), std::max(span.until, cluster_.now() + fault.lasts)};
+  }
+
+  /// That is a loss. Whether it could have been avoided is for the check of releases to judge.
+  void on_exit(const Process& /*process*/, const protocol::Outcome& outcome) override {
+    if (outcome.why == protocol::kLeftUnreleased) excused_ = true;
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
