@@ -184,6 +184,17 @@ def test_scancel_of_the_core_suspends_the_job_for_good(job, slurm):
     assert status["state"] == "suspended" and status["checkpoint_step"] >= step
 
 
+def test_a_core_that_slurm_requeues_goes_on(job, slurm):
+    submit(job, "--together", extras=0)
+    job.wait_steady(2)
+    (core,) = core_of(slurm)
+    slurm.run("scontrol", "requeue", core)
+    job.events.wait("suspended")
+    wait_until(lambda: slurm.queue("--states=PD"), "the core to wait again")
+    slurm.run("scontrol", "update", f"JobId={core}", "StartTime=now")
+    job.events.wait("rollback")
+
+
 def test_an_extra_that_crashes_is_replaced(job, slurm, reference):
     submit(job)
     victim = next(node for node in job.wait_steady(4)["nodes"] if options_of(node)["preemptible"])

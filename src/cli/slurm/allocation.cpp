@@ -37,6 +37,10 @@ std::string allocation_id() {
   return id;
 }
 
+bool was_requeued() {
+  return number("SLURM_RESTART_COUNT") > 0;
+}
+
 std::string machine_name() {
   std::string machine = variable("SLURMD_NODENAME");
   if (machine.empty()) throw Error("this is not on a Slurm node; start it with srun");

@@ -14,6 +14,8 @@ namespace bellows::cli::slurm {
 /// Throws Error outside an allocation.
 std::string allocation_id();
 
+bool was_requeued();
+
 /// Slurm's name for this machine. Throws Error if it is not one of Slurm's.
 std::string machine_name();
 

@@ -57,6 +57,7 @@ void BatchScript::run() {
   or_warn([this] {
     if (read_submission(job_).node.listen.empty()) find_own_address();
   });
+  if (is_core_ && was_requeued()) insist(kPatienceWithSlurm, [this] { take_wish_up(job_); });
   if (!wait_for_gate()) return;
   if (!insist(kPatienceWithSlurm, [this] { steps_.emplace(job_, is_core_); })) return;
   for (; must_stay(); sleep_for(kPollGap)) {
@@ -130,11 +131,13 @@ void BatchScript::step_down(Seconds rest) {
 
 /// One allocation that is ended is replaced. If all of the core is, the user wants the job to stop.
 void BatchScript::notice_scancel() {
-  if (!is_core_ || stop_signal() == 0 || std::exchange(has_noticed_stop_, true)) return;
+  if (!is_core_ || stop_signal() == 0 || has_noticed_stop_) return;
   const std::vector<Request> others = other_requests(job_);
-  if (std::ranges::any_of(others, &Request::is_core) || !is_gate_open(job_)) return;
+  has_noticed_stop_ = true;
+  if (std::ranges::any_of(others, &Request::is_core)) return;
+  set_wish_aside(job_);
+  if (!is_gate_open(job_)) return;
   print_line("suspending, because Slurm is ending the core");
-  mark_unwanted(job_);
   close_gate(job_);
   cancel_pending(others);
 }

@@ -2,15 +2,25 @@
 
 #include <chrono>
 
+#include "base/check.hpp"
+
 namespace bellows::cli::slurm {
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr const char* kWanted = "slurm/wanted";
+constexpr const char* kSetAside = "slurm/wanted-if-requeued";
 constexpr const char* kGate = "slurm/open";
 const std::string kSickFolder = "slurm/sick";
 constexpr std::chrono::hours kQuarantine{24};
+
+void move_mark(const Job& job, const char* from, const char* to) {
+  std::error_code error;
+  fs::rename(job.path / from, job.path / to, error);
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw Error("cannot rename {}: {}", (job.path / from).string(), error.message());
+}
 
 }  // namespace
 
@@ -20,10 +30,24 @@ bool is_wanted(const Job& job) {
 
 void mark_wanted(const Job& job) {
   job.disk->create(kWanted);
+  job.disk->remove(kSetAside);
 }
 
 void mark_unwanted(const Job& job) {
-  job.disk->remove(kWanted);
+  // The wish may be on its way from either name to the other.
+  for (const char* mark : {kWanted, kSetAside, kWanted}) job.disk->remove(mark);
+}
+
+void set_wish_aside(const Job& job) {
+  move_mark(job, kWanted, kSetAside);
+}
+
+bool is_wish_set_aside(const Job& job) {
+  return job.disk->size(kSetAside).has_value();
+}
+
+void take_wish_up(const Job& job) {
+  move_mark(job, kSetAside, kWanted);
 }
 
 bool is_gate_open(const Job& job) {

@@ -16,6 +16,12 @@ bool is_wanted(const Job& job);
 void mark_wanted(const Job& job);
 void mark_unwanted(const Job& job);
 
+/// To a script, a core that Slurm requeues looks like one that is cancelled. So the wish is then
+/// only set aside, for a script that has been requeued to take up again.
+void set_wish_aside(const Job& job);
+bool is_wish_set_aside(const Job& job);
+void take_wish_up(const Job& job);
+
 /// The gate is opened once the core has gathered, and lets the batch scripts start their nodes.
 /// To close it asks the leader to suspend the job.
 bool is_gate_open(const Job& job);

@@ -56,9 +56,10 @@ void clear_up(const Job& job, const wire::JobStatus& last) {
   print_line(job.explain_end(last));
   const bool goes_on =
       is_wanted(job) && can_go_on(last, is_renewal) && provide_next_core(job, last, is_renewal);
+  const bool may_be_requeued = is_wish_set_aside(job) && can_go_on(last, true);
   insist(kExitPatience, [&] {
     std::vector<Request> requests = other_requests(job);
-    if (goes_on) std::erase_if(requests, is_waiting_core);
+    if (goes_on || may_be_requeued) std::erase_if(requests, is_waiting_core);
     cancel_pending(requests);
     dismiss(job, requests, kExitPatience);
   });

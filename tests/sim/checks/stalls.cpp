@@ -3,8 +3,8 @@
 #include <optional>
 #include <set>
 
-#include "sim/checks/baseline.hpp"
 #include "protocol/member/exit.hpp"
+#include "sim/checks/baseline.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
