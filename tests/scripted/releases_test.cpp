@@ -114,6 +114,7 @@ TEST_P(Releases, AJobThatStandsStillForADrainGoesOnIfTheLedgerIsAway) {
     *scenario.settings.mutable_schema() = scenario.workload.schema();
     scenario.kernel_s.assign(2, 2);
     scenario.fabric.chunk_scale *= 48 / 0.05;
+    scenario.settings.set_release_within_s(240);  // Or the leaver would go by itself meanwhile.
   };
   begin(1, 1);
   start(1);
