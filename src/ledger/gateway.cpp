@@ -116,8 +116,7 @@ std::optional<nlohmann::json> Gateway::call(const std::string& path,
   if (endpoints_.empty()) error_ = "the job has no ledger; start one with `bellows ledger`";
 
   const std::string body = request.dump();
-  const Seconds give_up =
-      steady_seconds() + kNoNewAttemptAfter - (is_hurried_ ? kAttemptMilliseconds / 1000.0 : 0);
+  const Seconds give_up = steady_seconds() + kNoNewAttemptAfter - (is_hurried_ ? kPatience : 0);
   for (std::size_t tried = 0; tried < endpoints_.size(); ++tried) {
     if (auto answer = post(endpoints_[current_ % endpoints_.size()], path, body)) return answer;
     ++current_;
@@ -142,7 +141,8 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
   if (endpoint != last_endpoint_) raft_term_.clear();
   last_endpoint_ = endpoint;
   // Whoever only looks, and has never heard from this member, is better served by the next.
-  if (const CURLcode code = perform(is_write(path) || !raft_term_.empty()); code != CURLE_OK) {
+  const bool may_wait = is_write(path) || (!raft_term_.empty() && !is_hurried_);
+  if (const CURLcode code = perform(may_wait); code != CURLE_OK) {
     raft_term_.clear();
     error_ = fmt::format("etcd at {}: {}", endpoint, curl_easy_strerror(code));
     return std::nullopt;
