@@ -37,6 +37,11 @@ const wire::Dispute* challenge_by(const wire::Record& record, const wire::Member
   return found == record.disputes().end() ? nullptr : &*found;
 }
 
+bool is_distrusted(const wire::Record& record, const wire::Member& member) {
+  return std::ranges::count(record.disputes(), member.info().name(), &wire::Dispute::challenger) >
+         0;
+}
+
 bool is_recorded(const wire::Record& record, NodeId challenger,
                  const wire::Comparison& difference) {
   return std::ranges::any_of(record.disputes(), [&](const wire::Dispute& dispute) {

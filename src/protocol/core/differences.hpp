@@ -27,6 +27,11 @@ inline bool is_challenger(const wire::Record& record, const wire::Member& member
   return challenge_by(record, member) != nullptr;
 }
 
+/// A node of this name is a challenger, or was found wrong, perhaps before a resume. A fault may
+/// show in one phase only, so no move can clear it, and it is given no tiles while there are
+/// others.
+bool is_distrusted(const wire::Record& record, const wire::Member& member);
+
 bool is_recorded(const wire::Record& record, NodeId challenger, const wire::Comparison& difference);
 bool are_of_same_superstep(const wire::Comparison& one, const wire::Comparison& other);
 

@@ -67,7 +67,8 @@ void Hearsay::learn_end(const wire::JobStatus& final_status) {
 
 void Hearsay::learn_disputes(const wire::JobStatus& final_status) {
   if (final_status.term() < record_.term()) return;
-  *record_.mutable_disputes() = final_status.disputes();
+  erase_if(*record_.mutable_disputes(), [](const auto& dispute) { return !dispute.is_settled(); });
+  record_.mutable_disputes()->MergeFrom(final_status.disputes());
   for (auto& dispute : *record_.mutable_disputes()) dispute.clear_challenger_id();
 }
 

@@ -75,7 +75,7 @@ class ProgressCheck : public Watcher {
     const Holdings holdings = holdings_of(cluster_.record().layout());
     const Seconds step_s = step_time(cluster_, holdings);
     for (const Process* process : cluster_.alive()) {
-      if (process->gauges().tiles > 0) continue;
+      if (process->gauges().tiles > 0 || process->machine().errs) continue;
       for (const auto& [owner, tiles] : holdings) {
         const auto is_harmless = [&](TileId tile) {
           return step_time(cluster_, process->id(), {tile}) <= step_s;

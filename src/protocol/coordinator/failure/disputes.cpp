@@ -73,7 +73,7 @@ void Disputes::note(NodeId challenger, wire::Comparison difference) {
   if (!is_working && std::ranges::count(record.workers(), dispute.challenger()) > 0)
     difference.set_has_worked(true);
   *dispute.mutable_comparison() = std::move(difference);
-  // Only so that its report, which may still be on its way, is not taken for news.
+  // A member's stays, or its report, which may still be on its way, would be taken for news.
   const auto is_needless = [&](const wire::Dispute& other) {
     return other.is_settled() && office_.context.view().member(other.challenger_id()) == nullptr;
   };
@@ -82,7 +82,8 @@ void Disputes::note(NodeId challenger, wire::Comparison difference) {
   if (std::cmp_greater_equal(kept, tuning::kMaxRemembered)) return;
   office_.changes.announce("warning").set_why(summary(dispute) +
                                               "; the job will not finish until that is settled");
-  erase_if(office_.changes.edit_disputes(), is_needless);
+  if (std::cmp_greater_equal(record.disputes_size(), tuning::kMaxRemembered))
+    erase_if(office_.changes.edit_disputes(), is_needless);
   *office_.changes.edit_disputes().Add() = std::move(dispute);
   office_.needs_review = true;
 }

@@ -250,7 +250,11 @@ void Recovery::start_when_enough_have_joined() {
 /// Returns whether there was anyone to enlist.
 bool Recovery::enlist_everyone() {
   // Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
+  const bool has_others = std::ranges::any_of(office_.draft().members(), [&](const auto& member) {
+    return !is_distrusted(office_.draft(), member) && !member.has_deadline();
+  });
   const auto is_wanted = [&](const wire::Member& member) {
+    if (has_others && is_distrusted(office_.draft(), member)) return false;
     return !member.working() && !member.has_deadline() &&
            retirement_of(office_.draft(), member.info().id()) == nullptr &&
            !is_challenger(office_.draft(), member);
