@@ -154,6 +154,13 @@ class Faults:
         split = self._job.network.split
         return self._lasting("partition", lambda: split(side, **how), nodes=names, **how)
 
+    def refuse(self, names, *, outward=True, inward=True):
+        """A partition by a firewall, which answers what nodes send or are sent with a reset."""
+        side = [self._address(name) for name in names]
+        how = {"outward": outward, "inward": inward}
+        refuse = functools.partial(self._job.network.refuse, side, **how)
+        return self._lasting("partition", refuse, nodes=names, refused=True, **how)
+
     def bad_link(self, one, other, *, both_ways=True):
         pair = self._address(one), self._address(other)
         pairs = [pair, pair[::-1]] if both_ways else [pair]

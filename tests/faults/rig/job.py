@@ -33,6 +33,7 @@ class Node:
     options: tuple
     process: Process = None
     rack: str = None
+    threads: int = None  # If not the job's.
     skew_s: int = 0
     chart: Chart = None
 
@@ -135,7 +136,8 @@ class Job:
         line += node.chart.launcher(self.path, node.scratch) if node.chart else []
         line += [BIN / "bellows", "node", self.path, "--name", node.name]
         line += ["--listen", node.place.address, "--host-id", node.host]
-        line += ["--threads", self._threads, "--scratch", node.scratch, *node.options]
+        line += ["--threads", node.threads or self._threads]
+        line += ["--scratch", node.scratch, *node.options]
         line += ["--rack", node.rack] if node.rack else []
         facts = {"host": node.host, "skew_s": node.skew_s, "options": node.options}
         self.notes.add("node_start", node=node.name, **facts)

@@ -125,12 +125,28 @@ class Network:
             rules += [f"from {address} to {self.core.address} blackhole"] * from_core
         return self._add_rules(rules)
 
+    def refuse(self, side, *, outward, inward):
+        """Resets the connections between some addresses and all other nodes. Returns a cure."""
+        table, group = f"ip wall{next(self._preferences)}", "{ " + ", ".join(side) + " }"
+        ways = [("saddr", "daddr")] * outward + [("daddr", "saddr")] * inward
+        lines = [f"add table {table}"]
+        lines += [f"add chain {table} wall {{ type filter hook forward priority 0; }}"]
+        reset = "meta l4proto tcp reject with tcp reset"
+        for near, far in ways:
+            lines += [f"add rule {table} wall ip {near} {group} ip {far} != {group} {reset}"]
+        self._nft(lines)
+        return lambda: self._nft([f"delete table {table}"])
+
     def close(self):
         if self._delay_line:
             self._delay_line.kill()
             self._delay_line.communicate()
         for namespace in (self._router, *(node for node, _ in self._nodes.values())):
             namespace.close()
+
+    def _nft(self, lines):
+        line = [*self.core.launcher, "nft", "-f", "-"]
+        subprocess.run(line, input="\n".join(lines), text=True, check=True)
 
     def _add_rules(self, rules):
         numbered = [(next(self._preferences), rule) for rule in rules]

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .network import Network
 
-FEWEST_NODES, MOST_NODES = 5, 9
 # Links on which a move or a save takes several supersteps.
 SITES = {
     "kestrel": {"pace": 1.5, "mbit": 16, "failure_timeout": 4},
@@ -22,6 +21,8 @@ SITES = {
 
 
 class Storm:
+    fewest_nodes, most_nodes = 5, 9
+
     def __init__(self, job, seed):
         self._job, self._faults = job, job.faults
         self._draw = random.Random(seed)
@@ -37,7 +38,7 @@ class Storm:
 
     def blow(self, faults):
         """Returns when the job has had so many faults, and has settled again."""
-        self._job.start(6, *self._job_options(), prepare=self._furnish)
+        self._start()
         self._later(self._schedule)
         try:
             while faults:
@@ -49,6 +50,9 @@ class Storm:
                 task.result()
             self._pool.shutdown()
         self._job.settle(resume=lambda: self._job.grant(6))
+
+    def _start(self):
+        self._job.start(6, *self._job_options(), prepare=self._furnish)
 
     def _job_options(self):
         return ["--save-every", 2, "--checkpoint-every", 5]
@@ -73,7 +77,8 @@ class Storm:
         job, draw = self._job, self._scheduler_draw
         staying = [name for name in job.alive() if name not in self._asked_back | self._spared]
         choice, count = draw.random(), draw.randint(1, 2)
-        if len(staying) < FEWEST_NODES + count or (choice < 0.4 and len(staying) < MOST_NODES):
+        has_room = len(staying) < self.most_nodes
+        if len(staying) < self.fewest_nodes + count or (choice < 0.4 and has_room):
             job.grant(count, prepare=self._furnish)
         elif choice < 0.5:
             self._ask_for_output()

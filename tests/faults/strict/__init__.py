@@ -1,0 +1,16 @@
+"""Judges a record against the words of PROMISES.md, with no exemptions.
+
+It shares no code with `checker`, and takes no warning as an excuse. Each rule yields breaches, as
+the promise's id and one line. HANG and CRASH stand for what no promise thought to rule out.
+"""
+
+from . import answers, hangs, layouts, releases, saves, truth
+from .record import Record, read
+
+__all__ = ["Record", "judge", "read"]
+
+RULES = [rule for part in (answers, saves, layouts, releases, hangs, truth) for rule in part.RULES]
+
+
+def judge(record):
+    return [breach for rule in RULES for breach in rule(record)]
