@@ -271,5 +271,30 @@ TEST_P(Checkpoints, NobodyIsBlamedForFindingNoRoom) {
   EXPECT_THAT(events("sick"), IsEmpty());
 }
 
+/// A newcomer is started and an old node is asked for, over and over.
+TEST_P(Checkpoints, TheyEndWhateverNodesComeAndGo) {
+  constexpr Seconds kEvery = 15;
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_checkpoint_every_s(kEvery);
+    scenario.fabric.chunk_scale *= 1 + 4 * GetParam();
+    scenario.part_s = kEvery / 3 / 6;
+    scenario.parts_take_turns = true;
+  };
+  begin(4, 2);
+  run_until_event("checkpoint");
+  Seconds last = cluster().now();
+  for (int turn = 0; turn < 40 && cluster().failure().empty(); ++turn) {
+    auto alive = cluster().alive();
+    if (alive.size() == 6) cluster().random().pick(alive)->demand_release(120);
+    start(turn % 6);
+    for (int second = 0; second < 3; ++second) {
+      const auto before = events("checkpoint").size();
+      run_for(1);
+      if (events("checkpoint").size() > before) last = cluster().now();
+      ASSERT_LT(cluster().now() - last, 2 * kEvery);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -235,6 +235,7 @@ void Coordinator::step() {
       if (!office_.next_cursor->finished() && recovery_.holds_the_job()) stepper_.hold();
       stepper_.start_step(checkpointer_.needs_every_boundary() || recovery_.is_wary());
       snapshotter_.begin();
+      if (!is_restoring && may_change_record()) checkpointer_.overtake_save();
     }
   }
   if (!recovery_.is_wary()) stepper_.let_go();

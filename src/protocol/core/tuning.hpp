@@ -340,6 +340,8 @@ inline constexpr Seconds kLongestWriting = 300;
 inline constexpr double kLeastWritingTime = 0.1;
 /// By one node. With one each, the parts of nodes that have been lost would have no standby.
 inline constexpr int kMostPartsStoodBy = 2;
+/// Of the interval: how long a checkpoint that is due waits for the save under way.
+inline constexpr double kLongestWaitForSave = 1.0 / 3;
 /// A snapshot gives way to a resize for this long, and no save is called late sooner.
 inline constexpr Seconds kGivesWay = 30;
 /// A drained leaver writes for this long before it asks for a deputy, as it may be nearly done.

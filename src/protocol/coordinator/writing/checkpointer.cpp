@@ -116,6 +116,28 @@ void Checkpointer::ride_on(wire::SaveOrder& save) {
   save.set_checkpoint(order.name());
 }
 
+void Checkpointer::overtake_save() {
+  const auto& order = office_.order();
+  const auto& cursor = order.cursor();
+  const Seconds every = office_.context.settings().checkpoint_every_s();
+  const bool has_waited =
+      every > 0 && is_due() && room_ != Room::kBeingMade &&
+      office_.context.has_passed(due_since_ + tuning::kLongestWaitForSave * every);
+  // Just after a switch, a tile may be a shadow that has yet to be checked.
+  if (!has_waited || !order.has_save() || order.handing_over() != 0 || office_.is_ending() ||
+      office_.draft().restore().packed() ||
+      (cursor.inside_iteration() && awaits_end_of_iteration()))
+    return;
+  wire::SaveOrder tiles;
+  tiles.set_step(cursor.step());
+  tiles.set_layout(cursor.layout());
+  auto writing = writing_of(tiles, time_allowed());
+  writing.set_takes_live_tiles(true);
+  *writing.mutable_cursor() = cursor;
+  *office_.edit_order().mutable_checkpoint() = writing;
+  attempt_.emplace(office_, writing).waiting = std::exchange(waiting_, {});
+}
+
 void Checkpointer::save_pinned(const wire::SaveOrder& save) {
   if (!attempt_ || save.checkpoint() != attempt_->manifest.name()) return;
   if (attempt_->manifest.has_cursor()) return;

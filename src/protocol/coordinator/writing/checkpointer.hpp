@@ -39,6 +39,9 @@ class Checkpointer {
   void write_kept(Seconds within);
 
   void ride_on(wire::SaveOrder& save);
+  /// To be called when a cursor has been put in the order, before that goes out. Begins one that
+  /// has waited too long for the save under way, which a resize can hold up for minutes.
+  void overtake_save();
   void save_pinned(const wire::SaveOrder& save);
   void save_dropped(const wire::SaveOrder& save);
 

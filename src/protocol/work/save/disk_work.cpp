@@ -35,8 +35,10 @@ void DiskWork::add(const wire::Writing& order) {
   if (is_new)
     parts = std::make_shared<PartWriting>(context_, copies_, receiver_, tasks_, order.name());
   if (!order.has_snapshot()) checkpoint_ = parts;
-  if (is_new && order.has_snapshot() && !order.has_manifest())
-    entry->second.taking.emplace(context_, replicas_, order);
+  const bool takes_tiles = order.has_snapshot()
+                               ? !order.has_manifest()
+                               : order.takes_live_tiles() && !order.is_carried_over();
+  if (is_new && takes_tiles) entry->second.taking.emplace(context_, replicas_, order);
   if (is_new && order.is_of_kept_save())
     begin_checkpoint(tiles_of_part(context_, order, context_.self()));
 }

@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/core/writings.hpp"
+#include "protocol/work/save/shelving.hpp"
 
 namespace bellows::protocol {
 
@@ -13,7 +14,9 @@ SnapshotTaking::SnapshotTaking(Context& context, Replicas& replicas, const wire:
       replicas_(replicas),
       step_(order.step()),
       snapshot_(order.snapshot()),
-      selection_(std::make_shared<grid::Selection>(context.settings().schema(), snapshot_)),
+      selection_(order.has_snapshot()
+                     ? std::make_shared<grid::Selection>(context.settings().schema(), snapshot_)
+                     : nullptr),
       self_(std::make_shared<SnapshotTaking*>(this)) {
   const auto tiles = tiles_of_part(context, order, context.self());
   to_visit_.insert(tiles.begin(), tiles.end());
@@ -41,7 +44,9 @@ std::optional<Replicas::Visit> SnapshotTaking::visit(TileId tile, const Replica*
   }
   const auto copy = std::make_shared<store::Copy>(store::Copy{tile, step_});
   auto work = [copy, selection = selection_, fields = snapshot_.fields(),
+               field_count = context_.engine().field_count(),
                shelf = context_.config().shelf](const grid::Tile& cells) {
+    if (!selection) *copy = shelve(Snapshot(copy->tile, cells, field_count, {}), *shelf);
     for (int nth = 0; nth < fields.size(); ++nth) {
       const SharedBytes cut = selection->cut(nth, copy->tile, share(cells.pack(fields[nth])));
       copy->fields.push_back(

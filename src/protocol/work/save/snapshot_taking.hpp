@@ -11,7 +11,8 @@
 
 namespace bellows::protocol {
 
-/// Copies what a snapshot wants of this node's tiles, each before it computes again.
+/// Copies what a snapshot wants of this node's tiles, each before it computes again. A checkpoint
+/// that cannot wait for a save wants all of each.
 class SnapshotTaking {
  public:
   SnapshotTaking(Context& context, Replicas& replicas, const wire::Writing& order);
@@ -30,8 +31,8 @@ class SnapshotTaking {
   Replicas& replicas_;
   const Step step_;
   const wire::Snapshot snapshot_;
-  const std::shared_ptr<const grid::Selection> selection_;
-  const std::shared_ptr<SnapshotTaking*> self_;  ///< A visit may outlast this.
+  const std::shared_ptr<const grid::Selection> selection_;  ///< Null for a checkpoint.
+  const std::shared_ptr<SnapshotTaking*> self_;             ///< A visit may outlast this.
   std::set<TileId> to_visit_;
   std::size_t wanted_ = 0;
   Result<std::vector<store::Copy>> taken_;
