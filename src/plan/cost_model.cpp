@@ -10,6 +10,7 @@ namespace {
 /// For tiles that have never been measured, and nor has any other.
 constexpr double kGuessPerCell = 1e-9;
 constexpr int kMaxSamples = 16;
+constexpr std::size_t kFewWitnesses = 4;
 
 // As logarithms of a ratio.
 constexpr float kLeastDifference = 0.05;  ///< Anything smaller is not worth a resize.
@@ -155,9 +156,11 @@ void CostModel::learn_node(NodeId node, const std::vector<Reading>& readings) {
     if (std::abs(change) > kMostSlow && !(tile.trusted && tile.seen_on != node)) continue;
     (tile.trusted ? trusted : others).push_back(change);
   }
-  const std::size_t enough = tile_noise_ < kQuiet ? 1 : 4;
+  const std::size_t enough = tile_noise_ < kQuiet ? 1 : kFewWitnesses;
   auto& witnesses = trusted.size() >= enough ? trusted : others;
   if (witnesses.size() < enough) return;
+  // Nor can a few tiles of unknown cost say that their node has changed, and not they.
+  if (&witnesses == &others && others.size() < kFewWitnesses) return;
   const float change = median(witnesses);
   Estimate& slowness = slowness_[node];
   const float chance =

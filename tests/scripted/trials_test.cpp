@@ -1,6 +1,8 @@
 // Kernels that crash or do not return: on one node, or on whichever node is given their tile.
 
 #include "script.hpp"
+#include "store/disk/files.hpp"
+#include "store/last_words.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -196,6 +198,47 @@ TEST_P(Trial, ANewcomerThatHangsDoesNotHoldUpTheDrainThatNeedsIt) {
   node(2).crash();
   run_until([&] { return cluster().alive().empty(); });
   start(0);
+}
+
+TEST_P(Trial, NewcomersThatCrashedLongAgoDoNotMakeALossStopTheJob) {
+  begin(4, 4);
+  for (int number = 4; number < 8; ++number) {
+    start(number);
+    run_until_event("joined");
+    store::replace_file(cluster().job_disk(), store::last_words_path(node(number).id()), "test",
+                        "0\nthe process crashed\n");
+    node(number).crash();
+    run_until_event("lost");
+  }
+  node(1 + GetParam() % 3).crash();
+  run_until_event("rollback");
+  run_for(5);
+  EXPECT_THAT(events("failed"), IsEmpty());
+}
+
+TEST_P(Trial, APauseOfTheWholeJobDoesNotDisarmTheTimeout) {
+  begin(4);
+  run_for(0.1 * GetParam());
+  // A kernel's time is by the clock, so it takes in the pause.
+  machine(1).next_kernel_delay = 200;
+  run_for(1);
+  for (Process* process : cluster().alive()) process->pause(200);
+  run_for(210);
+  node(2).ail(Ailment::kHang);
+  run_for(100);
+  EXPECT_THAT(events("set_aside"), ElementsAre("n2"));
+  run_until([&] { return !events("sick").empty(); });
+}
+
+TEST_P(Trial, ANodeWhoseLongKernelReturnsIsNotCalledSickAsItWorksOn) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(20); };
+  begin(4);
+  run_for(6);
+  machine(2).next_kernel_delay = 92;
+  run_until_event("set_aside");
+  run_for(60);
+  EXPECT_TRUE(works(2));
+  EXPECT_THAT(events("sick"), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Trial, ::testing::Range(0, 6));

@@ -85,7 +85,7 @@ class Coordinator {
   Recovery recovery_;
   LastCopy last_copy_;
   Releaser releaser_;
-  Trials trials_{office_, recovery_};
+  Trials trials_{office_, tree_.contacts, recovery_};
   Disputes disputes_{office_, survey_, recovery_};
   Detector detector_;
   Desk desk_;

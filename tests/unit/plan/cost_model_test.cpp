@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "closed_loop.hpp"
 
 namespace bellows::plan::testing {
@@ -53,6 +55,20 @@ TEST(CostModel, SeesASlowNodeAndACostlyRegionAtTheFirstCensus) {
       ASSERT_EQ(work[tile] > 0.15, loop.truth.work[tile] > 0.15) << tile;
     }
   }
+}
+
+TEST(CostModel, ALoneTileThatCoolsDoesNotMakeItsNodeFast) {
+  CostModel model(cubes(41, 1, 1));
+  const auto census = [&](float hot_s) {
+    for (NodeId node = 1; node <= 5; ++node) {
+      std::vector<TileId> tiles(8);
+      std::iota(tiles.begin(), tiles.end(), 8 * (node - 1));
+      model.observe(node, tiles, std::vector<float>(8, 0.5));
+    }
+    model.observe(6, std::vector<TileId>{40}, std::vector<float>{hot_s});
+    return model.speed(6);
+  };
+  for (const float hot_s : {4.5F, 4.5F, 1.5F, 1.5F}) EXPECT_LT(census(hot_s), 1.1);
 }
 
 TEST(CostModel, PacedJobsSettleAtOnce) {

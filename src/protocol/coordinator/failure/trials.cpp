@@ -14,7 +14,9 @@
 namespace bellows::protocol {
 namespace {
 
+/// A newcomer's death cost the job nothing, and needs no explaining.
 bool is_unexplained(const wire::Departure& gone) {
+  if (gone.was_newcomer()) return false;
   return gone.why() == wire::Departure::LOST || gone.why() == wire::Departure::RECLAIMED;
 }
 
@@ -33,8 +35,11 @@ const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, S
 }  // namespace
 
 void Trials::review() {
-  if (const Seconds busy = office_.tempo.busiest_s(); busy != busy_s_)
-    busy_before_s_ = std::exchange(busy_s_, busy);
+  if (const Seconds busy = office_.tempo.busiest_s(); busy != std::exchange(seen_busy_s_, busy)) {
+    // A superstep in which the whole job was paused says nothing of how long its kernels take.
+    const Seconds has_run_for = office_.context.now() - contacts_.running_since();
+    if (busy <= has_run_for) busy_before_s_ = std::exchange(busy_s_, busy);
+  }
   longest_busy_s_ = std::max(longest_busy_s_, busy_s_);
   furthest_ = std::max(furthest_, office_.chronicle.inherited().last_step);
   if (office_.is_running())
@@ -209,14 +214,14 @@ void Trials::give_verdicts() {
     const Step step = retirement.on_trial().step();
     const bool was_slow = retirement.on_trial().running_s() > 0;
     // A node joins again only once its call has returned, which shows that the call does.
-    if (was_slow && member_named(office_.draft(), retirement.name()) != nullptr)
-      known_long_ = {step, kNever};
+    const bool is_back = was_slow && member_named(office_.draft(), retirement.name()) != nullptr;
+    if (is_back) known_long_ = {step, kNever};
     if (cursor.step() <= step && !cursor.finished()) continue;
     // If the job did not have to go back before the call, it did return, and nobody has repeated
     // it.
     const bool has_returned = !retirement.on_trial().has_tile() && step > 0 &&
                               office_.draft().restore().cursor().step() >= step;
-    const bool is_well = was_slow && (seconded_ == step || has_returned);
+    const bool is_well = is_back || (was_slow && (seconded_ == step || has_returned));
     is_well ? acquit(office_, retirement.id()) : convict(office_, retirement.id());
   }
 }

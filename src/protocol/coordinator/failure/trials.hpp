@@ -6,6 +6,7 @@
 
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/office/office.hpp"
+#include "protocol/core/contacts.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -20,8 +21,8 @@ namespace bellows::protocol {
 /// A slip (grid/slip.hpp) needs no second node.
 class Trials {
  public:
-  Trials(Office& office, Recovery& recovery)
-      : office_(office), recovery_(recovery), tasks_(office.context.world()) {}
+  Trials(Office& office, const Contacts& contacts, Recovery& recovery)
+      : office_(office), contacts_(contacts), recovery_(recovery), tasks_(office.context.world()) {}
 
   void review();
 
@@ -49,6 +50,7 @@ class Trials {
   void give_verdicts();
 
   Office& office_;
+  const Contacts& contacts_;
   Recovery& recovery_;
   Tasks tasks_;
   std::optional<Step> furthest_;  ///< That the job is known to have got, in any era.
@@ -58,6 +60,7 @@ class Trials {
   std::optional<Step> seconded_;  ///< One that the node now trying it has found long too.
   Seconds busy_s_ = 0;            ///< The most work that a node had in the last superstep.
   Seconds busy_before_s_ = 0;
+  Seconds seen_busy_s_ = 0;
   Seconds longest_busy_s_ = 0;
 };
 

@@ -47,6 +47,7 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) 
                                   [&](const auto& member) { return member.info().id() == node; });
   BELLOWS_CHECK(found != members.end());
   note_departure(record, found->info(), why);
+  record.mutable_departures()->rbegin()->set_was_newcomer(!found->working());
   members.erase(found);
 }
 
