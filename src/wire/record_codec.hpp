@@ -46,6 +46,11 @@ inline bool is_for_output(const Event& event) {
   return event.event() == "output" || event.event() == "step";
 }
 
+/// A `saved` event, or an abridgement of those and of `step` events.
+inline bool is_progress(const Event& event) {
+  return event.event() == "saved" || event.has_abridgement();
+}
+
 /// The record as the ledger stores it.
 Bytes pack_record(const Record& record);
 

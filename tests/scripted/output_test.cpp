@@ -1,7 +1,9 @@
 // More output than the ledger could hold, while the history cannot take it. Every script ends by
 // comparing all lines with a serial run's.
 
+#include "protocol/core/tuning.hpp"
 #include "script.hpp"
+#include "store/history/history.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -18,6 +20,23 @@ struct MuchOutput : Script {
     EXPECT_GT(held_at, before + 2);
     run_for(4);
     EXPECT_EQ(step(), held_at) << "output is piling up, or is being dropped";
+  }
+
+  /// A save is due every second superstep.
+  void expect_every_step_and_save() {
+    Step step = 0;
+    Step saved = 0;
+    for (const auto& event : cluster().whole_history()) {
+      if (event.event() == "step") {
+        EXPECT_EQ(event.step(), step + 1);
+        EXPECT_LE(step, saved + 10);
+      }
+      if (event.event() == "rollback") {
+        EXPECT_EQ(event.step(), saved);
+      }
+      if (event.event() == "step" || event.event() == "rollback") step = event.step();
+      if (event.event() == "saved") saved = event.step();
+    }
   }
 
   Step step() { return node(1).gauges().step; }
@@ -40,7 +59,7 @@ TEST_P(MuchOutput, WhatDiesWithTheCoordinatorIsComputedAgain) {
   run_until([&] { return step() > held_at + 2; });
 }
 
-TEST_P(MuchOutput, SuperstepsThatTheHistoryLacksAreNamed) {
+TEST_P(MuchOutput, ACoordinatorThatLeavesHandsOnTheSuperstepsThatTheDiskRefused) {
   begin(4);
   cluster().job_volume()->set_full(true);
   run_for(5);
@@ -48,7 +67,62 @@ TEST_P(MuchOutput, SuperstepsThatTheHistoryLacksAreNamed) {
   run_until([&] { return machine(0).process == nullptr; });
   cluster().job_volume()->set_full(false);
   run_for(5);
+  expect_every_step_and_save();
+}
+
+TEST_P(MuchOutput, ACoordinatorThatDiesLeavesThemInTheLedger) {
+  begin(4);
+  cluster().job_volume()->set_full(true);
+  run_for(10 + 0.3 * GetParam());
+  node(0).crash();
+  run_for(1);
+  cluster().job_volume()->set_full(false);
+  run_until_event("rollback");
+  run_for(5);
+  expect_every_step_and_save();
+}
+
+TEST_P(MuchOutput, SuperstepsThatNeitherDiskNorLedgerTookAreNamed) {
+  begin(4);
+  take_ledger_away(12);
+  cluster().job_volume()->set_full(true);
+  run_for(10);
+  node(0).crash();
+  cluster().job_volume()->set_full(false);
+  run_until_event("rollback");
+  run_for(5);
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `step` events from")));
+}
+
+using ManyEvents = Script;
+INSTANTIATE_TEST_SUITE_P(Seeds, ManyEvents, ::testing::Values(1));
+
+TEST_P(ManyEvents, ADecisionIsLoggedHoweverManyEventsAreWaiting) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload(1);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.settings.set_save_every(0);
+    scenario.kernel_s.assign(scenario.workload.engine().tiling().tile_count(), 1e-4);
+  };
+  begin(1, 1);
+  cluster().job_volume()->set_full(true);
+  run_until([&] { return node(0).gauges().step > protocol::tuning::kMaxPendingEvents + 1000; });
+  start(1);
+  run_until([&] { return cluster().record().members_size() == 2; });
+  run_for(0.1);
+  cluster().job_volume()->set_full(false);
+  run_for(2);
+  EXPECT_EQ(events("joined").size(), 2);
+}
+
+TEST_P(MuchOutput, TheEndIsWrittenThoughTheDiskRefusesItAtFirst) {
+  begin(3);
+  cluster().scenario().workload.end_soon();
+  run_until([&] { return cluster().record().state() == wire::FINISHED; });
+  fill_disk(2 * GetParam());
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_TRUE(store::read_final_status(cluster().job_disk()));
+  EXPECT_EQ(std::ranges::count(cluster().whole_history(), "finished", &wire::Event::event), 1);
 }
 
 TEST_P(MuchOutput, ARollbackThatTheDiskRefusedIsLoggedOnceByTheSuccessor) {

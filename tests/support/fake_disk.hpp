@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
 #include <random>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/check.hpp"
@@ -39,12 +41,21 @@ class FakeDisk final : public store::Disk {
       const std::string folder = parent(path);
       if (!source.contains(path) || !(folder.empty() || disk->live_.contains(folder))) continue;
       File file = *source.at(path);
+      for (const std::size_t offset : std::exchange(file.given_up, {})) file.bytes[offset] = 0;
       file.bytes.resize(file.synced + up_to(file.bytes.size() - file.synced));
       file.synced = file.bytes.size();
       disk->live_[path] = std::make_shared<File>(file);
     }
     disk->durable_ = disk->live_;
     return disk;
+  }
+
+  /// As Linux does when a device fails: what is not synced stays in the cache, but counts as clean.
+  void give_up_unsynced() {
+    for (auto& [path, file] : live_) {
+      for (auto at = file->synced; at < file->bytes.size(); ++at) file->given_up.insert(at);
+      file->has_failed = !file->given_up.empty();
+    }
   }
 
   /// For damaging a file.
@@ -59,8 +70,16 @@ class FakeDisk final : public store::Disk {
     return std::make_unique<FileWriter>(*this, live_[path]);
   }
 
+  std::unique_ptr<Patcher> patch(const std::string& path) override {
+    announce();
+    return std::make_unique<NfsPatcher>(existing(path));
+  }
+
   Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
     announce();
+    const auto within = live_.lower_bound(path + '/');
+    if (within != live_.end() && within->first.starts_with(path + '/'))
+      throw Error("{} is a folder", path);
     const Bytes& bytes = existing(path)->bytes;
     Bytes given = offset < bytes.size() ? bytes.substr(offset, size) : Bytes();
     if (on_read) on_read(given);
@@ -98,6 +117,11 @@ class FakeDisk final : public store::Disk {
     existing(path)->synced = existing(path)->bytes.size();
   }
 
+  void sync_anew(const std::string& path, std::uint64_t offset) override {
+    sync_file(path);
+    existing(path)->write_again(offset, existing(path)->bytes.size());
+  }
+
   void sync_folder(const std::string& folder) override {
     announce();
     if (!folder.empty()) existing(folder);
@@ -111,6 +135,12 @@ class FakeDisk final : public store::Disk {
   struct File {
     Bytes bytes;
     std::size_t synced = 0;
+    std::set<std::size_t> given_up;  ///< Offsets that no sync writes any more.
+    bool has_failed = false;         ///< Its writer's next sync says so, and no other.
+
+    void write_again(std::size_t from, std::size_t to) {
+      given_up.erase(given_up.lower_bound(from), given_up.lower_bound(to));
+    }
   };
   using Entries = std::map<std::string, std::shared_ptr<File>>;  ///< Folders too.
 
@@ -121,15 +151,18 @@ class FakeDisk final : public store::Disk {
     void append(std::string_view bytes) override {
       const std::size_t cut = bytes.size() - (bytes.size() % 2 == 1 ? 1 : bytes.size() / 2);
       disk_->announce();
-      file_->bytes += bytes.substr(0, cut);
+      write(bytes.substr(0, cut));
       disk_->announce();
-      file_->bytes += bytes.substr(cut);
+      write(bytes.substr(cut));
       disk_->announce();
     }
+
+    void rewind(std::uint64_t offset) override { offset_ = offset; }
 
     void sync() override {
       disk_->announce();
       if (disk_->refuses_at_sync) refuse();
+      if (std::exchange(file_->has_failed, false)) throw Error("the device has failed");
       file_->synced = file_->bytes.size();
     }
 
@@ -145,8 +178,40 @@ class FakeDisk final : public store::Disk {
       throw store::NoRoom("the quota is used up");
     }
 
+    void write(std::string_view bytes) {
+      file_->bytes.resize(std::max(file_->bytes.size(), offset_));
+      file_->bytes.replace(offset_, bytes.size(), bytes);
+      file_->write_again(offset_, offset_ + bytes.size());
+      offset_ += bytes.size();
+    }
+
     FakeDisk* disk_;
     std::shared_ptr<File> file_;
+    std::size_t offset_ = 0;
+  };
+
+  /// A write beyond the end of the file, as this client knows it, is sent from the start of its
+  /// page.
+  class NfsPatcher final : public Patcher {
+   public:
+    explicit NfsPatcher(std::shared_ptr<File> file)
+        : file_(std::move(file)), known_size_(file_->bytes.size()) {}
+
+    void extend(std::uint64_t size) override { file_->bytes.resize(known_size_ = size); }
+
+    void write_at(std::uint64_t offset, std::string_view bytes) override {
+      constexpr std::size_t kPage = 4096;
+      const std::size_t zeros = offset - offset % kPage >= known_size_ ? offset % kPage : 0;
+      known_size_ = std::max(known_size_, offset + bytes.size());
+      file_->bytes.resize(std::max(file_->bytes.size(), known_size_));
+      file_->bytes.replace(offset - zeros, zeros + bytes.size(), Bytes(zeros, '\0').append(bytes));
+    }
+
+    void sync() override { file_->synced = file_->bytes.size(); }
+
+   private:
+    std::shared_ptr<File> file_;
+    std::size_t known_size_;
   };
 
   static std::string parent(const std::string& path) {

@@ -79,6 +79,14 @@ void print_layout_table(const Json& layout) {
   }
 }
 
+/// To be called after all that could be read has been given.
+void check_history(const Job& job) {
+  const auto damage = store::find_damage(*job.disk);
+  if (damage.empty()) return;
+  throw Error("some of {}'s events and output are missing: {}; restore it from a backup", job.name,
+              damage.front());
+}
+
 }  // namespace
 
 void show_status(const Job& job, bool json, bool watch) {
@@ -103,7 +111,7 @@ void show_events(const Job& job, bool follow) {
     const bool last_round = !follow || job.final_status();
     history.read_new([](std::string_view line) { fmt::print("{}\n", line); });
     std::fflush(stdout);
-    if (last_round) return;
+    if (last_round) return check_history(job);
     sleep_for(kPollGap);
   }
 }
@@ -118,6 +126,7 @@ void write_report(const Job& job, const std::string& out) {
     throw Error("cannot write {}: {}", out, std::strerror(errno));
   }
   print_line(fmt::format("wrote {} ({})", out, bytes_text(page.size())));
+  check_history(job);
 }
 
 }  // namespace bellows::cli

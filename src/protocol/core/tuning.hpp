@@ -243,6 +243,10 @@ inline constexpr std::size_t kSyncEveryEvents = 1000;
 inline constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
 /// Of output that the disk has refused. It is well under the most that etcd takes.
 inline constexpr std::size_t kOutputInLedgerBytes = 512 << 10;
+/// Of abridged `step` and `saved` events that it has refused: some ten thousand saves.
+inline constexpr std::size_t kProgressInLedgerBytes = 64 << 10;
+/// Nodes stay for so long after the job has ended, if the disk refuses to take word of that.
+inline constexpr Seconds kPatienceAtTheEnd = 10;
 /// Warnings and the like that go into the ledger while the disk refuses them.
 inline constexpr std::ptrdiff_t kMaxNotesInLedger = 100;
 /// The same, of snapshots lost in a row.
@@ -346,8 +350,6 @@ inline constexpr double kLongestWaitForSave = 1.0 / 3;
 inline constexpr Seconds kGivesWay = 30;
 /// A drained leaver writes for this long before it asks for a deputy, as it may be nearly done.
 inline constexpr Seconds kLeaversTry = 5;
-/// With this left, a leaver that is still writing a snapshot goes without it.
-inline constexpr Seconds kTimeToLeave = 3;
 /// Under way at once. Each is in every order.
 inline constexpr int kMostSnapshots = 8;
 /// Of the state: what snapshots may hold in memory, unless that is a trifle.

@@ -87,6 +87,7 @@ wire::Record Hearsay::claim() const {
   record.set_amendments(context_.settings().amendments());
   // Output that the old program left here would be taken for the new one's.
   if (is_amended) erase_if(*record.mutable_events(), wire::is_for_output);
+  if (is_amended) erase_if(*record.mutable_events(), wire::is_progress);
   if (is_amended && !has_ended(record)) note_members_lost(record, context_.world().unix_time());
   // A stop that all members died in has nothing left to write, and this node came to compute.
   const bool is_stopping = record.suspending() || record.has_halt();

@@ -27,7 +27,11 @@ class Disk {
    public:
     virtual ~Writer() = default;
     virtual void append(std::string_view bytes) = 0;
+    /// If this or a write fails, what was written since the last sync may never reach the disk,
+    /// though it reads back well and a second sync succeeds. It has to be written again.
     virtual void sync() = 0;
+    /// What is appended next goes over the bytes from there on.
+    virtual void rewind(std::uint64_t offset) = 0;
     /// For a file that is not synced: a network file system may refuse the bytes only now.
     virtual void close() {}
     /// Whether the bytes may have to cross this machine's network link.
@@ -38,6 +42,8 @@ class Disk {
   class Patcher {
    public:
     virtual ~Patcher() = default;
+    /// Makes the file this long, with a hole that takes no room.
+    virtual void extend(std::uint64_t size) = 0;
     virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
     virtual void sync() = 0;
   };
@@ -66,12 +72,15 @@ class Disk {
 
   /// Makes a file's bytes durable, whoever wrote them.
   virtual void sync_file(const std::string& path) = 0;
+  /// The same, even if the bytes from `offset` on were given up after another process's failed
+  /// sync.
+  virtual void sync_anew(const std::string& path, std::uint64_t /*offset*/) { sync_file(path); }
 
   /// Makes the names in a folder durable.
   virtual void sync_folder(const std::string& folder) = 0;
 
   /// Lets every process see that this one is using a file, until the result is dropped or the
-  /// process dies. Gives null if the file system has no locks.
+  /// process dies; or, where locks cannot be relied on, some minutes after it has died.
   virtual std::shared_ptr<void> hold(const std::string& /*path*/) { return nullptr; }
   virtual bool is_held(const std::string& /*path*/) { return false; }
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "store/disk/hold_mark.hpp"
 
 namespace bellows::store {
 namespace {
@@ -49,6 +51,27 @@ class File final : public Disk::Writer, public Disk::Patcher {
       const ssize_t written = ::write(descriptor_, bytes.data(), bytes.size());
       if (written < 0 && errno != EINTR) fail("write", path_);
       if (written > 0) bytes.remove_prefix(written);
+    }
+  }
+
+  void rewind(std::uint64_t offset) override {
+    if (::lseek(descriptor_, static_cast<off_t>(offset), SEEK_SET) < 0) fail("write", path_);
+  }
+
+  /// Has the kernel copy the bytes onto themselves, so that a sick process cannot garble them.
+  void mark_unwritten(std::uint64_t offset) {
+    constexpr std::size_t kAtOnce = 1 << 20;
+    rewind(offset);
+    for (auto from = static_cast<off_t>(offset);;) {
+      const ssize_t copied = ::sendfile(descriptor_, descriptor_, &from, kAtOnce);
+      // A file system that cannot do this, or has no room for it, may still be able to sync.
+      if (copied == 0 || (copied < 0 && errno != EINTR)) return;
+    }
+  }
+
+  void extend(std::uint64_t size) override {
+    while (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) {
+      if (errno != EINTR) fail("write", path_);
     }
   }
 
@@ -206,13 +229,25 @@ class PosixDisk final : public Disk {
   void sync_file(const std::string& path) override { File::open(reach(path)).sync(); }
   void sync_folder(const std::string& folder) override { File::open(reach(folder)).sync(); }
 
+  // A network file system forgets what it could not write, so there readers see the truth.
+  void sync_anew(const std::string& path, std::uint64_t offset) override {
+    const int descriptor = ::open(reach(path).c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW);
+    if (descriptor < 0) return sync_file(path);
+    File file(descriptor, root_ / path);
+    if (!file.is_remote()) file.mark_unwritten(offset);
+    file.sync();
+  }
+
   // A lock needs no room on the disk, and cannot outlive a process that is killed.
   std::shared_ptr<void> hold(const std::string& path) override {
     const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) fail("open", root_ / path);
     auto file = std::make_shared<File>(descriptor, root_ / path);
     struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
-    return ::fcntl(descriptor, F_OFD_SETLK, &lock) == 0 ? file : nullptr;
+    const bool is_locked = ::fcntl(descriptor, F_OFD_SETLK, &lock) == 0;
+    if (is_locked && !file->is_remote()) return file;
+    return std::make_shared<std::pair<std::shared_ptr<File>, std::shared_ptr<void>>>(
+        file, mark_as_held(root_ / path));
   }
 
   bool is_held(const std::string& path) override {
@@ -220,7 +255,8 @@ class PosixDisk final : public Disk {
     if (descriptor < 0) return false;
     const File closer(descriptor, root_ / path);
     struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-    return ::fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+    return (::fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) ||
+           is_marked_as_held(root_ / path);
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
@@ -16,7 +17,8 @@
 namespace bellows::store {
 namespace {
 
-constexpr std::string_view kVoucher = " \n";
+/// A writer syncs before it adds a batch to more than this.
+constexpr std::uint64_t kMostUnsyncedBytes = 1 << 20;
 
 void include(Summary& summary, const wire::Event& event) {
   summary.version = std::max(summary.version, event.version());
@@ -28,11 +30,8 @@ void include(Summary& summary, const wire::Event& event) {
   // What lies beyond the checkpoint will be computed by another program, which has its own output.
   if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
   summary.reached = reached_after(summary.reached, event);
-  if (kind == "saved") summary.saved = event.step();
-  if (kind == "rollback" && summary.saved > event.step()) summary.saved.reset();
-  if (kind == "snapshot") summary.snapshot = event.step();
-  // Those beyond its checkpoint are the old program's, and the new one writes them again.
-  if (kind == "amended" && summary.snapshot > event.step()) summary.snapshot = event.step();
+  summary.saved = saved_after(summary.saved, event);
+  summary.snapshot = snapshot_after(summary.snapshot, event);
   // Any checkpoint beyond the one that the job goes on from was of no use.
   const bool goes_on_from_disk =
       kind == "amended" ||
@@ -47,14 +46,15 @@ class SegmentWriter final : public HistoryWriter {
       : job_(std::move(job)),
         segment_(segment),
         file_(std::move(file)),
-        length_(length),
+        synced_(length),
         inherited_(inherited),
         summary_(inherited) {}
 
   const Summary& inherited() const override { return inherited_; }
 
   void append(std::span<const wire::Event> events, bool sync) override {
-    settle_failed_write();
+    begin_call();
+    if (unsynced_.size() > kMostUnsyncedBytes) make_durable();
     std::vector<std::string> lines;
     for (const wire::Event& event : events) lines.push_back(event_json(event));
     const auto repeated =
@@ -72,8 +72,9 @@ class SegmentWriter final : public HistoryWriter {
       perform(std::move(write));
     }
     if (!events.empty()) vouch();
-    if (sync) file_->sync();
+    if (sync) make_durable();
     unacknowledged_.clear();
+    is_in_call_ = false;
   }
 
   bool is_deposed() override {
@@ -92,9 +93,10 @@ class SegmentWriter final : public HistoryWriter {
   }
 
   void write_final_status(const wire::JobStatus& status) override {
-    settle_failed_write();
+    begin_call();
+    make_durable();
+    is_in_call_ = false;
     if (is_deposed()) return;
-    file_->sync();
     write_whole(final_status_path(segment_.term), status.SerializeAsString());
   }
 
@@ -113,26 +115,46 @@ class SegmentWriter final : public HistoryWriter {
       perform({.bytes = Bytes(kVoucher), .lines = unacknowledged_, .summary = summary_});
   }
 
+  std::uint64_t length() const { return synced_ + unsynced_.size(); }
+
   void perform(Write write) {
     in_doubt_ = std::move(write);
     file_->append(in_doubt_->bytes);
-    if (!settle(length_ + in_doubt_->bytes.size()))
+    if (!settle(length() + in_doubt_->bytes.size()))
       throw Error("{} does not read back as it was written", segment_.path());
   }
 
-  /// A write that failed may have left nothing, a torn batch that readers skip, or a whole one.
-  void settle_failed_write() {
-    if (in_doubt_) settle(whole(*job_, segment_.path()).length);
+  void make_durable() {
+    file_->sync();
+    synced_ += std::exchange(unsynced_, {}).size();
   }
 
-  /// Returns whether the write counts.
-  bool settle(std::uint64_t length) {
-    const bool is_whole = length == length_ + in_doubt_->bytes.size() && !is_spoilt();
+  /// After any failure, the system may have given up all that was not synced. So that is written
+  /// again, in the same place, as readers and successors may have seen it there.
+  void begin_call() {
+    if (!std::exchange(is_in_call_, true)) return;
+    // A write that failed may have left nothing, a torn batch that readers skip, or a whole one.
+    if (in_doubt_) settle(whole(*job_, segment_.path()).length);
+    file_->rewind(synced_);
+    file_->append(unsynced_);
+    const Bytes read = job_->read(segment_.path(), synced_, unsynced_.size());
+    const auto will_do = [](char written, char found) {
+      return written == ' ' || written == found;
+    };
+    if (!std::ranges::equal(unsynced_, read, will_do))
+      throw Error("{} does not read back as it was written", segment_.path());
+  }
+
+  /// Returns whether the write counts. If not, blanks stand for what it left.
+  bool settle(std::uint64_t file_length) {
+    const bool is_whole = file_length == length() + in_doubt_->bytes.size() && !is_spoilt();
     if (is_whole) {
       summary_ = in_doubt_->summary;
       unacknowledged_ = std::move(in_doubt_->lines);
+      unsynced_ += in_doubt_->bytes;
+    } else if (file_length > length()) {
+      unsynced_.append(file_length - length(), ' ');
     }
-    length_ = length;
     in_doubt_.reset();
     return is_whole;
   }
@@ -161,7 +183,9 @@ class SegmentWriter final : public HistoryWriter {
   std::shared_ptr<Disk> job_;
   Segment segment_;
   std::unique_ptr<Disk::Writer> file_;
-  std::uint64_t length_;
+  std::uint64_t synced_;     ///< The file is durable up to here.
+  Bytes unsynced_;           ///< The rest of it.
+  bool is_in_call_ = false;  ///< Stays set if that call throws.
   Summary inherited_;
   Summary summary_;
   std::optional<Write> in_doubt_;
@@ -176,9 +200,9 @@ bool is_overtaken(const Head& head, const std::vector<Segment>& segments) {
   });
 }
 
-/// Seals the newest segment before `own` that has a header, and gives the summary up to the seal.
-std::pair<Span, Summary> seal_predecessor(Disk& job, const std::vector<Segment>& segments,
-                                          const Segment& own) {
+/// Seals the newest segment before `own` that has a header, and gives its last batch.
+std::pair<Span, Batch> seal_predecessor(Disk& job, const std::vector<Segment>& segments,
+                                        const Segment& own) {
   for (const Segment& segment : segments | std::views::reverse) {
     if (segment >= own) continue;
     const std::string path = segment.path();
@@ -187,14 +211,48 @@ std::pair<Span, Summary> seal_predecessor(Disk& job, const std::vector<Segment>&
     // What is left out here is lost for good, so it must not be this node that reads it badly.
     if (span.length > (last ? last->end + kVoucher.size() : 0))
       check_reading(job, own.path() + ".trial");
-    if (last) return {{path, last->end}, last->summary};
+    if (last) return {{path, last->end}, *last};
     // Hours of retries on a full disk must not leave thousands of files.
     if (segment.term == own.term) try_remove(job, path);
   }
   return {};
 }
 
+/// The final status, as far as the events that ended the job tell it.
+std::optional<wire::JobStatus> end_in_history(Disk& job) {
+  std::optional<wire::JobStatus> status;
+  HistoryReader(job).read_new_events([&](const wire::Event& event) {
+    const std::string& kind = event.event();
+    const auto end = [&](wire::JobState state, const std::string& outcome) {
+      status.emplace().set_state(state);
+      status->set_outcome(outcome);
+      status->set_step(event.step());
+      status->set_needs_mending(state == wire::FAILED && !wire::is_over(*status));
+    };
+    if (kind == "step" || kind == "rollback") status.reset();
+    if (kind == "finished") end(wire::FINISHED, event.digest());
+    if (kind == "failed") end(wire::FAILED, event.why());
+    if (kind == "suspended") end(wire::SUSPENDED, event.why());
+    if (kind == "amended" && status) end(wire::SUSPENDED, wire::kSuspendedOnRequest);
+  });
+  const Summary summary = summarise(job);
+  if (status) status->set_checkpoint_step(summary.checkpoint);
+  if (status) status->set_layout(summary.layout);
+  return status;
+}
+
 }  // namespace
+
+std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
+                                           const wire::Event& event) {
+  if (event.event() != "snapshot") return before;
+  return std::max(before, std::optional(SnapshotMark{event.amendments(), event.step()}));
+}
+
+std::optional<Step> saved_after(std::optional<Step> before, const wire::Event& event) {
+  if (event.event() == "rollback" && before > event.step()) return std::nullopt;
+  return event.event() == "saved" ? event.step() : before;
+}
 
 std::optional<Step> reached_after(std::optional<Step> before, const wire::Event& event) {
   const bool goes_back = event.event() == "rollback" && before > event.step();
@@ -222,9 +280,12 @@ std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Hea
     return nullptr;
   }
 
-  const auto [sealed, summary] = seal_predecessor(*job, segments, own);
-  // Its writer may have died before it synced, and the summary vouches for all of it.
-  if (!sealed.path.empty()) job->sync_file(sealed.path);
+  const auto [sealed, last] = seal_predecessor(*job, segments, own);
+  const Summary& summary = last.summary;
+  // Its writer may have died before it synced, or just after a sync that failed. The summary
+  // vouches for all of it.
+  if (!sealed.path.empty())
+    job->sync_anew(sealed.path, last.begin - std::min(last.begin, kMostUnsyncedBytes));
   const Bytes header = close_batch(header_line({head.coordinator.address, sealed}), summary);
   file->append(header);
   file->sync();
@@ -245,11 +306,21 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
   const auto segments = list_segments(job);
   if (segments.empty()) return std::nullopt;
   const std::string path = final_status_path(segments.back().term);
+  // NFS remembers for a minute that a name was absent, unless its folder is opened.
+  job.list("");
+  if (job.list(kFinalStatusFolder).empty()) return std::nullopt;
   auto bytes = read_file(job, path);
   if (!bytes) return std::nullopt;
   wire::JobStatus status;
-  if (!status.ParseFromString(without_checksum(std::move(*bytes), path))) {
-    throw Error("{} is damaged", path);
+  try {
+    if (!status.ParseFromString(without_checksum(std::move(*bytes), path)))
+      throw Damage("{} is damaged", path);
+  } catch (const Damage& damage) {
+    auto told = end_in_history(job);
+    if (!told) throw;
+    told->set_term(segments.back().term);
+    told->add_late(fmt::format("{}, so this is taken from the history", damage.what()));
+    return told;
   }
   // It is written ahead of the events that end the job, so that both take effect at one moment.
   if (status.closing_version() > summarise(job).version) return std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -15,6 +16,14 @@
 // is never read. Every call may block, and throws Error when the disk fails.
 namespace bellows::store {
 
+/// Snapshots are published in this order: all that one program asks for, and then the next one's.
+struct SnapshotMark {
+  std::uint64_t amendments = 0;
+  Step step = 0;
+
+  auto operator<=>(const SnapshotMark&) const = default;
+};
+
 /// What the history has said so far, as far as a successor must know it.
 struct Summary {
   std::uint64_t version = 0;      ///< The highest `version` of any event.
@@ -23,9 +32,9 @@ struct Summary {
   std::optional<Step> last_step;  ///< The highest of any `step` event; output up to it is logged.
   std::optional<Step> saved;      ///< Of the last `saved` event, unless a `rollback` went below it.
   Step checkpoint = 0;            ///< The last that was reported, or gone back to.
-  std::optional<Step> snapshot;   ///< Of the last `snapshot` event.
-  std::uint64_t microseconds = 0;  ///< The highest `t`.
-  std::optional<Step> reached;     ///< Of the last `step` event, or a later `rollback` below it.
+  std::optional<SnapshotMark> snapshot;  ///< The highest of any `snapshot` event.
+  std::uint64_t microseconds = 0;        ///< The highest `t`.
+  std::optional<Step> reached;  ///< Of the last `step` event, or a later `rollback` below it.
 
   bool operator==(const Summary&) const = default;
 };
@@ -33,6 +42,9 @@ struct Summary {
 /// An event's `t`, as a summary holds it.
 std::uint64_t microseconds_of(const wire::Event& event);
 
+std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
+                                           const wire::Event& event);
+std::optional<Step> saved_after(std::optional<Step> before, const wire::Event& event);
 std::optional<Step> reached_after(std::optional<Step> before, const wire::Event& event);
 
 /// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.
@@ -44,6 +56,7 @@ struct Head {
 std::optional<Head> read_head(Disk& job);
 
 /// The status that the last coordinator left, if the job ended or was suspended in the newest term.
+/// If its file is damaged, what the history says of it.
 std::optional<wire::JobStatus> read_final_status(Disk& job);
 
 /// Takes it back, for a job that is about to be resumed. One that is over stays so, even if it is

@@ -1,6 +1,7 @@
 #include "store/history/history_reader.hpp"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "base/check.hpp"
@@ -67,6 +68,28 @@ void give_events(std::string_view lines, const HistoryReader::LineHandler& handl
   }
 }
 
+/// Of bytes that belong to no batch. A write that failed leaves some, but is never vouched for.
+bool was_vouched_for(std::string_view bytes) {
+  return bytes.find(kVoucher, bytes.find_first_not_of(kVoucher)) != bytes.npos;
+}
+
+/// The offset of the first batch that was whole once, and is not now.
+std::optional<std::uint64_t> find_damaged_batch(Disk& job, const Span& file, bool is_newest) {
+  std::uint64_t end = 0;
+  bool is_damaged = false;
+  scan_batches(job, file, 0, [&](const Batch& batch) {
+    is_damaged = batch.begin > end + kVoucher.size() &&
+                 was_vouched_for(job.read(file.path, end, batch.begin - end));
+    if (!is_damaged) end = batch.end;
+    return !is_damaged;
+  });
+  if (is_damaged) return end;
+  const Bytes rest = job.read(file.path, end, file.length - end);
+  // A power cut can leave zeros in what was never synced, and the next coordinator makes up for it.
+  const bool was_cut_off = !is_newest && rest.find('\0') != Bytes::npos;
+  return was_vouched_for(rest) && !was_cut_off ? std::optional(end) : std::nullopt;
+}
+
 }  // namespace
 
 void HistoryReader::read_new(const LineHandler& handle) {
@@ -109,6 +132,27 @@ void HistoryReader::skip_to_end() {
 Summary summarise(Disk& job, Extent extent) {
   const auto tip = find_tip(job, list_segments(job), extent);
   return tip ? tip->summary : Summary{};
+}
+
+std::vector<std::string> find_damage(Disk& job) {
+  std::map<std::string, std::uint64_t> damaged_at;
+  const auto segments = list_segments(job);
+  for (const Segment& segment : segments) {
+    const Span file = whole(job, segment.path());
+    if (file.length == 0) continue;
+    if (const auto at = find_damaged_batch(job, file, segment == segments.back()))
+      damaged_at.emplace(file.path, *at);
+    const auto header = read_header(job, file);
+    if (!header || !header->sealed.path.starts_with("events/")) continue;
+    const auto& [path, length] = header->sealed;
+    const auto last = last_batch(job, {path, std::min(length, whole(job, path).length)});
+    if (!last || last->end != length) damaged_at.emplace(path, last ? last->end : 0);
+  }
+  std::vector<std::string> sentences;
+  sentences.reserve(damaged_at.size());
+  for (const auto& [path, offset] : damaged_at)
+    sentences.push_back(fmt::format("{} is damaged or cut short after byte {}", path, offset));
+  return sentences;
 }
 
 LooseEnds loose_ends(Disk& job) {

@@ -51,6 +51,10 @@ class HistoryReader {
 /// Of all that a reader would give now. It reads only the history's end.
 Summary summarise(Disk& job, Extent extent = Extent::kSettled);
 
+/// A sentence for each place where events that were once whole cannot be read. Readers pass over
+/// such places, so whoever presents the history as whole must ask. It reads all of it.
+std::vector<std::string> find_damage(Disk& job);
+
 /// What has begun and not ended, by all that the history has written.
 struct LooseEnds {
   std::set<std::uint64_t> resizes;

@@ -37,6 +37,12 @@ std::string text_at(const Json& object, const char* key) {
   return found != object.end() && found->is_string() ? found->get<std::string>() : "";
 }
 
+std::optional<SnapshotMark> snapshot_at(const Json& closing) {
+  const auto step = number_at(closing, "snapshot");
+  if (!step) return std::nullopt;
+  return SnapshotMark{number_at(closing, "snapshot_amendments").value_or(0), *step};
+}
+
 /// The batch that is closed by the last line of `bytes`, which starts at `line_start`.
 std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start) {
   static const std::size_t kEndBytes = closing_end("").size();
@@ -55,7 +61,7 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .last_step = number_at(closing, "last_step"),
                            .saved = number_at(closing, "saved"),
                            .checkpoint = number_at(closing, "checkpoint").value_or(0),
-                           .snapshot = number_at(closing, "snapshot"),
+                           .snapshot = snapshot_at(closing),
                            .microseconds = number_at(closing, "us").value_or(0),
                            .reached = number_at(closing, "reached")}};
 }
@@ -88,7 +94,9 @@ std::string close_batch(std::string lines, const Summary& summary) {
                  lines.size(), summary.version, summary.layout, summary.resize, summary.checkpoint);
   if (summary.last_step) fmt::format_to(out, R"(,"last_step":{})", *summary.last_step);
   if (summary.saved) fmt::format_to(out, R"(,"saved":{})", *summary.saved);
-  if (summary.snapshot) fmt::format_to(out, R"(,"snapshot":{})", *summary.snapshot);
+  if (summary.snapshot) fmt::format_to(out, R"(,"snapshot":{})", summary.snapshot->step);
+  if (summary.snapshot && summary.snapshot->amendments > 0)
+    fmt::format_to(out, R"(,"snapshot_amendments":{})", summary.snapshot->amendments);
   if (summary.microseconds > 0) fmt::format_to(out, R"(,"us":{})", summary.microseconds);
   if (summary.reached) fmt::format_to(out, R"(,"reached":{})", *summary.reached);
   lines += closing_end(lines);
@@ -112,6 +120,7 @@ void scan_batches(Disk& job, const Span& span, std::uint64_t from,
           closed_batch({buffer.data() + consumed, newline + 1 - consumed}, line_start - consumed);
       if (!batch) continue;
       consumed = newline + 1;
+      batch->begin = from + line_start - batch->lines.size();
       batch->end = from + consumed;
       if (!handle(std::move(*batch))) return;
     }
@@ -154,7 +163,7 @@ std::string layout_path(std::uint64_t number) {
 }
 
 std::string final_status_path(std::uint64_t term) {
-  return fmt::format("final-status/{:010}", term);
+  return fmt::format("{}/{:010}", kFinalStatusFolder, term);
 }
 
 }  // namespace bellows::store

@@ -16,6 +16,9 @@
 // belong to no whole batch are skipped. The first batch is the header, and the others hold events.
 namespace bellows::store {
 
+/// Follows each batch of events, once its writer has read that back.
+inline constexpr std::string_view kVoucher = " \n";
+
 struct Segment {
   std::uint64_t term = 0;
   std::uint64_t attempt = 0;  ///< Counts the coordinator's tries to write a header.
@@ -44,6 +47,7 @@ struct Header {
 struct Batch {
   std::string lines;
   Summary summary;
+  std::uint64_t begin = 0;
   std::uint64_t end = 0;  ///< The offset after its closing line.
 };
 
@@ -63,6 +67,7 @@ Span whole(Disk& job, const std::string& path);
 
 /// The other files that coordinators leave.
 inline constexpr const char* kLayoutFolder = "layouts";
+inline constexpr const char* kFinalStatusFolder = "final-status";
 std::string layout_path(std::uint64_t number);
 std::string final_status_path(std::uint64_t term);
 

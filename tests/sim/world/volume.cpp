@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -99,6 +100,12 @@ class Volume::Mount::FileWriter : public Writer, public Patcher {
     const Volume& volume = *mount_.volume_;
     const bool is_over_quota = volume.quota_ && path_.starts_with("checkpoints") &&
                                volume.bytes_of_checkpoints() + bytes.size() > *volume.quota_;
+    if (rewound_to_) {
+      const std::size_t over = std::min(bytes.size(), file_->bytes.size() - *rewound_to_);
+      file_->bytes.replace(*std::exchange(rewound_to_, std::nullopt), over, bytes.substr(0, over));
+      bytes.remove_prefix(over);
+      if (bytes.empty()) return;
+    }
     if (volume.full_ || is_over_quota || mount_.suffers(MountHealth::kFindsNoRoom, path_)) {
       file_->bytes.append(bytes.substr(0, bytes.size() / 2));
       throw store::NoRoom("cannot write {}: no space left on device", path_);
@@ -106,6 +113,15 @@ class Volume::Mount::FileWriter : public Writer, public Patcher {
     file_->bytes.append(bytes);
     if (mount_.suffers(MountHealth::kFlipsWrites, path_) && !bytes.empty())
       file_->bytes.back() ^= 1;
+  }
+
+  void rewind(std::uint64_t offset) override {
+    rewound_to_ = std::min<std::size_t>(offset, file_->bytes.size());
+  }
+
+  void extend(std::uint64_t size) override {
+    mount_.spend_call();
+    file_->bytes.resize(size);
   }
 
   void write_at(std::uint64_t offset, std::string_view bytes) override {
@@ -130,6 +146,7 @@ class Volume::Mount::FileWriter : public Writer, public Patcher {
   Mount& mount_;
   std::string path_;
   std::shared_ptr<File> file_;
+  std::optional<std::size_t> rewound_to_;
 };
 
 void Volume::Mount::spend_call() {

@@ -407,5 +407,78 @@ TEST(History, AReaderThatSkipsToTheEndGetsOnlyWhatComesLater) {
   EXPECT_THAT(late.read(), ElementsAre(3, 4));
 }
 
+TEST(History, WhatAFailedSyncGaveUpIsWrittenAgain) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    const auto writer = open(disk, 1);
+    writer->append(supersteps({1}), false);
+    point.once([&] { disk->give_up_unsynced(); });
+    try {
+      writer->append(supersteps({2}), true);
+    } catch (const Error&) {
+      writer->append(supersteps({2}), true);
+    }
+    point.stop();
+    EXPECT_EQ(read(disk->after_power_cut(0)), one_to(2));
+    EXPECT_THAT(find_damage(*disk), ElementsAre());
+  });
+}
+
+TEST(History, WhatADeadWritersFailedSyncGaveUpIsWrittenByItsSuccessor) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  for (const Step step : {1, 2}) writer->append(supersteps({step}), false);
+  disk->give_up_unsynced();
+  take_over(disk, 2);
+  EXPECT_EQ(read(disk->after_power_cut(0)), one_to(3));
+}
+
+TEST(History, AnyFlippedBitThatCostsAnEventIsFound) {
+  const auto disk = std::make_shared<FakeDisk>();
+  for (const Step term : {1, 2}) {
+    const auto writer = open(disk, term);
+    for (const Step step : {2 * term - 1, 2 * term}) writer->append(supersteps({step}), true);
+  }
+  EXPECT_THAT(find_damage(*disk), ElementsAre());
+  for (const Segment& segment : list_segments(*disk)) {
+    for (char& byte : disk->contents(segment.path())) {
+      byte ^= 1;
+      EXPECT_TRUE(read(disk) == one_to(4) || !find_damage(*disk).empty());
+      byte ^= 1;
+    }
+  }
+}
+
+TEST(History, DamageIsStillFoundOnceASuccessorHasSealedItOff) {
+  const auto disk = std::make_shared<FakeDisk>();
+  open(disk, 1)->append(supersteps({1}), true);
+  Bytes& file = disk->contents(list_segments(*disk)[0].path());
+  file[file.find("output")] ^= 1;
+  take_over(disk, 2);
+  EXPECT_EQ(find_damage(*disk).size(), 1);
+}
+
+TEST(History, ASegmentThatIsCutShortOrGoneIsFound) {
+  const auto disk = std::make_shared<FakeDisk>();
+  for (const int term : {1, 2}) take_over(disk, term);
+  const std::string path = list_segments(*disk)[0].path();
+  disk->contents(path).resize(disk->contents(path).size() - 9);
+  EXPECT_EQ(find_damage(*disk).size(), 1);
+  disk->remove(path);
+  EXPECT_EQ(find_damage(*disk).size(), 1);
+}
+
+TEST(History, ADamagedFinalStatusIsToldByTheEvents) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  wire::Event end = event("failed", 7);
+  end.set_why("the job was cancelled");
+  writer->write_final_status({});
+  writer->append(std::array{event("checkpoint", 5), end}, true);
+  disk->contents(final_status_path(1))[0] ^= 1;
+  const wire::JobStatus status = read_final_status(*disk).value();
+  EXPECT_EQ(std::tuple(status.state(), status.outcome(), status.checkpoint_step()),
+            std::tuple(wire::FAILED, end.why(), 5));
+}
+
 }  // namespace
 }  // namespace bellows::store

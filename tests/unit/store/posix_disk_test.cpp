@@ -1,6 +1,8 @@
 #include "store/disk/posix_disk.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
@@ -53,6 +55,33 @@ TEST(PosixDisk, NamesTheFileWhenItFails) {
   disk->create("file");
   EXPECT_THAT([&] { disk->create("file/below"); }, ThrowsMessage<Error>(HasSubstr("file/below")));
   EXPECT_THAT([&] { disk->read("absent", 0, 1); }, ThrowsMessage<Error>(HasSubstr("absent")));
+}
+
+TEST(PosixDisk, HoldsAFileThatItCannotLock) {
+  const testing::TempFolder folder;
+  const auto disk = posix_disk(folder.path());
+  disk->create("a/file");
+  const int rival = ::open((folder.path() / "a/file").c_str(), O_WRONLY);
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  ASSERT_EQ(::fcntl(rival, F_OFD_SETLK, &lock), 0);
+  auto held = disk->hold("a/file");
+  ::close(rival);
+  EXPECT_TRUE(disk->is_held("a/file"));
+  held.reset();
+  EXPECT_FALSE(disk->is_held("a/file"));
+  EXPECT_THAT(disk->list("a"), ElementsAre("file"));
+}
+
+TEST(PosixDisk, WritesAgainInPlaceAndChangesNothingBySyncingAnew) {
+  const testing::TempFolder folder;
+  const auto disk = posix_disk(folder.path());
+  const auto file = disk->create("file");
+  const Bytes text = "head" + Bytes(3 << 20, 'x');
+  file->append("head, torn");
+  file->rewind(4);
+  file->append(text.substr(4));
+  disk->sync_anew("file", 2);
+  EXPECT_TRUE(read_file(*disk, "file") == text);
 }
 
 }  // namespace

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
+#include "protocol/coordinator/office/abridgement.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
 
@@ -13,10 +15,45 @@ namespace bellows::protocol {
 namespace {
 
 using wire::is_for_output;
+using wire::is_progress;
 
 /// Such as `rollback` or `warning`. It is no decision, but no later event makes up for it.
 bool is_note(const wire::Event& event) {
-  return !event.has_version() && !is_for_output(event) && event.event() != "saved";
+  return !event.has_version() && !is_for_output(event) && !is_progress(event);
+}
+
+/// Those that a predecessor left, less those that the history has.
+std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeathed,
+                                        const store::Summary& history) {
+  const auto is_new = [&](const wire::Event& event) {
+    if (event.has_version()) return event.version() > history.version;
+    if (is_for_output(event) && event.step() > history.last_step) return true;
+    return event.event() != "output" && store::microseconds_of(event) > history.microseconds;
+  };
+  std::vector<wire::Event> events;
+  for (const auto& event : bequeathed) {
+    if (event.has_abridgement()) {
+      std::ranges::move(unabridge(event, history), std::back_inserter(events));
+    } else if (is_new(event)) {
+      events.push_back(event);
+    }
+  }
+  return events;
+}
+
+/// Gives those that fail, and the last error.
+std::pair<std::vector<Chronicle::Extra>, std::string> try_each(
+    const std::vector<Chronicle::Extra>& extras, store::HistoryWriter& writer) {
+  std::pair<std::vector<Chronicle::Extra>, std::string> failed;
+  for (const auto& extra : extras) {
+    try {
+      extra(writer);
+    } catch (const Error& error) {
+      failed.first.push_back(extra);
+      failed.second = error.what();
+    }
+  }
+  return failed;
 }
 
 }  // namespace
@@ -50,8 +87,9 @@ Seconds Chronicle::backdate(Seconds at) const {
 void Chronicle::log(wire::Event event) {
   latest_t_ = std::max(latest_t_, event.t());
   // Output is bounded by holding the job instead. It counts only after its `step` event.
+  // Decisions are few, and clients wait for them.
   const bool is_output = event.event() == "output";
-  if (!is_output && failing_ &&
+  if (!is_output && !event.has_version() && failing_ &&
       pending_.size() >= (is_note(event) ? 2 : 1) * tuning::kMaxPendingEvents) {
     if (event.event() == "step") skipped_step_ = std::move(event);
     return;
@@ -67,15 +105,30 @@ void Chronicle::enqueue(wire::Event event) {
 }
 
 void Chronicle::remember(const wire::Event& event) {
-  if (event.event() == "step") silent_step_ = event;
   const bool is_output = event.event() == "output";
   if (is_output && silent_step_) unsynced_.push_back(*std::exchange(silent_step_, std::nullopt));
-  if (is_output || event.has_version() || is_note(event)) unsynced_.push_back(event);
+  remember_silent_step();
+  if (event.event() == "step") {
+    silent_step_ = event;
+  } else if (is_progress(event)) {
+    remember_progress(event);
+  } else {
+    unsynced_.push_back(event);
+  }
   if (is_output) unsynced_output_bytes_ += event.ByteSizeLong();
   // A successor must not go back behind a save that a client has heard of.
   const bool is_promise = event.has_version() || event.event() == "saved";
   wants_sync_ =
       wants_sync_ || is_promise || unsynced_.size() >= tuning::kSyncEveryEvents || is_full();
+}
+
+void Chronicle::remember_silent_step() {
+  if (silent_step_) remember_progress(*std::exchange(silent_step_, std::nullopt));
+}
+
+void Chronicle::remember_progress(const wire::Event& event) {
+  if (std::ssize(unsynced_) > syncing_ && extend(unsynced_.back(), event)) return;
+  unsynced_.push_back(event.event() == "step" ? abridge(event) : event);
 }
 
 void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const {
@@ -91,9 +144,15 @@ void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const
 
   const auto newest = std::exchange(*record.mutable_events(), {});
   auto notes_left = std::ranges::count_if(unsynced_, is_note);
+  std::size_t progress_bytes = 0;
   for (auto event = unsynced_.begin(); event != unsynced_.end(); ++event) {
-    const bool goes = is_note(*event) ? notes_left-- <= tuning::kMaxNotesInLedger && in_doubt_
-                                      : event->has_version() || event < end_of_output;
+    // A superstep that the history has is taken to have its output there, so none goes without.
+    bool goes = event->has_version() || event < end_of_output;
+    if (is_note(*event)) goes = notes_left-- <= tuning::kMaxNotesInLedger && is_in_trouble();
+    if (goes && is_progress(*event)) {
+      progress_bytes += event->ByteSizeLong();
+      goes = progress_bytes <= tuning::kProgressInLedgerBytes && is_in_trouble();
+    }
     if (goes) *record.add_events() = *event;
   }
   record.mutable_events()->MergeFrom(newest);
@@ -137,10 +196,16 @@ void Chronicle::after_writing(bool durably, std::function<void()> callback) {
   wants_sync_ = wants_sync_ || durably;
   // The disk may have room again since it last refused.
   if (durably) next_try_ = 0;
-  const bool needs_another = durably || !pending_.empty() || !extras_.empty();
+  const bool has_extras = !extras_.empty() && context_.has_passed(extras_due_);
+  const bool needs_another = durably || !pending_.empty() || has_extras;
   waiters_.push_back({batches_begun_ + (needs_another ? 1 : 0), context_.after(durably ? 30 : 1),
                       durably ? failures_ + (busy_ ? 2 : 1) : 0, std::move(callback)});
   context_.again();
+}
+
+void Chronicle::after_writing_all(Seconds patience, std::function<void()> callback) {
+  after_writing(true, std::move(callback));
+  waiters_.back().insists_until = context_.now() + patience;
 }
 
 bool Chronicle::is_in_trouble() const {
@@ -148,20 +213,27 @@ bool Chronicle::is_in_trouble() const {
 }
 
 void Chronicle::advance() {
+  remember_silent_step();
   // A disk that hangs is waited for no more than one that fails.
   const bool hangs = busy_ && context_.due(busy_since_ + context_.shared_disk().hang_time());
   if (hangs && !std::exchange(tried_, true)) context_.again();
   if (!busy_ && !deposed_ && context_.due(next_try_)) {
     if (!writer_) {
       open();
-    } else if (!extras_.empty() || wants_sync_ ||
+    } else if ((!extras_.empty() && context_.due(extras_due_)) || wants_sync_ ||
                (!pending_.empty() &&
                 (!waiters_.empty() || context_.due(written_at_ + tuning::kBusyReview)))) {
       write();
     }
   }
+  call_back(hangs);
+}
+
+void Chronicle::call_back(bool hangs) {
   while (!waiters_.empty() && !deposed_) {
     const auto& first = waiters_.front();
+    const bool is_all_written = !busy_ && !in_doubt_ && extras_.empty();
+    if (!is_all_written && !hangs && !context_.due(first.insists_until)) break;
     if (first.batch > batches_ended_) {
       const bool has_failed = hangs || (failing_ && failures_ >= first.failures);
       if (!has_failed && !context_.due(first.deadline)) break;
@@ -194,7 +266,10 @@ void Chronicle::open() {
   tasks_.run(Pool::kHistory, "open history", {}, work, [this, past](auto writer) {
     busy_ = false;
     tried_ = true;
-    if (*past) std::tie(inherited_, loose_ends_) = **past;
+    if (*past) {
+      std::tie(inherited_, loose_ends_) = **past;
+      count_in_bequest();
+    }
     read_ = read_ || past->has_value();
     if (!writer.value) return failed(writer.error);
     writer_ = std::move(*writer.value);
@@ -208,19 +283,22 @@ void Chronicle::opened() {
   inherited_ = writer_->inherited();
   last_step_ = inherited_.last_step;
   reached_ = inherited_.reached;
-  std::erase_if(bequeathed_, [&](const wire::Event& event) {
-    if (is_note(event)) return store::microseconds_of(event) <= inherited_.microseconds;
-    return event.has_version() ? event.version() <= inherited_.version : event.step() <= last_step_;
-  });
-  for (const auto& event : bequeathed_) {
-    if (event.event() == "snapshot") inherited_.snapshot = event.step();
-  }
-  pending_.insert(pending_.begin(), bequeathed_.begin(), bequeathed_.end());
+  const auto events = not_yet_logged(bequeathed_, inherited_);
+  pending_.insert(pending_.begin(), events.begin(), events.end());
+  count_in_bequest();
   bequeathed_.clear();
 }
 
+/// What is about to be logged for a predecessor binds its successor too.
+void Chronicle::count_in_bequest() {
+  for (const auto& event : not_yet_logged(bequeathed_, inherited_)) {
+    inherited_.saved = store::saved_after(inherited_.saved, event);
+    inherited_.snapshot = store::snapshot_after(inherited_.snapshot, event);
+  }
+}
+
 /// A replay gives the same output again. Output follows its `step` event, in the same batch.
-/// Supersteps that had none may be missing, if their coordinator went while the disk was failing.
+/// Supersteps that had none may be missing, if their coordinator died with disk and ledger away.
 void Chronicle::drop_repeated_output() {
   bool is_replay = false;
   std::optional<std::pair<Step, Step>> missing;
@@ -257,18 +335,21 @@ void Chronicle::write() {
   const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));
   vetted_ = 0;
   const bool sync = std::exchange(wants_sync_, false);
-  const auto work = [writer = writer_, events, sync, extras = std::exchange(extras_, {})] {
-    for (const auto& extra : extras) extra(*writer);
+  const auto left = std::make_shared<std::pair<std::vector<Extra>, std::string>>();
+  const auto work = [writer = writer_, events, sync, left, extras = std::exchange(extras_, {})] {
+    *left = try_each(extras, *writer);
     writer->append(*events, sync);
     events->clear();
     // What is written after a successor's seal is never read, so nothing may rest on it.
     return sync && writer->is_deposed();
   };
-  const auto synced = sync ? std::ssize(unsynced_) : 0;
+  const auto synced = syncing_ = sync ? std::ssize(unsynced_) : 0;
   const auto synced_bytes = sync ? unsynced_output_bytes_ : 0;
   tasks_.run(Pool::kHistory, "history", {}, work, [=, this](auto written) {
     busy_ = false;
+    syncing_ = 0;
     batches_ended_ = batches_begun_;
+    keep_extras(std::move(left->first), written.value ? left->second : "");
     if (written.value) {
       deposed_ = *written.value;
       failing_ = false;
@@ -284,11 +365,17 @@ void Chronicle::write() {
   });
 }
 
+void Chronicle::keep_extras(std::vector<Extra> failed, const std::string& error) {
+  if (failed.empty()) return;
+  if (!error.empty()) remind("extras", "cannot write the job's history: " + error);
+  extras_.insert(extras_.begin(), failed.begin(), failed.end());
+  extras_due_ = context_.after(tuning::kRetry);
+}
+
 void Chronicle::failed(const std::string& error) {
   if (!failing_) warn("cannot write the job's history: " + error);
   failing_ = in_doubt_ = wants_sync_ = true;
   ++failures_;
-  extras_.clear();
   next_try_ = context_.after(1);
 }
 

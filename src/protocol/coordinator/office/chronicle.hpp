@@ -33,12 +33,18 @@ class Chronicle {
   /// once, and then only now and then.
   void remind(const std::string& topic, std::string why);
 
-  /// Has something else written, just ahead of the events that are waiting.
-  void also(Extra extra) { extras_.push_back(std::move(extra)); }
+  /// Has something else written, just ahead of the events that are waiting. If that fails it is
+  /// tried again, and the events do not wait for it.
+  void also(Extra extra) {
+    extras_.push_back(std::move(extra));
+    extras_due_ = 0;
+  }
 
   /// Calls back, in order, once all so far is written, and synced if `durably`; or once the disk
   /// has failed, or kept us waiting too long.
   void after_writing(bool durably, std::function<void()> callback);
+  /// As if `durably`, but a disk that fails is tried for this long, and with all extras.
+  void after_writing_all(Seconds patience, std::function<void()> callback);
 
   /// Has is_deposed() brought up to date soon.
   void look_for_successor() { wants_sync_ = true; }
@@ -47,7 +53,7 @@ class Chronicle {
 
   /// Puts into the record what must never be lost and may not be on disk: the decisions, and as
   /// many supersteps' output as fit in `room_for_output` bytes. While the disk is in trouble, the
-  /// latest events of other kinds go too, except for `step` and `saved`.
+  /// latest events of other kinds go too, and `step` and `saved` events in an abridged form.
   void entrust(wire::Record& record, std::size_t room_for_output) const;
   /// Whether the output up to this step is on disk, or would fit in the ledger if the disk refused
   /// it. If not, a sync is begun. Until then only a replay could bring it back after a crash.
@@ -76,11 +82,17 @@ class Chronicle {
     Seconds deadline = 0;
     std::uint64_t failures = 0;  ///< By that count, the disk has refused what it waits for.
     std::function<void()> callback;
+    Seconds insists_until = -kNever;
   };
 
   void open();
   void opened();
+  void count_in_bequest();
   void write();
+  void keep_extras(std::vector<Extra> failed, const std::string& error);
+  void call_back(bool hangs);
+  void remember_progress(const wire::Event& event);
+  void remember_silent_step();
   void enqueue(wire::Event event);
   void remember(const wire::Event& event);
   void failed(const std::string& error);
@@ -97,7 +109,8 @@ class Chronicle {
   std::optional<Step> reached_;  ///< Less than `last_step_` during a replay.
   std::vector<wire::Event> bequeathed_;
   std::vector<wire::Event> pending_;
-  std::vector<wire::Event> unsynced_;       ///< All but `saved` and silent `step` events.
+  std::vector<wire::Event> unsynced_;       ///< With `saved` and silent `step` events abridged.
+  std::ptrdiff_t syncing_ = 0;              ///< So many of them are in the write under way.
   std::optional<wire::Event> silent_step_;  ///< The last `step` event, until output follows it.
   std::size_t vetted_ = 0;                  ///< This many of them have been tried before.
   std::optional<wire::Event>
@@ -117,6 +130,7 @@ class Chronicle {
   bool in_doubt_ = false;  ///< Something has gone wrong since the last sync.
   bool deposed_ = false;
   Seconds next_try_ = 0;
+  Seconds extras_due_ = 0;
   Seconds written_at_ = -kNever;
   Seconds latest_t_ = 0;
   Seconds busy_since_ = 0;

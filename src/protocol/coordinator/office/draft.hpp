@@ -27,6 +27,8 @@ class Draft {
   void announce(const char* name, const wire::Member& member);
   /// Has a version written, even if nothing changes.
   void touch() { edit(); }
+  /// The same, but nothing waits for it.
+  void touch_aside() { edit_aside(); }
 
   // ---- Members.
 

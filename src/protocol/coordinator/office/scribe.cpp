@@ -39,6 +39,8 @@ void Scribe::when_published(std::function<void()> callback) {
 
 void Scribe::when_output_is_safe(std::function<void()> callback) {
   chronicle_.after_writing(true, [this, callback = std::move(callback)] {
+    // The ledger gets the `step` and `saved` events too, but no save waits for their sake.
+    if (chronicle_.is_in_trouble() && !away_) draft_.touch_aside();
     if (!chronicle_.is_output_at_risk()) return callback();
     draft_.touch();
     when_published(callback);
@@ -144,7 +146,7 @@ void Scribe::committed() {
     chronicle_.also([record = written_](auto& writer) { writer.keep_layout(record); });
   }
   hooks_.committed(written_);
-  chronicle_.after_writing(has_ended(written_), [this, record = written_] {
+  auto publish = [this, record = written_] {
     BELLOWS_CHECK(record.version() > published_ && record.version() <= confirmed_);
     published_ = record.version();
     hooks_.publish(record);
@@ -152,7 +154,20 @@ void Scribe::committed() {
       waiters_.front().second();
       waiters_.pop_front();
     }
-  });
+  };
+  if (!has_ended(written_)) return chronicle_.after_writing(false, std::move(publish));
+  chronicle_.after_writing_all(patience_at_the_end(), std::move(publish));
+}
+
+/// All nodes exit when they hear of the end, and nobody is then left to write of it.
+Seconds Scribe::patience_at_the_end() const {
+  Seconds patience = tuning::kPatienceAtTheEnd;
+  for (const auto& member : written_.members()) {
+    if (member.has_deadline())
+      patience =
+          std::min(patience, member.deadline() - context_.job_time() - 2 * tuning::kExitMargin);
+  }
+  return patience;
 }
 
 }  // namespace bellows::protocol

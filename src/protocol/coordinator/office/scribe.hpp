@@ -62,6 +62,7 @@ class Scribe {
   void audit();
   void answered(std::optional<LedgerEntry> entry);
   void committed();
+  Seconds patience_at_the_end() const;
 
   Context& context_;
   Chronicle& chronicle_;

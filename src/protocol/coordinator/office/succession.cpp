@@ -9,15 +9,6 @@
 namespace bellows::protocol {
 namespace {
 
-/// Supersteps with output are handed on, so the history will show no gap where their save was.
-void hand_on_last_save(const Office& office, wire::Record& record) {
-  const Step saved = office.order().saved_step();
-  const auto& events = record.events();
-  const auto last = std::ranges::find(events.rbegin(), events.rend(), "step", &wire::Event::event);
-  if (saved == 0 || last == events.rend() || last->step() < saved) return;
-  (*record.add_events() = office.chronicle.event("saved")).set_step(saved);
-}
-
 /// A save is reported a moment before it is kept, and a successor drops any that is not.
 void keep_reported_save(const Office& office, wire::Order& order) {
   const auto& save = order.save();
@@ -71,7 +62,6 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   }
   record.clear_events();
   office.chronicle.entrust(record, std::numeric_limits<std::size_t>::max());
-  if (office.chronicle.is_in_trouble()) hand_on_last_save(office, record);
   *succession.mutable_record() = std::move(record);
   return succession;
 }
