@@ -95,6 +95,9 @@ void validate_fields(const std::vector<FieldSpec>& fields) {
     if (!is_plain_name(field.name)) {
       throw Error("'{}' cannot name a field: use letters, digits, '_' and '-'", field.name);
     }
+    const bool has_lists = std::ranges::any_of(fields, &FieldSpec::per_tile);
+    if (field.name == "per_tile" && !field.per_tile && has_lists)
+      throw Error("'per_tile' cannot name a field: snapshots and exports keep the lists there");
     if (!names.insert(field.name).second) {
       throw Error("two fields are named '{}': give each its own name", field.name);
     }

@@ -5,8 +5,10 @@
 #include <atomic>
 #include <future>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/check.hpp"
@@ -54,18 +56,11 @@ class Leader {
          const ExportOptions& options)
       : checkpoint_(checkpoint), folder_(folder), options_(options) {}
 
-  /// Gives the fraction that others wrote.
-  double fill() {
+  /// Gives the fraction that others wrote, or nothing if some writer has not been heard to end.
+  std::optional<double> fill() {
     repeat_on_threads(options_.threads, [this] { return write_free_share(); });
-    const std::vector<std::uint32_t> late = wait_for_writers();
-    std::atomic<std::size_t> next = 0;
-    repeat_on_threads(options_.threads, [&] {
-      throw_if_interrupted();
-      const std::size_t nth = next++;
-      if (nth < late.size()) folder_.write(checkpoint_, late[nth]);
-      return nth < late.size();
-    });
-    return 1 - static_cast<double>(own_.size() + late.size()) / folder_.plan().shares();
+    if (!wait_for_writers()) return std::nullopt;
+    return 1 - static_cast<double>(own_.size()) / folder_.plan().shares();
   }
 
  private:
@@ -80,24 +75,24 @@ class Leader {
     return true;
   }
 
-  /// Gives the shares that are still not done. Their writers may be dead, or only slow, so the wait
-  /// goes on for as long as some of them come to an end.
-  std::vector<std::uint32_t> wait_for_writers() const {
+  /// Says whether all shares are done. Their writers may be dead, or only slow, so the wait goes on
+  /// for as long as it would take to write them all here, and begins anew when one comes to an end.
+  bool wait_for_writers() {
     constexpr Seconds kBetweenLooks = 0.02;
-    const Seconds patience = std::max(1.0, 2 * longest_s_);
-    std::vector<std::uint32_t> late;
+    const std::uint32_t shares = folder_.plan().shares();
+    const Seconds patience =
+        std::max({1.0, 2 * longest_s_, longest_s_ * shares / options_.threads});
+    std::size_t most_done = 0;
     for (Seconds progress_at = steady_seconds(); steady_seconds() < progress_at + patience;) {
-      throw_if_interrupted();
-      const std::size_t before = std::exchange(late, {}).size();
-      const std::set<std::uint32_t> done = folder_.done();
-      for (std::uint32_t share = 0; share < folder_.plan().shares(); ++share) {
-        if (!done.contains(share) && !own_.contains(share)) late.push_back(share);
-      }
-      if (late.empty()) break;
-      if (before == 0 || late.size() < before) progress_at = steady_seconds();
+      // A writer that has failed gives its share back.
+      while (write_free_share()) progress_at = steady_seconds();
+      std::set<std::uint32_t> done = folder_.done();
+      done.insert(own_.begin(), own_.end());
+      if (done.size() == shares) return true;
+      if (done.size() > std::exchange(most_done, done.size())) progress_at = steady_seconds();
       sleep_for(kBetweenLooks);
     }
-    return late;
+    return false;
   }
 
   void throw_if_interrupted() const {
@@ -112,8 +107,9 @@ class Leader {
   Seconds longest_s_ = 0;
 };
 
-double write_draft(store::CheckpointReader& checkpoint, const wire::Manifest& manifest,
-                   const fs::path& path, const ExportOptions& options) {
+std::optional<double> write_draft(store::CheckpointReader& checkpoint,
+                                  const wire::Manifest& manifest, const fs::path& path,
+                                  const ExportOptions& options) {
   const auto skeleton = lay_out(manifest, store::cells_of(checkpoint, manifest.snapshot()));
   // Whatever the umask, or other writers would not trust it. Any error is for the first write to
   // meet.
@@ -135,6 +131,16 @@ void clear_away(store::Disk& disk, const std::string& folder) {
   }
 }
 
+/// Both files are durable before either takes the place of an older one.
+void publish(store::Disk& disk, const wire::Manifest& manifest, const std::string& folder,
+             const std::string& name, const std::string& index) {
+  const std::string next_index = folder + "/index";
+  store::write_verified(disk, next_index, "new", store::xdmf_of_one(manifest, name));
+  disk.rename(folder + '/' + store::ExportFolder::kDraft, name);
+  disk.rename(next_index, index);
+  store::sync_path(disk, name);
+}
+
 }  // namespace
 
 double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& path,
@@ -144,6 +150,8 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
   std::error_code unknown;
   if (name.empty() || name == index || fs::is_directory(path, unknown))
     throw Error("cannot export to {}: name a .h5 file", path.native());
+  if (fs::is_directory(path.parent_path() / index, unknown))
+    throw Error("cannot export to {}: {} is a folder", path.native(), index);
   wire::Manifest manifest = checkpoint.manifest();
   auto& chosen = *manifest.mutable_snapshot()->mutable_fields();
   chosen.Assign(options.fields.begin(), options.fields.end());
@@ -153,15 +161,22 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
   const fs::path parent = fs::absolute(path).parent_path();
   store::check_safe_folder(parent);
   const auto disk = store::posix_disk(parent);
-  const std::string tag = fmt::format("{:016x}", random_number());
-  const std::string folder = store::draft_path(name, tag);
+  const auto new_folder = [&] {
+    return store::draft_path(name, fmt::format("{:016x}", random_number()));
+  };
+  std::string folder = new_folder();
   try {
-    const double by_others = write_draft(checkpoint, manifest, parent / folder, options);
-    disk->rename(folder + '/' + store::ExportFolder::kDraft, name);
+    auto by_others = write_draft(checkpoint, manifest, parent / folder, options);
+    if (!by_others) {
+      clear_away(*disk, std::exchange(folder, new_folder()));
+      ExportOptions alone = options;
+      alone.invite = nullptr;
+      by_others = write_draft(checkpoint, manifest, parent / folder, alone);
+    }
+    if (!by_others) throw Error("a share of it was not written");
+    publish(*disk, manifest, folder, name, index);
     clear_away(*disk, folder);
-    store::replace_file(*disk, index, tag,
-                        store::xdmf_of_one(manifest, name));  // Syncs both names.
-    return by_others;
+    return *by_others;
   } catch (const Error& error) {
     clear_away(*disk, folder);
     throw Error("cannot export to {}: {}", path.native(), error.what());

@@ -19,6 +19,7 @@ using Shape = std::vector<hsize_t>;
 /// Large arrays begin on a page.
 constexpr hsize_t kPage = 4096;
 constexpr hsize_t kLarge = 16 * kPage;
+constexpr std::uint64_t kRoomForMetadata = 4 << 20;
 
 /// The slowest dimension first, as HDF5 has it.
 Shape reversed(const Triple& triple, int dimensions) {
@@ -137,28 +138,24 @@ void write_list(hid_t file, const wire::FieldSchema& field, const List& list) {
 /// never meets a shared disk that is full or hangs, from which it would not recover.
 class SparseFile {
  public:
-  SparseFile() {
-    for (const auto& folder : {std::filesystem::path("/dev/shm"), std::filesystem::path("/tmp")}) {
-      std::string name = folder / "bellows-skeleton-XXXXXX";
-      const int descriptor = ::mkstemp(name.data());
-      if (descriptor < 0) continue;
-      ::close(descriptor);
-      path_ = name;
-      return;
-    }
-    throw Error("cannot make a temporary file in /dev/shm or /tmp");
+  explicit SparseFile(const std::filesystem::path& folder)
+      : path_(folder / "bellows-skeleton-XXXXXX") {
+    const int descriptor = ::mkstemp(path_.data());
+    if (descriptor < 0) throw Error("cannot make a temporary file in {}", folder.native());
+    ::close(descriptor);
   }
   SparseFile(const SparseFile&) = delete;
   SparseFile& operator=(const SparseFile&) = delete;
   ~SparseFile() { ::unlink(path_.c_str()); }
 
   const std::string& path() const { return path_; }
+  std::uint64_t size() const { return store::posix_disk("/")->size(path_.substr(1)).value_or(0); }
 
   /// `holes` has the end of each by its beginning.
   std::vector<std::pair<std::uint64_t, Bytes>> read_around(std::map<haddr_t, haddr_t> holes) const {
     const auto disk = store::posix_disk("/");
     const std::string file = path_.substr(1);
-    const std::uint64_t size = disk->size(file).value_or(0);
+    const std::uint64_t size = this->size();
     holes[size] = size;
     std::vector<std::pair<std::uint64_t, Bytes>> pieces;
     std::uint64_t from = 0;
@@ -172,6 +169,17 @@ class SparseFile {
  private:
   std::string path_;
 };
+
+/// HDF5 does not recover from a write that fails, so it is given only a folder that has room.
+std::filesystem::path folder_with_room(std::uint64_t bytes) {
+  for (const char* folder : {"/dev/shm", "/tmp", "/var/tmp"}) {
+    std::error_code why;
+    const auto space = std::filesystem::space(folder, why);
+    const bool has_room = !why && (space.capacity == 0 || space.available >= bytes);
+    if (has_room && ::access(folder, W_OK) == 0) return folder;
+  }
+  throw Error("there is no room for {} bytes in /dev/shm, /tmp or /var/tmp", bytes);
+}
 
 Handle create_file(const std::string& path) {
   const Handle creation(H5Pcreate(H5P_FILE_CREATE));
@@ -188,10 +196,13 @@ Handle create_file(const std::string& path) {
 store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cells) {
   const grid::Selection selection(manifest.schema(), manifest.snapshot());
   std::map<int, List> lists;
+  std::uint64_t room = kRoomForMetadata + manifest.cursor().globals().size();
   for (int nth = 0; nth < selection.field_count(); ++nth) {
-    if (selection.field(nth).per_tile()) lists[nth] = gather_list(selection, nth, cells);
+    if (!selection.field(nth).per_tile()) continue;
+    const List& list = lists[nth] = gather_list(selection, nth, cells);
+    room += list.values.size() + list.offsets.size() * sizeof(std::uint64_t);
   }
-  const SparseFile sparse;
+  const SparseFile sparse(folder_with_room(room));
   const auto lock = lock_library();
   Handle file = create_file(sparse.path());
   write_attributes(*file, manifest, selection);
@@ -214,6 +225,7 @@ store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cell
     holes[skeleton.offsets[nth]] = skeleton.offsets[nth] + bytes;
   }
   file.close();
+  skeleton.size = std::max(sparse.size(), holes.empty() ? 0 : holes.rbegin()->second);
   skeleton.pieces = sparse.read_around(std::move(holes));
   return skeleton;
 }

@@ -1,6 +1,7 @@
 """Snapshots and exports, judged against the formula that `album` fills its cells by."""
 
 import os
+import shutil
 import signal
 import subprocess
 from xml.etree import ElementTree
@@ -105,6 +106,54 @@ def test_they_are_the_same_bytes_through_resizes_and_crashes(job, tmp_path):
     finally:
         del os.environ["BELLOWS_TILE"]
     assert contents(job.path / "snapshots") == expected
+
+
+def test_a_job_that_is_amended_to_start_afresh_has_only_the_new_programs(job, tmp_path):
+    job.run(1, album(1).command(3))
+    job.digest()
+    assert job.runner.wait() == 0
+    older = contents(job.path / "snapshots")
+    shutil.rmtree(job.path / "checkpoints")
+    assert "moved 10 of the earlier" in job.command("amend", "--", *album(2).command(4))
+    assert job.run(1).wait() == 0
+    assert contents(job.path / "snapshots") == contents(solo(album(2).command(4), tmp_path / "a"))
+    kept = contents(job.path / "before-amendment-1")
+    assert all(kept[path] == older[path] for path in older if path.suffix == ".h5")
+
+
+def test_a_series_that_is_added_at_the_step_of_an_amendment_is_written(job):
+    job.run(1, album(2).command(2))
+    job.digest()
+    assert job.runner.wait() == 0
+    job.command("amend", "--", *album(2).command(2), "23", "more")
+    assert job.run(1).wait() == 0
+    files = [event["file"] for event in job.events.all("snapshot")]
+    assert f"snapshots/more/{6:012}.h5" in files and len(files) == len(set(files))
+
+
+def test_a_half_made_one_of_an_earlier_program_is_not_published(job):
+    job.create(1, album(2).command(100))
+    (job.path / "snapshots").mkdir()
+    (job.path / "snapshots/movie.xdmf").mkdir()  # So that none can be published.
+    job.ledger()
+    node = job.node("a")
+    wait_until(lambda: list(job.path.glob(f"snapshots/.{6:012}*/manifest")), "a half-made one")
+    node.kill()
+    node.wait()
+    (job.path / "snapshots/movie.xdmf").rmdir()
+    job.command("amend", "--", *album(3).command(3))
+    job.node("b")
+    job.digest()
+    assert_whole_and_right(job.path / "snapshots", 3, 3)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to mount")
+def test_they_are_written_though_dev_shm_is_full(tmp_path):
+    fill = 'mount -t tmpfs -o size=4k full /dev/shm && head -c 4096 /dev/zero >/dev/shm/x && "$@"'
+    if subprocess.run(["unshare", "-m", "sh", "-c", fill, "sh", "true"]).returncode != 0:
+        pytest.skip("cannot mount")
+    command = ["unshare", "-m", "sh", "-c", fill, "sh", *album(2).command(2)]
+    assert_whole_and_right(solo(command, tmp_path / "out"), 2, 2)
 
 
 def test_a_full_disk_holds_the_job_and_loses_none(small_disk, job):

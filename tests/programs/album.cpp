@@ -2,7 +2,7 @@
 // of iterations, so a test can check any file without running anything. An iteration has three
 // supersteps, and only after the third do the fields mean anything.
 //
-//     album ITERATIONS SNAPSHOT_EVERY MICROSECONDS_A_TILE [SIZE]
+//     album ITERATIONS SNAPSHOT_EVERY MICROSECONDS_A_TILE [SIZE [ANOTHER_SERIES]]
 
 #include <unistd.h>
 
@@ -79,6 +79,7 @@ int main(int argc, char** argv) {
       loop.snapshot({.time = 0.5 * static_cast<double>(done)}, u, flow);
       loop.snapshot({.series = "slice", .box = {{{3, 0, 11}, {1000, 1000, 12}}}}, u);
       loop.snapshot({.series = "coarse", .every = {4, 3, 5}}, u, face, planes);
+      if (argc > 5) loop.snapshot({.series = argv[5]}, u);
     }
     return done < iterations;
   });

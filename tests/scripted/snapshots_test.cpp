@@ -6,6 +6,17 @@ namespace bellows::sim {
 namespace {
 
 struct Snapshots : Script {
+  /// The hidden folders.
+  Names unfinished() {
+    Names names = cluster().job_disk().list("snapshots");
+    std::erase_if(names, [](const auto& name) { return !name.starts_with('.'); });
+    return names;
+  }
+
+  void set_mounts(const MountHealth& health) {
+    for (Machine& machine : cluster().machines()) machine.mount = health;
+  }
+
   bool is_one_unfinished() {
     return std::ranges::any_of(cluster().job_disk().list("snapshots"), [&](const auto& name) {
       return name.starts_with('.') && cluster().job_disk().size("snapshots/" + name + "/manifest");
@@ -40,6 +51,71 @@ TEST_P(Snapshots, ACoordinatorWhoseMountHangsHandsOverThoughTheJobWaitsForThem) 
   EXPECT_LT(cluster().now() - began, 40);
   run_until([&] { return machine(0).process == nullptr; });
   EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
+}
+
+TEST_P(Snapshots, AWriterThatWasPassedOverCannotSpoilThePublishedFile) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(20); };
+  begin(4);
+  set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});
+  machine(0).mount = {};
+  run_until([&] { return !warnings().empty(); });
+  const std::string folder = "snapshots/" + unfinished().at(0);
+  const auto late =
+      cluster().job_disk().patch(folder + '/' + cluster().job_disk().list(folder).at(0));
+  run_until_event("snapshot");
+  set_mounts({});
+  late->write_at(100, "garbled");
+}
+
+TEST_P(Snapshots, NoneIsGivenUpForALeaver) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(2); };
+  begin(4);
+  set_mounts({.kind = MountHealth::kFailsWrites, .paths = "snapshots"});
+  run_for(GetParam());
+  node(GetParam() % 3).demand_release(60);
+  run_for(GetParam() % 2 == 0 ? 25 : 80);
+  set_mounts({});
+  run_until([&] { return machine(GetParam() % 3).process == nullptr; });
+  run_until_event("snapshot");
+}
+
+TEST_P(Snapshots, NoneVanishesIfANodeIsLostWhileAnotherIsDueBack) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(6); };
+  begin(5);
+  set_mounts({.kind = MountHealth::kFailsWrites, .paths = "snapshots"});
+  run_until([&] { return !unfinished().empty(); });
+  node(1).demand_release(40);
+  run_for(10 + GetParam());
+  node(3).crash();
+  run_until_event("rollback");
+  set_mounts({});
+  run_until_event("snapshot");
+}
+
+TEST_P(Snapshots, AJobThatStopsPublishesNoSuperstepWithoutAllItsSeries) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload.snapshot_every(6);
+    scenario.workload.snapshot_in_two_series();
+  };
+  begin(3);
+  run_until([&] { return unfinished().size() == 2; });
+  set_mounts({.kind = MountHealth::kFailsWrites, .paths = unfinished().at(GetParam() % 2)});
+  run_until([&] { return cluster().alive().empty(); });
+  set_mounts({});
+  for (const int number : {0, 1, 2}) start(number);
+  run_until_event("snapshot");
+}
+
+TEST_P(Snapshots, OneWhosePartsAreRemovedIsTakenAgainByAReplay) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload.snapshot_every(25);
+    scenario.settings.set_save_every(20);
+  };
+  begin(3);
+  run_until([&] { return is_one_unfinished(); });
+  run_for(0.004 * (GetParam() - 1));
+  cluster().job_disk().remove("snapshots/" + unfinished().at(0));
+  run_until_event("snapshot");
 }
 
 }  // namespace

@@ -170,6 +170,8 @@ std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
   program.between([=](Superstep<Globals>& superstep) {
     superstep.globals().salt = mix(superstep.globals().salt, superstep.result(total));
     if (plot->wants_snapshot(superstep.number())) superstep.snapshot(wave);
+    if (plot->wants_snapshot(superstep.number()) && plot->has_two_series)
+      superstep.snapshot({.series = "coarse", .every = {3, 2, 3}}, wave);
     if (plot->line_bytes > 0) {
       superstep.emit(fmt::format("{:<{}}", superstep.globals().salt, plot->line_bytes));
     }
@@ -223,6 +225,7 @@ store::Skeleton raw_format(const wire::Manifest& manifest, const store::Cells& c
     if (!selection.field(nth).per_tile())
       end += Box{.upper = selection.extent(nth)}.cells() * sizeof(Cell);
   }
+  skeleton.size = end;
   return skeleton;
 }
 

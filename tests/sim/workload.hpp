@@ -34,6 +34,7 @@ class Workload {
     Step furthest = 0;
     std::size_t line_bytes = 0;  ///< What the dense program emits in each superstep.
     Step snapshot_every = 0;
+    bool has_two_series = false;  ///< Of the dense program's snapshots.
     std::function<void(Step)> on_superstep;
 
     bool ends_with(Step decided);
@@ -57,6 +58,7 @@ class Workload {
   /// Only before the job begins.
   void emit_in_each_superstep(std::size_t bytes) { plot_->line_bytes = bytes; }
   void snapshot_every(Step steps) { plot_->snapshot_every = steps; }
+  void snapshot_in_two_series() { plot_->has_two_series = true; }
   bool takes_snapshots() const { return plot_->snapshot_every > 0; }
   void end_at(Step step) { plot_->end = step; }
   bool has_end() const { return plot_->end.has_value(); }

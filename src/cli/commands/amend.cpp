@@ -14,6 +14,7 @@
 #include "cli/show/text.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
+#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -118,6 +119,8 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   amended.settings.set_bygone_term(term);
   store::replace_file(*job.disk, amended.untold_amendment_path(), "new",
                       changes(job.settings, amended.settings));
+  store::Snapshots(job.disk).supersede(checkpoint ? checkpoint->cursor().step() + 1 : 0,
+                                       amended.settings.amendments());
   // A node that was on its way in when the lock was taken has not waited for it.
   if (job.last_term() != term) {
     throw Error("{0} has been resumed or cancelled meanwhile; see `bellows status {0}`", job.name);
@@ -131,6 +134,18 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   }
   if (lock.is_held()) drop_other_programs(job.path, job.settings);
   throw;
+}
+
+void set_aside_snapshots(const Job& job) try {
+  const std::uint32_t amendments = job.settings.amendments();
+  if (const int moved = store::Snapshots(job.disk).set_aside_superseded(amendments)) {
+    print_line(fmt::format("moved {} of the earlier program's snapshots to {}/{}", moved, job.name,
+                           store::Snapshots::superseded_folder(amendments)));
+  }
+} catch (const Error& error) {
+  complain(fmt::format(
+      "warning: the earlier program's snapshots will be moved aside when the job is resumed: {}",
+      error.what()));
 }
 
 }  // namespace
@@ -154,6 +169,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
     complain(fmt::format("warning: the history will hear of this when the job is resumed: {}",
                          error.what()));
   }
+  set_aside_snapshots(amended);
   print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, what,
                          amended.settings.amended_step(), job.resume_command()));
 }

@@ -21,6 +21,7 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_checkpointed_at(order.checkpointed_at());
   next.set_checkpoint_s(order.checkpoint_s());
   if (order.has_snapshot_step()) next.set_snapshot_step(order.snapshot_step());
+  next.set_snapshot_amendments(order.snapshot_amendments());
   next.set_saved_step(order.saved_step());
   if (order.has_exposed_after()) next.set_exposed_after(order.exposed_after());
   next.set_checkpoint_step(order.checkpoint_step());

@@ -35,6 +35,18 @@ wire::Traffic share_of(const wire::Traffic& all, int steps, bool is_last) {
   return traffic;
 }
 
+/// What the last program asked for at the step of an amendment is owed, or written, as before. It
+/// gives way only to another request in the same series.
+void inherit_snapshots(const wire::Cursor& last, std::vector<wire::Snapshot>& asked) {
+  for (wire::Snapshot snapshot : last.snapshots()) {
+    const auto amendments = snapshot.has_amendments() ? snapshot.amendments() : last.amendments();
+    snapshot.clear_amendments();
+    auto same = std::ranges::find(asked, snapshot.series(), &wire::Snapshot::series);
+    if (same == asked.end()) same = asked.insert(same, snapshot);
+    if (same->SerializeAsString() == snapshot.SerializeAsString()) same->set_amendments(amendments);
+  }
+}
+
 }  // namespace
 
 bool Stepper::pass_barrier(Seconds not_before) {
@@ -130,6 +142,9 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
   cursor.mutable_snapshots()->Assign(decision.snapshots.begin(), decision.snapshots.end());
   cursor.set_follows_snapshot(before.follows_snapshot() || !before.snapshots().empty());
   cursor.set_amendments(office_.context.settings().amendments());
+  for (auto& snapshot : *cursor.mutable_snapshots()) {
+    if (!snapshot.has_amendments()) snapshot.set_amendments(cursor.amendments());
+  }
   return cursor;
 }
 
@@ -143,11 +158,7 @@ void Stepper::end_restoring() {
   if (!decision_) return;
   const Step step = office_.next_cursor->step();
   log_output(step, decision_->output);
-  // What the last program asked for at this very step is still owed.
-  for (const auto& snapshot : office_.next_cursor->snapshots()) {
-    if (std::ranges::count(decision_->snapshots, snapshot.series(), &wire::Snapshot::series) == 0)
-      decision_->snapshots.push_back(snapshot);
-  }
+  inherit_snapshots(*office_.next_cursor, decision_->snapshots);
   office_.next_cursor =
       cursor_of(*std::exchange(decision_, std::nullopt), step, *office_.next_cursor);
 }

@@ -29,8 +29,8 @@ std::vector<TileId> tiles_of_part(const Context& context, const wire::Writing& w
 std::set<NodeId> owners_of_parts(const Context& context, const wire::Writing& writing);
 
 /// What a node calls a share of an assembly in its report, in place of the owner of a part.
-inline std::uint64_t share_id(const wire::Assembly& assembly, int index) {
-  return ~std::uint64_t{assembly.shares(index).tries()} << 32 | static_cast<std::uint32_t>(index);
+inline std::uint64_t share_id(const wire::Writing& writing, int index) {
+  return ~std::uint64_t{writing.drafts_dropped()} << 32 | static_cast<std::uint32_t>(index);
 }
 
 wire::Manifest manifest_of(const Context& context, const wire::Writing& writing);

@@ -51,8 +51,9 @@ std::string PartSet::part_name(NodeId owner) {
   return fmt::format("part-{:016x}", owner);
 }
 
-PartWriter PartSet::part_writer(NodeId owner, NodeId writer,
-                                const std::vector<Copy>& copies) const {
+PartWriter PartSet::part_writer(NodeId owner, NodeId writer, std::vector<Copy> copies) const {
+  // An owner that is late renames its file over its deputy's, under readers that have the index.
+  std::ranges::sort(copies, {}, &Copy::tile);
   return {job_, folder_ + '/' + part_name(owner), fmt::format("{:x}", writer), copies};
 }
 

@@ -33,8 +33,9 @@ class PartSet {
   const std::string& folder() const { return folder_; }
   std::string manifest_path() const { return folder_ + "/manifest"; }
 
-  /// For the tiles of `owner`, to be written by `writer`. This call alone does not block.
-  PartWriter part_writer(NodeId owner, NodeId writer, const std::vector<Copy>& copies) const;
+  /// For the tiles of `owner`, to be written by `writer`. The file is the same whoever that is, and
+  /// in whatever order it got the tiles. This call alone does not block.
+  PartWriter part_writer(NodeId owner, NodeId writer, std::vector<Copy> copies) const;
 
   void write_manifest(const wire::Manifest& manifest, NodeId writer) const;
   /// Gives nothing if there is none, and throws Damage if it is not as it was written.

@@ -33,6 +33,9 @@ void write_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleto
   disk.remove(path);
   disk.create(path);
   const auto file = disk.patch(path);
+  // An NFS client that writes beyond the end of a file, as it knows it, fills the rest of the page
+  // with zeros, and sends those too: over another writer's cells. So nobody ever writes there.
+  file->extend(skeleton.size);
   for (const auto& [offset, bytes] : skeleton.pieces) file->write_at(offset, bytes);
   file->sync();
   read_back(disk, path, {skeleton.pieces.begin(), skeleton.pieces.end()});

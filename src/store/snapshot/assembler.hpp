@@ -12,6 +12,9 @@
 
 // A snapshot or an export is a file in which each field is one plain array. So once a skeleton says
 // where the arrays lie, any number of writers can fill them in, with no library and no lock.
+//
+// The file has no checksums, and nothing can take a descriptor away from a writer that has stalled.
+// So a draft is published only if every writer that was given a share of it has been heard to end.
 namespace bellows::store {
 
 /// Gives what a snapshot takes of its nth field from a tile.
@@ -21,6 +24,7 @@ using Cells = std::function<SharedBytes(int nth, TileId tile)>;
 struct Skeleton {
   std::vector<std::pair<std::uint64_t, Bytes>> pieces;  ///< Each with its offset.
   std::vector<std::uint64_t> offsets;                   ///< Of each field. Unused for a list.
+  std::uint64_t size = 0;                               ///< Of the whole file.
 };
 
 /// The file format. It writes lists itself, since they are short.

@@ -16,10 +16,9 @@ namespace bellows::store {
 /// has a plan, the draft of the file, and an empty file for each share of the tiles. A writer
 /// renames that from N.free to N.taken, and to N.done once the share is durable.
 ///
-/// A share is the same bytes whoever writes it, so it does no harm if two do. That is why no writer
-/// needs watching: whoever began the export writes in the end what is not done, and removes the
-/// folder, which stops the others. Calls may block, throw Error if the disk fails, and are
-/// thread-safe.
+/// A share has one writer at a time. If one is never done, whoever began the export removes the
+/// folder, which stops the others, and begins again in a new one. Calls may block, throw Error if
+/// the disk fails, and are thread-safe.
 class ExportFolder {
  public:
   /// `disk` is the folder, which need not exist. `manifest` is a checkpoint's, with the fields that
@@ -34,8 +33,6 @@ class ExportFolder {
   /// Takes a share that is free, and writes it. Gives nothing if there was none. `random` spreads
   /// the writers over the shares.
   std::optional<std::uint32_t> write_any(CheckpointReader& checkpoint, std::uint64_t random) const;
-  /// Writes a share whoever has taken it, and leaves no mark.
-  void write(CheckpointReader& checkpoint, std::uint32_t share) const;
 
   std::set<std::uint32_t> done() const;
 
@@ -43,6 +40,7 @@ class ExportFolder {
   ExportFolder(std::shared_ptr<Disk> disk, wire::ExportPlan plan)
       : disk_(std::move(disk)), plan_(std::move(plan)) {}
 
+  void write(CheckpointReader& checkpoint, std::uint32_t share) const;
   std::set<std::uint32_t> marked(std::string_view mark) const;
   bool try_mark(std::uint32_t share, std::string_view from, std::string_view to) const;
 

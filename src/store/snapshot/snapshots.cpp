@@ -7,8 +7,50 @@
 namespace bellows::store {
 namespace {
 
+constexpr std::string_view kDraft = "draft-";
+constexpr std::string_view kMovie = "movie.xdmf";
+
 std::string file_name(Step step) {
   return fmt::format("{:012}.h5", step);
+}
+
+/// Empty for a file that the user has put among the series.
+std::vector<std::string> list_if_folder(Disk& disk, const std::string& path) try {
+  return disk.list(path);
+} catch (const Error& error) {
+  try {
+    disk.read(path, 0, 1);
+  } catch (const Error&) {
+    throw Error("{}", error.what());
+  }
+  return {};
+}
+
+/// Replaces the movie by what `edit` makes of it. Whoever does so first makes a draft, then removes
+/// those of others, and only then reads. So a writer that has stalled since it read has lost its
+/// draft, and cannot put an old movie back.
+void edit_movie(Disk& disk, const std::string& folder, NodeId writer,
+                const std::function<std::string(std::string_view)>& edit) {
+  const std::string path = fmt::format("{}/{}", folder, kMovie);
+  const std::string tag = fmt::format("{:x}", writer);
+  Draft next(disk, path, tag);
+  try {
+    for (const std::string& entry : disk.list(folder)) {
+      if (entry.starts_with(kMovie) && entry.ends_with(".tmp") && entry != draft_path(kMovie, tag))
+        disk.remove(fmt::format("{}/{}", folder, entry));
+    }
+    const std::uint64_t size = disk.size(path).value_or(0);
+    const Bytes before = size == 0 ? "" : disk.read(path, 0, size);
+    if (before.size() != size) throw Error("{} was read short", path);
+    const std::string movie = edit(before);
+    if (movie == before) return next.discard();
+    next.file().append(movie);
+    next.read_back(0, movie);
+    next.commit();
+  } catch (const Error&) {
+    next.discard();
+    throw;
+  }
 }
 
 }  // namespace
@@ -17,8 +59,9 @@ PartSet Snapshots::parts(const std::string& name) const {
   return {disk_, fmt::format("{}/.{}", folder_, name), name};
 }
 
-std::string Snapshots::draft(const std::string& name, NodeId creator) const {
-  return fmt::format("{}/draft-{:016x}", parts(name).folder(), creator);
+std::string Snapshots::draft(const std::string& name, std::uint64_t term,
+                             std::uint64_t number) const {
+  return fmt::format("{}/{}{}-{}", parts(name).folder(), kDraft, term, number);
 }
 
 std::string Snapshots::folder_of(const wire::Snapshot& snapshot) const {
@@ -29,32 +72,34 @@ std::string Snapshots::path(const wire::Snapshot& snapshot, Step step) const {
   return folder_of(snapshot) + '/' + file_name(step);
 }
 
-void Snapshots::publish(const wire::Manifest& manifest, const std::string& draft,
+Snapshots::LaidOut Snapshots::lay_out(const std::string& name, const Format& format,
+                                      std::uint64_t term, std::uint64_t number) const {
+  const PartSet parts = this->parts(name);
+  if (!disk_->size(parts.manifest_path())) throw Damage("{} is missing", parts.manifest_path());
+  for (const std::string& entry : disk_->list(parts.folder())) {
+    if (entry.starts_with(kDraft) &&
+        numbers_in(entry.substr(kDraft.size())) < std::vector{term, number})
+      try_remove(*disk_, fmt::format("{}/{}", parts.folder(), entry));
+  }
+  const std::shared_ptr reader = parts.open();
+  const Skeleton skeleton = format(reader->manifest(), cells_in(reader));
+  const std::string file = draft(name, term, number);
+  write_skeleton(*disk_, file, skeleton);
+  return {file, skeleton.offsets};
+}
+
+bool Snapshots::publish(const wire::Manifest& manifest, const std::string& draft,
                         NodeId publisher) const {
   const Step step = manifest.cursor().step();
   const std::string file = path(manifest.snapshot(), step);
-  const std::string folder = folder_of(manifest.snapshot());
-  const std::string index = folder + "/movie.xdmf";
-  const std::string movie =
-      xdmf_with_frame(read_file(*disk_, index).value_or(""), manifest, file_name(step));
-  // A publisher that was killed may have left its draft.
-  for (const std::string& entry : disk_->list(folder)) {
-    if (entry.starts_with("movie.xdmf.") && entry.ends_with(".tmp"))
-      try_remove(*disk_, fmt::format("{}/{}", folder, entry));
-  }
-  // This also makes the series' folder. The index names no file that is not there.
-  Draft next_index(*disk_, index, fmt::format("{:x}", publisher));
-  try {
-    next_index.file().append(movie);
-    next_index.read_back(0, movie);
+  if (!disk_->size(draft) && !disk_->size(file)) return false;
+  // The movie's draft makes the series' folder. The movie names no file that is not there.
+  edit_movie(*disk_, folder_of(manifest.snapshot()), publisher, [&](std::string_view movie) {
     if (disk_->size(draft) || !disk_->size(file)) disk_->rename(draft, file);
-    if (!movie.empty()) return next_index.commit();
-    next_index.discard();
     sync_path(*disk_, file);
-  } catch (const Error&) {
-    next_index.discard();
-    throw;
-  }
+    return xdmf_with_frame(movie, manifest, file_name(step));
+  });
+  return true;
 }
 
 std::vector<std::string> Snapshots::begun_before(const std::string& next) const {
@@ -68,16 +113,62 @@ std::vector<std::string> Snapshots::begun_before(const std::string& next) const 
   return names;
 }
 
+std::string Snapshots::superseded_folder(std::uint32_t amendments) {
+  return fmt::format("before-amendment-{}", amendments);
+}
+
+void Snapshots::supersede(Step first, std::uint32_t amendments) const {
+  set_aside_superseded(amendments - 1);
+  if (disk_->list(folder_).empty()) return;
+  write_verified(*disk_, note_path(), "new", fmt::format("{}-{}", amendments, first));
+}
+
+int Snapshots::set_aside_superseded(std::uint32_t amendments) const {
+  const auto note = numbers_in(read_file(*disk_, note_path()).value_or(""));
+  if (note.size() != 2 || note[0] > amendments) return 0;
+  const std::string to = superseded_folder(note[0]);
+  int moved = set_aside(folder_, note[1], to);
+  for (const std::string& entry : disk_->list(folder_)) {
+    const std::string series = fmt::format("{}/{}", folder_, entry);
+    if (entry.find('.') == std::string::npos)
+      moved += set_aside(series, note[1], fmt::format("{}/{}", to, entry));
+  }
+  disk_->remove(note_path());
+  disk_->sync_folder(folder_);
+  return moved;
+}
+
+int Snapshots::set_aside(const std::string& folder, Step first, const std::string& to) const {
+  auto files = list_if_folder(*disk_, folder);
+  std::erase_if(files, [&](const std::string& entry) {
+    const auto step = numbers_in(entry.substr(0, entry.find('.')));
+    return step.size() != 1 || entry != file_name(step[0]) || step[0] < first;
+  });
+  if (files.empty()) return 0;
+  edit_movie(*disk_, folder, 0, [&](std::string_view movie) { return xdmf_before(movie, first); });
+  const std::string about = to + "/README";
+  replace_file(*disk_, about, "new", "Snapshots by the job's program before it was amended.\n");
+  for (const std::string& file : files)
+    disk_->rename(fmt::format("{}/{}", folder, file), fmt::format("{}/{}", to, file));
+  disk_->sync_folder(to);
+  disk_->sync_folder(folder);
+  return static_cast<int>(files.size());
+}
+
 void Snapshots::write(const wire::Manifest& manifest, const Format& format,
                       const Cells& cells) const {
-  const std::string file = draft(manifest.name(), 0);
+  const std::string file = draft(manifest.name(), 0, 0);
   try {
     const Skeleton skeleton = format(manifest, cells);
     write_skeleton(*disk_, file, skeleton);
     Assembler assembler(disk_, file, {manifest.schema(), manifest.snapshot()}, skeleton.offsets,
                         {});
     while (!assembler.is_done()) assembler.write(cells);
-    publish(manifest, file, 0);
+    // A movie that is there may be an earlier run's.
+    edit_movie(*disk_, folder_of(manifest.snapshot()), 0, [&](std::string_view movie) {
+      return xdmf_before(movie, manifest.cursor().step());
+    });
+    if (!publish(manifest, file, 0)) throw Error("{} has vanished", file);
   } catch (const Error&) {
     try_remove(*disk_, parts(manifest.name()).folder());
     throw;

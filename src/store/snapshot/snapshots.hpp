@@ -18,23 +18,43 @@ class Snapshots {
       : disk_(std::move(disk)), folder_(std::move(folder)) {}
 
   PartSet parts(const std::string& name) const;
-  std::string draft(const std::string& name, NodeId creator) const;
   /// Where it will be in the end.
   std::string path(const wire::Snapshot& snapshot, Step step) const;
 
+  struct LaidOut {
+    std::string draft;
+    std::vector<std::uint64_t> offsets;
+  };
+  /// Begins a draft, and removes earlier ones. No two calls may give the same `term` and `number`,
+  /// so that a writer of one draft never finds another. Throws Damage if the parts are not whole.
+  LaidOut lay_out(const std::string& name, const Format& format, std::uint64_t term,
+                  std::uint64_t number) const;
+
   /// Gives the finished draft its name, durably, and adds it to its series' movie. It can be called
-  /// again after a failure.
-  void publish(const wire::Manifest& manifest, const std::string& draft, NodeId publisher) const;
+  /// again after a failure, and by one who has been deposed. Says whether the file is there: if
+  /// not, the draft has vanished.
+  bool publish(const wire::Manifest& manifest, const std::string& draft, NodeId publisher) const;
   void clean_up(const std::string& name) const { disk_->remove(parts(name).folder()); }
 
   /// The names of those in the making that were begun before one named `next`.
   std::vector<std::string> begun_before(const std::string& next) const;
+
+  /// Notes that the files from `first` on will be an earlier program's, if the job comes to have
+  /// had so many amendments. It changes nothing else, so it goes ahead of the amendment itself.
+  void supersede(Step first, std::uint32_t amendments) const;
+  /// Once it has had them, moves those files to superseded_folder(), and takes them out of their
+  /// movies. It can be called again. Gives how many it has moved.
+  int set_aside_superseded(std::uint32_t amendments) const;
+  static std::string superseded_folder(std::uint32_t amendments);
 
   /// All in one go, on one thread.
   void write(const wire::Manifest& manifest, const Format& format, const Cells& cells) const;
 
  private:
   std::string folder_of(const wire::Snapshot& snapshot) const;
+  std::string note_path() const { return folder_ + "/.superseded"; }
+  int set_aside(const std::string& folder, Step first, const std::string& to) const;
+  std::string draft(const std::string& name, std::uint64_t term, std::uint64_t number) const;
 
   std::shared_ptr<Disk> disk_;
   std::string folder_;

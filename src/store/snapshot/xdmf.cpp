@@ -129,6 +129,29 @@ std::string frame(const wire::Manifest& manifest, const std::string& file) {
   return text.append(kEndOfGrid);
 }
 
+using Frames = std::map<std::string_view, std::string_view>;  ///< By their frame_start().
+
+/// Of a movie that has been cut short, all but the last.
+Frames frames_of(std::string_view movie) {
+  const std::string tail = fmt::format("{}{}", kEndOfGrid, kTail);
+  const std::size_t end = movie.rfind(tail);
+  movie = movie.substr(0, end != movie.npos ? end : movie.rfind(kFrame));
+  const std::size_t start_bytes = frame_start(0).size();
+  Frames frames;
+  for (std::size_t at = movie.find(kFrame); at != movie.npos;) {
+    const std::size_t next = movie.find(kFrame, at + 1);
+    frames[movie.substr(at, start_bytes)] = movie.substr(at, next - at);
+    at = next;
+  }
+  return frames;
+}
+
+std::string movie_of(const Frames& frames) {
+  std::string text = fmt::format("{}{}", kHead, kMovie);
+  for (const auto& [start, frame] : frames) text += frame;
+  return text.append(kEndOfGrid).append(kTail);
+}
+
 }  // namespace
 
 std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_name) {
@@ -137,20 +160,19 @@ std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_
 
 std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manifest,
                             const std::string& file_name) {
-  const std::string head = fmt::format("{}{}", kHead, kMovie);
-  const std::string tail = fmt::format("{}{}", kEndOfGrid, kTail);
-  const bool is_ours =
-      movie.size() >= head.size() + tail.size() && movie.starts_with(head) && movie.ends_with(tail);
-  std::string_view frames =
-      is_ours ? movie.substr(head.size(), movie.size() - head.size() - tail.size()) : "";
-  const std::string own = frame_start(manifest.cursor().step());
-  while (!frames.empty()) {
-    const std::size_t last = frames.rfind(kFrame);
-    if (last == frames.npos || frames.substr(last, own.size()) < own) break;
-    frames = frames.substr(0, last);
-  }
+  const std::string start = frame_start(manifest.cursor().step());
   const std::string added = frame(manifest, file_name);
-  return frames.empty() && added.empty() ? "" : fmt::format("{}{}{}{}", head, frames, added, tail);
+  if (movie.empty() && added.empty()) return "";
+  Frames frames = frames_of(movie);
+  frames[start] = added;
+  return movie_of(frames);
+}
+
+std::string xdmf_before(std::string_view movie, Step step) {
+  if (movie.empty()) return "";
+  Frames frames = frames_of(movie);
+  frames.erase(frames.lower_bound(frame_start(step)), frames.end());
+  return movie_of(frames);
 }
 
 }  // namespace bellows::store

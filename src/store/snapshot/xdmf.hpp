@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/types.hpp"
 #include "wire/job.pb.h"
 
 // Indexes that tell ParaView what is in the HDF5 files beside them. Cells are points, one unit
@@ -11,8 +12,11 @@ namespace bellows::store {
 
 std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_name);
 
-/// `movie` is what this gave before, or empty. Frames that are not of earlier supersteps go.
+/// `movie` is what this gave before, or empty. The frame takes the place of one of its superstep.
 std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manifest,
                             const std::string& file_name);
+
+/// The movie with only the frames of earlier supersteps.
+std::string xdmf_before(std::string_view movie, Step step);
 
 }  // namespace bellows::store

@@ -2,11 +2,7 @@
 
 from collections import Counter
 
-from .record import SLACK_S
-from .releases import demands
-
 _SPOILING = ("flipped_writes", "flipped_reads")
-_DEADLINE_IS_NEAR_S = 30
 
 
 def _found_and_wanted(record):
@@ -44,12 +40,8 @@ def each_snapshot_is_reported_once(record):
 
 
 def a_snapshot_is_lost_only_for_cause(record):
-    """So that a leaver can go on time, or because a disk has spoilt it."""
+    """Because a disk has spoilt it."""
     for lost in record.events("snapshot_lost"):
         t = lost["t"]
-        if any(f.details["ailment"] in _SPOILING for f in record.landed("sickness", before=t)):
-            continue
-        gone = {e["node"] for e in record.events("released", "lost", before=t - SLACK_S)}
-        waiting = (demand for demand in demands(record) if demand.node not in gone)
-        if not any(-SLACK_S < d.deadline - t < _DEADLINE_IS_NEAR_S for d in waiting):
+        if not any(f.details["ailment"] in _SPOILING for f in record.landed("sickness", before=t)):
             yield f"snapshot {lost['step']} was given up {record.when(t)}: {lost.get('why')}"

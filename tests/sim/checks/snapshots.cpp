@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -13,11 +12,6 @@ class SnapshotCheck : public Watcher {
  public:
   explicit SnapshotCheck(Cluster& cluster) : cluster_(cluster) {}
 
-  void on_record(const wire::Record& /*before*/, const wire::Record& written) override {
-    had_leavers_ =
-        had_leavers_ || std::ranges::any_of(written.members(), &wire::Member::has_deadline);
-  }
-
   void on_task_done(const protocol::Task& task) override {
     if (std::string_view(task.name) == "publish snapshot") look();
   }
@@ -27,13 +21,11 @@ class SnapshotCheck : public Watcher {
   void on_end(const std::vector<wire::Event>& history) override {
     look();
     std::set<std::string> reported;
-    std::set<std::string> given_up;
-    bool is_any_at_risk = false;
     for (const wire::Event& event : history) {
       if (event.event() == "snapshot" && !reported.insert(event.file()).second)
         cluster_.fail("snapshots: {} was reported twice", event.file());
-      if (event.event() == "snapshot_lost" && had_leavers_) given_up.insert(event.file());
-      is_any_at_risk = is_any_at_risk || event.why().find("saves go ahead") != std::string::npos;
+      if (event.event() == "snapshot_lost")
+        cluster_.fail("snapshots: {} was given up: {}", event.file(), event.why());
     }
     if (seen_.empty() && !cluster_.scenario().workload.takes_snapshots()) return;
     const auto expected = cluster_.scenario().workload.run_serially().snapshots;
@@ -42,9 +34,7 @@ class SnapshotCheck : public Watcher {
         cluster_.fail("snapshots: {} is not a serial run's", path);
     }
     for (const auto& [path, bytes] : expected) {
-      if (cluster_.job_disk().size(path) || given_up.contains(path)) continue;
-      if (!is_any_at_risk || reported.contains(path))
-        cluster_.fail("snapshots: {} is missing", path);
+      if (!cluster_.job_disk().size(path)) cluster_.fail("snapshots: {} is missing", path);
     }
   }
 
@@ -63,7 +53,6 @@ class SnapshotCheck : public Watcher {
 
   Cluster& cluster_;
   std::map<std::string, Bytes> seen_;
-  bool had_leavers_ = false;
 };
 
 }  // namespace

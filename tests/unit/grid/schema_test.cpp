@@ -67,6 +67,11 @@ TEST(Schema, RefusesBadGrids) {
               throws_error("'u' is 4 deep", "3 across along y"));
   EXPECT_THAT(describing(stencil({{3}, {true}}, 4)), throws_error("4 deep"));
   EXPECT_THAT(describing(stencil({{3}}, 1, "a/b")), throws_error("'a/b' cannot name"));
+  const auto beside_a_list = std::make_shared<Definition>(*stencil({{3}}, 1, "per_tile"));
+  beside_a_list->fields.push_back(beside_a_list->fields[0]);
+  beside_a_list->fields[1].name = "list";
+  beside_a_list->fields[1].per_tile = true;
+  EXPECT_THAT(describing(beside_a_list), throws_error("'per_tile' cannot name"));
 }
 
 TEST(Schema, RefusesAFaceThatNoMessageCouldHold) {

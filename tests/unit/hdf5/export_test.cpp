@@ -172,7 +172,7 @@ TEST_F(Export, IsWholeWhateverItsWritersDo) {
     const auto disk = store::posix_disk(path);
     const auto folder = store::ExportFolder::open(disk);
     EXPECT_EQ(folder.plan().shares(), 8);
-    disk->rename("0.free", "0.taken");  // By one that dies.
+    EXPECT_EQ(folder.write_any(checkpoint, 0), 0);
     Numbered misread({7, 4, 3});
     misread.damaged = 1;
     EXPECT_THROW(folder.write_any(misread, 0), Error);
@@ -182,10 +182,38 @@ TEST_F(Export, IsWholeWhateverItsWritersDo) {
   };
   EXPECT_EQ(
       export_checkpoint(checkpoint, path_, {.threads = 2, .share_bytes = 1, .invite = invite}),
-      0.25);
+      0.375);
   EXPECT_EQ(read("index").values, up_to(84));
   EXPECT_EQ(read("rgb").values, up_to(252));
   EXPECT_THAT(disk_->list(""), ElementsAre("out.h5", "out.xdmf"));
+}
+
+TEST_F(Export, IsNotSpoiltByAWriterThatDiesOrWakesAfterwards) {
+  Numbered checkpoint({7, 4, 3});
+  std::unique_ptr<store::Disk::Patcher> stalled;
+  std::uint64_t offset = 0;
+  const auto invite = [&](const std::filesystem::path& path) {
+    const auto disk = store::posix_disk(path);
+    offset = store::ExportFolder::open(disk).plan().offsets(0);
+    disk->rename("0.free", "0.taken");
+    stalled = disk->patch(store::ExportFolder::kDraft);
+    return nullptr;
+  };
+  export_checkpoint(checkpoint, path_, {.threads = 2, .share_bytes = 1, .invite = invite});
+  stalled->write_at(offset, "@@@@@@@@");
+  EXPECT_EQ(read("index").values, up_to(84));
+  EXPECT_EQ(read("rgb").values, up_to(252));
+  EXPECT_THAT(disk_->list(""), ElementsAre("out.h5", "out.xdmf"));
+}
+
+TEST_F(Export, LeavesTheOldFileIfTheIndexCannotBeWritten) {
+  Numbered older({9});
+  export_checkpoint(older, path_);
+  disk_->remove("out.xdmf");
+  disk_->create("out.xdmf/in-the-way");
+  Numbered newer({5, 3});
+  EXPECT_THROW(export_checkpoint(newer, path_), Error);
+  EXPECT_EQ(read("index").values, up_to(9));
 }
 
 TEST_F(Export, LeavesNothingForWritersOnceItIsInterrupted) {

@@ -275,5 +275,22 @@ TEST(Checkpoints, ALateAbandonNeverTakesOneThatWasReportedPublished) {
       });
 }
 
+TEST(Checkpoints, ADeputyWritesTheOwnersFileInWhateverOrderItGotTheTiles) {
+  const auto disk = std::make_shared<FakeDisk>();
+  Shelf shelf(disk, 1 << 20);
+  const PartSet parts = Checkpoints(disk).parts(checkpoint_name(1, 1, 1));
+  const auto write = [&](NodeId writer, const std::vector<TileId>& tiles) {
+    std::vector<Copy> copies;
+    for (const TileId tile : tiles) {
+      const Bytes bytes = field_bytes(1, tile, 0);
+      copies.emplace_back(Copy{tile, 1})
+          .fields.push_back({1, shelf.put(Buffer::copy_of(bytes), hash_bytes(bytes))});
+    }
+    for (auto part = parts.part_writer(100, writer, copies); !part.is_done();) part.write(7);
+    return disk->contents(parts.folder() + '/' + PartSet::part_name(100));
+  };
+  EXPECT_EQ(write(100, {0, 1, 2}), write(101, {2, 0, 1}));
+}
+
 }  // namespace
 }  // namespace bellows::store

@@ -19,21 +19,33 @@ SnapshotMaking::SnapshotMaking(Office& office, std::string name)
 }
 
 Headway SnapshotMaking::review() {
-  if (found_damaged_ + task_.times_damaged() >= tuning::kTrials)
+  if (std::ssize(damaged_in_) + task_.times_damaged() >= tuning::kTrials)
     return {Headway::kDamaged, headway().trouble};
   if (!order().has_manifest()) return follow_parts();
   if (order().has_assembly()) return follow_shares();
-  const auto& context = office_.context;
-  const auto lay_out = [disk = context.config().job_disk, parts = parts_of(context, order()),
-                        format = context.config().snapshot_format, name = name_,
-                        self = context.self()] {
-    const std::shared_ptr reader = parts.open();
-    const auto skeleton = format(reader->manifest(), store::cells_in(reader));
-    store::write_skeleton(*disk, store::Snapshots(disk).draft(name, self), skeleton);
-    return skeleton.offsets;
-  };
-  task_.run("lay out snapshot", lay_out, [this](auto offsets) { share_out(std::move(offsets)); });
+  lay_out();
   return headway();
+}
+
+void SnapshotMaking::lay_out() {
+  auto& context = office_.context;
+  const auto work = [snapshots = store::Snapshots(context.config().job_disk), name = name_,
+                     format = context.config().snapshot_format, term = office_.order().term(),
+                     number = context.unique_number()] {
+    const auto [file, offsets] = snapshots.lay_out(name, format, term, number);
+    wire::Assembly assembly;
+    assembly.set_file(file);
+    assembly.mutable_offsets()->Assign(offsets.begin(), offsets.end());
+    return assembly;
+  };
+  task_.run("lay out snapshot", work, [this](auto assembly) { share_out(std::move(assembly)); });
+}
+
+void SnapshotMaking::drop_draft() {
+  edit_order().clear_assembly();
+  edit_order().set_drafts_dropped(order().drafts_dropped() + 1);
+  shared_at_ = kNever;
+  office_.needs_review = true;
 }
 
 Headway SnapshotMaking::follow_parts() {
@@ -60,16 +72,20 @@ Headway SnapshotMaking::headway() const {
 
 // ---- Shares.
 
+/// Once all have been passed over, they take turns to try alone.
 std::vector<NodeId> SnapshotMaking::assemblers() const {
   std::vector<NodeId> nodes;
   for (const auto& member : office_.draft().members()) {
     if (member.working() && !member.has_deadline()) nodes.push_back(member.info().id());
   }
-  if (nodes.empty()) nodes.push_back(office_.context.self());
-  return nodes;
+  if (nodes.empty()) return {office_.context.self()};
+  const NodeId in_turn = nodes[order().drafts_dropped() % nodes.size()];
+  std::erase_if(nodes,
+                [&](NodeId node) { return std::ranges::count(order().passed_over(), node); });
+  return nodes.empty() ? std::vector{in_turn} : nodes;
 }
 
-void SnapshotMaking::share_out(std::vector<std::uint64_t> offsets) {
+void SnapshotMaking::share_out(wire::Assembly assembly) {
   BELLOWS_CHECK(order().has_manifest() && !order().has_assembly());
   auto& context = office_.context;
   const auto nodes = assemblers();
@@ -77,65 +93,68 @@ void SnapshotMaking::share_out(std::vector<std::uint64_t> offsets) {
   const auto count =
       std::min<std::uint64_t>({(bytes + tuning::kLeastShareBytes - 1) / tuning::kLeastShareBytes,
                                nodes.size(), context.tile_count()});
-  auto& assembly = *edit_order().mutable_assembly();
-  assembly.set_file(store::Snapshots(context.config().job_disk).draft(name_, context.self()));
-  assembly.mutable_offsets()->Assign(offsets.begin(), offsets.end());
   const auto first = context.unique_number();
   for (std::uint64_t share = 0; share < count; ++share)
     assembly.add_shares()->set_node(nodes[(first + share) % nodes.size()]);
+  *edit_order().mutable_assembly() = std::move(assembly);
 }
 
+/// A writer that is given up may still write, and wrongly. So its share never goes to another in
+/// the same file: the snapshot is laid out again, for those who have not failed.
 Headway SnapshotMaking::follow_shares() {
-  const int count = order().assembly().shares_size();
-  shared_at_.resize(count, office_.context.now());
+  shared_at_ = std::min(shared_at_, office_.context.now());
   Headway all{Headway::kWritten};
-  for (int index = 0; index < count; ++index) {
+  bool is_given_up = false;
+  for (int index = 0; index < order().assembly().shares_size(); ++index) {
     auto one = follow_share(index);
-    if (one.kind != Headway::kWritten && all.trouble.empty()) all = std::move(one);
+    if (one.kind == Headway::kWritten) continue;
+    is_given_up = gives_up_on(index) || is_given_up;
+    if (all.trouble.empty()) all = std::move(one);
   }
+  if (is_given_up) drop_draft();
+  if (all.kind == Headway::kWritten) error_.clear();
   return all;
 }
 
-Headway SnapshotMaking::follow_share(int index) {
-  const auto& assembly = order().assembly();
-  const NodeId node = assembly.shares(index).node();
-  if (node == 0) return {Headway::kWritten};
-  const auto* member = find_member(office_.draft(), node);
-  if (member == nullptr) {
-    pass_on(index);
-    return {};
+const Report& SnapshotMaking::report_of_share(int index) const {
+  for (const auto& report : office_.report_of(order().assembly().shares(index).node()).parts()) {
+    if (report.checkpoint() == name_ && report.part() == share_id(order(), index)) return report;
   }
-  const auto& reports = office_.report_of(node).parts();
-  const auto report = std::ranges::find_if(reports, [&](const Report& one) {
-    return one.checkpoint() == name_ && one.part() == share_id(assembly, index);
-  });
-  if (report == reports.end() || report->state() == Report::BUSY) return headway();
-  if (report->state() == Report::WRITTEN) {
-    edit_order().mutable_assembly()->mutable_shares(index)->clear_node();
-    error_.clear();
-    return {Headway::kWritten};
-  }
-  const auto trouble = fmt::format("node {}: {}", member->info().name(), report->trouble());
-  const bool hangs = report->state() == Report::SLOW;
-  // On a disk that is slow for all, some try must be given long enough.
-  const int tries = static_cast<int>(assembly.shares(index).tries());
-  const Seconds patience =
-      hangs ? std::ldexp(office_.context.shared_disk().hang_time(), tries) : tuning::kRetry;
-  if (!hangs) error_ = trouble;
-  if (office_.context.due(shared_at_[index] + patience)) {
-    if (report->state() == Report::SPOILT) ++found_damaged_;
-    pass_on(index);
-  }
-  return {hangs ? Headway::kUnderWay : Headway::kFailed, trouble};
+  return Report::default_instance();
 }
 
-void SnapshotMaking::pass_on(int index) {
-  const auto nodes = assemblers();
-  auto& share = *edit_order().mutable_assembly()->mutable_shares(index);
-  const auto at = static_cast<std::size_t>(std::ranges::find(nodes, share.node()) - nodes.begin());
-  share.set_node(nodes[(at == nodes.size() ? index : at + 1) % nodes.size()]);
-  share.set_tries(share.tries() + 1);
-  shared_at_[index] = office_.context.now();
+Headway SnapshotMaking::follow_share(int index) {
+  const NodeId node = order().assembly().shares(index).node();
+  if (node == 0) return {Headway::kWritten};
+  const auto* member = find_member(office_.draft(), node);
+  const auto& report = report_of_share(index);
+  if (member == nullptr || report.state() == Report::BUSY) return headway();
+  if (report.state() == Report::WRITTEN) {
+    edit_order().mutable_assembly()->mutable_shares(index)->clear_node();
+    return {Headway::kWritten};
+  }
+  const auto trouble = fmt::format("node {}: {}", member->info().name(), report.trouble());
+  if (report.state() == Report::SLOW) return {Headway::kUnderWay, trouble};
+  error_ = trouble;
+  return {Headway::kFailed, trouble};
+}
+
+/// For a share that is not done. Notes who is to be passed over.
+bool SnapshotMaking::gives_up_on(int index) {
+  const NodeId node = order().assembly().shares(index).node();
+  if (find_member(office_.draft(), node) == nullptr) return true;
+  const auto state = report_of_share(index).state();
+  if (state == Report::BUSY) return false;
+  // On a disk that is slow for all, some try must be given long enough.
+  const Seconds patience = state == Report::SLOW
+                               ? std::ldexp(office_.context.shared_disk().hang_time(),
+                                            static_cast<int>(stalled_in_.size()))
+                               : tuning::kRetry;
+  if (!office_.context.due(shared_at_ + patience)) return false;
+  if (state == Report::SLOW) stalled_in_.insert(order().drafts_dropped());
+  if (state == Report::SPOILT) damaged_in_.insert(order().drafts_dropped());
+  if (std::ranges::count(order().passed_over(), node) == 0) edit_order().add_passed_over(node);
+  return true;
 }
 
 }  // namespace bellows::protocol

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,27 +20,32 @@ class SnapshotMaking {
   SnapshotMaking(Office& office, std::string name);
 
   Headway review();
+  /// Has the file laid out and filled again, under a new name.
+  void drop_draft();
 
   const wire::Writing& order() const { return writing_named(office_.order(), name_); }
-  bool depends_on(NodeId node) const { return parts_ && parts_->depend_on(node); }
 
  private:
   wire::Writing& edit_order() { return writing_named(&office_.edit_order(), name_); }
   Headway follow_parts();
   Headway headway() const;
-  void share_out(std::vector<std::uint64_t> offsets);
+  void lay_out();
+  void share_out(wire::Assembly assembly);
   std::vector<NodeId> assemblers() const;
   Headway follow_shares();
+  const wire::PartReport& report_of_share(int index) const;
   Headway follow_share(int index);
-  void pass_on(int index);
+  bool gives_up_on(int index);
 
   Office& office_;
   const std::string name_;
   DiskTask task_{office_};
   std::optional<Parts> parts_;
-  std::string error_;  ///< The last with a share, until one has gone well.
-  std::vector<Seconds> shared_at_;
-  int found_damaged_ = 0;
+  std::string error_;  ///< The last with a share, until all have gone well.
+  Seconds shared_at_ = kNever;
+  // The drafts, by number, in which a writer did that.
+  std::set<std::uint32_t> stalled_in_;
+  std::set<std::uint32_t> damaged_in_;
 };
 
 }  // namespace bellows::protocol

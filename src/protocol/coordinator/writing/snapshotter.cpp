@@ -27,10 +27,23 @@ void Snapshotter::new_era() {
 
 // ---- Beginning.
 
-bool Snapshotter::is_done_already(Step step) const {
+std::optional<store::SnapshotMark> Snapshotter::last_done() const {
   const auto& order = office_.order();
-  return (order.has_snapshot_step() && step <= order.snapshot_step()) ||
-         step <= office_.chronicle.inherited().snapshot;
+  std::optional<store::SnapshotMark> own;
+  if (order.has_snapshot_step()) own = {order.snapshot_amendments(), order.snapshot_step()};
+  return std::max(own, office_.chronicle.inherited().snapshot);
+}
+
+bool Snapshotter::is_done_already(const wire::Snapshot& snapshot, Step step) const {
+  return store::SnapshotMark{snapshot.amendments(), step} <= last_done();
+}
+
+std::vector<wire::Snapshot> Snapshotter::owed_at(const wire::Cursor& cursor) const {
+  std::vector<wire::Snapshot> owed;
+  for (const auto& snapshot : cursor.snapshots()) {
+    if (!is_done_already(snapshot, cursor.step())) owed.push_back(snapshot);
+  }
+  return owed;
 }
 
 bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
@@ -42,8 +55,10 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
   for (const auto& making : makings_) {
     if (!making.order().has_manifest()) held += bytes_of(making.order().snapshot());
   }
-  // A sick coordinator may be what holds them up, and it can hand over only within a superstep.
-  const int times = retirement_of(office_.draft(), context.self()) != nullptr ? 2 : 1;
+  // A coordinator that leaves, perhaps as what holds them up, hands over only within a superstep.
+  const bool is_leaving = retirement_of(office_.draft(), context.self()) != nullptr ||
+                          office_.draft().members(0).has_deadline();
+  const int times = is_leaving ? 2 : 1;
   if (std::ssize(makings_) >= times * tuning::kMostSnapshots) return false;
   if (held == 0 || std::ssize(makings_) < times) return true;
   for (const auto& snapshot : cursor.snapshots()) held += bytes_of(snapshot);
@@ -51,7 +66,7 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
   return held <= times * std::max(tuning::kTrifleBytes, tuning::kSnapshotMemory * state);
 }
 
-/// A leaver needs supersteps and a save. Once half its time has gone, nothing may hold those up.
+/// Half a leaver's time has gone.
 bool Snapshotter::is_pressed() const {
   const Seconds soon = office_.context.job_time() + release_within(office_.context.settings()) / 2 +
                        3 * office_.order().step_s();
@@ -61,25 +76,14 @@ bool Snapshotter::is_pressed() const {
 }
 
 bool Snapshotter::holds_the_job() const {
-  const auto& cursor = *office_.next_cursor;
-  if (cursor.snapshots().empty() || is_done_already(cursor.step()) || has_room_for(cursor))
-    return false;
-  // With a disk that works, room comes soon enough.
-  const Seconds waited = office_.context.job_time() - office_.order().cursor().issued_at();
-  return (waited < office_.order().step_s() + tuning::kRetry && trouble_.empty()) || !is_pressed();
+  return !owed_at(*office_.next_cursor).empty() && !has_room_for(*office_.next_cursor);
 }
 
 void Snapshotter::begin() {
   auto& context = office_.context;
   if (office_.order().cursor().snapshots().empty() || context.record().restore().packed()) return;
   const wire::Cursor cursor = office_.order().cursor();
-  if (is_done_already(cursor.step())) return;
-  const bool is_taken = cursor.finished() || has_room_for(cursor);
-  for (const auto& snapshot : cursor.snapshots()) {
-    if (!is_taken) {
-      give_up(snapshot, cursor.step(), "the disk is behind, and a node is due back");
-      continue;
-    }
+  for (const auto& snapshot : owed_at(cursor)) {
     auto& order = *office_.edit_order().add_snapshots();
     order.set_name(
         store::checkpoint_name(cursor.step(), office_.order().term(), context.unique_number()));
@@ -98,8 +102,7 @@ void Snapshotter::begin() {
 // ---- Following.
 
 Snapshotter::Needs Snapshotter::review() {
-  const auto& cursor = office_.order().cursor();
-  if (!cursor.follows_snapshot() && cursor.snapshots().empty()) return {};
+  if (!may_have_leftovers() && office_.order().cursor().snapshots().empty()) return {};
   if (!has_looked_) look_for_unfinished();
   Needs needs;
   std::string failure = trouble_ = task_->error();
@@ -109,16 +112,15 @@ Snapshotter::Needs Snapshotter::review() {
     const Headway headway = making.review();
     const auto& [kind, trouble] = headway;
     const auto& order = making.order();
-    const bool cannot_be_replayed =
-        headway.is_gone() && order.step() < office_.order().kept().step();
-    if (kind == Headway::kDamaged || cannot_be_replayed || keeps_leaver_too_long(making)) {
-      give_up(order.snapshot(), order.step(), trouble.empty() ? "a node is due back" : trouble);
+    const bool is_gone = headway.is_gone() || kind == Headway::kDamaged;
+    if (is_gone && !can_replay(order.step())) {
+      give_up(order.snapshot(), order.step(), trouble);
       remove(std::string(order.name()));
       continue;
     }
     if (kind != Headway::kWritten) first_unassembled = std::min(first_unassembled, order.step());
-    if (headway.is_gone()) needs.replay = "a snapshot must be taken again: " + trouble;
-    if (headway.is_gone() || headway.is_refused()) failure = trouble;
+    if (is_gone) needs.replay = "a snapshot must be taken again: " + trouble;
+    if (is_gone || headway.is_refused()) failure = trouble;
     if (trouble_.empty()) trouble_ = trouble;
   }
   if (has_looked_ && !makings_.empty() && makings_.front().order().step() < first_unassembled)
@@ -128,14 +130,10 @@ Snapshotter::Needs Snapshotter::review() {
   return needs;
 }
 
-bool Snapshotter::keeps_leaver_too_long(const SnapshotMaking& making) const {
-  return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
-    const NodeId node = member.info().id();
-    return member.has_deadline() &&
-           office_.context.job_time() > member.deadline() - tuning::kTimeToLeave &&
-           !office_.may_be_in(office_.order().cursor().layout(), node) && making.depends_on(node) &&
-           office_.context.job_time() > making.order().began_at() + tuning::kTimeToLeave;
-  });
+/// Always, until the snapshot has its manifest.
+bool Snapshotter::can_replay(Step step) const {
+  const auto& order = office_.order();
+  return std::max({order.kept().step(), office_.saved_step, order.checkpoint_step()}) <= step;
 }
 
 std::string Snapshotter::judge_failure(const std::string& failure) {
@@ -156,26 +154,20 @@ std::string Snapshotter::judge_failure(const std::string& failure) {
 void Snapshotter::tell_office() {
   const auto unsafe = std::ranges::find_if(
       makings_, [](const auto& making) { return !making.order().has_manifest(); });
-  const Step step = unsafe == makings_.end() ? kNoStep : unsafe->order().step();
-  const bool is_in_the_way =
-      office_.order().save().step() > step && is_pressed() &&
-      office_.context.job_time() > unsafe->order().began_at() + tuning::kRetry;
-  if (is_in_the_way) {
-    office_.chronicle.remind(fmt::format("snapshot {} is in the way", step),
-                             fmt::format("a node is due back, so saves go ahead of the snapshots "
-                                         "from step {} on; if a node is lost "
-                                         "before they are written, they will be missing",
-                                         step));
-  }
-  office_.first_unsafe_snapshot = is_in_the_way ? kNoStep : step;
-  const bool may_have_some = !makings_.empty() || clearing_up_ > 0 ||
-                             (!has_looked_ && office_.order().cursor().follows_snapshot());
+  office_.first_unsafe_snapshot = unsafe == makings_.end() ? kNoStep : unsafe->order().step();
+  const bool may_have_some =
+      !makings_.empty() || clearing_up_ > 0 || (!has_looked_ && may_have_leftovers());
   // A job that is only stopping for now can leave them to its resumption.
   const bool can_wait = office_.order().cursor().finished() || (trouble_.empty() && !is_pressed());
   office_.has_snapshots_to_finish = may_have_some && can_wait;
 }
 
 // ---- Those of an earlier era.
+
+/// An earlier program may have left some from beyond the step at which it was amended.
+bool Snapshotter::may_have_leftovers() const {
+  return office_.order().cursor().follows_snapshot() || office_.context.settings().amendments() > 0;
+}
 
 /// One with a manifest that this era will not come by is finished from its parts. One that it
 /// will come by is made afresh, but its parts stay meanwhile if the job could fall back to a
@@ -187,8 +179,10 @@ void Snapshotter::look_for_unfinished() {
   const auto next =
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
   const bool believes_damage = task_->times_damaged() >= tuning::kTrials;
-  const auto work = [disk = office_.context.config().job_disk, own, until, next, believes_damage] {
+  const auto work = [disk = office_.context.config().job_disk, own, until, next, believes_damage,
+                     amendments = office_.context.settings().amendments()] {
     const store::Snapshots snapshots(disk);
+    snapshots.set_aside_superseded(amendments);
     const auto checkpoints = store::Checkpoints(disk).list();
     Step furthest = checkpoints.failures.empty() && checkpoints.damage.empty() ? until : kNoStep;
     for (const auto& manifest : checkpoints.manifests)
@@ -212,6 +206,14 @@ void Snapshotter::look_for_unfinished() {
              [this, until](const auto& manifests) { take_up(manifests, until); });
 }
 
+/// An earlier program's, from a superstep that the present one computes or decides on again.
+bool Snapshotter::is_superseded(const wire::Manifest& manifest) const {
+  const auto& settings = office_.context.settings();
+  return manifest.snapshot().has_amendments() &&
+         manifest.snapshot().amendments() < settings.amendments() &&
+         manifest.cursor().step() >= settings.amended_step();
+}
+
 void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step until) {
   has_looked_ = true;
   auto& orders = *office_.edit_order().mutable_snapshots();
@@ -222,13 +224,15 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
     };
     // Only its manifest said which fields and cells it has, so it cannot be finished.
     const bool is_damaged = !manifest.has_schema();
-    if (is_damaged && step <= until && !is_done_already(step))
+    const auto done = last_done();
+    if (is_damaged && step < until && !(done && step <= done->step))
       give_up({}, step, "its manifest is damaged");
-    if (is_damaged || is_done_already(step)) {
+    if (is_damaged || is_superseded(manifest) || is_done_already(manifest.snapshot(), step)) {
       remove(manifest.name());
       continue;
     }
-    if (step > until || std::ranges::any_of(std::as_const(orders), is_the_same)) {
+    // Even at this very superstep: another series of it may have no manifest, and they go together.
+    if (step >= until || std::ranges::any_of(std::as_const(orders), is_the_same)) {
       spares_.emplace(step, manifest.name());
       continue;
     }
@@ -258,26 +262,39 @@ void Snapshotter::publish(Step step) {
   }
   const auto work = [snapshots = store::Snapshots(office_.context.config().job_disk), files,
                      self = office_.context.self()] {
-    for (const auto& [manifest, draft] : files) snapshots.publish(manifest, draft, self);
+    std::set<std::string> vanished;
+    for (const auto& [manifest, draft] : files) {
+      if (!snapshots.publish(manifest, draft, self)) vanished.insert(manifest.name());
+    }
+    return vanished;
   };
-  task_->run("publish snapshot", work, [this, step](auto) { published(step); });
+  task_->run("publish snapshot", work, [this, step](const auto& vanished) {
+    if (vanished.empty()) return published(step);
+    for (auto& making : makings_) {
+      if (vanished.contains(making.order().name())) making.drop_draft();
+    }
+  });
 }
 
 void Snapshotter::published(Step step) {
   const store::Snapshots snapshots(office_.context.config().job_disk);
+  auto done = last_done();
   while (!makings_.empty() && makings_.front().order().step() == step) {
     const auto& order = makings_.front().order();
     auto event = office_.chronicle.event("snapshot");
     event.set_step(step);
     event.set_file(snapshots.path(order.snapshot(), step));
     event.set_took_s(event.t() - order.began_at());
+    if (order.snapshot().amendments() > 0) event.set_amendments(order.snapshot().amendments());
+    done = store::snapshot_after(done, event);
     // The history may have been unreadable when this one was begun.
-    if (!is_done_already(step)) office_.chronicle.log(std::move(event));
+    if (!is_done_already(order.snapshot(), step)) office_.chronicle.log(std::move(event));
     remove(std::string(order.name()));
   }
   while (!spares_.empty() && spares_.begin()->first <= step)
     remove(spares_.extract(spares_.begin()).mapped());
-  office_.edit_order().set_snapshot_step(step);
+  office_.edit_order().set_snapshot_step(done.value().step);
+  office_.edit_order().set_snapshot_amendments(done->amendments);
   lost_in_a_row_ = 0;
   failing_since_ = kNever;
 }

@@ -16,7 +16,8 @@ namespace bellows::protocol {
 ///
 /// None is lost in a crash: until its parts are on disk, no later save or checkpoint counts, so a
 /// rollback comes by its superstep again. If the disk is slow the job waits, once a few are under
-/// way. If it keeps failing the job is suspended. Only a leaver's deadline comes before a snapshot,
+/// way. If it keeps failing the job is suspended. Nothing comes before a snapshot, not even a
+/// leaver's deadline. One is lost only if the disk spoils its parts after a later save has counted,
 /// and a `snapshot_lost` event then names the file.
 class Snapshotter {
  public:
@@ -43,10 +44,14 @@ class Snapshotter {
   const std::string& trouble() const { return trouble_; }
 
  private:
-  bool is_done_already(Step step) const;
+  std::optional<store::SnapshotMark> last_done() const;
+  bool is_done_already(const wire::Snapshot& snapshot, Step step) const;
+  std::vector<wire::Snapshot> owed_at(const wire::Cursor& cursor) const;
   bool has_room_for(const wire::Cursor& cursor) const;
   bool is_pressed() const;
-  bool keeps_leaver_too_long(const SnapshotMaking& making) const;
+  bool can_replay(Step step) const;
+  bool may_have_leftovers() const;
+  bool is_superseded(const wire::Manifest& manifest) const;
   void look_for_unfinished();
   void take_up(const std::vector<wire::Manifest>& manifests, Step until);
   void publish(Step step);

@@ -49,8 +49,8 @@ void PartWriting::order_changed() {
   const auto& assembly = order.assembly();
   for (int share = 0; share < assembly.shares_size(); ++share) {
     if (assembly.shares(share).node() != context_.self()) continue;
-    wanted.insert(share_id(assembly, share));
-    if (!parts_.contains(share_id(assembly, share))) start_assembling(share);
+    wanted.insert(share_id(order, share));
+    if (!parts_.contains(share_id(order, share))) start_assembling(share);
   }
   for (auto part = parts_.begin(); part != parts_.end();)
     part = wanted.contains(part->first) ? std::next(part) : drop(part);
@@ -192,7 +192,7 @@ void PartWriting::start_writing(Part& part) {
 
 void PartWriting::start_assembling(int share) {
   const auto& assembly = order().assembly();
-  const auto id = share_id(assembly, share);
+  const auto id = share_id(order(), share);
   const auto assembler = std::make_shared<store::Assembler>(
       context_.config().job_disk, assembly.file(),
       grid::Selection(context_.settings().schema(), order().snapshot()),

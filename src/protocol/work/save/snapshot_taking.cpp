@@ -1,6 +1,5 @@
 #include "protocol/work/save/snapshot_taking.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/hash.hpp"
@@ -67,7 +66,6 @@ void SnapshotTaking::fail(std::string error) {
 }
 
 Result<std::vector<store::Copy>> SnapshotTaking::hand_over() {
-  if (taken_.value) std::ranges::sort(*taken_.value, {}, &store::Copy::tile);
   return std::move(taken_);
 }
 
