@@ -132,7 +132,8 @@ def test_a_series_that_is_added_at_the_step_of_an_amendment_is_written(job):
 
 
 def test_a_half_made_one_of_an_earlier_program_is_not_published(job):
-    job.create(1, album(2).command(100))
+    assert job.run(1, album(0).command(1)).wait() == 0
+    job.command("amend", "--", *album(2).command(100))
     (job.path / "snapshots").mkdir()
     (job.path / "snapshots/movie.xdmf").mkdir()  # So that none can be published.
     job.ledger()
@@ -143,7 +144,7 @@ def test_a_half_made_one_of_an_earlier_program_is_not_published(job):
     (job.path / "snapshots/movie.xdmf").rmdir()
     job.command("amend", "--", *album(3).command(3))
     job.node("b")
-    job.digest()
+    assert job.nodes["b"].wait() == 0
     assert_whole_and_right(job.path / "snapshots", 3, 3)
 
 

@@ -245,6 +245,8 @@ inline constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kOutputInLedgerBytes = 512 << 10;
 /// Of abridged `step` and `saved` events that it has refused: some ten thousand saves.
 inline constexpr std::size_t kProgressInLedgerBytes = 64 << 10;
+/// Supersteps in one abridgement. It bounds what one event in the ledger makes a successor write.
+inline constexpr Step kMostStepsAbridged = 100'000;
 /// Nodes stay for so long after the job has ended, if the disk refuses to take word of that.
 inline constexpr Seconds kPatienceAtTheEnd = 10;
 /// Warnings and the like that go into the ledger while the disk refuses them.

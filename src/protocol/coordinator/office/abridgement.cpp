@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
-
-/// Bounds what one event in the ledger can make a successor write.
-constexpr Step kMostSteps = 100'000;
 
 /// The last gets the bytes of all.
 wire::Event step_event(const wire::Event& abridged, Step step) {
@@ -44,7 +43,7 @@ bool extend(wire::Event& abridged, const wire::Event& next) {
   if (next.event() == "saved") {
     abridged.mutable_abridgement()->add_saves(next.step());
   } else if (next.step() == abridged.step() + 1 && next.layout() == abridged.layout() &&
-             next.step() - abridged.abridgement().first_step() < kMostSteps) {
+             next.step() - abridged.abridgement().first_step() < tuning::kMostStepsAbridged) {
     abridged.set_step(next.step());
     abridged.set_halo_bytes(abridged.halo_bytes() + next.halo_bytes());
     abridged.set_follow_bytes(abridged.follow_bytes() + next.follow_bytes());
@@ -61,7 +60,7 @@ std::vector<wire::Event> unabridge(const wire::Event& abridged, const store::Sum
   const auto& abridgement = abridged.abridgement();
   const Step first = abridgement.first_step();
   if (store::microseconds_of(abridged) <= history.microseconds) return {};
-  if (first > abridged.step() || abridged.step() - first >= kMostSteps) return {};
+  if (first > abridged.step() || abridged.step() - first >= tuning::kMostStepsAbridged) return {};
   // Nothing else was logged among them, so if the history has some, it ends with those.
   wire::Event beginning;
   beginning.set_t(abridgement.first_t());
