@@ -6,7 +6,7 @@ published by the new one. A series that the new program added at the amended ste
 **Cause.** The job remembered only the step of its last snapshot, and neither that number nor a half-made snapshot said whose it was.
 
 **Fix.** Every snapshot now carries the number of the amendment that asked for it, and progress is that number and the step. Half-made ones of an earlier program, from
-the amended step on, are deleted. Finished ones beyond that step are moved to `JOB/before-amendment-N`, by `amend`, or if that fails by the next coordinator.
+the amended step on, are deleted. Finished ones beyond that step are moved to `JOB/snapshots/before-amendment.N`, by `amend`, or if that fails by the next coordinator.
 
 **Test.** Three tests in `tests/e2e/test_snapshots.py`, one for each way, and `Snapshots.AnEarlierProgramsAreSetAsideOnceTheAmendmentHoldsWhateverFails`.
 

@@ -116,8 +116,8 @@ def test_a_job_that_is_amended_to_start_afresh_has_only_the_new_programs(job, tm
     shutil.rmtree(job.path / "checkpoints")
     assert "moved 10 of the earlier" in job.command("amend", "--", *album(2).command(4))
     assert job.run(1).wait() == 0
+    kept = contents((job.path / "snapshots/before-amendment.1").rename(tmp_path / "kept"))
     assert contents(job.path / "snapshots") == contents(solo(album(2).command(4), tmp_path / "a"))
-    kept = contents(job.path / "before-amendment-1")
     assert all(kept[path] == older[path] for path in older if path.suffix == ".h5")
 
 

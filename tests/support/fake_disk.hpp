@@ -26,7 +26,8 @@ class FakeDisk final : public store::Disk {
   /// As a server may, which takes every write and then has no room.
   bool refuses_at_sync = false;
   bool refuses_at_close = false;
-  std::function<void(Bytes&)> on_read;  ///< May spoil what a read gives.
+  std::function<void(Bytes&)> on_read;   ///< May spoil what a read gives.
+  std::function<void(Bytes&)> on_write;  ///< Or what an append writes.
 
   /// What might be left after a power cut now. Seed zero loses all that can be lost.
   std::shared_ptr<FakeDisk> after_power_cut(unsigned seed) const {
@@ -178,7 +179,9 @@ class FakeDisk final : public store::Disk {
       throw store::NoRoom("the quota is used up");
     }
 
-    void write(std::string_view bytes) {
+    void write(std::string_view given) {
+      Bytes bytes(given);
+      if (disk_->on_write) disk_->on_write(bytes);
       file_->bytes.resize(std::max(file_->bytes.size(), offset_));
       file_->bytes.replace(offset_, bytes.size(), bytes);
       file_->write_again(offset_, offset_ + bytes.size());

@@ -138,9 +138,10 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
 
 void set_aside_snapshots(const Job& job) try {
   const std::uint32_t amendments = job.settings.amendments();
-  if (const int moved = store::Snapshots(job.disk).set_aside_superseded(amendments)) {
+  const store::Snapshots snapshots(job.disk);
+  if (const int moved = snapshots.set_aside_superseded(amendments)) {
     print_line(fmt::format("moved {} of the earlier program's snapshots to {}/{}", moved, job.name,
-                           store::Snapshots::superseded_folder(amendments)));
+                           snapshots.superseded_folder(amendments)));
   }
 } catch (const Error& error) {
   complain(fmt::format(

@@ -53,7 +53,7 @@ class SegmentWriter final : public HistoryWriter {
   const Summary& inherited() const override { return inherited_; }
 
   void append(std::span<const wire::Event> events, bool sync) override {
-    begin_call();
+    recover();
     if (unsynced_.size() > kMostUnsyncedBytes) make_durable();
     std::vector<std::string> lines;
     for (const wire::Event& event : events) lines.push_back(event_json(event));
@@ -74,7 +74,6 @@ class SegmentWriter final : public HistoryWriter {
     if (!events.empty()) vouch();
     if (sync) make_durable();
     unacknowledged_.clear();
-    is_in_call_ = false;
   }
 
   bool is_deposed() override {
@@ -93,9 +92,8 @@ class SegmentWriter final : public HistoryWriter {
   }
 
   void write_final_status(const wire::JobStatus& status) override {
-    begin_call();
+    recover();
     make_durable();
-    is_in_call_ = false;
     if (is_deposed()) return;
     write_whole(final_status_path(segment_.term), status.SerializeAsString());
   }
@@ -119,22 +117,27 @@ class SegmentWriter final : public HistoryWriter {
 
   void perform(Write write) {
     in_doubt_ = std::move(write);
+    has_failed_ = true;
     file_->append(in_doubt_->bytes);
+    has_failed_ = false;
     if (!settle(length() + in_doubt_->bytes.size()))
       throw Error("{} does not read back as it was written", segment_.path());
   }
 
   void make_durable() {
+    has_failed_ = true;
     file_->sync();
+    has_failed_ = false;
     synced_ += std::exchange(unsynced_, {}).size();
   }
 
-  /// After any failure, the system may have given up all that was not synced. So that is written
-  /// again, in the same place, as readers and successors may have seen it there.
-  void begin_call() {
-    if (!std::exchange(is_in_call_, true)) return;
+  /// After a write or a sync has failed, the system may have given up all that was not synced. So
+  /// that is written again, in the same place, as readers and successors may have seen it there.
+  /// Not after a batch that was only spoilt: this node might then spoil the others too.
+  void recover() {
     // A write that failed may have left nothing, a torn batch that readers skip, or a whole one.
     if (in_doubt_) settle(whole(*job_, segment_.path()).length);
+    if (!has_failed_) return;
     file_->rewind(synced_);
     file_->append(unsynced_);
     const Bytes read = job_->read(segment_.path(), synced_, unsynced_.size());
@@ -143,6 +146,7 @@ class SegmentWriter final : public HistoryWriter {
     };
     if (!std::ranges::equal(unsynced_, read, will_do))
       throw Error("{} does not read back as it was written", segment_.path());
+    has_failed_ = false;
   }
 
   /// Returns whether the write counts. If not, blanks stand for what it left.
@@ -185,7 +189,7 @@ class SegmentWriter final : public HistoryWriter {
   std::unique_ptr<Disk::Writer> file_;
   std::uint64_t synced_;     ///< The file is durable up to here.
   Bytes unsynced_;           ///< The rest of it.
-  bool is_in_call_ = false;  ///< Stays set if that call throws.
+  bool has_failed_ = false;  ///< Set around each write and sync, and so left set if one throws.
   Summary inherited_;
   Summary summary_;
   std::optional<Write> in_doubt_;

@@ -70,7 +70,9 @@ void give_events(std::string_view lines, const HistoryReader::LineHandler& handl
 
 /// Of bytes that belong to no batch. A write that failed leaves some, but is never vouched for.
 bool was_vouched_for(std::string_view bytes) {
-  return bytes.find(kVoucher, bytes.find_first_not_of(kVoucher)) != bytes.npos;
+  constexpr std::size_t kLeastBatchBytes = 64;
+  const std::size_t first = bytes.find_first_not_of(kVoucher);
+  return first != bytes.npos && bytes.find(kVoucher, first + kLeastBatchBytes) != bytes.npos;
 }
 
 /// The offset of the first batch that was whole once, and is not now.

@@ -113,8 +113,9 @@ std::vector<std::string> Snapshots::begun_before(const std::string& next) const 
   return names;
 }
 
-std::string Snapshots::superseded_folder(std::uint32_t amendments) {
-  return fmt::format("before-amendment-{}", amendments);
+/// Among the snapshots, which may be on a disk of their own. No series has a dot in its name.
+std::string Snapshots::superseded_folder(std::uint32_t amendments) const {
+  return fmt::format("{}/before-amendment.{}", folder_, amendments);
 }
 
 void Snapshots::supersede(Step first, std::uint32_t amendments) const {

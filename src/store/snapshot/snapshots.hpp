@@ -45,7 +45,7 @@ class Snapshots {
   /// Once it has had them, moves those files to superseded_folder(), and takes them out of their
   /// movies. It can be called again. Gives how many it has moved.
   int set_aside_superseded(std::uint32_t amendments) const;
-  static std::string superseded_folder(std::uint32_t amendments);
+  std::string superseded_folder(std::uint32_t amendments) const;
 
   /// All in one go, on one thread.
   void write(const wire::Manifest& manifest, const Format& format, const Cells& cells) const;

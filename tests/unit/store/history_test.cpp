@@ -480,5 +480,20 @@ TEST(History, ADamagedFinalStatusIsToldByTheEvents) {
             std::tuple(wire::FAILED, end.why(), 5));
 }
 
+TEST(History, AWriterThatGarblesSpoilsNoEarlierBatch) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  writer->append(supersteps({1}), false);
+  disk->on_write = [](Bytes& bytes) {
+    if (bytes.size() > 20 && bytes[20] != 't') bytes[20] ^= 1;
+  };
+  for (int tried = 0; tried < 3; ++tried)
+    EXPECT_THROW(writer->append(supersteps({2}), true), Error);
+  disk->on_write = nullptr;
+  take_over(disk, 2);
+  EXPECT_EQ(read(disk), one_to(2));
+  EXPECT_THAT(find_damage(*disk), ElementsAre());
+}
+
 }  // namespace
 }  // namespace bellows::store

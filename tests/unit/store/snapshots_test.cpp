@@ -108,7 +108,7 @@ TEST(Snapshots, AnEarlierProgramsAreSetAsideOnceTheAmendmentHoldsWhateverFails) 
     for (const std::string folder : {"", "/slice"}) {
       EXPECT_THAT(frames(*disk, "snapshots" + folder), ElementsAre(10));
       EXPECT_FALSE(disk->size("snapshots" + folder + "/000000000020.h5"));
-      EXPECT_TRUE(disk->size("before-amendment-1" + folder + "/000000000020.h5"));
+      EXPECT_TRUE(disk->size("snapshots/before-amendment.1" + folder + "/000000000020.h5"));
     }
     publish(disk, 20, 1);
     EXPECT_EQ(snapshots.set_aside_superseded(1), 0);
