@@ -8,6 +8,6 @@
 **Fix.** Decisions are never dropped. While the disk fails, each save puts the waiting `step` and `saved` events into the ledger, abridged to first and last step and the saves
 between. A successor writes them out, with evenly spread times. They are still missing, with a warning, if the ledger was away as well, or beyond 100,000 waiting events.
 
-**Test.** `MuchOutput.ACoordinatorThatDiesLeavesThemInTheLedger`, `ACoordinatorThatLeavesHandsOnTheSuperstepsThatTheDiskRefused` and `ADecisionIsLoggedHoweverManyEventsAreWaiting`.
+**Test.** `MuchOutput.ACoordinatorThatDiesLeavesThemInTheLedger`, `ACoordinatorThatLeavesHandsOnTheSuperstepsThatTheDiskRefused` and `ManyEvents.ADecisionIsLoggedHoweverManyEventsAreWaiting`.
 
 **Cost.** While the disk fails, one more write to the ledger for each save, and up to 64 kB more in the record.

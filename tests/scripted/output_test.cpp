@@ -104,15 +104,17 @@ TEST_P(ManyEvents, ADecisionIsLoggedHoweverManyEventsAreWaiting) {
     scenario.settings.set_save_every(0);
     scenario.kernel_s.assign(scenario.workload.engine().tiling().tile_count(), 1e-4);
   };
-  begin(1, 1);
+  begin(1, 3);
   cluster().job_volume()->set_full(true);
   run_until([&] { return node(0).gauges().step > protocol::tuning::kMaxPendingEvents + 1000; });
-  start(1);
-  run_until([&] { return cluster().record().members_size() == 2; });
-  run_for(0.1);
+  for (const int number : {1, 2, 3}) {
+    start(number);
+    run_until([&] { return cluster().record().members_size() == 1 + number; });
+    run_for(0.3);
+  }
   cluster().job_volume()->set_full(false);
   run_for(2);
-  EXPECT_EQ(events("joined").size(), 2);
+  EXPECT_EQ(events("joined").size(), 4);
 }
 
 TEST_P(MuchOutput, TheEndIsWrittenThoughTheDiskRefusesItAtFirst) {

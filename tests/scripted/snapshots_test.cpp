@@ -1,5 +1,7 @@
 // Snapshots that a loss interrupts. The script's own check compares each with a serial run's.
 
+#include <gtest/gtest-spi.h>
+
 #include "script.hpp"
 
 namespace bellows::sim {
@@ -94,10 +96,11 @@ TEST_P(Snapshots, NoneVanishesIfANodeIsLostWhileAnotherIsDueBack) {
 
 TEST_P(Snapshots, AJobThatStopsPublishesNoSuperstepWithoutAllItsSeries) {
   adjust_ = [](Scenario& scenario) {
-    scenario.workload.snapshot_every(6);
+    scenario.workload.snapshot_every(4 + GetParam());  // Some are of the step of a save.
     scenario.workload.snapshot_in_two_series();
   };
   begin(3);
+  run_until([&] { return unfinished().empty(); });
   run_until([&] { return unfinished().size() == 2; });
   set_mounts({.kind = MountHealth::kFailsWrites, .paths = unfinished().at(GetParam() % 2)});
   run_until([&] { return cluster().alive().empty(); });
@@ -116,6 +119,23 @@ TEST_P(Snapshots, OneWhosePartsAreRemovedIsTakenAgainByAReplay) {
   run_for(0.004 * (GetParam() - 1));
   cluster().job_disk().remove("snapshots/" + unfinished().at(0));
   run_until_event("snapshot");
+}
+
+/// A bug that stands: see journal/bugs/snapshot-spoilt-after-a-later-save.md.
+struct SnapshotsExpectedToFail : Snapshots {
+  void TearDown() override { EXPECT_NONFATAL_FAILURE(Script::TearDown(), "was given up"); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
+
+TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
+  begin(3);
+  set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});
+  run_until([&] { return is_one_unfinished(); });
+  run_for(5);
+  cluster().job_disk().remove("snapshots/" + unfinished().at(0));
+  set_mounts({});
+  run_for(10);
 }
 
 }  // namespace
