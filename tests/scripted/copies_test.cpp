@@ -224,6 +224,29 @@ TEST_P(LostChunks, AlsoIfItNeverNotices) {
   lose_chunks(Network::ChunkLoss::kNone);
 }
 
+class UnloggedSave : public Script {};
+INSTANTIATE_TEST_SUITE_P(Seeds, UnloggedSave, ::testing::Range(1, 5));
+
+// The history has supersteps and no save, so the successor has only the copies to go by.
+TEST_P(UnloggedSave, ASickSuccessorWithItsOnlyCopiesStaysUntilItIsWritten) {
+  checks_last_copy_ = true;
+  adjust_ = [](Scenario& scenario) {
+    scenario.fabric.chunk_scale *= 4;
+    scenario.settings.set_save_every(100'000);
+  };
+  begin(1, 3);
+  start(1);
+  run_until_event("switch");
+  fill_disk(200);
+  run_until([&] { return node(1).gauges().saved_step > 1; });
+  start(2);
+  start(3);
+  node(1).ail(Ailment::kHang);
+  run_for(2);
+  node(0).crash();
+  run_for(250);
+}
+
 class NoScratch : public Script {};
 INSTANTIATE_TEST_SUITE_P(Seeds, NoScratch, ::testing::Range(1, 5));
 

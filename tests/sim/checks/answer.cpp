@@ -17,7 +17,13 @@ class AnswerCheck : public Watcher {
       return cluster_.process(member.info().id()).has_crashed();
     };
     const bool is_poisoned = cluster_.machines().front().poison != nullptr;
-    may_fail_ = is_poisoned || (before.members_size() == 1 && is_sick(before.members(0)));
+    // A second node that fails as the first did is the proof of a fault in the program.
+    may_fail_ =
+        is_poisoned || crashes_ > 1 || (before.members_size() == 1 && is_sick(before.members(0)));
+  }
+
+  void on_fault(const Fault& fault) override {
+    if (fault.kind == FaultKind::kKernelCrash) ++crashes_;
   }
 
   void on_event(const wire::Event& event) override {
@@ -57,6 +63,7 @@ class AnswerCheck : public Watcher {
  private:
   Cluster& cluster_;
   bool may_fail_ = false;
+  int crashes_ = 0;
 };
 
 }  // namespace

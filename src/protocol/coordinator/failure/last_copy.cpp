@@ -16,7 +16,10 @@ bool LastCopy::is_at_stake() const {
   if (record.has_restore() && !office_.is_running() &&
       record.restore().source() != wire::Restore::MEMORY)
     return false;
-  return office_.saved_step > 0 && (!office_.is_save_on_disk() || recovery_.has_read_failed());
+  if (office_.saved_step > 0) return !office_.is_save_on_disk() || recovery_.has_read_failed();
+  // A full disk keeps saves out of the history, so a successor may know of one only by its copies.
+  const Step last_listed = office_.is_running() ? 0 : office_.stock.whole_save;
+  return std::max(office_.step_in_memory(), last_listed) > office_.order().checkpoint_step();
 }
 
 const std::set<LastCopy::Holders>& LastCopy::holders() const {
