@@ -247,6 +247,27 @@ TEST_P(UnloggedSave, ASickSuccessorWithItsOnlyCopiesStaysUntilItIsWritten) {
   run_for(250);
 }
 
+class SickCoordinator : public Script {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SickCoordinator, ::testing::Range(1, 5));
+
+TEST_P(SickCoordinator, WithTheOnlyCopiesAndABadMountItLetsAnotherPublishThem) {
+  checks_last_copy_ = true;
+  begin(2, 2);
+  run_for(0.37 * GetParam());
+  machine(0).mount.kind = MountHealth::kFlipsWrites;
+  node(0).ail(Ailment::kCrash);
+  node(1).crash();
+  start(2);
+  start(3);
+  run_for(200);
+  EXPECT_THAT(events("checkpoint"), Not(IsEmpty()));
+  machine(0).mount = {};
+  if (cluster().alive().empty()) {
+    start(2);
+    start(3);
+  }
+}
+
 class NoScratch : public Script {};
 INSTANTIATE_TEST_SUITE_P(Seeds, NoScratch, ::testing::Range(1, 5));
 

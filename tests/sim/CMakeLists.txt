@@ -45,3 +45,6 @@ foreach(seed 254 404 441)
   add_test(NAME sim_late_faces_${seed}
            COMMAND bellows-sim --seed ${seed} --weather calm --nodes 9 --late-faces 0.05)
 endforeach()
+add_test(NAME sim_last_copy
+         COMMAND bellows-sim --seeds 1..300 --weather rough --last-copy --refusals --lasting-full-disk)
+add_test(NAME sim_last_copy_sick COMMAND bellows-sim --seeds 1..100 --weather rough --last-copy --lasting-sickness)

@@ -309,11 +309,13 @@ bool Coordinator::has_business() const {
 void Coordinator::hand_over_if_leaving() {
   const auto& record = office_.draft();
   const auto& self = record.members(0);
-  if (!office_.scribe.has_published_all() || !self.has_deadline() || !detector_.is_idle()) return;
+  const bool is_kept_for_copies = !record.has_restore() && is_to_be_lost(record, context_.self());
+  if (!office_.scribe.has_published_all() || !detector_.is_idle()) return;
+  if (!self.has_deadline() && !is_kept_for_copies) return;
   const bool is_steady = office_.is_running() && !office_.is_ending() && !office_.next_cursor &&
                          office_.has_switched();
   // A successor that holds nothing can join a recovery's barrier only while it takes stock.
-  if ((self.working() || record.has_restore()) && !is_steady) return;
+  if ((self.working() || record.has_restore()) && !is_steady && !is_kept_for_copies) return;
   if (self.working() && !context_.has_passed(demands_.last_made_at() + tuning::kDemandsSettle))
     return;
   const auto* successor = choose_successor(office_);

@@ -124,6 +124,11 @@ bool takes_part(const wire::Layout& layout, NodeId node) {
   return std::ranges::find(layout.nodes(), node) != layout.nodes().end();
 }
 
+bool is_to_be_lost(const wire::Record& record, NodeId node) {
+  const auto* retirement = retirement_of(record, node);
+  return retirement != nullptr && retirement->how() == wire::Retirement::LOSE;
+}
+
 wire::Separation separation(const wire::NodeInfo& a, const wire::NodeInfo& b) {
   if (a.id() == b.id()) return wire::SAME_NODE;
   if (a.host() == b.host()) return wire::SAME_HOST;

@@ -121,6 +121,9 @@ void for_each_move(const wire::Resize& resize, Visit&& visit) {
   }
 }
 
+/// It has been retired with no drain, and stays only while it has the last copy of something.
+bool is_to_be_lost(const wire::Record& record, NodeId node);
+
 wire::Separation separation(const wire::NodeInfo& a, const wire::NodeInfo& b);
 
 /// The old owner of a moving tile, if its copy can stand in for the keeper's: it must be as far

@@ -78,6 +78,11 @@ class Partings {
     return cluster_.now() - span->second.since;
   }
 
+  /// Still, and for long enough that no answer from before can count.
+  bool are_surely_parted(NodeId a, NodeId b) const {
+    return parted_for(a, b) > kSameMoment && spans_.at({a, b}).until == looked_at_;
+  }
+
  private:
   struct Span {
     Seconds since = 0;
@@ -168,7 +173,7 @@ class LastCopyCheck : public Watcher {
     for (const wire::Member& member : record.members()) {
       if (!member.working()) continue;
       const Process& other = cluster_.process(member.info().id());
-      const bool is_heard = other.alive() && !partings_.parted_for(judge, other.id());
+      const bool is_heard = other.alive() && !partings_.are_surely_parted(judge, other.id());
       lead += is_heard ? 1 : -1;
     }
     return lead > 0 || *parted_for >= kLongWait - kJustHealed;

@@ -18,8 +18,13 @@ bool LastCopy::is_at_stake() const {
     return false;
   if (office_.saved_step > 0) return !office_.is_save_on_disk() || recovery_.has_read_failed();
   // A full disk keeps saves out of the history, so a successor may know of one only by its copies.
-  const Step last_listed = office_.is_running() ? 0 : office_.stock.whole_save;
-  return std::max(office_.step_in_memory(), last_listed) > office_.order().checkpoint_step();
+  // No sick node goes before it has seen those.
+  const auto is_sick = [&](const auto& member) {
+    return is_to_be_lost(record, member.info().id());
+  };
+  const bool takes_stock = !record.has_restore() && office_.stock.era != record.era();
+  if (takes_stock && std::ranges::any_of(record.members(), is_sick)) return true;
+  return office_.step_in_memory() > office_.order().checkpoint_step();
 }
 
 const std::set<LastCopy::Holders>& LastCopy::holders() const {

@@ -31,6 +31,7 @@ const wire::Member* choose_successor(const Office& office) {
   const auto& layout = office.draft().layout();
   const bool is_drained = office.is_running() && !takes_part(layout, office.context.self());
   const auto is_fit = [&](const wire::Member& member) {
+    if (is_to_be_lost(office.draft(), member.info().id())) return false;
     if (member.has_deadline()) return is_drained && takes_part(layout, member.info().id());
     return member.working() || !office.is_running();
   };

@@ -269,7 +269,6 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
 void PartWriting::failed(Part& part, const Result<bool>& result) {
   if (part.writer && result.is_damage) forget_damaged_copy(part, result.error);
   if (result.is_unreadable) copies_.distrust(result.error);
-  if (result.is_unreadable && context_.record().restore().packed()) find_unreadable_copies(part);
   const bool is_spoilt = result.is_damage || result.is_unreadable;
   // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
   if (part.writer && order().has_snapshot() && !is_spoilt)
@@ -305,6 +304,7 @@ void PartWriting::find_unreadable_copies(const Part& part) {
 void PartWriting::set_state(Part& part, Report::State state, const std::string& trouble) {
   part.has_ended = state != Report::BUSY && state != Report::SLOW && part.retry_at == kNever;
   if (part.report.state() == state && part.report.trouble() == trouble) return;
+  if (state == Report::SPOILT && context_.record().restore().packed()) find_unreadable_copies(part);
   part.report.set_state(state);
   part.report.set_trouble(trouble);
   report();
