@@ -221,8 +221,12 @@ void Receiver::limit_waiting() {
   }
   const double rate = meter().bytes_per_s();
   const auto bytes = static_cast<double>(transfers_.size() * tile_bytes_);
-  const Seconds limit = std::max({tuning::kLongestWaitForChunk, 2 * context_.failure_timeout(),
-                                  rate > 0 ? 2 * bytes / rate : 0});
+  // On a network that is slow for all, faces leave chunks little room, and supersteps show it.
+  const auto& order = context_.order();
+  const Seconds step_s = std::max(order.step_s(), context_.job_time() - order.cursor().issued_at());
+  const Seconds limit =
+      std::max({tuning::kLongestWaitForChunk, 2 * context_.failure_timeout(),
+                rate > 0 ? 2 * bytes / rate : 0, tuning::kStepsToDoubtCall * step_s});
   for (const auto& [source, purpose] : awaited) {
     const double weight = may_be_held_back(purpose) ? tuning::kWaitWhileHeldBack : 1;
     const Seconds waited = waited_s_[source] += weight * std::min(gap, 3 * interval);

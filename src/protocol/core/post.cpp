@@ -111,6 +111,8 @@ void Post::chunks_lost_from(NodeId node, Seconds since) {
   Losses& losses = chunk_losses_.try_emplace(node, Losses{since}).first->second;
   losses.first = std::min(losses.first, since);
   losses.last = world_.now();
+  // A sender that could not reach this node would have said so. Its silence is its own fault.
+  if (world_.now() > since + failure_timeout_) losses.have_others_come = true;
 }
 
 void Post::chunk_came_from(NodeId node) {
