@@ -48,3 +48,9 @@ endforeach()
 add_test(NAME sim_last_copy
          COMMAND bellows-sim --seeds 1..300 --weather rough --last-copy --refusals --lasting-full-disk)
 add_test(NAME sim_last_copy_sick COMMAND bellows-sim --seeds 1..100 --weather rough --last-copy --lasting-sickness)
+# The first needs the copy of a node that hangs. In the second, a coordinator that nobody can succeed
+# has to publish a checkpoint once its mount has healed.
+foreach(seed 300301 300641)
+  add_test(NAME sim_last_copy_${seed}
+           COMMAND bellows-sim --seed ${seed} --last-copy --weather storm --refusals --lasting-full-disk --sick-nodes)
+endforeach()

@@ -46,6 +46,10 @@ bool LastCopy::is_safe_with(const Stays& stays) const {
   }
   const auto is_left = [&](NodeId node) { return all.contains(node) && stays(node); };
   if (office_.draft().has_restore()) {
+    // Until stock is taken, nobody knows which of that node's copies are good.
+    const auto& flaw = office_.flaw;
+    if (office_.order().has_kept() && flaw.save() == office_.order().kept().id())
+      all.erase(flaw.node());
     return std::ranges::all_of(
         holders(), [&](const Holders& nodes) { return std::ranges::any_of(nodes, is_left); });
   }

@@ -63,6 +63,8 @@ class Office {
     std::uint64_t era = 0;
     Step whole_save = 0;  ///< Zero if there was none.
   } stock;
+  /// The last damage that was found in a kept save.
+  wire::Flaw flaw;
   /// For each tile, who had a copy of the save that this era began from. Empty if none was used.
   std::vector<std::vector<NodeId>> recovered_copies;
   /// Newcomers with a link that fails. They stay, but are given no tiles until it works.

@@ -31,11 +31,11 @@ void Saver::repair(const wire::Cursor& cursor) {
 
 /// The next save mends it, since the node builds on none of its copies any more.
 void Saver::note_flaw(const wire::Flaw& flaw) {
-  if (flaw.save() != office_.order().kept().id() || flaw.save() == flaw_.save()) return;
-  if (flaw.what() != flaw_.what()) {
+  if (flaw.save() != office_.order().kept().id() || flaw.save() == office_.flaw.save()) return;
+  if (flaw.what() != office_.flaw.what()) {
     office_.chronicle.warn("saving again, because of a bad copy on " + flaw.what());
   }
-  flaw_ = flaw;
+  office_.flaw = flaw;
   office_.needs_review = true;
 }
 
@@ -283,7 +283,7 @@ bool Saver::is_due() const {
   const auto& kept = order.kept();
   if (!order.has_kept() || kept.level() < wire::SAVE_WHOLE || has_leavers(kept.layout()))
     return true;
-  if (flaw_.save() == kept.id()) return true;
+  if (office_.flaw.save() == kept.id()) return true;
   return office_.has_outgrown_save() || is_time_for_one();
 }
 

@@ -86,7 +86,6 @@ class Saver {
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
   std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;
-  wire::Flaw flaw_;
 
   SaveBudget budget_{office_};
   bool lacks_room_ = false;

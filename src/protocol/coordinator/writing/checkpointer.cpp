@@ -258,8 +258,9 @@ void Checkpointer::review() {
   } else if (attempt_ && is_left_behind()) {
     lose();
   } else if (attempt_ && !attempt_->error.empty()) {
-    // If the fault is this node's, its successor publishes the checkpoint.
-    if (!triage_.doubts_own_disk()) fail(std::string(attempt_->error));
+    // If the fault is this node's, its successor publishes the checkpoint. There may be none.
+    if (!triage_.doubts_own_disk()) return fail(std::string(attempt_->error));
+    if (office_.context.due(attempt_->retry_at)) attempt_->error.clear();
   } else if (attempt_ && attempt_->manifest.has_cursor()) {
     follow_parts();
   }
@@ -303,6 +304,7 @@ void Checkpointer::publish() {
 void Checkpointer::could_not_publish(const std::string& error) {
   attempt_->is_publishing = false;
   attempt_->error = error;
+  attempt_->retry_at = office_.context.now() + tuning::kLongestRetry;
 }
 
 void Checkpointer::report(Step step, std::optional<Seconds> took) {

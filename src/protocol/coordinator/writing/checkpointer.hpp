@@ -77,6 +77,7 @@ class Checkpointer {
     std::string trouble;
     bool is_publishing = false;
     std::string error;  ///< Of that, until it is known whose fault it was.
+    Seconds retry_at = 0;
   };
 
   bool is_due() const;

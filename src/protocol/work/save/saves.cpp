@@ -378,6 +378,7 @@ void Saves::fill(wire::Tally& tally) const {
   const auto& kept = context_.order().kept();
   if (const auto damage = copies_.damage(kept.step()); kept.id() != 0 && !damage.empty()) {
     tally.mutable_flaw()->set_save(kept.id());
+    tally.mutable_flaw()->set_node(context_.self());
     tally.mutable_flaw()->set_what(on_this_node(damage));
   }
 }
