@@ -65,6 +65,7 @@ struct Pulse {
   bool saves = true;
   /// How long a save takes to cross, behind the halos and the uplinks. Zero if that is not known.
   Seconds save_s = 0;
+  bool is_saving = false;
 };
 
 /// How long draining the leavers will take. Cheap, unlike a plan.

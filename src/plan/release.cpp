@@ -162,6 +162,8 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
     drain.debt_s = pulse.step_s * (1 + burden.costliest - burden.slowdown);
   }
   drain.seeding_s = std::max(burden.most_sent, burden.most_received) / link + hindrance;
+  // A save under way is dropped, but what it has queued at the uplinks crosses before any seed.
+  if (pulse.is_saving && has_racks) drain.seeding_s += bare_save_s / 2;
   if (pulse.saves && burden.survivors > 1) {
     const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);
     drain.saving_s = std::max(most_kept / link + hindrance, pulse.save_s);

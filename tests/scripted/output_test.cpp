@@ -153,7 +153,9 @@ TEST_P(MuchOutput, ASickCoordinatorHandsOnItsLastSaveWithIt) {
   for (const auto& event : cluster().whole_history()) {
     if (event.event() == "step") step = event.step();
     if (event.event() == "saved") saved = event.step();
-    if (event.event() == "coordinator") EXPECT_LE(step, saved + 6);
+    if (event.event() == "coordinator") {
+      EXPECT_LE(step, saved + 6);
+    }
   }
 }
 

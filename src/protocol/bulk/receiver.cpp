@@ -224,9 +224,9 @@ void Receiver::limit_waiting() {
   // On a network that is slow for all, faces leave chunks little room, and supersteps show it.
   const auto& order = context_.order();
   const Seconds step_s = std::max(order.step_s(), context_.job_time() - order.cursor().issued_at());
-  const Seconds limit =
-      std::max({tuning::kLongestWaitForChunk, 2 * context_.failure_timeout(),
-                rate > 0 ? 2 * bytes / rate : 0, tuning::kStepsToDoubtCall * step_s});
+  const Seconds limit = std::max({tuning::kLongestWaitForChunk, 2 * context_.failure_timeout(),
+                                  rate > 0 ? 2 * bytes / rate : 0,
+                                  tuning::kStepsToDoubtCall * std::max(step_s, last_wait_s_)});
   for (const auto& [source, purpose] : awaited) {
     const double weight = may_be_held_back(purpose) ? tuning::kWaitWhileHeldBack : 1;
     const Seconds waited = waited_s_[source] += weight * std::min(gap, 3 * interval);
@@ -253,6 +253,7 @@ void Receiver::receive(NodeId from, const wire::Chunk& chunk) {
   if (!pacer_.arrived(found->first, chunk)) return;
   context_.post().count_chunk(chunk.size());
   context_.post().chunk_came_from(from);
+  last_wait_s_ = waited_s_[from];
   waited_s_.clear();  // The others may only be queued behind it.
   may_start_ = may_start_ || meter().samples() != samples;
   auto& transfer = found->second;

@@ -96,6 +96,7 @@ class Receiver {
   bool may_start_ = false;
   Seconds next_start_ = kNever;
   std::map<NodeId, Seconds> waited_s_;  ///< For granted chunks, since any last came.
+  Seconds last_wait_s_ = 0;  ///< For the last that did, which shows how slow the link is.
   Seconds counted_at_ = context_.now();
 };
 

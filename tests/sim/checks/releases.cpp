@@ -216,7 +216,7 @@ bool is_last_resort(const wire::Record& before, const wire::Record& written) {
            written.written_at() >= member.last_deadline() - kMargin &&
            (now != nullptr ? !now->working() : why == wire::Departure::RELEASED);
   };
-  return written.era() > before.era() && std::ranges::any_of(before.members(), is_let_go);
+  return !written.has_restore() && std::ranges::any_of(before.members(), is_let_go);
 }
 
 std::unique_ptr<Watcher> check_releases(Cluster& cluster, const DrainClock& drains) {

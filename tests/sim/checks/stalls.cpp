@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "protocol/core/view.hpp"
 #include "protocol/member/exit.hpp"
 #include "sim/checks/baseline.hpp"
 #include "sim/checks/checks.hpp"
@@ -37,6 +38,9 @@ class StallCheck : public Watcher {
     if (is_last_resort(before, written) && drains_.soonest() > cluster_.now()) resuming_ = true;
     baseline_.on_record(written);
     if (written.layout().number() != before.layout().number()) on_commit(written);
+    // The job may end before the commit that it stood still for.
+    if (stand_ && !stand_->was_forced && protocol::has_ended(written))
+      stand_->was_forced = is_stall_forced(before);
     for (const wire::Member& member : written.members()) {
       const auto id = member.info().id();
       const auto was =
@@ -127,12 +131,16 @@ class StallCheck : public Watcher {
   }
 
   /// A deadline comes before the 2 s, but only if the two cannot both be kept.
-  void on_commit(const wire::Record& written) {
+  bool is_stall_forced(const wire::Record& written) const {
     const Seconds soonest = drains_.soonest_with(longest_stall_);
-    const bool is_forced = std::ranges::any_of(written.members(), [&](const wire::Member& member) {
+    return std::ranges::any_of(written.members(), [&](const wire::Member& member) {
       const Seconds due = cluster_.now() + member.deadline() - written.written_at();
       return member.working() && member.has_deadline() && due < soonest;
     });
+  }
+
+  void on_commit(const wire::Record& written) {
+    const bool is_forced = is_stall_forced(written);
     if (is_forced) forced_in_.insert(written.layout().number());
     if (stand_ && !stand_->was_forced) stand_->was_forced = is_forced;
     judge_stand();

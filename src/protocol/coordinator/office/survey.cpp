@@ -194,7 +194,8 @@ plan::Pulse Survey::pulse() const {
       .step_s = step_s,
       .step_left_s = std::clamp(step_s - into_step, 0.0, step_s),
       .saves = office_.are_saves_on(),
-      .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size())};
+      .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size()),
+      .is_saving = office_.order().save().replicate()};
 }
 
 bool Survey::has_room_for_saves() const {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "plan/planner.hpp"
@@ -107,6 +108,9 @@ void Deadline::warn(const wire::Member& leaver) {
     if (member.has_deadline() && member.deadline() < leaver.deadline() + office_.last_moments())
       warned_of_.insert(member.info().id());
   }
+  // Signals that were sent together are heard of one by one.
+  const Seconds before = std::exchange(warned_for_, leaver.deadline());
+  if (std::abs(leaver.deadline() - before) < tuning::kQuiet) return;
   auto event = office_.chronicle.event("warning");
   event.set_node(leaver.info().name());
   event.set_deadline(leaver.deadline());

@@ -34,6 +34,7 @@ class Deadline {
   Survey& survey_;
   std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
   std::set<NodeId> warned_of_;
+  Seconds warned_for_ = 0;  ///< The deadline in the last warning.
 };
 
 }  // namespace bellows::protocol
