@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 import pytest
-from harness import GAUNTLET, HEAT, program, wait_until
+from harness import GAUNTLET, HEAT, Job, program, wait_until
 
 NOBODY = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -210,3 +210,10 @@ def test_a_copy_whose_history_is_behind_its_checkpoint_is_refused(running, new_j
     shutil.copytree(job.path / "events", copy.path / "events", dirs_exist_ok=True)
     copy.run(1)
     assert copy.events.wait("rollback")["step"] == step
+
+
+def test_a_disk_too_small_for_the_program_is_called_full(small_disk, tmp_path):
+    folder, resize = small_disk
+    resize("512k")
+    with Job(tmp_path / "logs", folder / "job") as job:
+        assert "No space left" in job.refused("create", "--", *program("heat"), nodes=1)

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
@@ -68,7 +69,10 @@ void check_fit_for_loader(const fs::path& libraries) {
 void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
   std::error_code error;
   fs::create_directories((job / to).parent_path(), error);
+  errno = 0;
   fs::copy_file(from, job / to, fs::copy_options::skip_existing, error);
+  // The library calls any failed write an I/O error.
+  if (error && (errno == ENOSPC || errno == EDQUOT)) error.assign(errno, std::generic_category());
   const fs::perms others_write = fs::perms::group_write | fs::perms::others_write;
   if (!error) fs::permissions(job / to, others_write, fs::perm_options::remove, error);
   if (error) {
