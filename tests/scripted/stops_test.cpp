@@ -77,6 +77,21 @@ struct Stops : Script {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Stops, ::testing::Range(0, 4));
 
+TEST_P(Stops, OneIsNotHeldUpByAWaitForNodes) {
+  adjust_ = [](Scenario& scenario) {
+    const auto& engine = scenario.workload.engine();
+    scenario.memory_bytes = engine.live_bytes(0) * engine.tiling().tile_count() * 3 / 4;
+  };
+  begin(4);
+  suspend();
+  start(GetParam());
+  run_for(5 * kTimeout);
+  ASSERT_EQ(cluster().record().state(), wire::STARTING);
+  suspend();
+  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
+  resume();
+}
+
 // ---- While the disk is full.
 
 TEST_P(Stops, OneForAFaultWaitsUntilItsSaveIsWritten) {
