@@ -14,3 +14,4 @@ begin again, the next has a *standby* for each part: a second node, which holds 
 Its orders carry a copy of the layout. `Writing` and `Order` have new fields.
 
 **Still open.** It begins again if a part's two holders die before a third has the tiles. The last checkpoint of a job that is finishing or stopping still begins again after each loss.
+There was no time to carry that one over too. `OpenBugs.TheLastCheckpointEndsWhateverNodesAreLost` is expected to fail.

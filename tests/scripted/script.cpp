@@ -60,14 +60,24 @@ void Script::begin(int nodes, int spare_machines, int rack_size) {
     start(number);
     run_until_event("joined");
   }
-  run_until_event(nodes > 1 ? "saved" : "step");
+  const wire::Settings& settings = cluster_->scenario().settings;
+  const bool saves = nodes > 1 && (!settings.has_save_every() || settings.save_every() > 0);
+  run_until_event(saves ? "saved" : "step");
 }
 
 void Script::TearDown() {
   cluster_->scenario().workload.end_soon();
   run_until([&] { return cluster_->finished() && cluster_->alive().empty(); });
   if (cluster_->failure().empty()) cluster_->tell(&Watcher::on_end, cluster_->whole_history());
-  EXPECT_EQ(cluster_->failure(), "");
+  const std::string& failure = cluster_->failure();
+  if (!open_bug_) {
+    EXPECT_EQ(failure, "");
+    return;
+  }
+  const std::string page = "journal/bugs/" + open_bug_->page;
+  ASSERT_NE(failure, "") << "This passes now. Take its mark away, and amend " << page;
+  ASSERT_THAT(failure, ::testing::HasSubstr(open_bug_->words)) << "That is not the bug of " << page;
+  GTEST_SKIP() << "Expected to fail (" << page << "): " << failure;
 }
 
 void Script::run_for(Seconds time) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,16 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
   void begin(int nodes, int spare_machines = 0, int rack_size = 0);
   /// Ends the job, and expects the right answer and no broken promise.
   void TearDown() override;
+
+  /// Marks the test of a bug that is still open, by its page in journal/bugs. The test is counted
+  /// as skipped if the first promise that it breaks has `words` in it. Otherwise it fails.
+  void expect_to_fail(std::string page, std::string words) {
+    open_bug_ = OpenBug{std::move(page), std::move(words)};
+  }
+  /// A promise of the test's own. Once one is broken, no more time passes.
+  void require(bool is_kept, const std::string& otherwise) {
+    if (!is_kept) cluster_->fail("{}", otherwise);
+  }
 
   void run_for(Seconds time);
   void run_until(const std::function<bool()>& done);
@@ -61,6 +72,11 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
   std::vector<wire::Reply> releases_;
 
  private:
+  struct OpenBug {
+    std::string page;
+    std::string words;
+  };
+
   void on_event(const wire::Event& event) override { events_.push_back(event); }
   void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) override;
 
@@ -68,6 +84,7 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
   std::unique_ptr<Client> client_;
   std::vector<std::unique_ptr<Watcher>> checks_;
   std::vector<wire::Event> events_;
+  std::optional<OpenBug> open_bug_;
 };
 
 }  // namespace bellows::sim

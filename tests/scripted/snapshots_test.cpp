@@ -1,7 +1,5 @@
 // Snapshots that a loss interrupts. The script's own check compares each with a serial run's.
 
-#include <gtest/gtest-spi.h>
-
 #include "script.hpp"
 
 namespace bellows::sim {
@@ -121,13 +119,11 @@ TEST_P(Snapshots, OneWhosePartsAreRemovedIsTakenAgainByAReplay) {
   run_until_event("snapshot");
 }
 
-/// A bug that stands: see journal/bugs/snapshot-spoilt-after-a-later-save.md.
-struct SnapshotsExpectedToFail : Snapshots {
-  void TearDown() override { EXPECT_NONFATAL_FAILURE(Script::TearDown(), "was given up"); }
-};
+struct SnapshotsExpectedToFail : Snapshots {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
 
 TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten) {
+  expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");
   adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
   begin(3);
   set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});

@@ -67,9 +67,9 @@ class Job:
         assert len(result.stderr.splitlines()) == 1, result.stderr
         return result.stderr
 
-    def spawn(self, verb, *args, env=None, **options):
+    def spawn(self, verb, *args, env=None, launcher=(), **options):
         """Starts a command in the background. `env` is added to the environment."""
-        command = program("bellows", verb, self.path, *flags(options), *args)
+        command = (*launcher, *program("bellows", verb, self.path, *flags(options), *args))
         stem = self.folder / f"{len(self._processes):03}-{verb}-{options.get('name', '')}"
         self._processes.append(Process(command, stem, env and {**os.environ, **env}))
         return self._processes[-1]

@@ -1,0 +1,11 @@
+# At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s
+
+**How it showed.** Each of the 56 survivors must receive its new share twice: once to compute it, and once as the second copy of a save. At 25 Gbit/s that takes 77 s.
+But a deep reclaim was measured at 6.4 to 9.9 Gbit/s a node, at which it needs 165 to 254 s. This is a projection, and has not been run at full size.
+
+**Cause.** Every byte is hashed and encrypted, so a node's processors limit it before its link does: see [the lanes](../lanes.md).
+
+**Still open.** In the simulator, at 9.9 Gbit/s, the leavers go at their deadline, before the survivors have both copies. That is safe only if the save can be written to disk in that time.
+There was no time to make transfers cheaper. Measure your rate with `./run bench bulk`, and ask `bellows estimate` how many nodes can go at once.
+
+**Test.** `tests/known/test_kestrel.py`, which is expected to fail.

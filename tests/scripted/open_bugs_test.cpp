@@ -1,0 +1,200 @@
+// Bugs that are still open. Each test asks for what should happen, and is expected to fail.
+
+#include "timed_script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+class OpenBugs : public TimedScript {
+ protected:
+  /// Supersteps take `step_s`, and tiles cross in no time.
+  void begin_with_supersteps(Seconds step_s, int nodes, int save_every = 1) {
+    adjust_ = [=](Scenario& scenario) {
+      for (Seconds& each : scenario.kernel_s) each *= step_s / 0.5;
+      scenario.fabric.chunk_scale = 1;
+      scenario.settings.set_save_every(save_every);
+    };
+    begin(nodes);
+  }
+
+  void scale_kernels(double factor) {
+    for (Seconds& each : cluster().scenario().kernel_s) each *= factor;
+  }
+
+  bool is_gone(int number) { return machine(number).process == nullptr; }
+  bool goes_well() { return cluster().failure().empty(); }
+
+  void require_release_without_rollback(int first, int last) {
+    reclaim(first, last);
+    require(time_until_gone(first, last) < 120, "a leaver was late");
+    run_until_event("step");
+    require(events("rollback").empty(), "the release cost a rollback");
+  }
+
+  /// As behind a firewall that drops what comes in. They come a few seconds apart.
+  void grant_deaf_nodes(int first, int last) {
+    for (int number = first; number < last; ++number) {
+      for (const Machine& other : cluster().machines()) {
+        if (&other != &machine(number)) cluster().network().cut(other.port, machine(number).port);
+      }
+      start(number);
+      run_for(0.4 * kTimeout);
+    }
+  }
+
+  void suspend() {
+    wire::Request request;
+    request.mutable_suspend();
+    client().ask(request);
+    run_until_event("suspended");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
+
+// ---- Stops and hangs.
+
+TEST_P(OpenBugs, SickNodesThatAreReplacedOneByOneNeverFailTheJob) {
+  expect_to_fail("one-more-sick-node-fails-the-job.md", "no node to spare");
+  constexpr int kSick = 12;
+  begin(4, kSick);
+  for (int number = 0; number < kSick && goes_well(); ++number) {
+    node(number).ail(Ailment::kCrash);
+    run_until([&] { return is_gone(number); });
+    start(4 + number);
+    run_until([&] { return works(4 + number); });
+    run_until_event("saved");
+    run_for(3);
+  }
+}
+
+TEST_P(OpenBugs, ANodeThatIsLostInASuspensionDoesNotResumeTheJob) {
+  expect_to_fail("lost-node-undoes-suspend.md", "went on by itself");
+  begin(4);
+  suspend();
+  // It shows only if the node hears of its loss before it hears of the suspension.
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    run_until([&] { return cluster().alive().empty(); });
+    for (int number = 0; number < 4; ++number) start(number);
+    run_until_event("saved");
+    run_for(0.1 * attempt);
+    if (!goes_well()) return;
+    const Port leader = cluster().process(cluster().record().coordinator()).machine().port;
+    const Port victim = machine(leader == machine(3).port ? 2 : 3).port;
+    cluster().network().cut(victim, leader);
+    suspend();
+    run_for(10 * kTimeout);
+    require(cluster().record().state() == wire::SUSPENDED, "the job went on by itself");
+    cluster().network().mend(victim, leader);
+  }
+  start(0);
+}
+
+TEST_P(OpenBugs, ADrainGoesAroundNewcomersThatCannotBeCalled) {
+  expect_to_fail("firewalled-newcomers-block-drains.md", "cost a rollback");
+  begin(4, 3);
+  grant_deaf_nodes(4, 7);
+  require_release_without_rollback(3, 4);
+}
+
+TEST_P(OpenBugs, ARecoveryGoesAroundNewcomersThatCannotBeCalled) {
+  expect_to_fail("firewalled-newcomers-block-drains.md", "not recovered");
+  begin(4, 3);
+  grant_deaf_nodes(4, 7);
+  for (const int number : {0, 1}) node(number).crash();
+  run_for(200);
+  require(!events("rollback").empty(), "the job has not recovered");
+}
+
+TEST_P(OpenBugs, TheLastCheckpointEndsWhateverNodesAreLost) {
+  expect_to_fail("rollbacks-restarted-the-checkpoint.md", "not finished");
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_failure_timeout_s(15);
+    scenario.part_s = 12;
+  };
+  begin(16);
+  cluster().scenario().workload.end_soon();
+  for (int victim = 15; victim > 5 && !cluster().finished(); --victim) {
+    run_for(9);
+    if (!is_gone(victim)) node(victim).crash();
+  }
+  require(cluster().finished(), "not finished in 90 s, where a checkpoint takes 12");
+}
+
+// ---- Releases.
+
+TEST_P(OpenBugs, ADeepShrinkNeedsNoRollback) {
+  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
+  begin_with_supersteps(10, 16);
+  require_release_without_rollback(2, 16);
+}
+
+TEST_P(OpenBugs, AShrinkWithLongSuperstepsNeedsNoRollback) {
+  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
+  begin_with_supersteps(30, 6);
+  run_until_event("step");
+  run_for(1);
+  require_release_without_rollback(2, 6);
+}
+
+TEST_P(OpenBugs, AShrinkJustAfterSuperstepsHaveGrownDearerNeedsNoRollback) {
+  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
+  begin_with_supersteps(3, 6);
+  run_until([&] { return events("step").size() == 3; });
+  scale_kernels(3);
+  run_until_event("step");
+  run_for(1);
+  require_release_without_rollback(2, 6);
+}
+
+// The nodes are running ahead of the barrier when supersteps go from milliseconds to 40 s.
+TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
+  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload::without_reductions(16);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.settings.clear_save_every();
+    scenario.kernel_s.assign(scenario.workload.engine().tiling().tile_count(), 4e-4);
+    scenario.fabric.latency = 1e-4;
+    scenario.fabric.chunk_scale = 1;
+  };
+  begin(4);
+  run_for(1);
+  std::ranges::fill(cluster().scenario().kernel_s, 10);
+  run_for(2);
+  require_release_without_rollback(3, 4);
+}
+
+TEST_P(OpenBugs, AJobWithoutSavesGivesNodesBackThoughSuperstepsAreLong) {
+  expect_to_fail("some-releases-have-no-last-resort.md", "was late");
+  begin_with_supersteps(60, 4, 0);
+  reclaim(2, 4);
+  require(time_until_gone(2, 4) < 120, "a leaver was late");
+}
+
+TEST_P(OpenBugs, LeaversThatShareASaveGoOnTimeWithoutALedger) {
+  expect_to_fail("some-releases-have-no-last-resort.md", "was late");
+  begin(4);
+  take_ledger_away(200);
+  reclaim(1, 4);
+  require(time_until_gone(1, 4) < 120, "a leaver was late");
+}
+
+// ---- Reports.
+
+TEST_P(OpenBugs, ANodeThatIsRestartedIsLostBeforeItJoins) {
+  expect_to_fail("history-loses-a-living-node.md", "as lost");
+  begin(3);
+  for (Process* process : cluster().alive()) process->crash();
+  for (int number = 0; number < 3; ++number) start(number);
+  run_until_event("rollback");
+  run_for(3 * kTimeout);
+  std::map<std::string, std::string> last;
+  for (const auto& event : cluster().whole_history()) {
+    if (event.event() == "joined" || event.event() == "lost") last[event.node()] = event.event();
+  }
+  for (const auto& [name, kind] : last)
+    require(kind == "joined", "the history has " + name + " as lost");
+}
+
+}  // namespace
+}  // namespace bellows::sim
