@@ -9,4 +9,4 @@
 **Still open.** Saves still stop until the disk has room. Nothing that was reported is lost by that, but the work since the last save is at risk, and after such a release the save has one copy.
 A second node would have to hold the waiting output with the save. There was no time to try that.
 
-**Test.** `LastCopy.ALeaverGoesOnTimeThoughOutputHoldsSavesUp`.
+**Test.** `LastCopy.ALeaverGoesOnTimeThoughOutputHoldsSavesUp`. `LastCopyExpectedToFail.SavesGoOnWhileOutputWaitsForAFullDisk` shows what stands.

@@ -1,5 +1,7 @@
 // No decision of the job's own takes the last copy of a saved tile, and nothing starves saves.
 
+#include <gtest/gtest-spi.h>
+
 #include "script.hpp"
 
 namespace bellows::sim {
@@ -237,6 +239,24 @@ TEST_P(LastCopy, ALeaverGoesOnTimeThoughOutputHoldsSavesUp) {
 }
 
 // ---- Saves go on.
+
+/// A bug that stands: see journal/bugs/output-on-a-full-disk-stops-saves.md.
+struct LastCopyExpectedToFail : LastCopy {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LastCopyExpectedToFail, ::testing::Values(0));
+
+TEST_P(LastCopyExpectedToFail, SavesGoOnWhileOutputWaitsForAFullDisk) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(64 << 10); };
+  begin(4);
+  fill_disk(40);
+  run_for(15);
+  const auto [step, kept] = std::pair(node(0).gauges().step, node(0).copies().inventory());
+  run_for(20);
+  ASSERT_GT(node(0).gauges().step, step + 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(node(0).copies().inventory().kept_step(), kept.kept_step()),
+                          "kept_step");
+  run_for(10);
+  EXPECT_GT(saved_step(), step);
+}
 
 TEST_P(LastCopy, SavesAndCheckpointsGoOnWhileTheLedgerHoldsUpARelease) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(5); };
