@@ -7,7 +7,7 @@ though every tile of its had a copy elsewhere.
 
 **Fix.** Each node holds its deadline on its own clock. At the deadline it exits with 1 if each saved copy that it holds is on disk, or on a
 second node that stays. It asks those nodes itself for the last 3 s, because without a ledger two leavers would each count on the other. If
-it hears nobody at all, in a job of three or more, it goes by the last order that it heard. Otherwise it stays, and says why.
+it hears nobody at all, not even the ledger, in a job of three or more, it goes by the last order that it heard. Otherwise it stays, and says why.
 
 **Test.** `tests/scripted/exits_test.cpp`. The simulator checks that no node leaves so before its deadline, nor in calm weather when its
 drain could have been on time.

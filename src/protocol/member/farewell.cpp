@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace bellows::protocol {
 
@@ -15,6 +16,7 @@ std::optional<std::string> Farewell::reason_to_stay(const wire::Inventory& held)
   if (holders.contains(0)) return "it may have the last copy of a saved tile";
   if (holders.empty()) return std::nullopt;
   ask(holders);
+  if (has_heard_nobody(context_.now() - tuning::kProbePatience)) ask_ledger();
   const bool hears_nobody = is_cut_off();
   for (const NodeId holder : holders) {
     if (auto doubt = doubt_about(holder, hears_nobody)) return doubt;
@@ -88,15 +90,41 @@ void Farewell::ask(std::set<NodeId> nodes) {
   }
 }
 
-/// With one other node there is no telling whether this one is cut off, or that one is dead.
+void Farewell::ask_ledger() {
+  if (std::exchange(is_asking_ledger_, true)) return;
+  context_.world().read_ledger(tasks_.guard([this](const std::optional<LedgerEntry>& entry) {
+    is_asking_ledger_ = false;
+    if (entry) ledger_answered_at_ = context_.now();
+  }));
+}
+
+bool Farewell::has_heard_nobody(Seconds since) const {
+  if (since < std::max(asking_since_, contacts_.running_since())) return false;
+  return std::ranges::none_of(context_.record().members(), [&](const wire::Member& member) {
+    return contacts_.heard_at(member.info().id()) >= since;
+  });
+}
+
+/// They are one node, or share a host or a rack that is not this node's.
+bool Farewell::could_all_others_fail_as_one() const {
+  const auto& own = context_.config().info;
+  std::set<std::string> hosts;
+  std::set<std::string> racks;
+  for (const auto& member : context_.record().members()) {
+    if (member.info().id() == context_.self()) continue;
+    hosts.insert(member.info().host());
+    racks.insert(member.info().rack());
+  }
+  return context_.record().members_size() <= 2 ||
+         (hosts.size() == 1 && !hosts.contains(own.host())) ||
+         (racks.size() == 1 && !racks.contains(own.rack()));
+}
+
+/// Only if nothing but a fault of its own link would explain the silence. A node that reaches the
+/// ledger will read there that it has been counted as lost, if the others can do without it.
 bool Farewell::is_cut_off() const {
   const Seconds since = context_.now() - tuning::kFarewell + tuning::kProbePatience;
-  if (since < std::max(asking_since_, contacts_.running_since())) return false;
-  const auto& members = context_.record().members();
-  const auto is_heard = [&](const wire::Member& member) {
-    return contacts_.heard_at(member.info().id()) >= since;
-  };
-  return members.size() > 2 && std::ranges::none_of(members, is_heard);
+  return has_heard_nobody(since) && ledger_answered_at_ < since && !could_all_others_fail_as_one();
 }
 
 }  // namespace bellows::protocol

@@ -243,7 +243,10 @@ std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds sin
 
 void Detector::evict_the_sick() {
   resign_if_cut_from_ledger();
+  // A recovery waits for the ledger anyway, and the other holders may be gone when it is back.
+  const bool must_wait = office_.scribe.is_ledger_away() && !office_.is_running();
   for (const auto& retirement : overdue_retirements(office_)) {
+    if (must_wait && retirement.id() != office_.context.self()) continue;
     if (!may_put_out(retirement.id())) continue;
     if (retirement.id() == office_.context.self()) {
       stand_down(retirement);
@@ -300,7 +303,8 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   const bool is_retired = retirement_of(office_.draft(), node) != nullptr;
   const bool may_rejoin = is_set_aside(office_.draft(), node);
   office_.changes.announce(may_rejoin ? "set_aside" : "lost", member.info().name(), why);
-  if (recovery_.can_do_without(member)) {
+  const bool is_needed = !recovery_.can_do_without(member);
+  if (!is_needed) {
     if (checkpointer_.is_written_by(node)) checkpointer_.abandon();
   } else {
     if (contacts_.is_gone(node) || contacts_.is_overdue(contacts_.heard_at(node)))
@@ -309,7 +313,8 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   }
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;
   if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
-  if (!contacts_.is_gone(node) && !is_retired) verdicts_.push_back({member, office_.context.now()});
+  if (!contacts_.is_gone(node) && (!is_retired || is_needed))
+    verdicts_.push_back({member, office_.context.now()});
   office_.changes.remove(node, how);
 }
 
@@ -320,7 +325,7 @@ bool Detector::review(const Verdict& verdict) {
   if (is_replaced || office_.scribe.is_lost(info.id())) return true;
   if (!office_.context.due(verdict.at + office_.context.failure_timeout() / 2)) return false;
   const auto is_its_loss = [&](const wire::Event& event) {
-    return event.event() == "lost" && event.node() == info.name();
+    return (event.event() == "lost" || event.event() == "set_aside") && event.node() == info.name();
   };
   if (!office_.scribe.retract(is_its_loss)) return false;
   office_.changes.reinstate(verdict.member);
