@@ -4,12 +4,14 @@
 
 **Cause.** A successor replays only the iteration under way, which such a variable seldom changes. Check mode ran the loop twice on the one variable, and saw it only if the end fell on the second run.
 
-**Fix.** Each process remembers the first iteration that it decided. Once it has taken over or rolled back, it decides that again: after 1, 2, 4, 8... decisions, and always before the job may end.
-By then the variable has moved on, the decision differs, and the job stops. A process that makes every decision once replays nothing: its answer is right, and a replay would itself move the variable.
+**Fix.** Once a process has taken over or rolled back, it runs each iteration of the loop's own code a second time, which catches a private counter when it first matters.
+It also runs the first iteration that it saw again: after 1, 2, 4, 8... iterations, and always before the job may end. By then the variable has moved on, the course differs, and the job stops.
+A process that makes every decision once replays nothing: its answer is right, and a replay would itself move the variable.
 
-**Still open.** A job does not compare the lines that the loop emits, and misses a private counter that matters only once in many iterations. Check mode finds both, by making every decision twice.
-A job could do that too once it is interrupted, at twice the loop's time and with all that it prints doubled; that has not been tried. The last test of `tests/e2e/test_slips.py` is expected to fail.
+**Still open.** A counter is missed if the job ends before the new process has counted far enough for it to matter: nothing in that process differs from a pure loop, and only running every past iteration again would show it.
+Emitted lines are not compared, as that would stop loops that report timings. Check mode finds both. `CountingLoop.IsStillMissed...` expects both to fail.
 
-**Test.** `TimeLoop.ABodyThatKeepsItsOwnTime...`, and `own-count` in `tests/e2e/test_slips.py`.
+**Test.** `TimeLoop.ABodyThatKeepsItsOwnTime...` and `CountingLoop.IsCaught...`; `own-count` and `own-rare-count` in `tests/e2e/test_slips.py`.
 
-**Cost.** One iteration of the loop's own code is run some twenty more times in a million decisions.
+**Cost.** After a resume, a rollback or a change of coordinator, the loop's own code takes twice its time, and about 16 µs more for each iteration. What it prints or logs by itself then appears twice; what it emits does not.
+A loop that ends by a clock or a stop file, which was never allowed, then stops the job in doubt.

@@ -88,17 +88,26 @@ bool LoopRun::replay(Step last, bool exactly) {
   return true;
 }
 
-void LoopRun::advance(const Partial& total) {
+void LoopRun::advance(const Partial& total, AtReturn at_return) {
   BELLOWS_CHECK(decision_.phase.has_value());
   record_results(definition_, definition_.phases[*decision_.phase].reductions, step + 1, total,
                  trail_);
   std::vector<std::string> output(trail_.opening().begin(), trail_.opening().end());
   trail_.clear_opening();
   std::ranges::move(total.lines(), std::back_inserter(output));
+  at_return_ = std::move(at_return);
   fiber_.resume();
+  at_return_ = nullptr;
   conclude();
   decision_.output.insert(decision_.output.begin(), std::make_move_iterator(output.begin()),
                           std::make_move_iterator(output.end()));
+}
+
+std::optional<std::uint64_t> LoopRun::end_iteration(const Partial& total) {
+  std::optional<std::uint64_t> course;
+  is_last_iteration_ = true;
+  advance(total, [&](std::uint64_t its_course) { course = its_course; });
+  return course;
 }
 
 Decision LoopRun::take_decision() {
@@ -151,6 +160,15 @@ void LoopRun::iterate() {
 }
 
 bool LoopRun::run_body() {
+  const bool goes_on = call_body();
+  if (const AtReturn at_return = std::exchange(at_return_, nullptr)) {
+    const std::uint64_t next = goes_on ? std::uint64_t{planned.id} + 1 : 0;
+    at_return(hash_bytes(globals, phases_hash_ + 31 * globals_hash_ + next));
+  }
+  return goes_on && !is_last_iteration_;
+}
+
+bool LoopRun::call_body() {
   const FloatModeGuard float_mode;
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 #include <string_view>
 
 #include "base/fiber.hpp"
@@ -28,8 +30,16 @@ class LoopRun final : private LoopContext {
   /// globals.
   bool replay(Step last, bool exactly);
 
-  /// The superstep that was decided on is done, with these totals.
-  void advance(const Partial& total);
+  /// Is given a hash of the course of an iteration that has just ended, and of all that it leaves.
+  using AtReturn = std::function<void(std::uint64_t course)>;
+
+  /// The superstep that was decided on is done, with these totals. If the body then returns,
+  /// `at_return` is called before another iteration begins.
+  void advance(const Partial& total, AtReturn at_return);
+
+  /// The same, but it begins no other iteration, which would have to be abandoned. Gives the
+  /// course, or nothing if the body did not return. The run is of no use afterwards.
+  std::optional<std::uint64_t> end_iteration(const Partial& total);
 
   Step last_step() const { return step; }
   const Decision& decision() const { return decision_; }
@@ -52,6 +62,7 @@ class LoopRun final : private LoopContext {
 
   void iterate();
   bool run_body();
+  bool call_body();
   void begin_iteration();
   void run_superstep(std::uint32_t phase, std::string_view after_globals);
   void take_results();
@@ -64,6 +75,8 @@ class LoopRun final : private LoopContext {
   Step replay_until_ = 0;
   bool must_be_exact_ = false;
   bool has_strayed_ = false;
+  bool is_last_iteration_ = false;
+  AtReturn at_return_;
   std::uint64_t phases_hash_ = 0;
   std::uint64_t globals_hash_ = 0;
   int regions_around_ = 0;  ///< OpenMP's, outside the body.

@@ -24,12 +24,6 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
          run.decision().globals == globals;
 }
 
-Error contradiction() {
-  return impurity(
-      "it decided otherwise when an iteration was run again, so it keeps a variable of its own "
-      "between iterations: keep that in the globals");
-}
-
 }  // namespace
 
 bool is_same_course(const Decision& one, const Decision& other) {
@@ -51,7 +45,7 @@ struct TimeLoop::Precedent {
   Bytes globals;
   Bytes trail;
   Partial total;
-  Decision decision;
+  std::uint64_t course = 0;
 };
 
 TimeLoop::~TimeLoop() {
@@ -87,59 +81,58 @@ Decision TimeLoop::begin(const Partial& start) const {
 Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globals,
                           std::string_view trail, const Partial& total) const {
   return run_user_code(call(step), [&] {
-    if (has_contradicted_itself_) throw contradiction();
+    if (has_contradicted_itself_) give_up();
+    const Question question{step, phase, globals, trail, total};
     std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
     if (!run || !is_at(*run, step - 1, phase, globals) || run->decision().trail != trail) {
-      run.reset();
       is_interrupted_ = true;
+      run.reset();
+      run = replay(question);
     }
-    const Question question{step, phase, globals, trail, total};
-    Decision decision = answer(question, run);
-    remember(question, decision);
-    if (is_interrupted_) check_precedent(decision);
-    if (decision.phase) delete kept_.exchange(run.release());
+    run->advance(total, [&](std::uint64_t course) { check_iteration(question, course); });
+    Decision decision = keep(std::move(run));
+    if (!decision.phase && is_interrupted_) check_precedent();
     return decision;
   });
 }
 
-/// Goes on with `run`, or if that is null, replays a new one.
-Decision TimeLoop::answer(const Question& question, std::unique_ptr<LoopRun>& run) const {
+std::unique_ptr<LoopRun> TimeLoop::replay(const Question& question) const {
   const auto& [step, phase, globals, trail, total] = question;
-  if (!run) {
-    run = std::make_unique<LoopRun>(definition_, globals, parse(trail));
-    if (!run->replay(step - 1, false) || !is_at(*run, step - 1, phase, globals)) {
-      has_contradicted_itself_ = true;
-      throw contradiction();
-    }
-  }
-  run->advance(total);
-  return run->take_decision();
+  auto run = std::make_unique<LoopRun>(definition_, globals, parse(trail));
+  if (!run->replay(step - 1, false) || !is_at(*run, step - 1, phase, globals)) give_up();
+  return run;
 }
 
-void TimeLoop::remember(const Question& question, const Decision& decision) const {
+void TimeLoop::check_iteration(const Question& question, std::uint64_t course) const {
+  remember(question, course);
+  if (!is_interrupted_) return;
+  expect(question, course);
+  if (std::has_single_bit(++iterations_checked_)) check_precedent();
+}
+
+void TimeLoop::remember(const Question& question, std::uint64_t course) const {
   if (precedent_ != nullptr) return;
   const auto& [step, phase, globals, trail, total] = question;
-  if (decision.phase && parse(decision.trail).iteration() == parse(trail).iteration()) return;
   auto first = std::make_unique<const Precedent>(
-      Precedent{step,
-                phase,
-                Bytes(globals),
-                Bytes(trail),
-                total,
-                {.phase = decision.phase, .globals = decision.globals, .trail = decision.trail}});
+      Precedent{step, phase, Bytes(globals), Bytes(trail), total, course});
   const Precedent* none = nullptr;
   if (precedent_.compare_exchange_strong(none, first.get())) std::ignore = first.release();
 }
 
-void TimeLoop::check_precedent(const Decision& decision) const {
-  const Precedent* const first = precedent_;
-  if (first == nullptr || (decision.phase && !std::has_single_bit(++decisions_since_))) return;
-  std::unique_ptr<LoopRun> run;
-  const Decision again =
-      answer({first->step, first->phase, first->globals, first->trail, first->total}, run);
-  if (is_same_course(again, first->decision)) return;
+void TimeLoop::check_precedent() const {
+  if (const Precedent* const first = precedent_)
+    expect({first->step, first->phase, first->globals, first->trail, first->total}, first->course);
+}
+
+void TimeLoop::expect(const Question& question, std::uint64_t course) const {
+  if (replay(question)->end_iteration(question.total) != course) give_up();
+}
+
+void TimeLoop::give_up() const {
   has_contradicted_itself_ = true;
-  throw contradiction();
+  throw impurity(
+      "it decided otherwise when an iteration was run again, so it looks at a clock or a file, or "
+      "keeps a variable of its own between iterations: keep that in the globals");
 }
 
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {

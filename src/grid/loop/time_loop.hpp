@@ -20,8 +20,9 @@ bool is_same_course(const Decision& one, const Decision& other);
 /// Engine for the calls. Thread-safe.
 ///
 /// A body that keeps a variable of its own between iterations is right only in a process that makes
-/// each decision once. In any other, an early decision is made again now and then, and always
-/// before the job may end. If that comes out otherwise, this throws a slip from then on.
+/// each decision once. In any other, each iteration is run a second time, and an early one now and
+/// then, and always before the job may end. If one comes out otherwise, this throws a slip from
+/// then on. They are run between iterations, since the body may use such a variable within one.
 class TimeLoop {
  public:
   /// The definition must outlive this.
@@ -39,18 +40,21 @@ class TimeLoop {
   struct Question;
   struct Precedent;
 
-  Decision answer(const Question& question, std::unique_ptr<LoopRun>& run) const;
-  void remember(const Question& question, const Decision& decision) const;
-  void check_precedent(const Decision& decision) const;
+  std::unique_ptr<LoopRun> replay(const Question& question) const;
+  void check_iteration(const Question& question, std::uint64_t course) const;
+  void remember(const Question& question, std::uint64_t course) const;
+  void check_precedent() const;
+  void expect(const Question& question, std::uint64_t course) const;
+  [[noreturn]] void give_up() const;
   Decision keep(std::unique_ptr<LoopRun> run) const;
 
   const Definition& definition_;
   mutable std::atomic<LoopRun*> kept_ = nullptr;  ///< Owned. A caller takes it out to use it.
-  /// Owned, and set once: the first decision here that ended an iteration.
+  /// Owned, and set once: the first iteration that ended here.
   mutable std::atomic<const Precedent*> precedent_ = nullptr;
   mutable std::atomic<bool> has_begun_ = false;
   mutable std::atomic<bool> is_interrupted_ = definition_.is_in_check_mode;
-  mutable std::atomic<std::uint64_t> decisions_since_ = 0;
+  mutable std::atomic<std::uint64_t> iterations_checked_ = 0;
   mutable std::atomic<bool> has_contradicted_itself_ = false;
 };
 
