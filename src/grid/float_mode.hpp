@@ -33,4 +33,16 @@ class FloatModeGuard {
   femode_t mode_{};
 };
 
+/// As FloatModeGuard, but with no traps. What is raised meanwhile is forgotten.
+class TraplessGuard {
+ public:
+  TraplessGuard() { feholdexcept(&environment_); }
+  ~TraplessGuard() { fesetenv(&environment_); }
+  TraplessGuard(const TraplessGuard&) = delete;
+  TraplessGuard& operator=(const TraplessGuard&) = delete;
+
+ private:
+  fenv_t environment_{};
+};
+
 }  // namespace bellows::grid

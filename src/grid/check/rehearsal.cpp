@@ -288,7 +288,7 @@ Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) {
 }
 
 Rehearsal::Outcome Rehearsal::run() {
-  const FloatModeGuard float_mode;
+  const TraplessGuard float_mode;  // A correct kernel may compute with poison, and throw that away.
   fill_edges(definition_, halos_, *this);
   phase_.kernel(*this);
   Outcome outcome{{"its output", output_}};

@@ -1,7 +1,9 @@
 #include "node/spot_checks.hpp"
 
 #include <algorithm>
+#include <cfenv>
 
+#include "grid/float_mode.hpp"
 #include "programs/gauntlet.hpp"
 #include "support/programs.hpp"
 
@@ -235,6 +237,16 @@ TEST_F(SpotChecks, TakeLittleMoreMemoryThanAFlatTile) {
   });
   run(repeated(program, 1), {1024, 1024, 1});
   EXPECT_EQ(most_planes, 3);
+}
+
+TEST_F(SpotChecks, SpringNoTrapWithWhatAKernelThrowsAway) {
+  const auto whole_array = [](auto&, auto in, Index i, Index j) {
+    [[maybe_unused]] const volatile bool unused = in.at(i, j + 1)[1] * 8 < 1;
+    return in(i, j);
+  };
+  program_traps = FE_INVALID | FE_OVERFLOW;
+  EXPECT_NO_THROW(late_phase<double>({1}, whole_array)());
+  program_traps = 0;
 }
 
 TEST_F(SpotChecks, DoNotBlameAKernelThatCountsOnItsStrides) {
