@@ -16,9 +16,11 @@ namespace bellows {
 namespace detail {
 
 template <class T>
-void combine(Combine how, T& partial, T value) {
+constexpr void combine(Combine how, T& partial, T value) {
   if (how == Combine::kSum) {
-    partial += value;
+    // Integers wrap, which is defined only for unsigned ones.
+    using Sum = std::conditional_t<std::is_integral_v<T>, std::uint64_t, T>;
+    partial = static_cast<T>(static_cast<Sum>(partial) + static_cast<Sum>(value));
   } else if (how == Combine::kMin ? value < partial : value > partial) {
     partial = value;
   } else if (std::isnan(value)) {

@@ -11,7 +11,7 @@ its last iteration as it was.
 
 **Still open.** Two reductions of the very same kind, swapped both where they are declared and in `reduces()`, leave every
 declaration as it was. That cannot be told from a new program that means to use the results the other way round, which `amend`
-exists to allow. It would take names for reductions.
+exists to allow. It would take names for reductions. `Amending.StillMistakes...` expects that to fail.
 
 **Test.** `Amending.NeverGivesOneReductionsResultForAnothers`, in `tests/unit/grid/loop_test.cpp`.
 

@@ -1,6 +1,7 @@
 // The time loop: straight-line code that any node can take over at any superstep.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <cfenv>
 #include <memory>
@@ -223,6 +224,79 @@ TEST_F(TimeLoop, ABodyThatKeepsItsOwnTimeFinishesOnlyIfItIsNeverInterrupted) {
   EXPECT_THAT([&] { rolled_back.finish(); }, caught);
 }
 
+TEST_F(TimeLoop, ABodyMayUseAVariableOfItsProcessWithinAnIteration) {
+  const auto fresh_process = [this] {
+    return engine([this, scratch = std::make_shared<std::uint64_t>()](auto& loop) {
+      *scratch = loop.iteration();
+      loop.run(measure).run(measure);
+      loop.globals().rounds += *scratch;
+      return loop.iteration() < 20;
+    });
+  };
+  Job job(fresh_process());
+  while (job.step < 7) job.advance();
+  job.engine = fresh_process();
+  job.finish();
+  EXPECT_EQ(job.globals().rounds, 20 * 21 / 2);
+}
+
+// A body in C or Fortran leaks what it has allocated if it is abandoned.
+TEST_F(TimeLoop, NoIterationIsAbandonedForACheck) {
+  int unfinished = 0;
+  const Body body = [&](auto& loop) {
+    ++unfinished;
+    loop.run(measure);
+    --unfinished;
+    return loop.iteration() < 20;
+  };
+  Job job(engine(body));
+  job.engine = engine(body);
+  job.finish();
+  EXPECT_EQ(unfinished, 1);
+}
+
+/// Its body does something more in its process's 30th iteration, and emits its count.
+class CountingLoop : public TimeLoop {
+ protected:
+  std::shared_ptr<const Engine> fresh_process(Step last) {
+    return engine([=, this, count = std::make_shared<int>(0)](auto& loop) {
+      loop.run(measure);
+      if (++*count == 30) ++loop.globals().rounds;
+      loop.emit(std::to_string(*count));
+      return loop.step() < last;
+    });
+  }
+
+  /// Whether a job that changes its coordinator either stops, or ends as an undisturbed one does.
+  bool is_right_or_stops(Step handover, Step last, const auto& result_of) try {
+    Job steady(fresh_process(last));
+    steady.finish();
+    Job job(fresh_process(last));
+    while (job.step < handover) job.advance();
+    job.engine = fresh_process(last);
+    job.finish();
+    return result_of(job) == result_of(steady);
+  } catch (const Error& error) {
+    return std::string_view(error.what()).ends_with("in doubt");
+  }
+};
+
+TEST_F(CountingLoop, IsCaughtWhenItsCountFirstMatters) {
+  for (Step handover = 31; handover < 35; ++handover) {
+    EXPECT_TRUE(
+        is_right_or_stops(handover, 100, [](const Job& job) { return job.globals().rounds; }));
+  }
+}
+
+// Both are expected to fail: see journal/bugs/the-loop-kept-its-own-time.md.
+TEST_F(CountingLoop, IsStillMissedIfTheJobEndsSoonerOrOnlyItsOutputDiffers) {
+  const bool has_globals =
+      is_right_or_stops(28, 32, [](const Job& job) { return job.globals().rounds; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_globals), "has_globals");
+  const bool has_output = is_right_or_stops(5, 9, [](const Job& job) { return job.output; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_output), "has_output");
+}
+
 TEST_F(TimeLoop, MistakesAreNamed) {
   const auto running = [this](const Body& body) {
     return [=, this] { Job(engine(body)).finish(); };
@@ -295,6 +369,25 @@ TEST(Amending, NeverGivesOneReductionsResultForAnothers) {
     const Decision next = swapped->take_over(2, run.decision().globals, run.decision().trail);
     EXPECT_EQ(detail::from_bytes<double>(next.globals), 7);
   }
+}
+
+// Expected to fail: see journal/bugs/amend-swapped-reductions.md.
+TEST(Amending, StillMistakesReductionsThatAreAlikeInAllButTheirUse) {
+  SerialRun run(differing(true, false, true, 2));
+  run.advance();
+  run.advance();
+  const Decision next =
+      differing(true, true, true, 4)->take_over(2, run.decision().globals, run.decision().trail);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detail::from_bytes<double>(next.globals), 7), "-7");
+}
+
+TEST(Reducing, IntegersWrapWithinATile) {
+  constexpr std::int64_t kSum = [] {  // An overflow would not compile.
+    std::int64_t sum = INT64_MAX;
+    detail::combine<std::int64_t>(Combine::kSum, sum, 1);
+    return sum;
+  }();
+  EXPECT_EQ(kSum, INT64_MIN);
 }
 
 TEST(Starting, MayEmitMoreThanAnIterationMayReduce) {
