@@ -58,16 +58,21 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
   const auto check = [watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings)] {
     watch->check();
   };
-  checked->starts.emplace_back([=](grid::KernelContext&) {
-    inputs->check_unchanged();
-    check();
-  });
-  for (grid::PhaseSpec& phase : checked->phases) {
-    if (!phase.kernel) continue;
-    phase.kernel = [=, kernel = phase.kernel](grid::KernelContext& tile) {
-      kernel(tile);
+  const auto watched = [=](const grid::Kernel& kernel) -> grid::Kernel {
+    return [=](grid::KernelContext& tile) {
+      try {
+        kernel(tile);
+      } catch (...) {
+        Inputs::forget_missed();
+        throw;
+      }
       check();
     };
+  };
+  checked->starts.emplace_back([=](grid::KernelContext&) { inputs->check_unchanged(); });
+  for (grid::Kernel& start : checked->starts) start = watched(start);
+  for (grid::PhaseSpec& phase : checked->phases) {
+    if (phase.kernel) phase.kernel = watched(phase.kernel);
   }
   if (!definition.loop) return checked;
   checked->loop = [=, body = definition.loop](grid::LoopContext& loop) {

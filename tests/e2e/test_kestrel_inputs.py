@@ -10,6 +10,7 @@ import h5py
 import numpy as np
 import pytest
 import segyio
+from harness.known import still_open
 from harness.programs import ROOT, program
 from harness.seismic import write_model, write_uniform_shots
 
@@ -61,6 +62,12 @@ def cut(path, count):
     return path
 
 
+def cut_trace(path):
+    with segyio.open(path, ignore_geometry=True) as file:
+        samples = len(file.samples)
+    return cut(path, 240 + 4 * samples)
+
+
 def reshaped(path, dataset, shape):
     with h5py.File(path, "r+") as file:
         del file[dataset]
@@ -79,6 +86,8 @@ BAD_FILES = {
     "short trace": ("--model", ".sgy", lambda path: cut(model_in(path), 5), "truncated"),
     "short line": ("--model", ".sgy", lambda path: cut(model_in(path), 240 + 4 * 17), "truncated"),
     "short shots": ("--observed", ".sgy", lambda path: cut(shots_in(path), 5), "truncated"),
+    "whole line": ("--model", ".sgy", lambda p: cut(model_in(p), 24 * (240 + 4 * 17)), "truncated"),
+    "whole trace": ("--observed", ".sgy", lambda path: cut_trace(shots_in(path)), "truncated"),
     "flat": ("--model", ".h5", lambda path: write_model(path, MODEL[0]), "3 dimensions"),
     "other grid": ("--model", ".h5", lambda path: write_model(path, MODEL[1:]), "24,20,16"),
     "km/s": ("--model", ".h5", lambda path: write_model(path, MODEL / 1000), "--velocity-range"),
@@ -95,6 +104,18 @@ def test_a_bad_file_is_refused_before_there_is_a_job(job, tmp_path, case):
     command = program("kestrel", "--grid", "24,20,17", *options)
     assert complaint in job.refused("create", "--", *command, nodes=1)
     assert not (job.path / "settings.json").exists()
+
+
+@still_open("a-cut-segy-file-passed.md")
+def test_shots_that_are_cut_after_a_trace_are_refused_though_no_header_counts_them(job, tmp_path):
+    shots = shots_in(tmp_path / "shots.sgy")
+    with segyio.open(shots, "r+", ignore_geometry=True) as file:
+        file.bin.update(ntrpr=0)
+    options = "--model", model_in(tmp_path / "model.h5"), "--observed", cut_trace(shots)
+    result = job.attempt("create", "--", *program("kestrel", *options), nodes=1)
+    if result.returncode == 0:
+        pytest.fail("it passed as a smaller survey")
+    assert "truncated" in result.stderr
 
 
 @pytest.mark.parametrize("noise", [(), ("--noise", 7)])

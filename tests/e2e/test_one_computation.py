@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 from harness import BIN, program, wait_until
+from harness.known import still_open
 
 ENDLESS = 10**9
 OLD_PROCESSOR = {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"}
@@ -360,3 +361,95 @@ def test_the_loop_may_not_wait_inside_a_parallel_region(job, monkeypatch):
     job.run(1, program("crowd"))
     assert job.runner.wait() == 1
     assert "inside an OpenMP parallel region" in job.runner.stderr
+
+
+@pytest.mark.parametrize("way", ["append", "keep"])
+def test_a_log_of_a_fortran_loop_is_no_input(job, tmp_path, way):
+    command = program("logbook", 300, way, tmp_path / "log")
+    expected = solo(command)
+    suspend_midway(job, command)
+    job.run(2)
+    assert job.digest() == expected
+
+
+def expect_the_first_answer_or_a_stop(job, command, change):
+    expected = solo(command)
+    suspend_midway(job, command)
+    change()
+    runner = job.spawn("run", nodes=2, threads=1)
+    if runner.wait() != 0:
+        assert "has changed" in runner.stderr
+    elif job.events.wait("finished")["digest"] != expected:
+        pytest.fail("it finished with another answer")
+
+
+@pytest.mark.parametrize("first", ["", "0.5"])
+def test_a_deck_that_a_fortran_kernel_reads_is_held_to_its_first_version(job, tmp_path, first):
+    deck = write(tmp_path / "deck", first)
+    command = program("logbook", 300, "deck", deck)
+    expect_the_first_answer_or_a_stop(job, command, lambda: write(deck, "0.6"))
+    assert f"{deck} has changed since" in job.events.wait("failed")["why"]
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "stream",
+        pytest.param("exists", marks=still_open("opened-only-inside-a-kernel.md")),
+        pytest.param("thread", marks=still_open("opened-only-inside-a-kernel.md")),
+    ],
+)
+def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
+    command = program("recipe", 300, f"lazy-{way}", tmp_path / "table")
+    expect_the_first_answer_or_a_stop(job, command, lambda: write(tmp_path / "table", "0.6"))
+
+
+def test_a_file_that_a_kernel_cannot_do_without_may_be_supplied_later(job, tmp_path):
+    command = program("recipe", 5, "lazy-needed", tmp_path / "table")
+    job.run(1, command)
+    assert job.runner.wait() == 1 and "no table" in job.runner.stderr
+    write(tmp_path / "table", "0.5")
+    job.run(1)
+    assert job.digest() == solo(command)
+
+
+@still_open("large-input-edited-in-place.md")
+def test_a_large_input_is_held_though_its_time_is_put_back(job, tmp_path):
+    unsampled = " " * 5000
+    model = large_file(tmp_path / "model", unsampled + "0.5 ")
+    before = model.stat()
+
+    def edit():
+        large_file(model, unsampled + "0.6 ")
+        os.utime(model, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    expect_the_first_answer_or_a_stop(job, program("recipe", 300, "stream", model), edit)
+
+
+@still_open("two-builds-of-a-kernel-differed.md")
+def test_portable_math_picks_the_plain_build_of_a_marked_function(job, monkeypatch):
+    if " avx2 " not in open("/proc/cpuinfo").read():
+        pytest.skip("this processor has no AVX2")
+    monkeypatch.setenv("CROWD_ADDS_APART", "1")
+    job.create(1, program("crowd-simd"), portable_math=True)
+    job.run(1)
+    if job.digest() != solo(program("crowd")):
+        pytest.fail("a node without AVX2 would have given another answer")
+
+
+@pytest.mark.parametrize(
+    "kind, values",
+    [
+        ("plain", "x...xxxxxx.."),
+        ("nested", "x...x...xxxxxx..xxxxxxxxxx......"),
+        pytest.param(
+            "bits", "x.......xxxxxxxx", marks=still_open("clang-hashed-a-byte-of-the-stack.md")
+        ),
+    ],
+)
+def test_padding_is_cleared_under_clang(kind, values):
+    if not (BIN / "padded").exists():
+        pytest.skip("needs clang++")
+    left = dict(map(str.split, subprocess.check_output(program("padded"), text=True).splitlines()))
+    if left[kind] != 2 * values:
+        pytest.fail(left[kind])

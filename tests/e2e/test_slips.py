@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import program, wait_until
+from harness.known import still_open
 
 
 def start(job, slip, steps=10**6, **options):
@@ -77,12 +78,6 @@ def test_check_mode_finds_state_that_the_loop_keeps(slip):
     assert alone.returncode == 1 and "keep that in the globals" in alone.stderr
 
 
-def still_open(page):
-    return pytest.mark.xfail(
-        strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{page}"
-    )
-
-
 @pytest.mark.parametrize(
     "slip",
     [
@@ -106,7 +101,6 @@ def test_a_slip_that_no_sample_meets_stops_the_run(slip):
     assert "in doubt" in alone.stderr
 
 
-@still_open("the-loop-kept-its-own-time.md")
 def test_a_private_count_that_seldom_matters_stops_a_job_that_is_resumed(job, reference):
     command = program("slipper", "own-rare-count", 10**6)
     job.run(1, command, tile="32,32")

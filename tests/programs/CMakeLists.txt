@@ -49,9 +49,20 @@ set_target_properties(sick_mount PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUN
 add_library(flaky_disk MODULE flaky_disk.cpp)
 set_target_properties(flaky_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
+find_program(CLANG NAMES clang++-19 clang++)
+if(CLANG)
+  add_custom_command(OUTPUT ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded
+    COMMAND ${CLANG} -std=c++20 -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/padded.cpp
+            -o ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded
+    DEPENDS padded.cpp ${PROJECT_SOURCE_DIR}/include/bellows/detail/bytes.hpp)
+  add_custom_target(padded_by_clang ALL DEPENDS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded)
+endif()
+
 if(TARGET Bellows::fortran)
   add_executable(labels labels.f90)
   target_link_libraries(labels Bellows::fortran)
+  add_executable(logbook logbook.f90)
+  target_link_libraries(logbook Bellows::fortran)
   add_executable(tour tour.f90)
   target_link_libraries(tour Bellows::fortran)
   target_compile_options(tour PRIVATE -fopenmp -fcheck=bounds)

@@ -12,11 +12,19 @@
 
 using bellows::Index;
 
+BELLOWS_VECTORISED static double sum_apart(const double* row) {
+  double sum = 0;
+#pragma omp simd reduction(+ : sum)
+  for (Index i = 0; i < 256; ++i) sum += row[i];
+  return sum;
+}
+
 int main(int argc, char** argv) {
   const auto team_size =
       argc > 1 ? reinterpret_cast<int (*)()>(dlsym(dlopen(argv[1], RTLD_NOW), "team_in_library"))
                : count_team;
   const int in_main = team_size();
+  const bool adds_apart = std::getenv("CROWD_ADDS_APART") != nullptr;
 
   bellows::Program program({.extent = {256, 8}});
   program.tiles({.least = {256, 0, 0}});
@@ -33,7 +41,7 @@ int main(int argc, char** argv) {
       double sum = 0;
 #pragma omp simd reduction(+ : sum)
       for (Index i = 0; i < 256; ++i) sum += row[i];
-      row[0] = sum / 256;
+      row[0] = (adds_apart ? sum_apart(row) : sum) / 256;
     }
   });
   program.loop([=](auto& loop) {

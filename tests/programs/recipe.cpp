@@ -16,6 +16,7 @@
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <thread>
 
 extern "C" double seasoning();
 
@@ -47,6 +48,9 @@ double take(const std::string& way, const char* path) {
   if (way == "traps") feenableexcept(FE_UNDERFLOW | FE_INVALID);
   if (way == "trapping" && fegetexcept() == 0) throw std::runtime_error("the traps are off");
   if (way == "stack") fill_stack();
+  if (way == "exists") value = std::filesystem::exists(path) ? 1 : 0;
+  if (way == "thread") std::thread([&] { value = take("stream", path); }).join();
+  if (way == "needed" && !(std::ifstream(path) >> value)) throw std::runtime_error("no table");
   if (way == "glance") take("stream", path);
   if (way == "plugin" || way == "visitor") {
     void* const library = dlopen(path, RTLD_NOW);

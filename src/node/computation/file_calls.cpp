@@ -1,6 +1,7 @@
-// The C library's calls that take a file's name. Defined in the program itself, these are found
-// before the library's own, by C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on,
-// having asked Inputs which file is meant. They are weak, so a program may define its own.
+// The C library's calls that take a file's name, and read(). Defined in the program itself, these
+// are found before the library's own, by C++'s streams, Fortran's OPEN and HDF5 too. Each passes
+// its call on, having asked Inputs which file is meant. They are weak, so a program may define its
+// own.
 
 #include "node/computation/file_calls.hpp"
 
@@ -13,6 +14,8 @@
 #include <cstdarg>
 #include <cstdio>
 #include <string_view>
+
+#include "grid/call.hpp"
 
 namespace bellows::node {
 namespace {
@@ -45,12 +48,18 @@ FILE* discard(FILE* file) {
 
 /// `open` takes the path to open.
 template <class Open>
-auto open_watched(int folder, const char* path, int flags, Open open) {
+auto open_watched(int folder, const char* path, int flags, Open open,
+                  const void* caller = nullptr) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return open(path);
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
   auto file = open(overwrites ? path : inputs->substitute(folder, path));
-  if (descriptor_of(file) >= 0 && !inputs->opened(folder, path, flags, descriptor_of(file))) {
+  if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites && (flags & O_CREAT) == 0) {
+    inputs->missed(folder, path);
+    errno = ENOENT;
+  }
+  if (descriptor_of(file) >= 0 &&
+      !inputs->opened(folder, path, flags, descriptor_of(file), caller)) {
     file = discard(file);
     errno = ESTALE;
   }
@@ -88,8 +97,10 @@ bool takes_mode(int flags) {
 #define BELLOWS_OPENS(suffix)                                                                    \
   BELLOWS_STANDS_IN(open##suffix, int, const char* path, int flags, ...) {                       \
     BELLOWS_TAKE_MODE;                                                                           \
-    return open_watched(AT_FDCWD, path, flags,                                                   \
-                        [&](const char* at) { return next_open##suffix()(at, flags, mode); });   \
+    return open_watched(                                                                         \
+        AT_FDCWD, path, flags,                                                                   \
+        [&](const char* at) { return next_open##suffix()(at, flags, mode); },                    \
+        __builtin_return_address(0));                                                            \
   }                                                                                              \
   BELLOWS_STANDS_IN(openat##suffix, int, int folder, const char* path, int flags, ...) {         \
     BELLOWS_TAKE_MODE;                                                                           \
@@ -135,6 +146,12 @@ BELLOWS_ASKS(lstat64, void*)
 BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
+
+BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
+  Inputs* const inputs = grid::own_call() ? Inputs::of_process() : nullptr;
+  if (inputs != nullptr) inputs->reading(descriptor);
+  return next_read()(descriptor, to, bytes);
+}
 
 BELLOWS_STANDS_IN(dlclose, int, void* handle) {
   link_map* library = nullptr;

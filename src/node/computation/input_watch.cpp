@@ -80,6 +80,10 @@ void InputWatch::check() {
   is_at_ease_ = false;
   if (loadings > loadings_seen_) take_libraries();
   loadings_seen_ = std::max<std::uint64_t>(loadings, loadings_seen_);
+  for (const auto& [name, opened] : opened_here) {
+    std::error_code unknown;  // If it is there by now, the kernel has made it.
+    if (opened == kAbsent && !fs::exists(name, unknown)) pending_.emplace(name, opened);
+  }
   pending_.merge(inputs_.take_opened_late());
   openings_seen_ = std::max<std::uint64_t>(openings, openings_seen_);
   for (auto file = pending_.begin(); file != pending_.end(); file = pending_.erase(file))
@@ -87,7 +91,7 @@ void InputWatch::check() {
   // They may have been edited as they were read, and be closed by now.
   for (const auto& [name, opened] : opened_here) {
     struct stat now{};
-    if (stat(name.c_str(), &now) == 0 && version_of(now) != opened &&
+    if (opened != kAbsent && stat(name.c_str(), &now) == 0 && version_of(now) != opened &&
         !is_exempt(input_named(name), settings_))
       fail(input_named(name), kChangedInUse);
   }
@@ -114,17 +118,27 @@ void InputWatch::take_file(const std::string& name, const Version& opened) {
   const auto known = files_.find(name);
   if (known == files_.end() || known->second != opened) {
     if (inputs_.not_kept().contains(name)) fail(input, "has changed since the job was created");
-    struct stat now{};
-    if (stat(name.c_str(), &now) != 0 && errno == ENOENT) return;  // The kernel's own scratch.
-    if (version_of(now) != opened) fail(input, kChangedInUse);
-    const bool is_small = opened.size <= kMaxKeptFileBytes;
-    input.set_hash(hash_of_input(MappedFile(name).bytes(), is_small));
-    input.set_size(opened.size);
-    if (!is_small) input.set_modified_ns(opened.modified_ns);
+    if (opened == kAbsent) {
+      input.set_modified_ns(kAbsent.modified_ns);
+    } else if (!describe(opened, input)) {
+      return;  // The kernel's own scratch.
+    }
     compare_with_record(input);
     files_[name] = opened;
   }
-  watch(name, opened);
+  if (opened != kAbsent) watch(name, opened);
+}
+
+/// Gives false if the file has gone.
+bool InputWatch::describe(const Version& opened, Ingredient& input) {
+  struct stat now{};
+  if (stat(input.name().c_str(), &now) != 0 && errno == ENOENT) return false;
+  if (version_of(now) != opened) fail(input, kChangedInUse);
+  const bool is_small = opened.size <= kMaxKeptFileBytes;
+  input.set_hash(hash_of_input(MappedFile(input.name()).bytes(), is_small));
+  input.set_size(opened.size);
+  if (!is_small) input.set_modified_ns(opened.modified_ns);
+  return true;
 }
 
 /// The record is a folder with an empty file for each version that a node has used. So two nodes

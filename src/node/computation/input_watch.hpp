@@ -38,6 +38,7 @@ class InputWatch {
 
   void take_libraries();
   void take_file(const std::string& name, const Version& opened);
+  bool describe(const Version& opened, wire::Ingredient& input);
   void compare_with_record(const wire::Ingredient& ingredient);
   void watch(const std::string& name, const Version& version);
   void look_at_watched();

@@ -1,5 +1,6 @@
 #include "node/computation/inputs.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -81,6 +82,13 @@ bool is_output(int flags) {
          (flags & O_TMPFILE) == O_TMPFILE;
 }
 
+/// That library gets at a file's bytes by read() alone.
+bool is_in_libgfortran(const void* code) {
+  Dl_info place{};
+  return dladdr(code, &place) != 0 && place.dli_fname != nullptr &&
+         fs::path(place.dli_fname).filename().native().starts_with("libgfortran");
+}
+
 }  // namespace
 
 Inside::Inside() : was_(std::exchange(is_inside, true)) {}
@@ -136,14 +144,21 @@ std::string Inputs::place_of(const std::string& name) const {
   return kept_.contains(name) ? kept_.at(name) : name;
 }
 
-bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
+bool Inputs::opened(int folder, const char* path, int flags, int descriptor, const void* caller) {
   if (is_closed_ ? !grid::own_call() && !may_be_among(not_kept_, path) : !is_noting_) return true;
   const Inside inside;
   struct stat status{};
   if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return true;
   const Version version = version_of(status);
   const std::string name = name_of(folder, path);
+  const bool may_be_log = is_closed_ && (flags & O_ACCMODE) == O_RDWR && !is_output(flags) &&
+                          !not_kept_.contains(name) && is_in_libgfortran(caller);
   const std::lock_guard lock(mutex_);
+  if (may_be_log) {
+    unread_[descriptor] = {name, status.st_ino};
+    if (version.size == 0) written_.insert(name);
+    return true;
+  }
   if (is_closed_) return opened_late(name, version, flags);
   if (is_the_machines(name) || read_.size() + written_.size() > kMaxFiles) return true;
   // Fortran opens every file for both reading and writing, unless it is told otherwise.
@@ -155,6 +170,31 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor) {
     if (writable && version.size == 0 && kept_.contains(name)) empty_copies_[descriptor] = name;
   }
   return true;
+}
+
+void Inputs::missed(int folder, const char* path) {
+  const std::optional<grid::Call> call = grid::own_call();
+  if (!is_closed_ || !call || !call->tile) return;
+  const Inside inside;
+  const std::string name = name_of(folder, path);
+  const std::lock_guard lock(mutex_);
+  const bool is_settled = kept_.contains(name) || not_kept_.contains(name);
+  if (!is_settled && !is_the_machines(name) && !written_.contains(name))
+    opened_here.try_emplace(name, kAbsent);
+}
+
+void Inputs::forget_missed() {
+  std::erase_if(opened_here, [](const auto& file) { return file.second == kAbsent; });
+}
+
+void Inputs::reading(int descriptor) {
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  const auto file = unread_.extract(descriptor);
+  struct stat status{};
+  if (!file || fstat(descriptor, &status) != 0 || status.st_ino != file.mapped().inode) return;
+  if (status.st_size == 0) written_.erase(file.mapped().name);  // It is an empty deck.
+  opened_late(file.mapped().name, version_of(status), O_RDONLY);
 }
 
 bool Inputs::opened_late(const std::string& name, const Version& version, int flags) {

@@ -27,6 +27,8 @@ struct Version {
   bool operator==(const Version&) const = default;
 };
 Version version_of(const struct stat& status);
+/// Of a file that was not there to be opened.
+inline constexpr Version kAbsent{.modified_ns = -1};
 
 /// Of all of an input's bytes if it is small enough to be kept, and otherwise of a sample.
 std::uint64_t hash_of_input(std::string_view bytes, bool is_whole);
@@ -56,8 +58,18 @@ class Inputs {
   const char* substitute(int folder, const char* path) const;
 
   /// Takes note of a file that has just been opened with `flags`. Gives false if it is an input
-  /// that has changed since this node was let in, which the program must then not read.
-  bool opened(int folder, const char* path, int flags, int descriptor);
+  /// that has changed since this node was let in, which the program must then not read. `caller` is
+  /// an address in the code that opened it.
+  bool opened(int folder, const char* path, int flags, int descriptor, const void* caller);
+
+  /// There was no such file to open. A kernel may have carried on without it.
+  void missed(int folder, const char* path);
+  /// This thread's kernel has not. Its node may lack a mount, which is no standard for others.
+  static void forget_missed();
+
+  /// A kernel or the loop is about to read. Fortran opens logs just as it does decks, so one that
+  /// it opens that late counts only from then on.
+  void reading(int descriptor);
 
   /// A library that main() has used and is about to close would otherwise go unseen.
   void closing_library(const char* path);
@@ -80,13 +92,18 @@ class Inputs {
   std::uint64_t late_openings() const { return late_openings_; }
   /// Those files since the last call, as they were when they were opened.
   std::map<std::string, Version> take_opened_late();
-  /// The same, of those that this thread has opened.
+  /// The same, of those that this thread has opened or missed.
   static std::map<std::string, Version> take_opened_here();
 
  private:
   struct Read {
     Version version;
     bool writable = false;
+  };
+
+  struct Unread {
+    std::string name;
+    ino_t inode = 0;
   };
 
   explicit Inputs(const std::string& kept_folder);
@@ -104,6 +121,7 @@ class Inputs {
   std::map<int, std::string> empty_copies_;  ///< Opened for writing too; by descriptor.
   std::set<std::string> closed_libraries_;
   std::map<std::string, Version> opened_late_;
+  std::map<int, Unread> unread_;  ///< By descriptor, which may have been closed since.
   std::atomic<std::uint64_t> late_openings_ = 0;
 };
 

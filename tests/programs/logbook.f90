@@ -1,0 +1,79 @@
+! Diffusion that uses a file as Fortran programs do, with no `action` in OPEN.
+! Usage: logbook STEPS WAY FILE. The ways are
+!   append: the loop opens the file, adds a line and closes it;
+!   keep:   the loop opens it once, and adds lines;
+!   early:  the main program opens it, and the loop adds lines;
+!   deck:   the kernel reads a number from it, if it has one.
+module logbook
+  use, intrinsic :: iso_c_binding, only: c_int
+  use bellows
+  implicit none
+  type(bellows_field) :: u
+  type(bellows_phase) :: diffuse
+  integer :: steps
+  character(4096) :: way, path
+  integer, parameter :: log = 17
+contains
+  subroutine warm(t)
+    type(bellows_tile), intent(in) :: t
+    real(8), pointer :: a(:)
+    integer :: i
+    call t%write(u, a)
+    a(t%lo(1):t%hi(1)) = [(mod(i*i, 17), i=t%lo(1), t%hi(1))]
+  end subroutine
+
+  subroutine sweep(t)
+    type(bellows_tile), intent(in) :: t
+    interface
+      integer(c_int) function usleep(microseconds) bind(c)
+        import :: c_int
+        integer(c_int), value :: microseconds
+      end function
+    end interface
+    real(8), pointer :: old(:), new(:)
+    real(8) :: source
+    integer :: deck, status
+    source = 0
+    if (way == 'deck') then
+      open (newunit=deck, file=path)
+      read (deck, *, iostat=status) source
+      close (deck)
+    end if
+    call t%read(u, old)
+    call t%write(u, new)
+    associate (lo => t%lo(1), hi => t%hi(1))
+      new(lo:hi) = (old(lo - 1:hi - 1) + old(lo + 1:hi + 1))/2 + source
+    end associate
+    status = usleep(1000)
+  end subroutine
+
+  logical function iterate(loop)
+    type(bellows_loop), intent(in) :: loop
+    logical :: is_open
+    call loop%run(diffuse)
+    iterate = loop%step() < steps
+    if (way == 'deck') return
+    inquire (log, opened=is_open)
+    if (.not. is_open) open (log, file=path, position='append')
+    write (log, '(i0)') loop%step()
+    flush (log)
+    if (way == 'append') close (log)
+  end function
+end module
+
+program main
+  use logbook
+  implicit none
+  type(bellows_program) :: p
+  call get_command_argument(1, way)
+  read (way, *) steps
+  call get_command_argument(2, way)
+  call get_command_argument(3, path)
+  if (way == 'early') open (log, file=path, position='append')
+  p = bellows_program([64])
+  u = p%field('u', 0d0, margin=bellows_halo(1))
+  call p%tiles(least=[32])
+  call p%start(warm)
+  diffuse = p%phase('diffuse', sweep, reads=[u], halo=bellows_halo(1), overwrites=[u])
+  call p%run(iterate)
+end program
