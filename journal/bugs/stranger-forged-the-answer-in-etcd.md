@@ -9,7 +9,8 @@ line was in the program's output.
 Anything else reads as an empty ledger, stamp included, so that a forged stamp cannot pass for a write that succeeded. An old record that is
 put back is a ledger restored from a backup. The job already coped with both.
 
-**Test.** `SiteEtcdTest.WhatAStrangerWritesReadsAsNoEntryAndIsWrittenOver` and `ALongValueIsSealedAsAWhole`, in `tests/unit/ledger`.
+**Test.** `SiteEtcdTest.WhatAStrangerWritesReadsAsNoEntryAndIsWrittenOver` and `ALongValueIsSealedAsAWhole`, in `tests/unit/ledger`;
+`test_no_record_that_is_replayed_or_forged_ends_a_job` in `tests/e2e/test_ledger_data.py`.
 
 **Cost.** A change of format: 28 more bytes, and a record from an earlier version reads as an empty ledger. A private ledger, which only the
 job can reach, is as it was. A stranger who keeps writing can still hold the job up.

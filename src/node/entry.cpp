@@ -56,16 +56,12 @@ std::optional<std::string> take_variable(const char* name) {
 
 // A complaint goes out bare, because `bellows` passes it on as its own.
 int describe_self(const grid::Definition& definition, const std::string& tile) try {
-  if (const auto parent = take_variable(kParentVariable);
-      parent && *parent != std::to_string(getppid())) {
-    throw Error(
-        "the program runs as a child of its wrapper, so no signal could release or stop "
-        "its nodes; have the wrapper start it with `exec`");
-  }
+  const auto parent = take_variable(kParentVariable);
   wire::Settings answer;
   answer.set_format(store::kFormat);
   *answer.mutable_schema() = cut_into_tiles(definition, tile);
   describe_computation(definition, answer);
+  answer.mutable_computation()->set_is_wrapped(parent && *parent != std::to_string(getppid()));
   return answer.SerializeToFileDescriptor(kDescriptionDescriptor) ? EXIT_SUCCESS : EXIT_FAILURE;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -7,6 +7,8 @@
 #include <memory>
 #include <string_view>
 
+#include "base/check.hpp"
+
 namespace bellows::node {
 
 /// A file that we made ourselves, in a folder that others may write in. Whatever had its name, be
@@ -30,5 +32,15 @@ class FreshFile {
  private:
   std::unique_ptr<FILE, int (*)(FILE*)> file_{nullptr, std::fclose};
 };
+
+/// For a file that only watches a node, and could not be made as that started. A wrong folder is
+/// the user's to mend, and throws Error. But in a right one, anyone may have taken the name.
+inline void do_without(const std::filesystem::path& file, std::string_view what) {
+  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path() / ".";
+  if (access(folder.c_str(), W_OK) != 0) throw Error("cannot write {} {}", what, file.string());
+  const std::string line =
+      fmt::format("bellows: warning: cannot write {} {}\n", what, file.string());
+  std::fputs(line.c_str(), stderr);
+}
 
 }  // namespace bellows::node

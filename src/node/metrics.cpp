@@ -72,7 +72,7 @@ Metrics::Metrics(const std::string& target, const std::string& job_id, const std
           std::vector<ClientMetric::Label>{{"job_id", job_id}, {"node", node}})) {
   if (!is_address(target)) {
     file_ = own_file(target, node, ".prom");
-    if (!flush()) throw Error("cannot write metrics to {}", target);
+    if (!flush()) do_without(file_, "metrics to");
     return;
   }
   try {

@@ -23,6 +23,7 @@
 #include "node/machine.hpp"
 #include "node/presence.hpp"
 #include "node/process_world.hpp"
+#include "node/relay.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
 #include "node/spot_checks.hpp"
@@ -247,6 +248,7 @@ class Process {
       log_->critical(outcome.why);
     }
     log_->flush();
+    relay::tell_exit_code(code);
     if (idle) return code;
     housekeeper_.finish();
     scratch_.remove();

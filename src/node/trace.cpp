@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "base/check.hpp"
 #include "base/clock.hpp"
 
 namespace bellows::node {
@@ -36,7 +35,7 @@ Trace::Trace(const std::filesystem::path& path, const std::string& node, std::si
       bytes_left_(max_bytes - std::min(max_bytes, pending_.size() + kEnd.size())),
       file_(path) {
   flush();
-  if (has_failed_) throw Error("cannot write the trace {}", path.string());
+  if (has_failed_) do_without(path, "the trace");
 }
 
 void Trace::task(const std::string& thread, std::string_view name, std::optional<TileId> tile,

@@ -14,6 +14,7 @@
 
 #include "base/clock.hpp"
 #include "node/options.hpp"
+#include "node/relay.hpp"
 #include "node/signals.hpp"
 
 namespace bellows::node::watchdog {
@@ -39,6 +40,7 @@ bool is_wanted_back() {
 }
 
 [[noreturn]] void end_process(const Orders& orders) {
+  relay::tell_exit_code(orders.exit_code);
   try {
     std::thread([&orders] {
       const std::string line = "bellows: " + orders.why + "\n";
@@ -75,6 +77,7 @@ class Watchdog {
   // is held to the end, so that a node cannot come to be needed meanwhile.
   void watch() {
     for (;; sleep_for(kLookGap)) {
+      relay::pass_on_signals();
       const std::lock_guard lock(mutex_);
       if (orders_.is_needed) continue;
       if (is_wanted_back()) orders_.patience = std::min(orders_.patience, kPatienceAfterSignal);
@@ -96,7 +99,9 @@ Watchdog& the_watchdog() {
 }
 
 [[gnu::constructor(101)]] void start_before_main() try {
-  if (std::getenv(kNodeVariable) != nullptr) the_watchdog();
+  if (std::getenv(kNodeVariable) == nullptr) return;
+  relay::take_up();
+  the_watchdog();
 } catch (const std::system_error&) {
   return;  // The node tries again, and can then say what is wrong.
 }

@@ -9,14 +9,9 @@ import socket
 import subprocess
 
 import pytest
-from harness import Job, program, wait_until
+from harness import Job, Process, program, wait_until
 
 ENDLESS = program("recipe", 10**9)
-
-
-def test_a_wrapper_that_would_keep_signals_from_the_node_is_refused(job):
-    wrapped = ("bash", "-c", '"$@"; exit', "-", *ENDLESS)
-    assert "`exec`" in job.refused("create", "--", *wrapped, nodes=1)
 
 
 @pytest.mark.parametrize("victims, code", [("n2", 0), ("n", 1)], ids=["one", "all"])
@@ -77,3 +72,16 @@ def test_status_waits_for_no_more_than_two_silent_members(job):
         path.write_text(json.dumps({**json.loads(path.read_text()), "etcd": urls}))
         assert job.status()["ledger_away"]
         assert len(select.select(silent, [], [], 0)[0]) <= 2
+
+
+def test_a_node_is_added_from_outside_the_pid_namespace_of_run(job):
+    contained = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+    if subprocess.run([*contained, "true"], capture_output=True).returncode:
+        pytest.skip("needs root, for process ids of its own")
+    job.create(1, ENDLESS)
+    run = program("bellows", "run", job.path, "--nodes", 1, "--threads", 1)
+    with contextlib.ExitStack() as stack:
+        stack.callback(Process([*contained, *run], job.folder / "run").kill)
+        job.events.wait("step")
+        (added,) = job.add(1)
+        job.events.wait("joined", node=added, timeout=60)

@@ -10,6 +10,7 @@ import urllib.request
 
 import pytest
 from harness import GAUNTLET, Job, Process, put_end_near, wait_until
+from harness.known import still_open
 
 
 def bytes_in(folder):
@@ -96,11 +97,75 @@ def site_etcd(tmp_path):
     server.kill()
 
 
-def keys_in(etcd):
-    everything = {name: base64.b64encode(b"\0").decode() for name in ("key", "range_end")}
+EVERYTHING = {name: base64.b64encode(b"\0").decode() for name in ("key", "range_end")}
+
+
+def call(etcd, path, request):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(f"{etcd}/v3/kv/range", json.dumps(everything).encode()) as answer:
-        return json.load(answer).get("kvs", [])
+    return direct.open(f"{etcd}/v3/{path}", json.dumps(request).encode(), timeout=120)
+
+
+def ask(etcd, path, request):
+    with call(etcd, path, request) as answer:
+        return json.load(answer)
+
+
+def keys_in(etcd):
+    return ask(etcd, "kv/range", EVERYTHING).get("kvs", [])
+
+
+def put(etcd, pairs):
+    puts = [{"request_put": {"key": key, "value": value}} for key, value in pairs.items()]
+    ask(etcd, "kv/txn", {"success": puts})
+
+
+def last_record_in(watch):
+    """Its stamp and value, each with its key, before the job took them away."""
+    last = {}
+    for line in watch:
+        for event in json.loads(line)["result"].get("events", []):
+            name = base64.b64decode(event["kv"]["key"]).split(b"/")[-1]
+            if name == b"value" and event.get("type") == "DELETE":
+                return last[b"stamp"], last[b"value"]
+            if "value" in event["kv"]:
+                last[name] = event["kv"]["key"], event["kv"]["value"]
+    raise AssertionError("the job left its record in etcd")
+
+
+# A frame of zstd with one raw block: term 127, state FINISHED, and a digest.
+FINISHED = b"\x08\x7f\x30\x04\x8a\x01\x10" + b"0123456789abcdef"
+FORGERY = b"\x28\xb5\x2f\xfd\x20%c%c\0\0" % (len(FINISHED), len(FINISHED) * 8 + 1) + FINISHED
+
+
+def test_no_record_that_is_replayed_or_forged_ends_a_job(job, site_etcd, reference):
+    with call(site_etcd, "watch", {"create_request": EVERYTHING}) as watch:
+        assert job.run(1, GAUNTLET.command(5), etcd=site_etcd).wait() == 0
+        stamp, (key, _) = finished = last_record_in(watch)
+    job.command("amend", "--", *GAUNTLET.command(pace=0.1))
+    put(site_etcd, dict(finished))
+    job.run(1)
+    forged = [stamp, (key, base64.b64encode(FORGERY).decode())]
+    for nodes, record in enumerate([finished, forged], start=1):
+        job.wait_steady(nodes)
+        put(site_etcd, dict(record))
+        job.add(1)  # A newcomer knows nothing but what it reads there.
+    job.wait_steady(3)
+    command = put_end_near(job, GAUNTLET)
+    assert job.run(2).wait() == 0
+    assert job.status()["outcome"] == reference(command)
+
+
+@still_open("what-other-users-can-still-do.md")
+def test_another_user_of_a_sites_etcd_holds_up_no_release(running, site_etcd):
+    job = running(2, etcd=site_etcd)
+    member = ask(site_etcd, "maintenance/status", {})["header"]["member_id"]
+    full = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member}
+    ask(site_etcd, "maintenance/alarm", full)  # As when they have filled it.
+    release = job.spawn("release", names="n2", wait=True)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        release.wait(3)
+    if not job.events.all("released"):
+        pytest.fail("the release waits for etcd")
 
 
 @pytest.mark.parametrize("end", ["finish", "cancel", "suspend and cancel"])

@@ -1,11 +1,15 @@
 """Commands that change a job wait for each other, and never take a live job for a stopped one."""
 
 import contextlib
+import fcntl
 import json
+import shutil
+import signal
 import subprocess
 
 import pytest
-from harness import CONVERGE, FlakyDisk, program, wait_until
+from harness import CONVERGE, FlakyDisk, Job, program, wait_until
+from harness.known import still_open
 from test_amend import go_on, output_of, solo
 
 
@@ -82,6 +86,29 @@ def test_a_job_whose_nodes_died_on_other_machines_is_resumed(job):
     job.events.wait("rollback")
 
 
+@still_open("a-node-elsewhere-cannot-be-told-dead-or-alive.md")
+def test_a_node_that_is_paused_where_locks_do_not_hold_is_not_taken_for_dead(job):
+    job.start(["a"], program("recipe", 10**9), failure_timeout=2)
+    job.events.wait("step")
+    job.nodes["a"].signal(signal.SIGSTOP)
+    (locked,) = (job.path / "runners").iterdir()
+    locked.with_name("elsewhere-" + locked.name.partition("-")[2]).touch()
+    locked.unlink()
+    if job.attempt("amend", "--", *program("recipe", 5)).returncode == 0:
+        pytest.fail("a job with a living node was amended")
+
+
+@still_open("a-node-elsewhere-cannot-be-told-dead-or-alive.md")
+def test_the_lock_of_a_machine_that_lost_its_power_stops_no_resume(job):
+    job.create(1, program("recipe", 5), failure_timeout=2)
+    with (job.path / "runners/elsewhere-0-1-dark").open("w") as left:
+        fcntl.lockf(left, fcntl.LOCK_EX)
+        resume = job.attempt("run", nodes=1, threads=1)
+    if "process 1 on dark is alive" in resume.stderr:
+        pytest.fail(resume.stderr)
+    assert resume.returncode == 0
+
+
 def test_two_amends_take_turns(job):
     finished(job, behind_a_gate(job, "recipe", 10))
 
@@ -150,6 +177,17 @@ def test_an_amend_that_meets_a_failure_is_done_wholly_or_not_at_all(job, part):
     assert len(list(job.path.glob("program/*"))) == 1
 
 
+def test_an_amend_that_took_effect_says_so_though_the_disk_then_fails(job):
+    finished(job, program("recipe", 10))
+    disk = FlakyDisk(job.folder)
+    disk.spoil("write", "hang", "/events/")
+    amend = job.spawn("amend", "--", *program("recipe", 20), env=disk.env)
+    disk.wait_until_met()
+    disk.spoil("open", "fail", str(job.path))
+    assert amend.wait() == 0 and "amended" in amend.stdout
+    assert go_on(job, 1) == solo(program("recipe", 20))[1]
+
+
 def with_format(job, number):
     path = job.path / "settings.json"
     path.write_text(json.dumps({**json.loads(path.read_text()), "format": number}))
@@ -166,6 +204,29 @@ def test_a_job_of_an_older_bellows_is_left_alone_until_it_is_amended(job):
     assert "wrote step 10 " in job.command("export", job.folder / "out.h5")
     assert "from step 10 " in job.command("amend", "--", *program("recipe", 20))
     assert go_on(job, 1) == solo(program("recipe", 20))[1]
+
+
+def test_an_older_job_that_may_be_running_is_amended_only_on_the_users_word(job):
+    job.start(["a"], program("recipe", 10**9))
+    job.events.wait("step")
+    job.nodes["a"].signal(signal.SIGSTOP)
+    with_format(job, 0)
+    shutil.rmtree(job.path / "runners")
+    assert "may still be running" in job.refused("amend", "--", *program("recipe", 5))
+    job.nodes["a"].kill()
+    (job.path / "runners").mkdir()
+    job.command("amend", "--", *program("recipe", 5))
+
+
+def test_a_copy_of_an_older_job_keeps_its_settings_until_it_is_amended(job, tmp_path):
+    finished(job, program("recipe", 10))
+    settings = with_format(job, 0)
+    with Job(tmp_path / "other", shutil.copytree(job.path, tmp_path / "copy")) as copy:
+        copy.refused("amend", "--", "true")
+        assert (copy.path / "settings.json").read_text() == settings
+        copy.command("amend", "--", *program("recipe", 20))
+        assert json.loads(settings)["job_id"] not in (copy.path / "settings.json").read_text()
+        assert go_on(copy, 1) == solo(program("recipe", 20))[1]
 
 
 def test_a_job_of_a_newer_bellows_is_left_alone(job):

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -11,7 +12,8 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import GAUNTLET, HEAT, Job, Process, is_alive, program, wait_until
+from harness import BIN, GAUNTLET, HEAT, Job, Process, is_alive, program, wait_until
+from harness.known import still_open
 
 STRANGER = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -41,6 +43,14 @@ def test_libraries_are_not_loaded_by_a_path_that_the_loader_would_misread(job, t
         job.create(1, program("recipe", 5))
         job.path.rename(odd.path)
         assert "loaded safely" in odd.refused("run", nodes=1)
+
+
+def test_a_programs_copy_looks_for_no_library_beside_the_job(job):
+    """It searches four folders above its own."""
+    job.create(1, program("climber", 5))
+    (job.folder / "lib").mkdir()
+    shutil.copy(BIN / "libsalt.so", job.folder / "lib/libzstd.so.1")  # The loader gives up on it.
+    assert job.run(1).wait() == 0
 
 
 def test_a_folder_in_which_anyone_can_swap_names_is_refused(job, public, tmp_path):
@@ -96,6 +106,35 @@ def test_metrics_and_traces_follow_no_link(job, tmp_path):
     assert json.loads((shared / "n1.json").read_text())
 
 
+def test_a_name_that_is_taken_for_metrics_or_a_trace_stops_no_node(job, tmp_path):
+    for name in ("n1.prom.draft", "n1.json"):
+        (tmp_path / "shared" / name).mkdir(parents=True)  # Not even root can unlink that.
+    job.run(1, HEAT.command(5), metrics=tmp_path / "shared", trace=tmp_path / "shared")
+    assert job.runner.wait() == 0
+    assert (job.path / "logs/n1.log").read_text().count("warning: cannot write") == 2
+
+
+@still_open("what-other-users-can-still-do.md")
+def test_a_colleague_who_swaps_the_scratch_folder_gets_no_tile(public, job):
+    project = public("project", 0o2770)
+    job.create(2, program("heat", 3000, 10**9), save_every=4)
+    job.ledger()
+    for name in "ab":
+        job.node(name, scratch=project, memory="170M")
+    wait_until(lambda: list(project.glob("bellows-*/spill/*")), "a copy to spill")
+    for folder in list(project.iterdir()):
+        folder.rename(project / f"old-{folder.name}")
+        (folder / "spill").mkdir(parents=True)
+    mark = job.events.mark()
+    wait_until(
+        lambda: list(project.glob("bellows-*/spill/*"))
+        or len(job.events.all("saved", after=mark)) > 2,
+        "more to spill",
+    )
+    if list(project.glob("bellows-*/spill/*")):
+        pytest.fail("tiles were written into the colleague's folder")
+
+
 def abstract_names_of(pid):
     owned = set()
     for path in Path(f"/proc/{pid}/fd").iterdir():
@@ -127,6 +166,25 @@ def test_a_stranger_who_takes_the_tethers_name_stops_no_resume(running):
     wait_until(lambda: not is_alive(added), "the added node to end with `run`")
 
 
+@still_open("what-other-users-can-still-do.md")
+def test_a_node_that_is_added_during_a_flood_is_tied_to_run(running):
+    job = running(1)
+    (name,) = abstract_names_of(job.runner.pid)
+    job.runner.signal(signal.SIGSTOP)  # So that this flood is faster than it is.
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as call:
+                call.connect(name.replace("@", "\0"))
+    (added,) = job.add(1)
+    job.wait_steady(2)
+    pid = job.pid_of(added)
+    job.runner.kill()
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: not is_alive(pid), "the added node to end with `run`", timeout=2)
+    if is_alive(pid):
+        pytest.fail("the added node outlives `run`")
+
+
 # 438 is pidfd_getfd.
 BORROW_FROM_A_CHILD = """
 import ctypes, os, subprocess, sys
@@ -135,21 +193,46 @@ with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
 """
 
 
-def test_idle_connections_to_the_private_ledger_lock_no_one_out(job):
+# Runs a command under a seccomp filter by which that call fails.
+WITHOUT_BORROWING = """
+import ctypes, os, struct, sys
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 438), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code))) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
+
+def flood_a_ledger(job, stack, *launcher):
     files = 400
+    command = [*launcher, "prlimit", f"--nofile={files}", *program("bellows", "ledger", job.path)]
+    ledger = Process(command, job.folder / "ledger")
+    stack.callback(ledger.kill)
+    wait_until(lambda: ledger.stdout, "the ledger to start")
+    url = json.loads((job.path / "ledger" / "first.json").read_text())["client_url"]
+    host, port = url.removeprefix("https://").split(":")
+    for count in range(2 * files):
+        link = stack.enter_context(socket.create_connection((host, int(port))))
+        link.sendall(b"\x16" * (count % 2))
+    return ledger
+
+
+@still_open("what-other-users-can-still-do.md")
+def test_idle_connections_lock_no_one_out_where_sockets_cannot_be_borrowed(job):
+    job.create(1, GAUNTLET.command())
+    with contextlib.ExitStack() as stack:
+        flood_a_ledger(job, stack, sys.executable, "-c", WITHOUT_BORROWING)
+        if job.status()["ledger_away"]:
+            pytest.fail("the ledger does not answer")
+
+
+def test_idle_connections_to_the_private_ledger_lock_no_one_out(job):
     if subprocess.run([sys.executable, "-c", BORROW_FROM_A_CHILD]).returncode:
         pytest.skip("this kernel does not lend a process the sockets of its child")
     job.create(2, GAUNTLET.command(pace=0.1))
-    command = ["prlimit", f"--nofile={files}", *program("bellows", "ledger", job.path)]
     with contextlib.ExitStack() as stack:
-        ledger = Process(command, job.folder / "ledger")
-        stack.callback(ledger.kill)
-        wait_until(lambda: ledger.stdout, "the ledger to start")
-        url = json.loads((job.path / "ledger" / "first.json").read_text())["client_url"]
-        host, port = url.removeprefix("https://").split(":")
-        for count in range(2 * files):
-            link = stack.enter_context(socket.create_connection((host, int(port))))
-            link.sendall(b"\x16" * (count % 2))
+        ledger = flood_a_ledger(job, stack)
         job.node("a")
         job.node("b")
         job.events.wait("step")

@@ -62,3 +62,12 @@ def test_a_node_whose_log_hangs_works_and_exits(job):
     with started("bellows", "node", job.path, "--threads", 1, stderr=pipe) as node:
         assert node.wait(60) == 0
     assert job.status()["state"] == "finished"
+
+
+def test_a_command_whose_result_cannot_be_printed_fails(running):
+    job = running(1)
+    for verb, *options in ("status", "--json"), ("layout",), ("events",):
+        with open("/dev/full", "w") as full:
+            command = program("bellows", verb, job.path, *options)
+            result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+        assert result.returncode == 1 and len(result.stderr.splitlines()) == 1, verb

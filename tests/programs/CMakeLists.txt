@@ -26,6 +26,10 @@ endforeach()
 add_executable(recipe recipe.cpp)
 target_link_libraries(recipe PRIVATE Bellows::bellows seasoning)
 
+add_executable(climber recipe.cpp)
+target_link_libraries(climber PRIVATE Bellows::bellows seasoning)
+set_target_properties(climber PROPERTIES BUILD_RPATH "$ORIGIN/../../../../lib")
+
 add_executable(crowd crowd.cpp)
 add_library(team MODULE team.cpp)
 set_target_properties(team PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -12,6 +12,7 @@
 #include "net/credentials.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -99,7 +100,8 @@ void make_own(Job& copy, const JobLock& lock) {
   copy.settings.set_bygone_term(copy.last_term());
   copy.settings.set_job_id(unique_name());
   *copy.settings.mutable_home() = home_of(copy.path);
-  lock.write_settings(copy);
+  // The older Bellows could not read what we write. An amendment that succeeds writes it all.
+  if (copy.settings.format() == store::kFormat) lock.write_settings(copy);
   copy.is_copy = false;
 }
 

@@ -108,6 +108,22 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   return amended;
 }
 
+bool may_be_amended(const Job& job) try {
+  return Job::open(job.name).settings.amendments() != job.settings.amendments();
+} catch (const std::exception&) {
+  return true;
+}
+
+/// The nodes of format 0 leave no sign in JOB, so only the user can tell that they are dead.
+void refuse_if_nodes_may_hide(const Job& job) {
+  if (job.settings.format() > 0 || job.final_status() || job.last_term() == 0) return;
+  if (std::filesystem::exists(job.path / node::kRunnersFolder)) return;
+  throw Error(
+      "{0} was started by an older Bellows, and may still be running; suspend it with that one, or "
+      "if none of its nodes is alive, say so with `mkdir {0}/{1}`",
+      job.name, node::kRunnersFolder);
+}
+
 /// The settings are the one write that amends the job. `term` is the last in which it ran.
 Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const JobLock& lock) try {
   Job amended = job;
@@ -127,9 +143,9 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   }
   lock.write_settings(amended);
   return amended;
-} catch (const Error& error) {
+} catch (const std::exception& error) {
   // A write that reports failure may have taken effect all the same.
-  if (Job::open(job.name).settings.amendments() != job.settings.amendments()) {
+  if (may_be_amended(job)) {
     throw Error("{} may be amended: {}; give the command again", job.name, error.what());
   }
   if (lock.is_held()) drop_other_programs(job.path, job.settings);
@@ -161,18 +177,21 @@ void amend_job(const std::string& folder, const JobOptions& options) {
                     fmt::format("{0} is running; first `bellows suspend {0}`", job.name));
   if (const auto last = job.final_status(); last && is_cancelled(*last))
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
+  refuse_if_nodes_may_hide(job);
 
+  // Once the job is amended, no failure of the disk may say otherwise.
+  const std::string resume_command = job.resume_command();
   const Job amended = commit(job, options, term, lock);
   const std::string what = changes(job.settings, amended.settings);
   try {
     tell_of_amendment(amended, lock);
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     complain(fmt::format("warning: the history will hear of this when the job is resumed: {}",
                          error.what()));
   }
   set_aside_snapshots(amended);
   print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, what,
-                         amended.settings.amended_step(), job.resume_command()));
+                         amended.settings.amended_step(), resume_command));
 }
 
 }  // namespace bellows::cli

@@ -87,6 +87,12 @@ void check_history(const Job& job) {
               damage.front());
 }
 
+/// What these commands print is their result, so a script must not take a part for the whole.
+void check_printed() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+    throw Error("cannot write to standard output; is its disk full?");
+}
+
 }  // namespace
 
 void show_status(const Job& job, bool json, bool watch) {
@@ -94,6 +100,7 @@ void show_status(const Job& job, bool json, bool watch) {
   while (true) {
     const Sighting sighting = look_at(job, coordinator);
     json ? print_status_json(sighting) : print_status_page(sighting, watch);
+    check_printed();
     if (!watch || has_ended(sighting.status)) return;
     sleep_for(kWatchGap);
   }
@@ -102,6 +109,7 @@ void show_status(const Job& job, bool json, bool watch) {
 void show_layout(const Job& job, bool json) {
   const Json layout = layout_json(wait_for_layout(job));
   json ? print_json(layout) : print_layout_table(layout);
+  check_printed();
 }
 
 void show_events(const Job& job, bool follow) {
@@ -110,7 +118,7 @@ void show_events(const Job& job, bool follow) {
     // The final status is written after the last event, so this order misses none.
     const bool last_round = !follow || job.final_status();
     history.read_new([](std::string_view line) { fmt::print("{}\n", line); });
-    std::fflush(stdout);
+    check_printed();
     if (last_round) return check_history(job);
     sleep_for(kPollGap);
   }

@@ -88,6 +88,7 @@ Launch node_launch(const Job& job, node::Options node) {
   Launch launch = program_launch(job.path, job.settings, node::kNodeVariable,
                                  node::encode_options(with_absolute_paths(node)));
   launch.blocked_signals = {SIGTERM, SIGINT};
+  launch.is_wrapped = job.settings.computation().is_wrapped();
   return launch;
 }
 

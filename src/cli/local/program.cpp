@@ -6,6 +6,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <limits>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
@@ -64,6 +67,23 @@ void check_fit_for_loader(const fs::path& libraries) {
       "the program's libraries cannot be loaded safely from {}; give the job a folder with no '{}' "
       "in its path",
       libraries.string(), libraries.native()[at]);
+}
+
+/// A binary may have the loader search `$ORIGIN/../../../../lib`. From a copy in
+/// JOB/program/NAME/bin or lib, that leads out of JOB, to a folder that anyone may have made.
+void check_search_stays_inside(const fs::path& copy) {
+  constexpr int kLevelsInJob = 3;
+  std::ifstream file(copy, std::ios::binary);
+  while (file.ignore(std::numeric_limits<std::streamsize>::max(), '$')) {
+    std::string path;
+    while (file.peek() > 0 && std::strchr("$:\n", file.peek()) == nullptr)
+      path += static_cast<char>(file.get());
+    if (!path.starts_with("ORIGIN") && !path.starts_with("{ORIGIN}")) continue;
+    const fs::path folder = path;
+    if (std::count(folder.begin(), folder.end(), "..") > kLevelsInJob)
+      throw Error("it would look for libraries outside the job's folder, in ${}", path);
+  }
+  if (!file.eof()) throw Error("cannot read {}", copy.string());
 }
 
 void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
@@ -141,6 +161,11 @@ void keep_program(const fs::path& job, wire::Settings& settings) {
   }
   check_fit_for_loader(job / folder / "lib");
   try {
+    for (const char* part : {"bin", "lib"}) {
+      if (!fs::exists(job / folder / part)) continue;
+      for (const fs::path& copy : fs::directory_iterator(job / folder / part))
+        check_search_stays_inside(copy);
+    }
     try_as_node(job, settings);
   } catch (const Error& error) {
     // It may look for files beside itself, or JOB's file system may not run programs.

@@ -2,15 +2,19 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstring>
 #include <fstream>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "node/entry.hpp"
+#include "node/relay.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -32,6 +36,52 @@ std::function<void()> die_with(pid_t parent) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) raise(SIGKILL);
   };
+}
+
+[[noreturn]] void execute(const Launch& launch) {
+  execve(launch.program().c_str(), as_argv(launch.command).data(),
+         as_argv(launch.environment).data());
+  throw Error("cannot run {}: {}; every node needs it at that path", launch.program(),
+              std::strerror(errno));
+}
+
+/// A terminal signals a whole group of processes, and a scheduler all of them. The wrapper must
+/// live through that, and the node must count a Ctrl-C once.
+[[noreturn]] void become_wrapper(Launch launch, int channel, pid_t relay) try {
+  die_with(relay)();
+  setsid();
+  for (const int number : launch.blocked_signals) std::signal(number, SIG_IGN);
+  dup2(channel, node::kDescriptionDescriptor);
+  fcntl(node::kDescriptionDescriptor, F_SETFD, 0);
+  launch.set(node::relay::kVariable, "1");
+  execute(launch);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "bellows: {}\n", error.what());
+  _exit(EXIT_FAILURE);
+}
+
+/// Succeeds only if both the wrapper and its node did.
+[[noreturn]] void relay_for(const Launch& launch, sigset_t awaited) {
+  constexpr int kSignalExit = 128;
+  std::array<int, 2> ends{};
+  std::signal(SIGCHLD, SIG_DFL);
+  const pid_t relay = getpid();
+  const bool has_channel = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0;
+  const pid_t wrapper = has_channel ? fork() : -1;
+  if (wrapper < 0) throw Error("cannot start another process: {}", std::strerror(errno));
+  if (wrapper == 0) become_wrapper(launch, ends[1], relay);
+  sigaddset(&awaited, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &awaited, nullptr);
+  int status = 0;
+  while (waitpid(wrapper, &status, WNOHANG) == 0) {
+    const int number = sigwaitinfo(&awaited, nullptr);
+    const auto byte = static_cast<char>(number);
+    if (number > 0 && number != SIGCHLD) send(ends[0], &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+  if (status != 0) _exit(WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExit + WTERMSIG(status));
+  unsigned char code = EXIT_FAILURE;
+  recv(ends[0], &code, 1, MSG_DONTWAIT);
+  _exit(code);
 }
 
 }  // namespace
@@ -83,10 +133,8 @@ void become(const Launch& launch) {
   }
   // As when the program described itself: what it read there, no other node would see.
   dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
-  execve(launch.program().c_str(), as_argv(launch.command).data(),
-         as_argv(launch.environment).data());
-  throw Error("cannot run {}: {}; every node needs it at that path", launch.program(),
-              std::strerror(errno));
+  if (launch.is_wrapped) relay_for(launch, blocked);
+  execute(launch);
 }
 
 pid_t spawn(const Launch& launch, const fs::path& log, const std::function<void()>& prepare) {

@@ -16,6 +16,7 @@ struct Launch {
   std::filesystem::path directory;       ///< Empty to stay in this one.
   std::vector<int> blocked_signals;      ///< They wait until the program is ready for them.
   std::filesystem::path file;            ///< What to run, if not the command's first word.
+  bool is_wrapped = false;  ///< The command starts a node as its child: see node/relay.hpp.
 
   void set(const std::string& name, const std::string& value);
   std::string program() const { return file.empty() ? command.front() : file.string(); }
@@ -34,7 +35,8 @@ std::filesystem::path find_program(const std::string& name);
 /// Where it was started from. It may have been installed again since.
 std::filesystem::path this_program();
 
-/// Replaces this process, which keeps its id. Throws Error.
+/// Replaces this process, which keeps its id; or stands in for a wrapped node until that ends.
+/// Throws Error.
 [[noreturn]] void become(const Launch& launch);
 
 /// Starts a process in a session of its own, so that a Ctrl-C does not reach it. It shares no

@@ -43,11 +43,13 @@ bool listen_as(int socket, const std::string& name) {
 }
 
 // Abstract names have no permissions, so both ends look at who the other is. Zero for a stranger.
+// One of ours outside this pid namespace has no id here, and gets a negative one.
 pid_t trusted_peer(int socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
   const bool known = getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0;
-  return known && peer.uid == geteuid() ? peer.pid : 0;
+  if (!known || peer.uid != geteuid()) return 0;
+  return peer.pid != 0 ? peer.pid : -1 - socket;
 }
 
 int connect_if_trusted(const std::string& name) {

@@ -23,7 +23,7 @@ class Tether {
   /// Kills them, without waiting.
   void cut();
 
-  /// The sockets of those that are alive, by process.
+  /// The sockets of those that are alive, by process id: a negative one, if it has none here.
   const std::map<pid_t, int>& tied();
 
  private:
