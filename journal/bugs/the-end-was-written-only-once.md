@@ -8,6 +8,6 @@ On NFS, commands on another machine also missed the end for up to a minute.
 **Fix.** The final status and the layouts are tried again until they are written, and the events do not wait for them. Nodes hear of the end only when all is on disk,
 or after ten seconds of trying; the next node to start then finds the end in the ledger. Readers list the folders before they open the final status.
 
-**Test.** `MuchOutput.TheEndIsWrittenThoughTheDiskRefusesItAtFirst`. The listing has no test in the project, as it needs a client with such a cache.
+**Test.** `MuchOutput.TheEndIsWrittenThoughTheDiskRefusesItAtFirst`. For the listing, `History.AFinalStatusIsSeenByAClientThatRemembersItsAbsence`, on a model of that cache.
 
 **Cost.** Nodes of a job that ends on a failing disk stay for up to ten seconds more, but not past a leaver's deadline.

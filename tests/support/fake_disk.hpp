@@ -26,6 +26,8 @@ class FakeDisk final : public store::Disk {
   /// As a server may, which takes every write and then has no room.
   bool refuses_at_sync = false;
   bool refuses_at_close = false;
+  /// As an NFS client does, until it lists the folder that the name is in.
+  bool remembers_absences = false;
   std::function<void(Bytes&)> on_read;   ///< May spoil what a read gives.
   std::function<void(Bytes&)> on_write;  ///< Or what an append writes.
 
@@ -89,13 +91,15 @@ class FakeDisk final : public store::Disk {
 
   std::optional<std::uint64_t> size(const std::string& path) override {
     announce();
-    if (!live_.contains(path)) return std::nullopt;
+    if (seems_absent(path)) return std::nullopt;
     return live_[path]->bytes.size();
   }
 
   std::vector<std::string> list(const std::string& folder) override {
     announce();
     std::vector<std::string> names;
+    if (seems_absent(folder)) return names;
+    std::erase_if(absences_, [&](const std::string& path) { return parent(path) == folder; });
     for (const auto& [path, file] : live_) {
       if (parent(path) == folder) names.push_back(path.substr(path.rfind('/') + 1));
     }
@@ -222,6 +226,14 @@ class FakeDisk final : public store::Disk {
     return path.substr(0, slash == std::string::npos ? 0 : slash);
   }
 
+  bool seems_absent(const std::string& path) {
+    if (path.empty()) return false;
+    if (!remembers_absences) return !live_.contains(path);
+    if (seems_absent(parent(path))) return true;
+    if (!live_.contains(path)) absences_.insert(path);
+    return absences_.contains(path);
+  }
+
   std::shared_ptr<File> existing(const std::string& path) const {
     if (!live_.contains(path)) throw Error("{} does not exist", path);
     return live_.at(path);
@@ -239,6 +251,7 @@ class FakeDisk final : public store::Disk {
     announcing_ = false;
   }
 
+  std::set<std::string> absences_;
   Entries live_;
   Entries durable_;
   bool announcing_ = false;

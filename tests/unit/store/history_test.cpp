@@ -378,6 +378,23 @@ TEST(History, AFinalStatusHoldsUntilTheNextTermBegins) {
   EXPECT_THAT(read(disk), ElementsAre(1));
 }
 
+/// In the first term it is the folder that the reader has found absent, and then the file.
+TEST(History, AFinalStatusIsSeenByAClientThatRemembersItsAbsence) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto read_over_nfs = [&] {
+    disk->remembers_absences = true;
+    auto status = read_final_status(*disk);
+    disk->remembers_absences = false;
+    return status;
+  };
+  for (const int term : {1, 2}) {
+    const auto writer = open(disk, term);
+    EXPECT_EQ(read_over_nfs(), std::nullopt);
+    writer->write_final_status({});
+    EXPECT_NE(read_over_nfs(), std::nullopt) << term;
+  }
+}
+
 TEST(History, KeepsLayoutsWithTheirNames) {
   const auto disk = std::make_shared<FakeDisk>();
   const auto writer = open(disk, 1);
