@@ -1,4 +1,7 @@
-// A scheduler may switch a machine off the moment that it is reported released.
+// A scheduler may switch a machine off the moment that it is reported released, and a power cut may
+// switch off all of them.
+
+#include <map>
 
 #include "script.hpp"
 
@@ -29,6 +32,23 @@ TEST_P(PowerOff, ALeaverIsOutOfTheBarrierBeforeItIsReportedReleased) {
   EXPECT_LT(cluster().now() - began, 3 * 1.3);
   run_until([&] { return events("released").size() == kNodes - kStaying; });
   EXPECT_THAT(events("lost"), ::testing::IsEmpty());
+}
+
+TEST_P(PowerOff, ANodeThatIsBackUnderItsNameIsLostBeforeItJoins) {
+  begin(3);
+  for (int number = 0; number < 3; ++number) node(number).cut_power();
+  run_for(1);
+  for (int number = 0; number < 3; ++number) start((number + GetParam()) % 3);
+  run_until_event("rollback");
+  run_for(5 * kTimeout);
+  std::map<std::string, Names> fates;
+  for (const auto& event : cluster().whole_history()) {
+    if (event.event() == "joined" || event.event() == "lost")
+      fates[event.node()].push_back(event.event());
+  }
+  EXPECT_EQ(fates.size(), 3);
+  for (const auto& [name, fate] : fates)
+    EXPECT_EQ(fate, (Names{"joined", "lost", "joined"})) << name;
 }
 
 }  // namespace

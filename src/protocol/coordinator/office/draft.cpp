@@ -16,6 +16,13 @@ wire::Member& edit_member(wire::Record& record, NodeId node) {
   return *member;
 }
 
+/// Whether a member of that name has been admitted.
+bool is_name_in_use(const wire::Record& record, const std::string& name) {
+  return std::ranges::any_of(record.members(), [&](const wire::Member& member) {
+    return member.info().name() == name && member.joined_at() != 0;
+  });
+}
+
 /// What every version keeps to, and every step from one to the next.
 void check(const wire::Record& record, const wire::Record& previous) {
   BELLOWS_CHECK(record.version() > previous.version() && record.term() >= previous.term());
@@ -107,11 +114,14 @@ bool Draft::retract(const std::function<bool(const wire::Event&)>& is_it,
 
 // ---- Members.
 
+/// A node that was restarted can become coordinator while its old self is still a member. Events
+/// know nodes only by name, so its `joined` waits until that one has gone.
 void Draft::admit(const wire::NodeInfo& node, Seconds age_s) {
+  const bool has_namesake = is_name_in_use(record_, node.name());
   auto& member = node.id() == context_.self() ? edit_member(edit(), node.id())
                                               : add_member(edit_aside(), node);
   member.set_joined_at(context_.job_time());
-  announce("joined", member);
+  if (!has_namesake) announce("joined", member);
   if (!member.has_deadline() && was_asked_for(record_, node, member.joined_at(), age_s))
     member.set_deadline(member.joined_at());
 }
@@ -140,7 +150,9 @@ void Draft::call_up_queue() {
 
 void Draft::remove(NodeId node, wire::Departure::Why why) {
   BELLOWS_CHECK(node != context_.self());
+  const std::string name = edit_member(record_, node).info().name();
   remove_member(edit(), node, why);
+  if (is_name_in_use(record_, name)) announce("joined", name, "");
 }
 
 void Draft::reinstate(const wire::Member& member) {
@@ -295,11 +307,11 @@ void Draft::catch_up(const wire::Record& inherited, const store::Summary& histor
     const auto& info = member.info();
     if (info.id() == context_.self() || ends.nodes.contains(info.name())) continue;
     const bool was_released = ends.released.contains(info.name());
-    remove(info.id(), was_released ? wire::Departure::RELEASED : wire::Departure::LOST);
+    remove_member(record_, info.id(),
+                  was_released ? wire::Departure::RELEASED : wire::Departure::LOST);
   }
   for (const auto& name : ends.nodes) {
-    const auto* member = member_named(record_, name);
-    if (member == nullptr || member->joined_at() == 0) announce("lost", name);
+    if (!is_name_in_use(record_, name)) announce("lost", name);
   }
   for (const auto resize : ends.resizes) {
     auto& event = announce("resize_abort");
