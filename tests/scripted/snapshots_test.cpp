@@ -1,6 +1,7 @@
 // Snapshots that a loss interrupts. The script's own check compares each with a serial run's.
 
 #include "script.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -15,6 +16,25 @@ struct Snapshots : Script {
 
   void set_mounts(const MountHealth& health) {
     for (Machine& machine : cluster().machines()) machine.mount = health;
+  }
+
+  /// How often a snapshot is reported if the history fails when it is published, and its
+  /// coordinator dies so much later.
+  auto reports_after_death(Seconds delay, bool is_ledger_away = false) {
+    adjust_ = [](Scenario& scenario) {
+      scenario.workload.snapshot_every(15);
+      scenario.settings.set_save_every(10);
+    };
+    begin(3);
+    const std::string file = "snapshots/000000000015.h5";
+    cluster().job_volume()->set_failing("events");
+    if (is_ledger_away) take_ledger_away(20);
+    run_until([&] { return cluster().job_disk().size(file).has_value(); });
+    run_for(delay);
+    node(0).crash();
+    cluster().job_volume()->set_failing(std::nullopt);
+    run_until([&] { return cluster().job_disk().size("snapshots/000000000030.h5").has_value(); });
+    return std::ranges::count(cluster().whole_history(), file, &wire::Event::file);
   }
 
   bool is_one_unfinished() {
@@ -119,8 +139,36 @@ TEST_P(Snapshots, OneWhosePartsAreRemovedIsTakenAgainByAReplay) {
   run_until_event("snapshot");
 }
 
+TEST_P(Snapshots, OneThatIsOwedAtTheStepOfAnAmendmentOutlivesALoss) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(1); };
+  begin(3);
+  set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until([&] { return cluster().alive().empty(); });
+  const Step step = store::summarise(cluster().job_disk()).checkpoint;
+  cluster().scenario().settings.set_amendments(1);
+  cluster().scenario().settings.set_amended_step(step);
+  for (const int number : {0, 1, 2}) start(number);
+  run_until([&] { return store::summarise(cluster().job_disk()).saved > step; });
+  node(GetParam() % 3).crash();
+  run_until_event("rollback");
+  set_mounts({});
+  run_until_event("snapshot");
+}
+
+TEST_P(Snapshots, OneIsReportedThoughItsCoordinatorDiesWhileTheHistoryFails) {
+  EXPECT_EQ(reports_after_death(0.3 * GetParam()), 1);
+}
+
 struct SnapshotsExpectedToFail : Snapshots {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
+
+TEST_P(SnapshotsExpectedToFail, OneIsReportedThoughTheLedgerIsAwayToo) {
+  expect_to_fail("snapshot-was-never-reported.md", "was not reported");
+  require(reports_after_death(1, true) == 1, "the snapshot was not reported once");
+}
 
 TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten) {
   expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");

@@ -91,6 +91,7 @@ void Snapshotter::begin() {
     order.set_layout(cursor.layout());
     order.mutable_cursor()->set_step(cursor.step());
     order.mutable_cursor()->set_globals(cursor.globals());
+    order.mutable_cursor()->set_amendments(cursor.amendments());
     order.set_began_at(context.job_time());
     order.set_within_s(tuning::kGivesWay);
     *order.mutable_snapshot() = snapshot;
@@ -206,11 +207,13 @@ void Snapshotter::look_for_unfinished() {
              [this, until](const auto& manifests) { take_up(manifests, until); });
 }
 
-/// An earlier program's, from a superstep that the present one computes or decides on again.
+/// An earlier program's, from a superstep that the present one computes or decides on again. This
+/// goes by who took it, not by who asked for it: the present program takes what is still owed at
+/// the step of its amendment.
 bool Snapshotter::is_superseded(const wire::Manifest& manifest) const {
   const auto& settings = office_.context.settings();
   return manifest.snapshot().has_amendments() &&
-         manifest.snapshot().amendments() < settings.amendments() &&
+         manifest.cursor().amendments() < settings.amendments() &&
          manifest.cursor().step() >= settings.amended_step();
 }
 
@@ -311,6 +314,7 @@ void Snapshotter::give_up(const wire::Snapshot& snapshot, Step step, const std::
 }
 
 /// Its folder stays until the history has the event, as a successor would take it up from there.
+/// If the disk refuses that, the event goes to the ledger, and the folder makes room all the same.
 void Snapshotter::remove(const std::string& name) {
   makings_.remove_if([&](const auto& making) { return making.order().name() == name; });
   auto& orders = *office_.edit_order().mutable_snapshots();
@@ -318,6 +322,9 @@ void Snapshotter::remove(const std::string& name) {
   if (found != orders.cend()) orders.erase(found);
   ++clearing_up_;
   office_.chronicle.after_writing(false, [this, name] {
+    if (office_.chronicle.is_in_trouble() && !office_.scribe.is_ledger_away() &&
+        !has_ended(office_.draft()))
+      office_.changes.touch_aside();
     const auto work = [snapshots = store::Snapshots(office_.context.config().job_disk), name] {
       snapshots.clean_up(name);
     };
