@@ -1,9 +1,10 @@
-# After a restart, the history has a living node as lost
+# After a power cut, the history had the coordinator as lost
 
-**How it showed.** Every node was killed and started again under its name. For the one that became coordinator, `bellows events` had `joined` and then `lost`. A client that follows events took it for gone.
+**How it showed.** Every node was killed and started again under its name. For the one that became coordinator, the history said `joined` and then `lost`.
+A script that follows the events had a working node as lost, for good.
 
-**Cause.** The new process logs its own arrival as it takes over, and only then finds that the old process of that name is dead.
+**Cause.** A newcomer is let in only once its name is free. But one that finds no coordinator takes that role and lets itself in, before it has found its old self dead.
 
-**Still open.** There was no time to try a fix, which would be to log the loss first. The job itself is not misled, and `bellows status` is right.
+**Fix.** While a member of the same name is left, the newcomer's `joined` waits. It is written straight after that member's `lost`, so the two always alternate.
 
-**Test.** `OpenBugs.ANodeThatIsRestartedIsLostBeforeItJoins`, which is expected to fail.
+**Test.** `PowerOff.ANodeThatIsBackUnderItsNameIsLostBeforeItJoins`.

@@ -179,22 +179,5 @@ TEST_P(OpenBugs, LeaversThatShareASaveGoOnTimeWithoutALedger) {
   require(time_until_gone(1, 4) < 120, "a leaver was late");
 }
 
-// ---- Reports.
-
-TEST_P(OpenBugs, ANodeThatIsRestartedIsLostBeforeItJoins) {
-  expect_to_fail("history-loses-a-living-node.md", "as lost");
-  begin(3);
-  for (Process* process : cluster().alive()) process->crash();
-  for (int number = 0; number < 3; ++number) start(number);
-  run_until_event("rollback");
-  run_for(3 * kTimeout);
-  std::map<std::string, std::string> last;
-  for (const auto& event : cluster().whole_history()) {
-    if (event.event() == "joined" || event.event() == "lost") last[event.node()] = event.event();
-  }
-  for (const auto& [name, kind] : last)
-    require(kind == "joined", "the history has " + name + " as lost");
-}
-
 }  // namespace
 }  // namespace bellows::sim
