@@ -184,7 +184,10 @@ void Work::reserve_memory() {
   for (const TileId tile : duties_.owned) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
-  const auto needed = memory_for(live, shadows_.size() > 0 || !feeds_.empty());
+  const auto for_audits = specimens_.claim_memory(live);
+  judge_.set_has_room(for_audits.has_value());
+  const auto needed =
+      std::max(memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits.value_or(0));
   context_.config().shelf->reserve(needed);
   if (needed != std::exchange(reserved_bytes_, needed) && context_.is_stepping()) make_room();
 }

@@ -67,6 +67,7 @@ NodeId Judge::whom_to_judge() const {
 
 void Judge::fetch(NodeId owner) {
   const auto& order = context_.order();
+  if (!has_room_ && !order.audit().has_disputed()) return report(std::nullopt);
   const bool is_awaited = order.audit().has_disputed() || order.cursor().finished();
   Errand errand;
   errand.pull.set_purpose(is_awaited ? wire::RECLAIM : wire::SAVE);

@@ -13,6 +13,8 @@ class Judge {
       : context_(context), receiver_(receiver), tasks_(context.world()) {}
 
   void advance();
+  /// Without room for a specimen, it judges only where a dispute is to be settled.
+  void set_has_room(bool has_room) { has_room_ = has_room; }
 
  private:
   NodeId whom_to_judge() const;
@@ -24,6 +26,7 @@ class Judge {
   Receiver& receiver_;
   Tasks tasks_;
   std::uint64_t audit_ = 0;
+  bool has_room_ = true;
 };
 
 }  // namespace bellows::protocol

@@ -25,6 +25,25 @@ Cargo pack(PinnedSeed seed, const std::vector<grid::Face>& faces, wire::Specimen
 
 }  // namespace
 
+/// Beside its tiles and their faces: its own specimen, and another's as it comes, as it runs, and
+/// as a spot check copies it. Small ones fit in what the process has set aside for itself.
+std::optional<std::uint64_t> Specimens::claim_memory(std::uint64_t live_bytes) {
+  const auto& engine = context_.engine();
+  const std::uint64_t specimens = 2 * (engine.packed_bytes(0) + engine.live_bytes(0));
+  if (specimens <= tuning::kFewFacesBytes) return 0;
+  const std::uint64_t needed = live_bytes + live_bytes / 10 + specimens;
+  const std::uint64_t memory = context_.config().info.memory_bytes();
+  const bool had_room = std::exchange(has_room_, memory == 0 || needed <= memory);
+  if (has_room_) return needed;
+  if (had_room)
+    context_.world().log("no memory is left for audits; smaller tiles would leave some");
+  if (had_room && !keeps_disputed()) {
+    kept_.reset();
+    taken_for_.reset();
+  }
+  return std::nullopt;
+}
+
 // ---- Choosing.
 
 void Specimens::choose() {
@@ -59,9 +78,9 @@ bool Specimens::keeps_disputed() const {
 }
 
 bool Specimens::is_fresh_one_wanted() const {
-  if (keeps_disputed()) return false;
-  if (!taken_for_) return true;
   const auto& audit = context_.order().audit();
+  if (keeps_disputed() || (!has_room_ && !audit.has_disputed())) return false;
+  if (!taken_for_) return true;
   const bool is_felt = context_.engine().packed_bytes(0) > tuning::kLargestUnfeltSpecimenBytes;
   return audit.id() != 0 && audit.id() != taken_for_ && (!is_felt || audit.has_disputed());
 }

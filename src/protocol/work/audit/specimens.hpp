@@ -17,6 +17,10 @@ class Specimens : public Supply {
  public:
   explicit Specimens(Context& context) : context_(context), tasks_(context.world()) {}
 
+  /// What this node needs in all, with so many bytes of live tiles, to take part in audits. Nothing
+  /// if it has not that much, and it then takes part only where a dispute is to be settled.
+  std::optional<std::uint64_t> claim_memory(std::uint64_t live_bytes);
+
   /// As the order's supersteps begin: whether to take a specimen in one of them.
   void choose();
   bool is_taking() const { return taking_ != nullptr; }
@@ -49,6 +53,7 @@ class Specimens : public Supply {
 
   Context& context_;
   Tasks tasks_;
+  bool has_room_ = true;
   std::shared_ptr<Taking> taking_;
   std::uint64_t packing_ = 0;  ///< The newest that is being packed, by count.
   std::optional<Kept> kept_;
