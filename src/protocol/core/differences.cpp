@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/record_codec.hpp"
+
 namespace bellows::protocol {
 
 const wire::Dispute* first_dispute(const wire::Record& record) {
@@ -52,6 +54,16 @@ bool is_recorded(const wire::Record& record, NodeId challenger,
 
 bool are_of_same_superstep(const wire::Comparison& one, const wire::Comparison& other) {
   return one.tile() == other.tile() && one.step() == other.step();
+}
+
+std::string summary(const wire::Dispute& dispute) {
+  return fmt::format("nodes {} and {} computed different results for tile {} in superstep {}",
+                     dispute.owner(), dispute.challenger(), dispute.comparison().tile(),
+                     dispute.comparison().step());
+}
+
+std::string doubt_for(const std::string& what) {
+  return fmt::format("{}; {}", what, wire::kInDoubt);
 }
 
 std::string describe(const wire::Comparison& difference) {

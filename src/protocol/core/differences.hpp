@@ -35,6 +35,9 @@ bool is_distrusted(const wire::Record& record, const wire::Member& member);
 bool is_recorded(const wire::Record& record, NodeId challenger, const wire::Comparison& difference);
 bool are_of_same_superstep(const wire::Comparison& one, const wire::Comparison& other);
 
+std::string summary(const wire::Dispute& dispute);
+/// The outcome of a job that stops in doubt for this reason.
+std::string doubt_for(const std::string& what);
 std::string describe(const wire::Comparison& difference);
 std::string mismatch_on(const std::string& node, const std::string& what);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/core/differences.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
@@ -17,6 +18,20 @@ void note_members_lost(wire::Record& record, Seconds now) {
     event.set_why("the job was amended");
     event.set_version(record.version() + 1);
   }
+}
+
+/// Another program could not repeat the superstep. So one that is still open leaves the checkpoint
+/// in doubt.
+void drop_disputes_of_other_programs(wire::Record& record) {
+  erase_if(*record.mutable_disputes(), [](const auto& it) { return !it.has_comparison(); });
+  const auto* open = first_dispute(record);
+  if (open != nullptr && open->amendments() != record.amendments()) {
+    record.mutable_halt()->set_state(wire::FAILED);
+    record.mutable_halt()->set_why(
+        doubt_for(summary(*open) + ", and the job was amended before that was settled"));
+  }
+  erase_if(*record.mutable_disputes(),
+           [&](const auto& it) { return it.amendments() != record.amendments(); });
 }
 
 }  // namespace
@@ -65,8 +80,10 @@ void Hearsay::learn_end(const wire::JobStatus& final_status) {
   record_.set_needs_mending(final_status.needs_mending());
 }
 
+/// Only if the ledger is behind, since a status that was pieced together from the history has none.
 void Hearsay::learn_disputes(const wire::JobStatus& final_status) {
-  if (final_status.term() < record_.term()) return;
+  if (final_status.term() < record_.term() || final_status.closing_version() <= record_.version())
+    return;
   erase_if(*record_.mutable_disputes(), [](const auto& dispute) { return !dispute.is_settled(); });
   record_.mutable_disputes()->MergeFrom(final_status.disputes());
   for (auto& dispute : *record_.mutable_disputes()) dispute.clear_challenger_id();
@@ -106,10 +123,7 @@ wire::Record Hearsay::claim() const {
     record.clear_retirements();
     for (auto& dispute : *record.mutable_disputes()) dispute.clear_challenger_id();
   }
-  // A dispute stands until it is settled, but another program could not repeat its superstep.
-  erase_if(*record.mutable_disputes(), [&](const wire::Dispute& dispute) {
-    return !dispute.has_comparison() || dispute.amendments() != record.amendments();
-  });
+  drop_disputes_of_other_programs(record);
   record.set_term(std::max(record.term(), highest_term_) + 1);
   record.set_version(record.version() + 1);
   record.set_claims(record.claims() + 1);

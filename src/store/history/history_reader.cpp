@@ -172,6 +172,11 @@ LooseEnds loose_ends(Disk& job) {
       ends.nodes.erase(event->node());
     if (name == "finished") ends.nodes.clear();
     if (name == "receipt") ends.receipts.push_back(*event);
+    const std::string& why = event->why();
+    if (name == "warning" && why.ends_with(kUnsettled))
+      ends.disputes.emplace(event->node(), why.substr(0, why.size() - kUnsettled.size()));
+    if (name == "warning" && why.starts_with(kSettled)) ends.disputes.erase(event->node());
+    if (name == "failed" && wire::is_in_doubt(why)) ends.disputes.clear();
   });
   return ends;
 }

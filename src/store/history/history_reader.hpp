@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -55,12 +56,18 @@ Summary summarise(Disk& job, Extent extent = Extent::kSettled);
 /// such places, so whoever presents the history as whole must ask. It reads all of it.
 std::vector<std::string> find_damage(Disk& job);
 
+/// How the warning that opens a dispute ends, and how the one that settles it begins. The `node` of
+/// both is the challenger.
+inline constexpr std::string_view kUnsettled = "; the job will not finish until that is settled";
+inline constexpr std::string_view kSettled = "settled: ";
+
 /// What has begun and not ended, by all that the history has written.
 struct LooseEnds {
   std::set<std::uint64_t> resizes;
   std::set<std::string> nodes;
-  std::set<std::string> released;     ///< Of the names that are not in `nodes`.
-  std::vector<wire::Event> receipts;  ///< The `receipt` events, oldest first.
+  std::set<std::string> released;               ///< Of the names that are not in `nodes`.
+  std::vector<wire::Event> receipts;            ///< The `receipt` events, oldest first.
+  std::map<std::string, std::string> disputes;  ///< What each is about, by challenger.
 };
 LooseEnds loose_ends(Disk& job);
 

@@ -9,7 +9,7 @@
 
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
-#include "wire/record_codec.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -18,12 +18,6 @@ std::string name_of(const wire::Record& record, NodeId node) {
   if (const auto* member = find_member(record, node)) return member->info().name();
   const auto gone = std::ranges::find(record.departures(), node, &wire::Departure::id);
   return gone != record.departures().end() ? gone->name() : "(one that has gone)";
-}
-
-std::string summary(const wire::Dispute& dispute) {
-  return fmt::format("nodes {} and {} computed different results for tile {} in superstep {}",
-                     dispute.owner(), dispute.challenger(), dispute.comparison().tile(),
-                     dispute.comparison().step());
 }
 
 std::string accusation(const std::string& name, const std::string& evidence) {
@@ -80,8 +74,8 @@ void Disputes::note(NodeId challenger, wire::Comparison difference) {
   // The report is repeated until there is room.
   const auto kept = record.disputes_size() - std::ranges::count_if(record.disputes(), is_needless);
   if (std::cmp_greater_equal(kept, tuning::kMaxRemembered)) return;
-  office_.changes.announce("warning").set_why(summary(dispute) +
-                                              "; the job will not finish until that is settled");
+  office_.changes.announce("warning", dispute.challenger(),
+                           summary(dispute).append(store::kUnsettled));
   if (std::cmp_greater_equal(record.disputes_size(), tuning::kMaxRemembered))
     erase_if(office_.changes.edit_disputes(), is_needless);
   *office_.changes.edit_disputes().Add() = std::move(dispute);
@@ -207,8 +201,9 @@ void Disputes::convict(const wire::Dispute& dispute) {
       other.set_is_settled(true);
   }
   times_gone_back_ = 0;
-  if (member == nullptr) return office_.changes.announce("warning").set_why("settled: " + evidence);
-  retire(office_, member->info().id(), evidence, wire::Retirement::LOSE);
+  office_.changes.announce("warning", dispute.challenger(),
+                           std::string(store::kSettled) + evidence);
+  if (member != nullptr) retire(office_, member->info().id(), evidence, wire::Retirement::LOSE);
 }
 
 /// Without giving up a save or a checkpoint. That is for the user to decide, by resuming the job.
@@ -219,7 +214,7 @@ bool Disputes::can_go_back() const {
 }
 
 void Disputes::stop_in_doubt(const std::string& what) {
-  recovery_.stop(wire::FAILED, fmt::format("{}; {}", what, wire::kInDoubt));
+  recovery_.stop(wire::FAILED, doubt_for(what));
 }
 
 }  // namespace bellows::protocol

@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/core/differences.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -277,6 +278,8 @@ void Draft::end(wire::JobState state, const std::string& outcome, Step step, boo
   record_.set_needs_mending(needs_mending);
   record_.clear_suspending();
   record_.clear_halt();
+  // Only the user's word reopens such a job, and that answers for what was in dispute.
+  if (wire::is_in_doubt(outcome)) record_.clear_disputes();
   for (const auto& member : record_.members()) {
     // What the nodes hold may be newer than the checkpoint, if a fault has stopped the job.
     if (state == wire::FAILED || needs_mending) break;
@@ -317,6 +320,19 @@ void Draft::catch_up(const wire::Record& inherited, const store::Summary& histor
     auto& event = announce("resize_abort");
     event.set_resize(resize);
     event.set_why("the ledger has forgotten it");
+  }
+  doubt_forgotten_disputes(ends);
+}
+
+/// The history tells that there was one, but not the results that it would take to settle it.
+void Draft::doubt_forgotten_disputes(const store::LooseEnds& ends) {
+  for (const auto& [challenger, what] : ends.disputes) {
+    if (has_ended(record_) || wire::is_in_doubt(record_.halt().why())) return;
+    const auto is_it = [&name = challenger](const wire::Dispute& dispute) {
+      return !dispute.is_settled() && dispute.challenger() == name;
+    };
+    if (std::ranges::none_of(record_.disputes(), is_it))
+      set_halt(wire::FAILED, doubt_for(what + ", and the ledger was lost before that was settled"));
   }
 }
 

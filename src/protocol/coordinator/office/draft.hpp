@@ -86,6 +86,7 @@ class Draft {
   bool retract(const std::function<bool(const wire::Event&)>& is_it, const wire::Record* writing);
 
  private:
+  void doubt_forgotten_disputes(const store::LooseEnds& ends);
   wire::Record& edit();
   /// For a change that nothing has to wait for, such as an arrival. A stream of those could
   /// otherwise keep the record from ever being settled.
