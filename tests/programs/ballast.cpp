@@ -1,11 +1,13 @@
 // A program whose state takes many supersteps to move even over loopback, because nearly all of it
 // is never touched. On a node with BALLAST_GATE set, kernels wait for as long as that file exists,
 // which lets a test hold a resize open. Neither that nor the pace changes any result.
+// On a node with BALLAST_ODD set, every kernel computes wrongly.
 
 #include <CLI/CLI.hpp>
 #include <array>
 #include <bellows/bellows.hpp>
 #include <chrono>
+#include <cstdlib>
 #include <filesystem>
 #include <thread>
 
@@ -37,6 +39,7 @@ int main(int argc, char** argv) {
   app.add_option("--pace", pace, "Node-seconds of sleep in each superstep");
   app.add_option("--gate", gate, "Kernels wait while this file exists")->envname("BALLAST_GATE");
   CLI11_PARSE(app, argc, argv);
+  const std::uint64_t error = std::getenv("BALLAST_ODD") != nullptr ? 1 : 0;
 
   bellows::Program program({.extent = {size, size}, .periodic = {true, true}});
   const auto ballast = program.field<Block>("ballast");
@@ -57,7 +60,7 @@ int main(int argc, char** argv) {
         const auto in = tile.read(live);
         const auto out = tile.write(live);
         tile.for_each([&](Index i, Index j, Index) {
-          out(i, j) = stir(in(i, j) + in(i - 1, j) + 3 * in(i, j + 1));
+          out(i, j) = stir(in(i, j) + in(i - 1, j) + 3 * in(i, j + 1) + error);
         });
       });
   program.between([=](auto& step) { return step.number() < steps ? mix : bellows::stop; });

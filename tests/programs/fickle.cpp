@@ -76,10 +76,11 @@ int main(int argc, char** argv) {
         sleep_for((how == "sluggish" ? 1.6 : 1) * pace * static_cast<double>(tile.box().cells()) /
                   (128 * 128));
         const bool errs = how == "odd" || (how == "odd_once" && is_here && tile.step() == 10);
+        const double bias = how == "odd_here" && is_here ? 1e-9 * getpid() : 0;
         const auto in = tile.read(u);
         const auto out = tile.write(u);
         tile.for_each([&](Index i, Index j, Index) {
-          out(i, j) = (errs ? 0.1999 : 0.2) *
+          out(i, j) = (errs ? 0.1999 : 0.2 - bias) *
                       (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1));
         });
       });

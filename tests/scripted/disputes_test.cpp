@@ -1,12 +1,17 @@
 // A machine that computes wrongly: for good or in passing, at work or as a newcomer.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/check.hpp"
 #include "script.hpp"
+#include "store/disk/files.hpp"
+#include "store/history/history.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::sim {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
@@ -25,6 +30,11 @@ class Dispute : public Script {
     };
     prepare_ = [=, this] { machine(odd).errs = [this] { return errors_ > 0 && errors_-- > 0; }; };
     begin(nodes, spare_machines);
+  }
+
+  /// Too long for any audit but the last.
+  void make_kernels_long(Seconds each = 0.3) {
+    adjust_ = [=](Scenario& scenario) { std::ranges::fill(scenario.kernel_s, each); };
   }
 
   void run_until_disputed() {
@@ -55,6 +65,56 @@ class Dispute : public Script {
     client().ask(request);
   }
 
+  void checkpoint() {
+    wire::Request request;
+    request.mutable_checkpoint();
+    client().ask(request);
+    run_until_event("checkpoint");
+  }
+
+  /// The only owner has erred all along, and a newcomer has just differed from it.
+  void dispute_a_checkpoint() {
+    errors_ = kAlways;
+    begin_with(0, 1, 2);
+    checkpoint();
+    start(1);
+    run_until([&] { return !warnings().empty() && !cluster().record().disputes().empty(); });
+  }
+
+  void lose_all_nodes_and_the_ledger() {
+    for (Process* process : cluster().alive()) process->crash();
+    cluster().ledger().wipe();
+  }
+
+  /// As the command leaves the job's folder.
+  void amend() {
+    auto status = store::read_final_status(cluster().job_disk()).value();
+    auto& settings = cluster().scenario().settings;
+    settings.set_amendments(settings.amendments() + 1);
+    settings.set_amended_step(status.checkpoint_step());
+    settings.set_bygone_term(status.term());
+    status.set_state(wire::SUSPENDED);
+    status.set_outcome(wire::kSuspendedOnRequest);
+    const std::shared_ptr<store::Disk> disk(&cluster().job_disk(), [](auto*) {});
+    store::open_history(disk, store::read_head(*disk).value())->write_final_status(status);
+  }
+
+  /// On the sound machines, as `run` does it.
+  void resume() {
+    store::clear_final_status(cluster().job_disk());
+    for (const int number : {1, 2}) start(number);
+    cluster().scenario().workload.end_at(100);
+  }
+
+  void expect_the_users_word_to_reopen_it() {
+    if (!cluster().failure().empty() || cluster().finished()) return;
+    if (GetParam() >= 2) cluster().ledger().wipe();
+    amend();
+    resume();
+    run_until_event("finished");
+    EXPECT_THAT(events("failed"), SizeIs(1));
+  }
+
   void TearDown() override {
     if (should_finish_) return Script::TearDown();
     EXPECT_EQ(cluster().failure(), "");
@@ -78,6 +138,64 @@ TEST_P(Dispute, ANodeThatTurnsWrongInTheLastSuperstepsIsCaught) {
   errors_ = kAlways;
   cluster().scenario().workload.end_soon();
   EXPECT_THAT(run_until_in_doubt(), StartsWith("node n0 computes differently"));
+}
+
+TEST_P(Dispute, TheEndWaitsForAnAuditThatOutlastsTheLastCheckpoint) {
+  make_kernels_long(4);
+  errors_ = kAlways;
+  begin_with(1, 3, 0);
+  cluster().scenario().workload.end_soon();
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, ANodeThatHasWorkedIsNoHarmlessNewcomerWhenItComesBack) {
+  begin_with(1, 4, 0, 2);
+  run_for(20);
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  node(1).crash();
+  run_until_event("rollback");
+  start(1);
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, ANewcomerThatWasFoundWrongGetsNoTilesAfterAResume) {
+  errors_ = kAlways;
+  begin_with(3, 3, 1, 2);
+  start(3);
+  run_until_event("sick");
+  ask_to_suspend();
+  run_until_stopped();
+  for (const int number : {0, 1, 2, 3}) start(number);
+  run_until_event("rollback");
+  run_for(10);
+  EXPECT_THAT(events("failed"), IsEmpty());
+}
+
+TEST_P(Dispute, NoSaveIsKeptBeyondADifferenceThatIsOpen) {
+  errors_ = kAlways;
+  begin_with(3, 3, 1, 2);
+  start(3);
+  run_until_disputed();
+  machine(3).next_kernel_delay = 3.5;
+  const auto saves = events("saved").size();
+  run_for(3.5);
+  EXPECT_LE(events("saved").size(), saves + 1) << "one from before it may have been under way";
+  run_until_event("sick");
+}
+
+TEST_P(Dispute, AResumePassesOverACheckpointFromAfterTheDifference) {
+  errors_ = kAlways;
+  begin_with(1, 1, 2);
+  checkpoint();
+  start(1);
+  run_until_disputed();
+  checkpoint();
+  run_until_stopped();
+  start(0);
+  start(2);
+  run_until_settled();
 }
 
 TEST_P(Dispute, OfTwoWorkingNodesThatDifferNeitherIsBlamed) {
@@ -154,6 +272,74 @@ TEST_P(Dispute, AWrongOwnerIsNotForgivenByASuspension) {
   run_until_in_doubt();
 }
 
+TEST_P(Dispute, AWrongOwnerIsNotForgivenByAnAmendment) {
+  dispute_a_checkpoint();
+  ask_to_suspend();
+  run_until_stopped();
+  if (GetParam() % 2 == 0) cluster().ledger().wipe();
+  amend();
+  resume();
+  run_until_in_doubt();
+  expect_the_users_word_to_reopen_it();
+}
+
+TEST_P(Dispute, AWrongOwnerIsNotForgivenByTheLossOfAllNodesAndTheLedger) {
+  dispute_a_checkpoint();
+  lose_all_nodes_and_the_ledger();
+  resume();
+  run_until_in_doubt();
+  expect_the_users_word_to_reopen_it();
+}
+
+TEST_P(Dispute, AWrongOwnerIsNotForgivenByTheLossOfAllNodes) {
+  dispute_a_checkpoint();
+  for (Process* process : cluster().alive()) process->crash();
+  run_for(1);
+  cluster().scenario().workload.end_at(100);
+  start(1);
+  start(2);
+  run_until_stopped();
+  should_finish_ = false;
+}
+
+TEST_P(Dispute, AWrongOwnerIsNotForgivenByAFinalStatusThatIsDamaged) {
+  dispute_a_checkpoint();
+  ask_to_suspend();
+  run_until_stopped();
+  auto& disk = cluster().job_disk();
+  for (const auto& name : disk.list("final-status"))
+    store::replace_file(disk, "final-status/" + name, "new", "?");
+  cluster().scenario().workload.end_at(100);
+  start(1);
+  start(2);
+  run_until_stopped();
+  should_finish_ = false;
+}
+
+TEST_P(Dispute, OneThatWasSettledDoesNotComeBackWithTheLossOfTheLedger) {
+  errors_ = kAlways;
+  begin_with(3, 3, 1, 2);
+  start(3);
+  run_until_event("sick");
+  lose_all_nodes_and_the_ledger();
+  for (const int number : {0, 1, 2}) start(number);
+  run_until_event("rollback");
+  EXPECT_THAT(events("failed"), IsEmpty());
+}
+
+TEST_P(Dispute, AWrongOwnerIsNotForgivenByItsDeadline) {
+  errors_ = kAlways;
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_release_within_s(6 + 3 * GetParam()); };
+  begin_with(0, 1, 2, 2);
+  node(0).demand_release(6 + 3 * GetParam());
+  start(1);
+  start(2);
+  cluster().scenario().workload.end_at(100);
+  run_until_stopped();
+  EXPECT_THAT(warnings(), Contains(HasSubstr("different results")));
+  should_finish_ = false;
+}
+
 TEST_P(Dispute, NewcomersWhoseShadowsThrowAreRetiredAndHoldUpNoRelease) {
   prepare_ = [this] {
     for (const int number : {3, 4})
@@ -194,6 +380,62 @@ TEST_P(Dispute, NoSeedIsCommittedUnchecked) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Dispute, ::testing::Range(0, 4));
+
+/// Bugs that stand: see journal/bugs/wrong-node-that-no-audit-meets.md. Each test passes once the
+/// job either stops, or finishes with the right answer.
+class AuditsExpectedToFail : public Dispute {
+ protected:
+  void TearDown() override {
+    cluster().scenario().workload.end_soon();
+    run_until([&] { return cluster().alive().empty(); });
+    if (cluster().finished()) cluster().tell(&sim::Watcher::on_end, cluster().whole_history());
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster().failure(), ""), "answer: digest");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AuditsExpectedToFail, ::testing::Values(1));
+
+TEST_P(AuditsExpectedToFail, AWrongNodeThatWorksAloneIsCaught) {
+  errors_ = kAlways;
+  begin_with(0, 1, 0);
+}
+
+TEST_P(AuditsExpectedToFail, AWrongNodeThatIsLostBetweenTwoAuditsIsCaught) {
+  begin_with(1, 3, 0, 2);
+  run_for(20);
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  node(1).crash();
+  run_until_event("rollback");
+}
+
+TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughADeadlineIsNearAtTheEnd) {
+  make_kernels_long();
+  errors_ = kAlways;
+  begin_with(1, 3, 0);
+  cluster().scenario().workload.end_soon();
+  run_until_event("step");
+  node(2).demand_release(60);
+}
+
+TEST_P(AuditsExpectedToFail, AWrongNodeWithLongKernelsIsCaughtByASuspension) {
+  make_kernels_long(4);
+  errors_ = kAlways;
+  begin_with(1, 3, 0);
+  ask_to_suspend();
+  run_until([&] { return cluster().alive().empty(); });
+  start(0);
+  start(2);
+}
+
+TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughTheLastAuditTimesOut) {
+  make_kernels_long();
+  errors_ = kAlways;
+  begin_with(1, 2, 0);
+  cluster().scenario().workload.end_soon();
+  run_until_event("step");
+  for (const int number : {0, 1}) machine(number).next_kernel_delay = 80;
+}
 
 }  // namespace
 }  // namespace bellows::sim

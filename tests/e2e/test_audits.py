@@ -1,0 +1,85 @@
+"""What audits cost in memory, what they miss, and disputes that outlive the job's processes."""
+
+import contextlib
+import re
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from harness import program, wait_until
+from harness.programs import BIN
+
+
+class WrongAnswer(AssertionError):
+    pass
+
+
+def peak_mib_until_exit(nodes):
+    peaks = [0]
+
+    def have_exited():
+        for node in nodes:
+            with contextlib.suppress(OSError):
+                status = Path(f"/proc/{node.pid}/status").read_text()
+                peaks.extend(int(kib) for kib in re.findall(r"VmHWM:\s*(\d+)", status))
+        return not any(node.running for node in nodes)
+
+    wait_until(have_exited, "the nodes to exit")
+    return max(peaks) / 1024
+
+
+@pytest.mark.skipif(BIN.parent.name != "build", reason="a sanitizer holds on to freed memory")
+def test_audits_do_not_take_a_node_with_large_tiles_over_its_memory(job):
+    """Each node has four tiles of 32 MiB, and room for one more."""
+    job.create(2, program("ballast", "--size", 512, "--steps", 4), tile="256,128")
+    job.ledger()
+    nodes = [job.node(name, memory="260M", scratch=job.folder) for name in "ab"]
+    assert peak_mib_until_exit(nodes) < 260
+    job.digest()
+
+
+@pytest.mark.parametrize("meanwhile", ["amended", "ledger was lost"])
+def test_a_job_that_was_suspended_with_a_dispute_does_not_finish_in_silence(job, meanwhile):
+    job.create(1, program("fickle", "--steps", 10**6), tile="16,16", failure_timeout=2)
+    ledger = job.ledger()
+    job.node("a", env={"FICKLE": "odd"})
+    job.events.wait("step")
+    job.node("b")
+    assert "no third node" in job.events.wait("suspended")["why"]
+    for node in job.nodes.values():
+        node.wait()
+    ledger.signal(signal.SIGTERM)
+    ledger.wait()
+    amend = ("amend", "--", *program("fickle", "--steps", 5))
+    if meanwhile == "amended":
+        job.command(*amend)
+    else:
+        shutil.rmtree(job.path / "ledger")
+    assert job.spawn("run", nodes=2).wait() == 1
+    assert f"{meanwhile} before that was settled" in job.events.wait("failed")["why"]
+
+    job.command(*amend)
+    assert job.spawn("run", nodes=2).wait() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="an audit takes one tile of each node")
+def test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer(job, reference):
+    command = program("fickle", "--steps", 20)
+    job.create(2, command, tile="16,16", no_balancing=True)
+    job.ledger()
+    for name in "ab":  # Each errs in its own way, so they would differ on that tile.
+        job.node(name, env={"FICKLE": "odd_here"})
+    if job.digest() != reference(command, tile="16,16"):
+        raise WrongAnswer
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="there is no room for a specimen")
+def test_a_wrong_node_whose_tiles_fill_its_memory_gives_no_wrong_answer(job, reference):
+    command = program("ballast", "--size", 128, "--steps", 4)
+    job.create(2, command, tile="128,64", no_balancing=True)
+    job.ledger()
+    job.node("a", memory="60M", scratch=job.folder)
+    job.node("b", memory="60M", scratch=job.folder, env={"BALLAST_ODD": "1"})
+    if job.digest() != reference(command, tile="128,64"):
+        raise WrongAnswer
