@@ -14,5 +14,6 @@ A shadow with no commit would have needed a superstep, which nobody knows to be 
 **Cost.** For each node and audit, one more kernel, one copy of a tile and its transfer. Audits are at least 100 supersteps apart, so that is under 1% divided by the tiles on a node.
 Each node holds one more tile, and two beyond that while it judges. The end of a job waits for one transfer and one kernel. Kernels that take over a tenth of the stall budget
 are audited only at the end, so that no superstep stalls. The order and the report have new fields.
-Measured on three nodes, with 64 tiles and 4,000 supersteps of 2.5 ms, with and without the routine audits: 2 to 14% more processor time, in three pairs of runs on a machine so busy
-that runs without them differed by a third in wall time. The end took 0.05 s where it had taken 0.03 s. [Large tiles cost memory](audits-took-nodes-over-their-memory.md).
+Measured on three nodes, with 64 tiles and 4,000 supersteps of 1 to 3 ms, with and without the routine audits: 4% more processor time in five pairs of runs, and 11% more wall time in eight.
+The machine was so busy that single pairs ranged from 21% faster to 36% slower, so neither figure can be told from zero. The end took 0.05 and 0.07 s, and 0.03 and 0.04 s before there were audits.
+[Large tiles cost memory](audits-took-nodes-over-their-memory.md).
