@@ -67,11 +67,11 @@ class Hundred(Scene):
 
     @staticmethod
     def program(draw):
-        return Reef.of(191)
+        return Reef.of(191, tile="48,16,16")
 
     def play(self):
         job = self._job
-        job.start(56, "--save-every", 4, "--checkpoint-every", 30, "--max-nodes", 128)
+        job.start(56, "--save-every", 4, "--checkpoint-every", 30)
         job.grant(56)
         job.settle()
         faults = [self._kill_when_saved, self._kill_two, self._pause, self._partition, self.refuse]

@@ -30,6 +30,8 @@ def release_costs_no_rollback(r):
             has_cause = True
         elif kind in ("rollback", "started"):
             names = [e["node"] for e in released if e["t"] > event["t"] - 10]
+            # A coordinator that was cut off may be replaced, and be back before it is lost.
+            has_cause = has_cause or any(f.nodes for f in r.faults(event["t"] - 10, event["t"]))
             if kind == "rollback" and names and not has_cause:
                 yield "B7", f"a rollback followed the release of {names} {r.at(event['t'])}"
             released, has_cause = [], False
