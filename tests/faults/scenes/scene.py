@@ -126,6 +126,10 @@ class Scene(LyingStorm):
 
     def end(self):
         self.join()
+        # A job that was about to suspend itself may take some along, and one node never settles.
+        for _ in range(2):
+            self.top_up(3)
+            self.comes_next("step", 10)
         self.top_up(3)
         self._job.settle(resume=lambda: self._job.grant(6))
         self._job.finish()
@@ -134,12 +138,15 @@ class Scene(LyingStorm):
 class Worse:
     """Makes a scene's faults passing sicknesses, a full disk, or the death of everything."""
 
+    def __init__(self, job, seed):
+        super().__init__(job, seed)
+        self._dealt = set()
+
     def upset(self):
         names, draw = self._victims(), self._draw
         how = draw.choice(["sick"] * 4 + ["full", "full", "all", "ordinary"])
         if how == "sick" and names:
-            sickness = self._faults.sicken(names[0], *draw.choice(SICKNESSES))
-            self.after(draw.uniform(1, 25), sickness.heal)
+            self._sicken_for(draw.uniform(1, 25), names[0], *draw.choice(SICKNESSES))
         elif how == "full":
             self._for_a_while(["disk"], self._faults.cut_quota)
         elif how == "all":
@@ -148,3 +155,10 @@ class Worse:
                 self._for_a_while(["ledger"], self._faults.kill_ledger)
         else:
             super().upset()
+
+    def _sicken_for(self, seconds, name, ailment, setting):
+        """Not while it has that ailment, as the chart would forget that the node had met it."""
+        if (name, ailment) not in self._dealt:
+            self._dealt.add((name, ailment))
+            heal = self._faults.sicken(name, ailment, setting).heal
+            self.after(seconds, lambda: (heal(), self._dealt.discard((name, ailment))))
