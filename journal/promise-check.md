@@ -329,7 +329,7 @@ Four more alarms were left to stand, because an exemption could hide a real faul
 ### The final pass
 
 At `cf06851`, on thirteen 8-core virtual machines, with three to eight rounds at once on each, and `--timed`. Each seed was new and ran once.
-[docs/promises.md](../docs/promises.md#the-last-check) has the figures.
+[docs/promises.md](../docs/promises.md#the-five) has the figures, marked *Seen*.
 
 | Options of `campaign.py` | Seeds from | Rounds | Passed every check |
 |---|---|--:|--:|
@@ -399,3 +399,65 @@ The 176 jobs that ended were exact, no save was lost, and the slowest release to
 | 241503 | A node's mount hung 40 ms after it started. It never joined, logged nothing, and was still there 150 s later, much as in 230214. The job went on, but its answer is unknown |
 | 240105 | A coordinator whose link the test had slowed was named sick, and exited with an error. Its successor logged it as `lost` 1.9 s later, and the check allows 1 s. The exit was right; the history trailed it |
 | 240206 | The check charged a poison tile with three processes. Two were leavers that the test itself had killed and wiped on their release, 0.3 s before the poison was met. So the check is at fault here, and not the runtime. It was left as it is |
+
+## The seventh check
+
+The campaign steers clear of many faults, and its checker has exemptions. So this check used [the frozen list](../tests/faults/PROMISES.md), the scenes of
+`promise_check.py`, and its judge, which has none. It was made by someone who had written neither the runtime nor the fixes in [bugs/](bugs/README.md).
+Every node was a process of its own, on one machine. Each seed was new, and no round was played again or set aside.
+
+| Version | Command, in `tests/faults` | Seeds | Rounds | No breach | Faults |
+|---|---|---|--:|--:|--:|
+| `e0574b9` | The scenes, while they were being brought in | 920001 to 920045, 921000 to 921015, 921100, 922000 to 922037 | 100 | 78 | 823 |
+| `a07c078` | `promise_check.py --seed 930000 --jobs 11 --rounds 900 --minutes 24`, and `--scenes hundred` | 930000 to 930182, 931000 | 184 | 153 | 1,593 |
+| `a07c078` | `campaign.py --timed`: plain, `--rough` and `--sick`, with six programs | 932000 to 932015, 932100 to 932122, 932200 to 932217 | 57 | 56 | 683 |
+| `0093a5c` | `promise_check.py`, with 20 of the shorter scenes; then `hundred`, `heavy`, `stuck` and `incurable` | 940000 to 940078, 941000, 941001, 942000 to 942005, 942100 to 942103 | 91 | 83 | 810 |
+
+The campaign's own checker passed 54 of its 57. In all there were 10,740 node processes, 1,615,494 supersteps, 31,494 saves, 6,148 resizes, 4,689 demands for a node,
+and 2,353 rollbacks and resumes. Three jobs had 112 nodes. Up to fifteen rounds shared six to twelve cores with other work, and the load was 90 to 255 on 32 cores.
+The full test suite ran beside all but the first row, so **no stall here is a clean measurement.** Later versions were not checked.
+
+**408 jobs finished, all exact:** 384 by digest and output, and 24 by output alone. So were 517 exports and 960 snapshots. 14 jobs were cancelled on purpose.
+10 were given up, so their answers are unknown. No single loss and no stop went back past a save, no fall back went past a checkpoint, and no log has a broken invariant.
+
+### Breaches at `a07c078` and `0093a5c`
+
+*New* means that no earlier check had it.
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| B14, D31 | `twosick` 930041, 930069, 930097, 930125, 930181 | **New. Two nodes that crash or run out of memory at once fail the job,** which blames the program, though healthy nodes remain. In two rounds the two faults were not even alike. Its save is on disk. These five were given up. `0bf2ac7` failed so on two of three of these seeds |
+| B14, D31 | `sicksmall` 930138, 940077 | One node ran out of memory, one was left, and the job failed with ["no node to spare"](bugs/one-more-sick-node-fails-the-job.md). Both were resumed, and ended exactly |
+| B8 | `stuck` 942000, 942003 | Leavers stayed 136 s, until the test healed the fault: [no ledger](bugs/some-releases-have-no-last-resort.md), or all asked back on a store of 3 kB/s. Most had no warning that named them |
+| B7 | `stuck` 942000 | Once the ledger was back, the overdue release was followed by [a rollback](bugs/slow-drain-ends-in-a-rollback.md), which lost no saved work |
+| D13 | `calm` 930134 | **No save for 227 s, with no fault,** on links of 4 Mbit/s. The job was still `exposed` 80 s after a release, and the round was given up |
+| D31 | `incurable` 930015, 930099, 930127 | **New on real processes.** The coordinator's disk failed, and all others were asked back. The job stood for 90 s, since [only a coordinator publishes a checkpoint](bugs/save-missing-from-the-history.md). It then suspended as not fitting, though two healthy spares had joined. The scene then waited in vain for one node to settle, which was its own mistake |
+| B10 | campaign 932200 | **New. A standstill of 12.3 s at a switch,** two supersteps after a kernel had taken 12 s on a node that had since gone. The cause is not known |
+| B10 | `calm` 930050, 930134, `churn` 930133, `heavy` 941001, campaign 932011 | Stalls of up to 4.7 s [on slow links](bugs/a-grow-on-full-links-stalls.md), and one of 2.2 s [on busy cores](bugs/moving-bytes-stalls-supersteps.md) |
+| D32 | `zombie` 930067, 930123, 930151 | No superstep for 60 s while most nodes slept. That is the price of the wait of 120 s for the only copies of a save |
+| D10 | `hosts` 930150 | The job had shrunk to one host, lost three of its nodes there, and went back to a checkpoint. The judge counts a host as one loss, and says B3 |
+| D14 | `store` 930044, 930100 | No checkpoint for the 140 s in which the store failed every write, or crawled |
+| D38 | `sickjoin` 930042, 930070, 930098, 930126; campaign 932100 | [A mount that fails before its node joins](bugs/a-joiner-with-a-hung-mount-never-exits.md) is never named |
+| D39 | `sickstops` 940001, 940021 | A node that had been named sick exited with 0, as the job was suspended within a second |
+| D22 | `deadlines` 940052 | 9 s for a `--within` of 2, with the ledger away, and no warning |
+| D49 | 7 rounds, as `tight` 930020 | SIGTERM killed a node within 0.1 s of its launch |
+| D49 | `small` 930109, `stops` 930168, `deadlines` 940032 | A leaver exited with 1: lost in a partition, or unreleased at its deadline. In 930109 a firewall refused it, and the history says "it has stopped" of a living node |
+
+At `e0574b9` there were also gaps in the history (D45 in 7 rounds, D46 in 3), a healthy node blamed on a slow store (D40, `store` 920015), late leavers that were cut off or had
+a hung mount (B8, `stuck` 920018, `sickjoin` 920038), and [a lost node that undid a suspension](bugs/lost-node-undoes-suspend.md) (D50, `stops` 920041). None came back, but the last is not mended.
+
+### The check's own mistakes
+
+They are counted above as they were judged, but for the last. Each scene or rule has been corrected.
+
+| Round | Judged | Mistake |
+|---|---|---|
+| `hundred` 921100 | B1 | The reference had another tiling. With the job's, it gives the job's digest |
+| `sickstops` 930029, `sicksmall` 930054 | D33 and D49; B10 | A node was dealt the same sickness twice, which erased the note that it had met it |
+| `incurable` 922023 | A hang | As the three above: one node alone never settles |
+| `stops` 921015 | B7 | A new rule blamed a release for the rollback that a partition had caused |
+
+### Not exercised
+
+B13, D7, D9, D54, D55 and D57 to D61 at all. D1 on a mix of processors, D15 with power cuts, D5 beyond odd arithmetic, D52 and D56 beyond exit codes. D12, D20, D21, D25, D27, D29, D32, D34, D35, D37 and D42 to D44 were
+judged at most by the campaign's checker, and D30 by nothing. No job ran on more than one machine.
