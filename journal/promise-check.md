@@ -414,7 +414,7 @@ Every node was a process of its own, on one machine. Each seed was new, and no r
 | `0093a5c` | `promise_check.py`, with 20 of the shorter scenes; then `hundred`, `heavy`, `stuck` and `incurable` | 940000 to 940078, 941000, 941001, 942000 to 942005, 942100 to 942103 | 91 | 83 | 810 |
 
 The campaign's own checker passed 54 of its 57. In all there were 10,740 node processes, 1,615,494 supersteps, 31,494 saves, 6,148 resizes, 4,689 demands for a node,
-and 2,353 rollbacks and resumes. Three jobs had 112 nodes. Up to fifteen rounds shared six to twelve cores with other work, and the load was 90 to 255 on 32 cores.
+and 2,353 rollbacks and resumes. Three jobs had 112 nodes. Up to some twenty rounds shared six to twelve cores with other work, and the load was 90 to 255 on 32 cores.
 The full test suite ran beside all but the first row, so **no stall here is a clean measurement.** Later versions were not checked.
 
 **408 jobs finished, all exact:** 384 by digest and output, and 24 by output alone. So were 517 exports and 960 snapshots. 14 jobs were cancelled on purpose.
