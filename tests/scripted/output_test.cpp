@@ -94,6 +94,19 @@ TEST_P(MuchOutput, SuperstepsThatNeitherDiskNorLedgerTookAreNamed) {
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `step` events from")));
 }
 
+TEST_P(MuchOutput, ASaveThatNeitherDiskNorLedgerTookIsNamed) {
+  begin(4);
+  take_ledger_away(32);
+  cluster().job_volume()->set_full(true);
+  const auto logged = node(1).gauges().saved_step;
+  run_until([&] { return node(1).gauges().saved_step > logged + 1; });
+  node(0).crash();
+  cluster().job_volume()->set_full(false);
+  run_until_event("rollback");
+  run_for(5);
+  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `saved` events from")));
+}
+
 using ManyEvents = Script;
 INSTANTIATE_TEST_SUITE_P(Seeds, ManyEvents, ::testing::Values(1));
 

@@ -41,8 +41,15 @@ bool fits(const plan::Problem& problem, const plan::Assignment& owners,
 
 void Recovery::learn_saved_step(bool inherits_order) {
   const auto& history = office_.chronicle.inherited();
+  const Step logged = history.saved.value_or(0);
+  // Clients may have been shown a save whose event died with its coordinator.
+  const bool is_current = office_.context.order().era() == office_.draft().era();
+  if (!inherits_order && is_current && office_.chronicle.has_been_read() &&
+      office_.saved_step > logged) {
+    office_.chronicle.admit_gap("saved", logged + 1, office_.saved_step);
+  }
   office_.saved_step = inherits_order
-                           ? std::max(office_.saved_step, history.saved.value_or(0))
+                           ? std::max(office_.saved_step, logged)
                            : history.saved.value_or(history.last_step ? 0 : office_.saved_step);
 }
 

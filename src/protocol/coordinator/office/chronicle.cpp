@@ -318,11 +318,14 @@ void Chronicle::drop_repeated_output() {
     if (!is_repeated(pending_[i])) std::swap(pending_[kept++], pending_[i]);
   }
   pending_.resize(kept);
-  if (!missing) return;
+  if (missing) admit_gap("step", missing->first, missing->second);
+}
+
+void Chronicle::admit_gap(const char* kind, Step first, Step last) {
   warn(
-      fmt::format("the history lacks `step` events from superstep {} to {}, as they could not be "
+      fmt::format("the history lacks `{}` events from superstep {} to {}, as they could not be "
                   "written in time",
-                  missing->first, missing->second));
+                  kind, first, last));
 }
 
 void Chronicle::write() {

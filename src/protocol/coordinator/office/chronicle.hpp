@@ -32,6 +32,8 @@ class Chronicle {
   /// For a trouble that lasts, and so may be found at every review. Each topic is warned of at
   /// once, and then only now and then.
   void remind(const std::string& topic, std::string why);
+  /// Warns that events of this kind were lost with an earlier coordinator.
+  void admit_gap(const char* kind, Step first, Step last);
 
   /// Has something else written, just ahead of the events that are waiting. If that fails it is
   /// tried again, and the events do not wait for it.
