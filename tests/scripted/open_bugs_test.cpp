@@ -67,6 +67,15 @@ TEST_P(OpenBugs, SickNodesThatAreReplacedOneByOneNeverFailTheJob) {
   }
 }
 
+TEST_P(OpenBugs, TwoNodesThatFallSickTogetherDoNotFailTheJob) {
+  expect_to_fail("two-sick-nodes-fail-the-job.md", "so the program is at fault");
+  begin(6);
+  node(2).ail(Ailment::kCrash);
+  node(4).ail(Ailment::kCrash);
+  run_until_event("rollback");
+  run_until_event("saved");
+}
+
 TEST_P(OpenBugs, ANodeThatIsLostInASuspensionDoesNotResumeTheJob) {
   expect_to_fail("lost-node-undoes-suspend.md", "went on by itself");
   begin(4);

@@ -98,7 +98,7 @@ TEST_P(MuchOutput, ASaveThatNeitherDiskNorLedgerTookIsNamed) {
   begin(4);
   take_ledger_away(32);
   cluster().job_volume()->set_full(true);
-  const auto logged = node(1).gauges().saved_step;
+  const auto logged = node(1).gauges().step;
   run_until([&] { return node(1).gauges().saved_step > logged + 1; });
   node(0).crash();
   cluster().job_volume()->set_full(false);
