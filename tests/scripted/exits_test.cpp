@@ -1,7 +1,5 @@
 // Leavers that nobody is able to release.
 
-#include <gtest/gtest-spi.h>
-
 #include "script.hpp"
 
 namespace bellows::sim {
@@ -127,13 +125,11 @@ TEST_P(Exits, AnEvictionThatTheLedgerHoldsUpIsJudgedAgain) {
   EXPECT_GE(last_step_of("rollback"), saved);
 }
 
-/// A bug that stands: see journal/bugs/cut-off-leaver-took-the-last-copy.md.
-struct ExitsExpectedToFail : Exits {
-  void TearDown() override { EXPECT_NONFATAL_FAILURE(Script::TearDown(), "was lost when n2"); }
-};
+struct ExitsExpectedToFail : Exits {};
 INSTANTIATE_TEST_SUITE_P(Seeds, ExitsExpectedToFail, ::testing::Values(1));
 
 TEST_P(ExitsExpectedToFail, ALeaverThatReachesNothingStaysIfItsPartnerHasDiedSince) {
+  expect_to_fail("cut-off-leaver-took-the-last-copy.md", "was lost when n2 stopped");
   begin_checked(3);
   run_for(3);
   take_ledger_away(2 * kWithin);

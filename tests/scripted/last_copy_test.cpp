@@ -1,7 +1,5 @@
 // No decision of the job's own takes the last copy of a saved tile, and nothing starves saves.
 
-#include <gtest/gtest-spi.h>
-
 #include "script.hpp"
 
 namespace bellows::sim {
@@ -96,6 +94,19 @@ TEST_P(LastCopy, ANodeThatIsCutOffWithTheLedgerWaitsForTheOthers) {
   expect_no_rollback_behind(saved);
 }
 
+// The third node was on the new coordinator's side when the case began.
+TEST_P(LastCopy, ANodeThatIsCutOffIsWaitedForIfTheOtherHolderDiesMeanwhile) {
+  begin(3);
+  run_for(3 + 0.13 * GetParam());
+  const Step saved = saved_step();
+  cut({0}, {1, 2}, 30);
+  run_until_event("coordinator");
+  run_for(0.5);
+  node(events("coordinator").back() == "n1" ? 2 : 1).cut_power();
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+}
+
 TEST_P(LastCopy, ANewcomerWaitsForAJobThatIsPaused) {
   begin(4, 1);
   const Step saved = saved_step();
@@ -147,6 +158,17 @@ TEST_P(LastCopy, ANodeThatHangsStaysIfTheOtherHolderHasJustDiedUnnoticed) {
   owner.ail(Ailment::kHang);
   run_for(19);
   keeper.cut_power();
+  run_until_event("sick");
+  expect_no_rollback_behind(saved);
+}
+
+// The other holder was heard only a moment before.
+TEST_P(LastCopy, ANodeThatCrashesStaysIfTheOtherHolderHasThatMomentFallenSilent) {
+  begin(4);
+  run_for(3 + 0.13 * GetParam());
+  const Step saved = saved_step();
+  node(1 + GetParam() % 2).pause(30);
+  node(3).ail(Ailment::kCrash);
   run_until_event("sick");
   expect_no_rollback_behind(saved);
 }
@@ -240,11 +262,26 @@ TEST_P(LastCopy, ALeaverGoesOnTimeThoughOutputHoldsSavesUp) {
 
 // ---- Saves go on.
 
-/// A bug that stands: see journal/bugs/output-on-a-full-disk-stops-saves.md.
 struct LastCopyExpectedToFail : LastCopy {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LastCopyExpectedToFail, ::testing::Values(0));
 
+TEST_P(LastCopyExpectedToFail, OneOfTwoNodesWritesTheSaveBeforeItIsPutOut) {
+  expect_to_fail("one-of-two-is-put-out-with-no-checkpoint.md", "behind its save");
+  begin(2);
+  run_for(3);
+  node(1).ail(Ailment::kCrash);
+  run_until([&] { return is_gone(1); });
+  run_for(2);
+  const Step saved = saved_step();
+  node(0).crash();
+  start(0);
+  run_until_event("rollback");
+  ASSERT_THAT(history("rollback"), SizeIs(2));
+  require(history("rollback").back().step() >= saved, "the job went back behind its save");
+}
+
 TEST_P(LastCopyExpectedToFail, SavesGoOnWhileOutputWaitsForAFullDisk) {
+  expect_to_fail("output-on-a-full-disk-stops-saves.md", "made no save");
   adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(64 << 10); };
   begin(4);
   fill_disk(40);
@@ -252,10 +289,7 @@ TEST_P(LastCopyExpectedToFail, SavesGoOnWhileOutputWaitsForAFullDisk) {
   const auto [step, kept] = std::pair(node(0).gauges().step, node(0).copies().inventory());
   run_for(20);
   ASSERT_GT(node(0).gauges().step, step + 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(node(0).copies().inventory().kept_step(), kept.kept_step()),
-                          "kept_step");
-  run_for(10);
-  EXPECT_GT(saved_step(), step);
+  require(node(0).copies().inventory().kept_step() > kept.kept_step(), "the job made no save");
 }
 
 TEST_P(LastCopy, SavesAndCheckpointsGoOnWhileTheLedgerHoldsUpARelease) {

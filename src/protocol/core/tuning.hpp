@@ -260,6 +260,8 @@ inline constexpr std::uint64_t kFewFacesBytes = 16 << 20;
 
 /// How long a live node may take to answer a ping, behind a full queue each way.
 inline constexpr Seconds kProbePatience = 0.7;
+/// Job time counts from 1970, so two readings of one moment can differ by this much.
+inline constexpr Seconds kClockRounding = 1e-6;
 /// Nodes asked whose side is the larger. Twelve of sixteen once gave the smaller a majority.
 inline constexpr std::size_t kRollCallSize = 32;
 /// A link must fail for this long: enough for one that has just healed to be dialled and used.

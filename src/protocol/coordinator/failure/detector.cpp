@@ -141,6 +141,9 @@ bool Detector::is_save_safe_with_those_heard(Seconds since) const {
   // Where most of a sample answers, so would most of the rest.
   const bool has_majority = roll_call_.has_majority(since);
   return last_copy_.is_safe_with([&](NodeId node) {
+    // It may have answered, and fallen silent since.
+    const auto own_case = cases_.find(node);
+    if (own_case != cases_.end() && reached_at(node) <= own_case->second.opened_at) return false;
     if (node == office_.context.self() || contacts_.has_answered(node, since)) return true;
     return has_majority && !roll_call_.has_asked(node) && !contacts_.is_gone(node);
   });

@@ -74,12 +74,19 @@ LastCopy::Verdict LastCopy::judge(const std::vector<NodeId>& going) {
   // Over a link that crawls, nobody can be asked.
   if (!stays(context.self()) && !context.report().crawl().empty()) return Verdict::kMayGo;
   const Seconds since = context.now() - tuning::kProbePatience;
+  // What made a node sick may have struck another holder too, so that one must be asked afresh.
+  Seconds retired_at = -kNever;
+  for (const auto& retirement : office_.draft().retirements()) {
+    const Seconds age = context.job_time() - retirement.at();
+    if (!stays(retirement.id()) && age >= 0) retired_at = std::max(retired_at, context.now() - age);
+  }
   const auto is_there = [&](NodeId node) {
-    const bool is_heard = contacts_.heard_at(node) >= since && !contacts_.is_gone(node);
+    const bool is_heard = contacts_.heard_at(node) >= since && !contacts_.is_gone(node) &&
+                          contacts_.asked_at(node) >= retired_at - tuning::kClockRounding;
     return stays(node) && (node == context.self() || is_heard);
   };
   if (is_safe_with(is_there)) return Verdict::kMayGo;
-  ask_everyone(context.now() - tuning::kProbeInterval);
+  ask_everyone(std::max(retired_at, context.now() - tuning::kProbeInterval));
   return Verdict::kAsking;
 }
 
