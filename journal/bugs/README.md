@@ -13,6 +13,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A silent node on another machine cannot be told dead or alive](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
 - [In a shrink, a save that spills stalls a superstep for as long as the disk takes](a-save-that-spills-stalls-a-shrink.md)
+- [After one long kernel, a switch stood still for as long again](a-standstill-after-a-long-kernel.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
@@ -22,12 +23,15 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A large input that was edited while nodes had it mapped gave a wrong answer](large-input-edited-in-place.md)
 - [A node that is lost during `suspend` can resume the job by itself](lost-node-undoes-suspend.md)
 - [Moving tiles takes the kernels' processor time, and nothing bounds that](moving-bytes-stalls-supersteps.md)
+- [On thin links, a job that grew and shrank made no save for minutes](no-saves-on-thin-links.md)
 - [After a few sick nodes, one more fails the job](one-more-sick-node-fails-the-job.md)
+- [In a job of two nodes, one whose kernel fails is put out with no checkpoint](one-of-two-is-put-out-with-no-checkpoint.md)
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
 - [On a full disk, a program that prints makes no saves, and its leavers were held](output-on-a-full-disk-stops-saves.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
 - [Every rollback restarted the checkpoint, so none ever ended](rollbacks-restarted-the-checkpoint.md)
 - [A sick node was put out with a save that the history did not have](save-missing-from-the-history.md)
+- [A coordinator with a failing disk holds a suspension if all other nodes are leaving](sick-coordinator-among-leavers.md)
 - [With long supersteps a drain ends in a rollback, where standing still would do](slow-drain-ends-in-a-rollback.md)
 - [A snapshot whose parts are spoilt after a later save is given up](snapshot-spoilt-after-a-later-save.md)
 - [A snapshot was written, but never reported](snapshot-was-never-reported.md)
@@ -45,6 +49,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)
 - [`create` called a full disk an input/output error](a-full-disk-was-called-an-io-error.md)
+- [A node was evicted with the last copy, on the word of a holder that had fallen silent since](a-holder-was-counted-on-after-it-fell-silent.md)
 - [A coordinator whose mount had healed never finished its checkpoint](a-manifest-was-never-tried-again.md)
 - [A node that could reach nobody gave up everybody's save](a-minority-gave-up-the-save.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)

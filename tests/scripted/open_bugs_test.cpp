@@ -76,6 +76,19 @@ TEST_P(OpenBugs, TwoNodesThatFallSickTogetherDoNotFailTheJob) {
   run_until_event("saved");
 }
 
+TEST_P(OpenBugs, ACoordinatorThatCannotWriteHoldsUpNoSuspension) {
+  expect_to_fail("sick-coordinator-among-leavers.md", "stood still");
+  begin(3, 2);
+  machine(0).mount.kind = MountHealth::kFailsWrites;
+  reclaim(1, 3);
+  run_for(10);
+  start(3);
+  start(4);
+  const auto steps = events("step").size();
+  run_for(40);
+  require(!events("suspended").empty() || events("step").size() > steps, "the job stood still");
+}
+
 TEST_P(OpenBugs, ANodeThatIsLostInASuspensionDoesNotResumeTheJob) {
   expect_to_fail("lost-node-undoes-suspend.md", "went on by itself");
   begin(4);

@@ -1,0 +1,45 @@
+"""Rounds in which the check of the promises met a bug that has no shorter test yet."""
+
+import subprocess
+import sys
+from itertools import pairwise
+
+import pytest
+import strict
+from rig.network import why_no_namespaces
+from rig.programs import ROOT
+
+pytestmark = pytest.mark.timeout(1500)
+
+
+def open_at_times(page):
+    """A seed fixes the faults, but not how the processes race, so such a round may pass."""
+    return pytest.mark.xfail(raises=pytest.fail.Exception, reason=f"journal/bugs/{page}")
+
+
+def play(command, folder):
+    if why := why_no_namespaces():
+        pytest.skip(why)
+    tool, *options = command.split()
+    subprocess.run([sys.executable, ROOT / "tests" / "faults" / tool, *options, "--out", folder])
+    (path,) = folder.rglob("record.jsonl")
+    return strict.Record(strict.read(path))
+
+
+def long_supersteps(record):
+    steps = pairwise(record.events("step"))
+    return [now["step"] for before, now in steps if now["t"] - before["t"] > 10]
+
+
+@open_at_times("no-saves-on-thin-links.md")
+def test_saves_go_on_over_thin_links(tmp_path):
+    record = play("promise_check.py --scenes calm --seed 930134", tmp_path)
+    if breaches := [text for promise, text in strict.judge(record) if promise == "D13"]:
+        pytest.fail(breaches[0])
+
+
+@open_at_times("a-standstill-after-a-long-kernel.md")
+def test_one_long_kernel_holds_no_later_superstep(tmp_path):
+    record = play("campaign.py --sick --program marsh --seed 932200 --faults 5", tmp_path)
+    if any(0 < later - first < 4 for first, later in pairwise(long_supersteps(record))):
+        pytest.fail(f"these supersteps took over 10 s: {long_supersteps(record)}")
