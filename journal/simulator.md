@@ -134,7 +134,7 @@ Each began at seed 1. The checks grew stricter from one to the next, so the coun
 
 The last lacked `5c8e348`, which changes only snapshots. A million seeds take about ten core-hours. Up to `8aaa239` none failed on the answer, a save, a layout, a checkpoint or an eviction.
 
-**These fail now.** `./run test` runs them from `tests/sim/known-failures.txt`. We mended what the first million showed, so its 4 flatter us:
+**These failed then.** They pass now, if perhaps only because the timing has changed, and are among the regressions. We mended what the first million showed, so its 4 flatter us:
 seeds 1,000,001 to 2,000,000, which we looked at less, had 9 at about `48d9ced`. None ends on a wrong digest.
 
 | Seeds | What happens |

@@ -25,7 +25,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Moving tiles takes the kernels' processor time, and nothing bounds that](moving-bytes-stalls-supersteps.md)
 - [On thin links, a job that grew and shrank made no save for minutes](no-saves-on-thin-links.md)
 - [After a few sick nodes, one more fails the job](one-more-sick-node-fails-the-job.md)
-- [In a job of two nodes, one whose kernel fails is put out with no checkpoint](one-of-two-is-put-out-with-no-checkpoint.md)
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
 - [On a full disk, a program that prints makes no saves, and its leavers were held](output-on-a-full-disk-stops-saves.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
@@ -117,6 +116,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A stop that all nodes had died in ended the next run](old-stop-ended-the-next-run.md)
 - [When all nodes were reclaimed, one bad mount blocked the last checkpoint](one-bad-mount-blocked-the-last-checkpoint.md)
 - [After a deadline, one loss took a superstep that was still called saved](one-loss-after-a-deadline-dropped-the-save.md)
+- [In a job of two nodes, one whose kernel fails was put out with no checkpoint](one-of-two-is-put-out-with-no-checkpoint.md)
 - [One of two snapshots of a superstep went missing](one-series-of-a-superstep-went-missing.md)
 - [A difference that had been seen could be forgotten, and the job then finished with a wrong digest](open-dispute-could-be-forgotten.md)
 - [OpenMP in main() or in a plug-in made the answer depend on a node's cores](openmp-teams-outside-kernels.md)

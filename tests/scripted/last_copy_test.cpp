@@ -265,8 +265,7 @@ TEST_P(LastCopy, ALeaverGoesOnTimeThoughOutputHoldsSavesUp) {
 struct LastCopyExpectedToFail : LastCopy {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LastCopyExpectedToFail, ::testing::Values(0));
 
-TEST_P(LastCopyExpectedToFail, OneOfTwoNodesWritesTheSaveBeforeItIsPutOut) {
-  expect_to_fail("one-of-two-is-put-out-with-no-checkpoint.md", "behind its save");
+TEST_P(LastCopy, OneOfTwoNodesWritesTheSaveBeforeItIsPutOut) {
   begin(2);
   run_for(3);
   node(1).ail(Ailment::kCrash);

@@ -180,7 +180,8 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
 /// than one that is silent.
 bool Detector::may_put_out(NodeId node) {
   const auto verdict = last_copy_.judge(node);
-  if (verdict != LastCopy::Verdict::kMustStay) return verdict == LastCopy::Verdict::kMayGo;
+  if (verdict != LastCopy::Verdict::kMustStay && !last_copy_.is_the_only_partner(node))
+    return verdict == LastCopy::Verdict::kMayGo;
   auto& context = office_.context;
   const auto* retirement = retirement_of(office_.draft(), node);
   if (retirement != nullptr && retirement->how() == wire::Retirement::DRAIN) return false;

@@ -62,6 +62,13 @@ bool LastCopy::is_safe_without(NodeId node) const {
   return is_safe_with([node](NodeId other) { return other != node; });
 }
 
+bool LastCopy::is_the_only_partner(NodeId node) const {
+  const auto& record = office_.draft();
+  return record.members_size() == 2 && office_.saved_step > 0 && is_at_stake() &&
+         std::ranges::all_of(record.members(), &wire::Member::working) &&
+         is_to_be_lost(record, node);
+}
+
 LastCopy::Verdict LastCopy::judge(const std::vector<NodeId>& going) {
   auto& context = office_.context;
   std::unordered_set<NodeId> workers;
