@@ -32,6 +32,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A sick node was put out with a save that the history did not have](save-missing-from-the-history.md)
 - [A coordinator with a failing disk holds a suspension if all other nodes are leaving](sick-coordinator-among-leavers.md)
 - [With long supersteps a drain ends in a rollback, where standing still would do](slow-drain-ends-in-a-rollback.md)
+- [In the simulator, a very slow link was taken for one that loses tiles](slow-link-taken-for-a-broken-one.md)
 - [A snapshot whose parts are spoilt after a later save is given up](snapshot-spoilt-after-a-later-save.md)
 - [A snapshot was written, but never reported](snapshot-was-never-reported.md)
 - [Without saves, or without the ledger, a release can be late](some-releases-have-no-last-resort.md)
