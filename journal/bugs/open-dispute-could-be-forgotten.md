@@ -12,4 +12,6 @@ whenever the ledger is behind it, tells which are open. A final status counts on
 **Test.** `Dispute.AWrongOwnerIsNotForgivenByAnAmendment`, `...ByTheLossOfAllNodesAndTheLedger` and `...ByAFinalStatusThatIsDamaged`, and
 `test_a_job_that_was_suspended_with_a_dispute_does_not_finish_in_silence`.
 
+The fault tests end a job by amending it, so they now wait until its disputes are settled.
+
 **Cost.** Availability: such a job stops even if the owner was right, until `bellows amend` reopens it. The warnings that open and settle a dispute now have a `node`.

@@ -1,6 +1,7 @@
 """Paths, names and ports that another user can get at first."""
 
 import contextlib
+import ctypes
 import json
 import os
 import shutil
@@ -114,6 +115,12 @@ def test_a_name_that_is_taken_for_metrics_or_a_trace_stops_no_node(job, tmp_path
     assert (job.path / "logs/n1.log").read_text().count("warning: cannot write") == 2
 
 
+def swap(one, other):
+    """In one step, or a node that finds its folder missing would make it again."""
+    at_cwd, exchange = -100, 2
+    assert ctypes.CDLL(None).renameat2(at_cwd, bytes(one), at_cwd, bytes(other), exchange) == 0
+
+
 @still_open("what-other-users-can-still-do.md")
 def test_a_colleague_who_swaps_the_scratch_folder_gets_no_tile(public, job):
     project = public("project", 0o2770)
@@ -123,8 +130,9 @@ def test_a_colleague_who_swaps_the_scratch_folder_gets_no_tile(public, job):
         job.node(name, scratch=project, memory="170M")
     wait_until(lambda: list(project.glob("bellows-*/spill/*")), "a copy to spill")
     for folder in list(project.iterdir()):
-        folder.rename(project / f"old-{folder.name}")
-        (folder / "spill").mkdir(parents=True)
+        theirs = project / f"other-{folder.name}"
+        (theirs / "spill").mkdir(parents=True)
+        swap(folder, theirs)
     mark = job.events.mark()
     wait_until(
         lambda: list(project.glob("bellows-*/spill/*"))

@@ -279,6 +279,32 @@ TEST_P(LastCopy, OneOfTwoNodesWritesTheSaveBeforeItIsPutOut) {
   require(history("rollback").back().step() >= saved, "the job went back behind its save");
 }
 
+TEST_P(LastCopy, OneOfTwoNodesWritesTheSaveThoughANewcomerHasJoined) {
+  begin(2, 1);
+  run_for(3);
+  start(2);
+  run_until_event("joined");
+  node(2).pause(3);
+  node(1).ail(Ailment::kCrash);
+  run_until([&] { return is_gone(1); });
+  const Step saved = history("saved").back().step();
+  node(0).crash();
+  run_for(200);
+  require(history("rollback").back().step() >= saved, "the job went back behind its save");
+}
+
+TEST_P(LastCopy, OneOfTwoNodesIsNotKeptForGoodByADiskThatFails) {
+  begin(2);
+  run_for(3);
+  fill_disk(200);
+  node(1).ail(Ailment::kCrash);
+  run_for(75);
+  EXPECT_TRUE(is_gone(1));
+  const Step step = node(0).gauges().step;
+  run_for(10);
+  EXPECT_GT(node(0).gauges().step, step);
+}
+
 TEST_P(LastCopyExpectedToFail, SavesGoOnWhileOutputWaitsForAFullDisk) {
   expect_to_fail("output-on-a-full-disk-stops-saves.md", "made no save");
   adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(64 << 10); };

@@ -8,7 +8,23 @@
 namespace bellows::sim {
 namespace {
 
-using PowerOff = Script;
+class PowerOff : public Script {
+ protected:
+  /// Starts all three nodes again, under their old names.
+  void expect_lost_and_then_joined() {
+    for (int number = 0; number < 3; ++number) start((number + GetParam()) % 3);
+    run_until_event("rollback");
+    run_for(5 * kTimeout);
+    std::map<std::string, Names> fates;
+    for (const auto& event : cluster().whole_history()) {
+      if (event.event() == "joined" || event.event() == "lost")
+        fates[event.node()].push_back(event.event());
+    }
+    EXPECT_EQ(fates.size(), 3);
+    for (const auto& [name, fate] : fates)
+      EXPECT_EQ(fate, (Names{"joined", "lost", "joined"})) << name;
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Seeds, PowerOff, ::testing::Range(1, 5));
 
 TEST_P(PowerOff, ALeaverIsOutOfTheBarrierBeforeItIsReportedReleased) {
@@ -38,17 +54,13 @@ TEST_P(PowerOff, ANodeThatIsBackUnderItsNameIsLostBeforeItJoins) {
   begin(3);
   for (int number = 0; number < 3; ++number) node(number).cut_power();
   run_for(1);
-  for (int number = 0; number < 3; ++number) start((number + GetParam()) % 3);
-  run_until_event("rollback");
-  run_for(5 * kTimeout);
-  std::map<std::string, Names> fates;
-  for (const auto& event : cluster().whole_history()) {
-    if (event.event() == "joined" || event.event() == "lost")
-      fates[event.node()].push_back(event.event());
-  }
-  EXPECT_EQ(fates.size(), 3);
-  for (const auto& [name, fate] : fates)
-    EXPECT_EQ(fate, (Names{"joined", "lost", "joined"})) << name;
+  expect_lost_and_then_joined();
+}
+
+TEST_P(PowerOff, ANodeThatIsKilledAndRestartedAtOnceIsLostBeforeItJoins) {
+  begin(3);
+  for (int number = 0; number < 3; ++number) node(number).crash();
+  expect_lost_and_then_joined();
 }
 
 }  // namespace

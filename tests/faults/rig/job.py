@@ -238,12 +238,24 @@ class Job:
 
         So no test races the job to its end, however slow the machine.
         """
+        # Another program could not settle one, and the job would rightly stop in doubt.
+        self.client.wait_until(lambda: not self._open_disputes(), "disputes to be settled")
         self.suspend()
         steps = max(event["step"] for event in self.client.events("step")) + 5
         amend = [BIN / "bellows", "amend", self.path, "--", *self.program.command(steps)]
         subprocess.run(amend, check=True, stdout=subprocess.DEVNULL)
         self.run(2)
         self.await_the_end()
+
+    def _open_disputes(self):
+        """The nodes that have differed from a tile's owner, with no verdict yet."""
+        nodes = set()
+        for warning in self.client.events("warning"):
+            if warning["why"].endswith("until that is settled"):
+                nodes.add(warning["node"])
+            elif warning["why"].startswith("settled: "):
+                nodes.discard(warning["node"])
+        return nodes
 
     def await_the_end(self):
         finished = self.client.wait("finished")

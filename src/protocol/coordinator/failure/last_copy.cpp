@@ -64,9 +64,10 @@ bool LastCopy::is_safe_without(NodeId node) const {
 
 bool LastCopy::is_the_only_partner(NodeId node) const {
   const auto& record = office_.draft();
-  return record.members_size() == 2 && office_.saved_step > 0 && is_at_stake() &&
-         std::ranges::all_of(record.members(), &wire::Member::working) &&
-         is_to_be_lost(record, node);
+  if (!is_to_be_lost(record, node) || !find_member(record, node)->working()) return false;
+  const Seconds kept_for = office_.context.job_time() - retirement_of(record, node)->at();
+  return std::ranges::count_if(record.members(), &wire::Member::working) == 2 &&
+         office_.saved_step > 0 && is_at_stake() && kept_for < tuning::kWaitForOnlyPartner;
 }
 
 LastCopy::Verdict LastCopy::judge(const std::vector<NodeId>& going) {
