@@ -249,8 +249,9 @@ class Job:
 
     def _open_disputes(self):
         """The nodes that have differed from a tile's owner, with no verdict yet."""
+        stops = [e["t"] for e in self.client.events("failed") if "in doubt" in e["why"]]
         nodes = set()
-        for warning in self.client.events("warning"):
+        for warning in self.client.events("warning", max(stops, default=0)):
             if warning["why"].endswith("until that is settled"):
                 nodes.add(warning["node"])
             elif warning["why"].startswith("settled: "):
