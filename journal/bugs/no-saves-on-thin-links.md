@@ -6,4 +6,4 @@
 
 **Still open.** It was found too late to try a fix. Nothing that was reported is lost by it, but a loss then takes back more than the three minutes that are promised.
 
-**Test.** A round of `tests/known/test_rounds.py`, which is expected to fail.
+**Test.** A round of `tests/known/test_rounds.py`, which is expected to fail when its processes race as they did. It showed on a very busy machine, and not in one repeat on a quieter one.
