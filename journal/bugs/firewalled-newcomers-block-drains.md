@@ -1,12 +1,13 @@
-# Newcomers behind a firewall block drains and recoveries
+# Newcomers behind a firewall blocked drains and recoveries
 
 **How it showed.** Three granted machines could call out, but dropped every connection that came in. They joined, were put out, and joined again.
 Each drain was planned onto one of them, and given up. After two losses the job enlisted them for its recovery, which then never ended.
 
-**Cause.** A node is admitted on its own word, before it has answered anything. What is known against it is forgotten when it joins again.
+**Cause.** A node was admitted on its own word, before it had answered anything. What was known against it was forgotten when it joined again.
 
-**Still open.** The leaver now goes at its deadline, by the last resort, which costs a rollback. The drain and the recovery still do not end while such nodes keep coming back.
-There was no time to try a fix. It would be to admit a node only once it has answered a call.
-Until then, open the firewall between all nodes, or stop those that `bellows events` shows as joined and lost over and over.
+**Fix.** The coordinator calls a node that asks to join, and admits it only once it has answered. If it has not after a failure timeout, a warning names it and its address.
+It goes on asking, and so joins as soon as the firewall is opened.
 
-**Test.** `OpenBugs.ADrainGoesAroundNewcomersThatCannotBeCalled` and `OpenBugs.ARecoveryGoesAroundNewcomersThatCannotBeCalled`, which are expected to fail.
+**Test.** `DeafNewcomers`, in `tests/scripted/admission_test.cpp`.
+
+**Cost.** A join takes one more connection and round trip.

@@ -93,7 +93,7 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
       return contacts_.pong(from, coordinator_.has_value(), &message.ping());
     case Kind::kPong:
       contacts_.heard_pong(from.id, message.pong());
-      if (coordinator_) coordinator_->look_again();
+      if (coordinator_) coordinator_->hear_answer(from);
       return;
     case Kind::kEcho:
       return speed_test_.receive(from, std::move(*message.mutable_echo()));

@@ -291,6 +291,9 @@ TEST_P(Checkpoints, TheyEndWhateverNodesComeAndGo) {
       const auto before = events("checkpoint").size();
       run_for(1);
       if (events("checkpoint").size() > before) last = cluster().now();
+      // All its nodes may have been asked for. Until it has resumed, the job is wholly on disk.
+      const auto state = cluster().record().state();
+      if (state == wire::SUSPENDED || state == wire::STARTING) last += 1;
       ASSERT_LT(cluster().now() - last, 2 * kEvery);
     }
   }

@@ -31,17 +31,6 @@ class OpenBugs : public TimedScript {
     require(events("rollback").empty(), "the release cost a rollback");
   }
 
-  /// As behind a firewall that drops what comes in. They come a few seconds apart.
-  void grant_deaf_nodes(int first, int last) {
-    for (int number = first; number < last; ++number) {
-      for (const Machine& other : cluster().machines()) {
-        if (&other != &machine(number)) cluster().network().cut(other.port, machine(number).port);
-      }
-      start(number);
-      run_for(0.4 * kTimeout);
-    }
-  }
-
   void suspend() {
     wire::Request request;
     request.mutable_suspend();
@@ -109,22 +98,6 @@ TEST_P(OpenBugs, ANodeThatIsLostInASuspensionDoesNotResumeTheJob) {
     cluster().network().mend(victim, leader);
   }
   start(0);
-}
-
-TEST_P(OpenBugs, ADrainGoesAroundNewcomersThatCannotBeCalled) {
-  expect_to_fail("firewalled-newcomers-block-drains.md", "cost a rollback");
-  begin(4, 3);
-  grant_deaf_nodes(4, 7);
-  require_release_without_rollback(3, 4);
-}
-
-TEST_P(OpenBugs, ARecoveryGoesAroundNewcomersThatCannotBeCalled) {
-  expect_to_fail("firewalled-newcomers-block-drains.md", "not recovered");
-  begin(4, 3);
-  grant_deaf_nodes(4, 7);
-  for (const int number : {0, 1}) node(number).crash();
-  run_for(200);
-  require(!events("rollback").empty(), "the job has not recovered");
 }
 
 TEST_P(OpenBugs, TheLastCheckpointEndsWhateverNodesAreLost) {

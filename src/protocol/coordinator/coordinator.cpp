@@ -155,6 +155,11 @@ void Coordinator::receive(const wire::Peer& from, const wire::Message& message) 
   }
 }
 
+void Coordinator::hear_answer(const wire::Peer& from) {
+  if (may_change_record()) desk_.hear_answer(from);
+  look_again();
+}
+
 void Coordinator::suspect(NodeId accuser, const wire::Suspicion& suspicion) {
   detector_.receive(accuser, suspicion);
   office_.needs_review = true;

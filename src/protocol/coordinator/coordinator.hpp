@@ -41,6 +41,8 @@ class Coordinator {
   Coordinator(Context& context, Tree tree, wire::Record record, const wire::Succession* succession);
 
   void receive(const wire::Peer& from, const wire::Message& message);
+  /// To a ping.
+  void hear_answer(const wire::Peer& from);
   void suspect(NodeId accuser, const wire::Suspicion& suspicion);
   /// A peer has answered, or turned out to be dead.
   void look_again() { office_.needs_review = true; }

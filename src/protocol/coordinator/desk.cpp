@@ -29,16 +29,43 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   if (join.info().id() != from.id || find_member(draft, from.id) != nullptr) return;
   if (why_departed(draft, from.id)) return;  // It will read that in the ledger.
   if (join.amendments() != draft.amendments()) return refuse(from, wire::kAmendedSince);
-  if (const auto why = why_unwelcome(office_, join.info().name())) return refuse(from, *why);
   // A request to join may have queued on its way, so the quickest of them tells its age best.
   const Seconds now = office_.context.now();
   if (applicants_.size() >= tuning::kMaxWaiting) applicants_.clear();
-  auto& applicant = applicants_.try_emplace(from.id, Applicant{now, now}).first->second;
+  auto& applicant =
+      applicants_.try_emplace(from.id, Applicant{now, now, join.info()}).first->second;
   applicant.started_by = std::min(applicant.started_by, now - join.age_s());
-  const Seconds age_s = now - applicant.started_by;
-  if (!is_name_free(from, join.info().name())) return;
-  office_.unfit.erase(join.info().name());
-  office_.changes.admit(join.info(), age_s);
+  call(from, applicant);
+}
+
+void Desk::call(const wire::Peer& from, const Applicant& applicant) {
+  parts_.contacts.ping(from);
+  const Seconds since = std::max(applicant.first_asked, parts_.contacts.running_since());
+  if (parts_.contacts.answered_at(from.id) >= applicant.first_asked ||
+      office_.context.now() < since + office_.context.failure_timeout())
+    return;
+  const auto& name = applicant.info.name();
+  office_.chronicle.remind(
+      name + " does not answer",
+      fmt::format("node {} asks to join, but answers no call at {}, so it is left out until it "
+                  "does; check its firewall and its --listen",
+                  name, from.address));
+}
+
+void Desk::hear_answer(const wire::Peer& from) {
+  if (applicants_.contains(from.id)) admit(from);
+}
+
+void Desk::admit(const wire::Peer& from) {
+  const Applicant applicant = applicants_.at(from.id);
+  const auto& name = applicant.info.name();
+  if (const auto why = why_unwelcome(office_, name)) {
+    applicants_.erase(from.id);
+    return refuse(from, *why);
+  }
+  if (!is_name_free(from, name)) return;
+  office_.unfit.erase(name);
+  office_.changes.admit(applicant.info, office_.context.now() - applicant.started_by);
   parts_.planning.nodes_changed();
 }
 

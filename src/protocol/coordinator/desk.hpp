@@ -17,7 +17,7 @@ class Desk {
  public:
   struct Parts {
     Office& office;
-    const Contacts& contacts;
+    Contacts& contacts;
     Survey& survey;
     Detector& detector;
     Planning& planning;
@@ -27,7 +27,9 @@ class Desk {
 
   explicit Desk(Parts parts) : parts_(parts), office_(parts.office) {}
 
+  /// A node is admitted once it has answered a call, since the job can use no other.
   void receive(const wire::Peer& from, const wire::Join& join);
+  void hear_answer(const wire::Peer& from);
 
   /// While the record may not be changed, all but questions are to be retried.
   void receive(const wire::Peer& from, const wire::Request& request, bool may_change);
@@ -36,9 +38,12 @@ class Desk {
   struct Applicant {
     Seconds first_asked = 0;
     Seconds started_by = 0;  ///< Its process was running by then.
+    wire::NodeInfo info;
   };
 
   void refuse(const wire::Peer& from, std::string why);
+  void call(const wire::Peer& from, const Applicant& applicant);
+  void admit(const wire::Peer& from);
   bool is_name_free(const wire::Peer& from, const std::string& name);
   void note_unfit(const wire::Request::Unfit& unfit);
   void ask_for_checkpoint(const wire::Peer& from, std::uint64_t id, bool between_iterations);
@@ -48,7 +53,7 @@ class Desk {
 
   Parts parts_;
   Office& office_;
-  std::map<NodeId, Applicant> applicants_;                 ///< Those whose name was taken.
+  std::map<NodeId, Applicant> applicants_;                 ///< Those that are not admitted yet.
   std::map<std::uint64_t, wire::Peer> awaits_checkpoint_;  ///< By request.
   wire::Reply last_checkpoint_answer_;
   std::size_t waiting_replies_ = 0;

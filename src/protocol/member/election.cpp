@@ -77,11 +77,12 @@ void Election::found(const std::optional<LedgerEntry>& entry, const Files& files
 void Election::note_coordinator_lives() {
   const wire::Peer& coordinator = hearsay_.head().coordinator;
   if (std::exchange(known_to_live_, coordinator.id) == coordinator.id) return;
-  if (!contacts_.is_gone(coordinator.id)) return;
+  const bool is_refused = contacts_.is_gone(coordinator.id);
+  if (!is_refused && !is_joining()) return;
   context_.world().log(
-      fmt::format("the job is running, but connections from here to its coordinator at {} are "
-                  "refused; check the firewall, and the --listen of the job's nodes",
-                  coordinator.address));
+      fmt::format("the job is running, but connections from here to its coordinator at {} {}; "
+                  "check the firewall, and the --listen of the job's nodes",
+                  coordinator.address, is_refused ? "are refused" : "bring no answer"));
 }
 
 void Election::decide(const Files& files) {
