@@ -1,12 +1,15 @@
-# A node whose mount or memory fails before it joins never exits by itself
+# A node whose mount or memory failed before it joined never exited
 
 **How it showed.** A new node's mount of JOB hung as it started, or it could not allocate memory. It neither joined nor exited, and so kept its machine.
 
-**Cause.** A node waits without a limit for its first reads of JOB. It takes a failed allocation for a ledger that is away, and rightly waits for a ledger.
+**Cause.** A node waited without a limit for its first reads of JOB. It took a failed allocation for a ledger that is away, and rightly waits for a ledger.
 The job has never heard of the node, so nobody else can name it.
 
-**Still open.** SIGTERM now ends such a node within 5 s, and under Slurm it is replaced after ten minutes. The job goes on without it.
-There was no time to try a limit of the node's own, which would have to tell these faults from a long `main()` and from a ledger that will come back.
-Send SIGTERM to a node that `bellows status` does not come to list.
+**Fix.** The node judges itself. It exits with an error, and says why, if it spends 120 s in one system call as it starts, or if every look
+at JOB has failed or hung for that long. That is the job's `--release-within`, or ten failure timeouts if that is more. A missing ledger is still waited for.
+A program's own `main()` may have good reason to wait, so there the node only says what it is waiting for.
 
-**Test.** `tests/known/test_waits.py`, which is expected to fail. It shows the mount, and not the memory.
+**Test.** `test_a_node_whose_mount_hangs_before_it_has_joined_gives_up` and `test_a_main_that_waits_is_told_of_and_left_alone` in `tests/e2e/test_exits.py`,
+and `Joiners.ANodeThatCannotReadTheJobGivesUp`.
+
+**Cost.** If JOB is out for all for over two minutes, the nodes that were joining must be started again. Members stay.

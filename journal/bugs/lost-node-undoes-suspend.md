@@ -1,11 +1,12 @@
-# A node that is lost during `suspend` can resume the job by itself
+# A node that was lost during `suspend` resumed the job by itself
 
 **How it showed.** A job had been suspended and resumed once. While it was being suspended again, one node could reach the ledger but not the coordinator.
-`bellows suspend` succeeded. That node then joined again, and ran the job on alone, though nobody had started anything.
+`bellows suspend` succeeded. That node then joined again, and ran the job on alone, though nobody had started anything. So did a node
+that was still in a long `main()` when the others had resumed the job and the user had suspended it again.
 
-**Cause.** A process that was started on a suspended job may resume it. It keeps that right, and uses it on a later suspension if it is joining again just then.
+**Cause.** A process that was started on a suspended job may resume it. It kept that right, and used it on a later suspension.
 
-**Still open.** There was no time to try a fix. It would be to let a process resume only the suspension that it found when it started.
-Nothing is lost, but the job keeps a machine. If a node was lost during `suspend`, look at `bellows status`, and suspend again.
+**Fix.** A process notes the term of the stop that it found when it started, and undoes no later one that a user or a fault has caused.
+A node that has been lost goes by the ledger alone if need be, since a full disk may hold no final status. Under Slurm only the leader reopens a job.
 
-**Test.** `OpenBugs.ANodeThatIsLostInASuspensionDoesNotResumeTheJob`, which is expected to fail.
+**Test.** `Joiners.ANodeThatIsLostInASuspensionDoesNotResumeTheJob`, and the two after it. The simulator's nodes now follow the same rule.

@@ -1,4 +1,26 @@
+#include <csignal>
+#include <string_view>
+
 #include "cli/parse/command_line.hpp"
+
+namespace {
+
+/// A node may be asked back as soon as it is started, and must then exit with 0. So the signal is
+/// made to wait from the first moment at which any code of ours can run.
+[[gnu::no_sanitize("address", "thread", "undefined")]] void hold_signals_for_node(
+    int argc, char** argv, char** /*environment*/) {
+  const std::string_view command = argc > 1 ? argv[1] : "";
+  const bool is_slurms = command == "slurm" && std::string_view(argv[argc - 1]).ends_with("-node");
+  if (command != "node" && !is_slurms) return;
+  sigset_t held;
+  sigemptyset(&held);
+  for (const int number : {SIGTERM, SIGINT}) sigaddset(&held, number);
+  sigprocmask(SIG_BLOCK, &held, nullptr);
+}
+
+[[gnu::section(".preinit_array"), gnu::used]] const auto kFirstOfAll = &hold_signals_for_node;
+
+}  // namespace
 
 int main(int argc, char** argv) {
   return bellows::cli::run_command_line(argc, argv);

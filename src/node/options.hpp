@@ -23,9 +23,10 @@ struct Options {
   std::uint64_t memory_bytes = 0;  ///< Default: the cgroup's limit, or the machine's memory.
   double link_mbit = 0;
   bool preemptible = false;
-  std::string metrics;     ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.
-  std::string trace;       ///< A file or folder for a Chrome trace.
-  bool may_resume = true;  ///< As in protocol::NodeConfig.
+  std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.
+  std::string trace;    ///< A file or folder for a Chrome trace.
+  std::uint64_t resumes_term = 0;  ///< As in protocol::NodeConfig.
+  double patience_s = 0;           ///< wire::joiners_patience(), for before JOB has been read.
 };
 
 /// Whether Options::metrics is HOST:PORT, and not a path.

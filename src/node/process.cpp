@@ -89,8 +89,8 @@ class Process {
 
   int run() {
     wait_for_first_ledger();
-    while (true) {
-      if (const std::optional<int> code = live_once()) return *code;
+    for (bool is_rejoining = false;; is_rejoining = true) {
+      if (const std::optional<int> code = live_once(is_rejoining)) return *code;
     }
   }
 
@@ -113,7 +113,8 @@ class Process {
   }
 
   /// One incarnation. Gives an exit code, unless there is to be another.
-  std::optional<int> live_once() {
+  std::optional<int> live_once(bool is_rejoining) {
+    watchdog::must_not_hang(options_.patience_s);
     net::TcpOptions tcp = net::tcp_options(credentials_, settings_);
     tcp.listen = options_.listen;
     tcp.bulk_listen = options_.bulk_listen;
@@ -128,7 +129,8 @@ class Process {
                                 engine_,   folder_.disk(),
                                 shelf,     transport->carrier()};
     config.snapshot_format = hdf5::lay_out;
-    config.may_resume = options_.may_resume;
+    config.resumes_term = options_.resumes_term;
+    config.is_rejoining = is_rejoining;
     config.age_s = process_age();
     ProcessWorld world(
         {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
@@ -278,6 +280,7 @@ int run_node(std::shared_ptr<const grid::Definition> definition, const Options& 
   watch_tls_allocations();
   raise_file_limit();
   watchdog::holds_nothing(EXIT_SUCCESS, "released before it had joined");
+  watchdog::must_not_hang(options.patience_s);
   const int code = Process(std::move(definition), options).run();
   std::fflush(nullptr);
   // What the program does after its run is its own affair, until its machine is asked for.

@@ -1,13 +1,16 @@
 #include "node/watchdog.hpp"
 
+#include <fmt/core.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstdlib>
+#include <ctime>
 #include <limits>
 #include <mutex>
-#include <system_error>
+#include <optional>
 #include <thread>
 #include <tuple>
 #include <utility>
@@ -24,11 +27,40 @@ constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
 constexpr Seconds kLookGap = 0.1;
 constexpr Seconds kPatienceAfterSignal = 5;  // For the main thread to leave in good order.
 
+/// Tells a thread that hangs from one that has much to do, by the processor time that it uses.
+class Stillness {
+ public:
+  /// Of the calling thread.
+  explicit Stillness(Seconds patience) : patience_(patience) {
+    pthread_getcpuclockid(pthread_self(), &clock_);
+  }
+
+  Seconds patience() const { return patience_; }
+
+  /// To be called once in each kLookGap.
+  bool has_lasted() {
+    timespec used{};
+    clock_gettime(clock_, &used);
+    const bool has_run = used.tv_sec != used_.tv_sec || used.tv_nsec != used_.tv_nsec;
+    used_ = used;
+    still_for_ = has_run ? 0 : still_for_ + kLookGap;
+    return patience_ > 0 && still_for_ >= patience_;
+  }
+
+ private:
+  Seconds patience_;
+  clockid_t clock_{};
+  timespec used_{};
+  Seconds still_for_ = 0;
+};
+
 struct Orders {
   bool is_needed = false;
   Seconds patience = kNever;
   int exit_code = EXIT_SUCCESS;
   std::string why = "released before it had joined";
+  std::optional<Stillness> stillness;
+  bool is_in_main = false;  ///< Which may be waiting for anything, with good reason.
 };
 
 /// Until the node catches them, the signals are blocked, and wait.
@@ -39,18 +71,20 @@ bool is_wanted_back() {
          sigismember(&waiting, SIGINT) == 1;
 }
 
-[[noreturn]] void end_process(const Orders& orders) {
-  relay::tell_exit_code(orders.exit_code);
-  try {
-    std::thread([&orders] {
-      const std::string line = "bellows: " + orders.why + "\n";
-      std::ignore = write(STDERR_FILENO, line.data(), line.size());
-    }).detach();
-    sleep_for(kLookGap);
-  } catch (const std::exception&) {
-    std::_Exit(orders.exit_code);
-  }
-  std::_Exit(orders.exit_code);
+/// From another thread, since the log may hang too.
+void say(const std::string& what) try {
+  std::thread([line = "bellows: " + what + "\n"] {
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+  }).detach();
+  sleep_for(kLookGap);
+} catch (const std::exception&) {
+  return;
+}
+
+[[noreturn]] void end_process(int exit_code, const std::string& why) {
+  relay::tell_exit_code(exit_code);
+  say(why);
+  std::_Exit(exit_code);
 }
 
 class Watchdog {
@@ -72,6 +106,11 @@ class Watchdog {
     orders_ = std::move(orders);
   }
 
+  void watch_this_thread(Seconds patience) {
+    const std::lock_guard lock(mutex_);
+    orders_.stillness.emplace(patience);
+  }
+
  private:
   // It counts looks and not seconds, so that a pause is not held against the main thread. The lock
   // is held to the end, so that a node cannot come to be needed meanwhile.
@@ -82,8 +121,25 @@ class Watchdog {
       if (orders_.is_needed) continue;
       if (is_wanted_back()) orders_.patience = std::min(orders_.patience, kPatienceAfterSignal);
       orders_.patience -= kLookGap;
-      if (orders_.patience <= 0) end_process(orders_);
+      if (orders_.patience <= 0) end_process(orders_.exit_code, orders_.why);
+      if (orders_.stillness && orders_.stillness->has_lasted()) {
+        on_hang(orders_.stillness->patience());
+        orders_.stillness.reset();
+      }
     }
+  }
+
+  void on_hang(Seconds time) const {
+    if (orders_.is_in_main) {
+      return say(fmt::format(
+          "this node has not joined yet: the program's main() has been waiting for {:.0f} s, "
+          "perhaps for a mount that hangs; SIGTERM ends it",
+          time));
+    }
+    end_process(EXIT_FAILURE,
+                fmt::format("this node has waited {:.0f} s for a file, and so has not joined; "
+                            "check its mounts",
+                            time));
   }
 
   const pid_t pid_ = getpid();
@@ -99,10 +155,12 @@ Watchdog& the_watchdog() {
 }
 
 [[gnu::constructor(101)]] void start_before_main() try {
-  if (std::getenv(kNodeVariable) == nullptr) return;
+  const char* const options = std::getenv(kNodeVariable);
+  if (options == nullptr) return;
   relay::take_up();
-  the_watchdog();
-} catch (const std::system_error&) {
+  the_watchdog().set({.is_in_main = true});
+  must_not_hang(decode_options(options).patience_s);
+} catch (const std::exception&) {
   return;  // The node tries again, and can then say what is wrong.
 }
 
@@ -118,6 +176,10 @@ void may_be_needed() {
 
 void must_move_on(Seconds patience, int exit_code, const std::string& why) {
   the_watchdog().set({.patience = patience, .exit_code = exit_code, .why = why});
+}
+
+void must_not_hang(Seconds patience) {
+  the_watchdog().watch_this_thread(patience);
 }
 
 }  // namespace bellows::node::watchdog

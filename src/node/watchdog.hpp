@@ -20,4 +20,8 @@ void may_be_needed();
 /// As holds_nothing(), but the process ends after `patience` even if no signal comes.
 void must_move_on(Seconds patience, int exit_code, const std::string& why);
 
+/// Until the next of the calls above, the process also ends, with an error, if the calling thread
+/// spends that long in one system call. Zero means never.
+void must_not_hang(Seconds patience);
+
 }  // namespace bellows::node::watchdog

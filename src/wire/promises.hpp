@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.hpp"
 #include "wire/job.pb.h"
 
@@ -17,6 +19,12 @@ inline Seconds stall_budget(const Settings& settings) {
 /// A leaver's deadline, for SIGTERM and for a request that names none.
 inline Seconds release_within(const Settings& settings) {
   return settings.release_within_s() > 0 ? settings.release_within_s() : kReleaseWithin;
+}
+
+/// How long a node that has not joined bears with a JOB that it cannot read. Nobody else can judge
+/// it, since nobody has heard of it.
+inline Seconds joiners_patience(const Settings& settings) {
+  return std::max(release_within(settings), 10 * settings.failure_timeout_s());
 }
 
 }  // namespace bellows::wire

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 from harness import program, wait_until
@@ -31,6 +32,44 @@ def test_sigterm_ends_a_node_whose_mount_hangs_as_it_starts(job, loading_node, t
     with open(key, "wb"):  # This returns once the node has opened it, and its read then hangs.
         loading_node.signal(signal.SIGTERM)
         assert loading_node.wait() == 0
+
+
+def test_sigterm_releases_a_node_that_has_not_started_its_program_yet(job):
+    job.create(1, program("dawdler"))
+    key = next(job.path.glob("**/*key*"))
+    key.unlink()
+    os.mkfifo(key)
+    node = job.node("early")
+    with open(key, "wb"):
+        node.signal(signal.SIGTERM)
+        assert node.wait() == 0
+
+
+@pytest.mark.long
+def test_a_node_whose_mount_hangs_before_it_has_joined_gives_up(job, tmp_path):
+    job.create(1, program("dawdler"), failure_timeout=2, release_within=20)
+    (tmp_path / "slow to load").touch()
+    node = job.node("stuck", env={"DAWDLER": str(tmp_path)})
+    wait_until((tmp_path / "loading").exists, "main() to begin")
+    key = next(job.path.glob("**/*key*"))
+    key.unlink()
+    os.mkfifo(key)
+    (tmp_path / "loaded").touch()
+    with open(key, "wb"):  # This returns once the node has opened it, and its read then hangs.
+        try:
+            assert node.wait() == 1
+        except subprocess.TimeoutExpired:
+            pytest.fail("the node is still waiting")
+
+
+def test_a_main_that_waits_is_told_of_and_left_alone(job, tmp_path):
+    job.create(1, program("dawdler"), failure_timeout=0.5, release_within=5)
+    os.mkfifo(tmp_path / "loading")
+    (tmp_path / "slow to load").touch()
+    node = job.node("slow", env={"DAWDLER": str(tmp_path)})
+    wait_until(lambda: "main() has been waiting" in node.stderr, "it to say so")
+    node.signal(signal.SIGTERM)
+    assert node.wait() == 0
 
 
 def test_a_released_node_exits_though_its_metrics_hang(running, tmp_path):

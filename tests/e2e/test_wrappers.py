@@ -1,5 +1,6 @@
 """A script that starts the program as its child, and goes on afterwards, is as good as any."""
 
+import contextlib
 import os
 import signal
 
@@ -20,7 +21,8 @@ def test_a_wrapped_node_is_released_and_exits_with_zero_only_then(job, shell):
     job.events.wait("step")
     job.nodes["b"].signal(signal.SIGTERM)
     for pid in job.nodes["c"].pid, *children_of(job.nodes["c"].pid), job.pid_of("c"):
-        os.kill(pid, signal.SIGTERM)  # As a scheduler does.
+        with contextlib.suppress(ProcessLookupError):  # The first signal may have been enough.
+            os.kill(pid, signal.SIGTERM)  # As a scheduler does.
     for name in "b", "c":
         assert job.nodes[name].wait() == 0 and "tidied up" in job.nodes[name].stdout
         job.events.wait("released", node=name)

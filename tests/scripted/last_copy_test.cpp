@@ -84,6 +84,13 @@ TEST_P(LastCopy, AFirewallOnOneNodeCostsThatNodeAlone) {
   expect_no_rollback_behind(saved);
 }
 
+TEST_P(LastCopy, ANodeBehindAFirewallIsNotSaidToHaveStopped) {
+  begin(5);
+  refuse(2, Ways::kBoth, 60);
+  run_until_event("lost");
+  EXPECT_THAT(history("lost").at(0).why(), HasSubstr("refused"));
+}
+
 TEST_P(LastCopy, ANodeThatIsCutOffWithTheLedgerWaitsForTheOthers) {
   begin(5);
   const Step saved = saved_step();

@@ -30,13 +30,6 @@ class OpenBugs : public TimedScript {
     run_until_event("step");
     require(events("rollback").empty(), "the release cost a rollback");
   }
-
-  void suspend() {
-    wire::Request request;
-    request.mutable_suspend();
-    client().ask(request);
-    run_until_event("suspended");
-  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
 
@@ -76,28 +69,6 @@ TEST_P(OpenBugs, ACoordinatorThatCannotWriteHoldsUpNoSuspension) {
   const auto steps = events("step").size();
   run_for(40);
   require(!events("suspended").empty() || events("step").size() > steps, "the job stood still");
-}
-
-TEST_P(OpenBugs, ANodeThatIsLostInASuspensionDoesNotResumeTheJob) {
-  expect_to_fail("lost-node-undoes-suspend.md", "went on by itself");
-  begin(4);
-  suspend();
-  // It shows only if the node hears of its loss before it hears of the suspension.
-  for (int attempt = 0; attempt < 20; ++attempt) {
-    run_until([&] { return cluster().alive().empty(); });
-    for (int number = 0; number < 4; ++number) start(number);
-    run_until_event("saved");
-    run_for(0.1 * attempt);
-    if (!goes_well()) return;
-    const Port leader = cluster().process(cluster().record().coordinator()).machine().port;
-    const Port victim = machine(leader == machine(3).port ? 2 : 3).port;
-    cluster().network().cut(victim, leader);
-    suspend();
-    run_for(10 * kTimeout);
-    require(cluster().record().state() == wire::SUSPENDED, "the job went on by itself");
-    cluster().network().mend(victim, leader);
-  }
-  start(0);
 }
 
 TEST_P(OpenBugs, TheLastCheckpointEndsWhateverNodesAreLost) {

@@ -55,11 +55,15 @@ void run_job(const std::string& folder, JobOptions options, node::Options node);
 void amend_job(const std::string& folder, const JobOptions& options);
 void add_nodes(const std::string& folder, std::uint32_t count, node::Options node, bool json);
 void serve_ledger(const Job& job, ledger::MemberOptions options);
+/// Until this process becomes a node, it ends by itself if JOB hangs or it is asked back.
+void watch_over_node_start();
+[[noreturn]] void start_node(const std::string& folder, node::Options node);
+/// As start_node(), but it leaves alone a job that a user or a fault has stopped.
 [[noreturn]] void become_node(const Job& job, node::Options node);
 void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission);
 /// What the batch scripts run: "core" or "extra", which run "core-node", "extra-node" and
 /// "suspend".
-void play_slurm_role(const Job& job, const std::string& role);
+void play_slurm_role(const std::string& folder, const std::string& role);
 
 // Steering.
 void release_nodes(const Job& job, const ReleaseOptions& options);

@@ -199,7 +199,6 @@ wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Opt
   node::raise_file_limit();  // Each node from `add` costs a descriptor here.
   catch_stop_signals();
   share_machine(node, nodes);
-  node.may_resume = false;  // By the time that they start, the job is no longer suspended.
   Supervisor supervisor(job);
   // A new job's first names are taken before a prompt `add` can have them.
   std::vector<std::string> names = reserve_names(job, resuming ? 0 : nodes);

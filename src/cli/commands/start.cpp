@@ -16,6 +16,8 @@
 #include "net/credentials.hpp"
 #include "node/machine.hpp"
 #include "node/memory.hpp"
+#include "node/watchdog.hpp"
+#include "wire/promises.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -70,7 +72,7 @@ void add_nodes(const std::string& folder, std::uint32_t count, node::Options nod
   check_node_options(node);
   check_program(job.path, job.settings);
   const wire::JobStatus status = status_for_joining(job);
-  node.may_resume = status.state() == wire::SUSPENDED;
+  if (status.state() == wire::SUSPENDED) node.resumes_term = status.term();
   imitate_local_node(status, node);
   share_machine(node, std::max(count, job.settings.nodes()));
 
@@ -89,15 +91,28 @@ void add_nodes(const std::string& folder, std::uint32_t count, node::Options nod
   if (!json && note) print_line(*note);
 }
 
-void become_node(const Job& job, node::Options node) {
-  check_node_options(node);
-  net::load_credentials(job.path);
+void watch_over_node_start() {
+  node::watchdog::holds_nothing(EXIT_SUCCESS, "released before it had joined");
+  node::watchdog::must_not_hang(wire::kReleaseWithin);
+}
+
+void start_node(const std::string& folder, node::Options node) {
+  watch_over_node_start();
+  const Job job = open_to_start(folder);
   const auto last = job.final_status();
   if (last && last->state() == wire::FAILED && is_over(*last))
     throw Error("{}", job.explain_end(*last));
-  node.may_resume = last.has_value();
+  if (last) node.resumes_term = last->term();
+  become_node(job, std::move(node));
+}
+
+void become_node(const Job& job, node::Options node) {
+  check_node_options(node);
+  net::load_credentials(job.path);
   claim_name(job, node.name);
-  become(node_launch(job, std::move(node)));
+  const Launch launch = node_launch(job, std::move(node));
+  node::watchdog::may_be_needed();  // If this process stays as a relay, the node has its own.
+  become(launch);
 }
 
 void serve_ledger(const Job& job, ledger::MemberOptions options) {

@@ -68,7 +68,9 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
                          counted(submission.core, "node"), counted(submission.extras, "extra")));
 }
 
-void play_slurm_role(const Job& job, const std::string& role) {
+void play_slurm_role(const std::string& folder, const std::string& role) {
+  if (role.ends_with("-node")) watch_over_node_start();
+  const Job job = Job::open_to_run(folder);
   job.check_format();
   if (role == "core" || role == "extra") return slurm::run_batch_script(job, role == "core");
   if (role == "suspend") return suspend_running_job(job);

@@ -11,6 +11,7 @@
 #include "net/address.hpp"
 #include "node/machine.hpp"
 #include "store/disk/safe_path.hpp"
+#include "wire/promises.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -84,6 +85,7 @@ node::Options with_absolute_paths(node::Options node) {
 
 Launch node_launch(const Job& job, node::Options node) {
   node.job = job.path;
+  node.patience_s = wire::joiners_patience(job.settings);
   node.computation = job.settings.computation().folder();
   Launch launch = program_launch(job.path, job.settings, node::kNodeVariable,
                                  node::encode_options(with_absolute_paths(node)));

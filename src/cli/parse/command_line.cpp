@@ -103,7 +103,7 @@ Example:
   node.add_option("--name", args.node.name, "Unique in the job (default: HOST-PID)")
       ->option_text("NAME");
   add_node_options(node, args.node);
-  node.callback([&args] { become_node(open_to_start(args.folder), args.node); });
+  node.callback([&args] { start_node(args.folder, args.node); });
 }
 
 void add_release_command(CLI::App& app, Arguments& args) {

@@ -76,7 +76,7 @@ void add_slurm_commands(CLI::App& app, Arguments& args) {
   inside.add_option("ROLE", *role)
       ->required()
       ->check(CLI::IsMember({"core", "extra", "core-node", "extra-node", "suspend"}));
-  inside.callback([&args, role] { play_slurm_role(Job::open_to_run(args.folder), *role); });
+  inside.callback([&args, role] { play_slurm_role(args.folder, *role); });
 }
 
 }  // namespace bellows::cli

@@ -21,9 +21,11 @@ struct NodeConfig {
   std::shared_ptr<Carrier> carrier;
   std::shared_ptr<NewsReader> news_reader = std::make_shared<NewsReader>();
   store::Format snapshot_format;
-  /// False for a node that was started before a user or a fault stopped the job, and so must not
-  /// undo that.
-  bool may_resume = true;
+  /// The term whose final status its process found when it was started, or zero. If a user or a
+  /// fault stops the job in a later one, this node must not undo that.
+  std::uint64_t resumes_term = 0;
+  /// An earlier incarnation of its process was counted as lost.
+  bool is_rejoining = false;
   /// How long its process had run before this incarnation, loading the program included.
   Seconds age_s = 0;
 };

@@ -5,9 +5,19 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// Given the record or the status of a job that has stopped.
+template <class Job>
+bool awaits_user(const Job& job) {
+  return job.outcome() == wire::kSuspendedOnRequest || job.needs_mending();
+}
+
+}  // namespace
 
 Election::Election(Context& context, Contacts& contacts, Hooks hooks)
     : context_(context), contacts_(contacts), hooks_(std::move(hooks)), tasks_(context.world()) {
@@ -41,10 +51,21 @@ void Election::wait(Seconds delay) {
 void Election::advance() {
   if (stage_ == Stage::kWaiting && context_.due(next_round_)) look_up();
   if (stage_ == Stage::kAsking) judge();
+  if (is_joining() && !claiming_) give_up_if_blind();
+}
+
+void Election::give_up_if_blind() {
+  const Seconds patience = wire::joiners_patience(context_.settings());
+  if (!context_.has_passed(std::max(blind_since_, contacts_.running_since()) + patience)) return;
+  context_.stop(Outcome::Kind::kFailed,
+                fmt::format("this node has not been able to read the job's folder for {:.0f} s "
+                            "({}), and so has not joined; check its mount and its memory",
+                            patience, read_error_.empty() ? "it hangs" : read_error_));
 }
 
 void Election::look_up() {
   stage_ = Stage::kBusy;
+  blind_since_ = std::min(blind_since_, context_.now());
   hearsay_.learn_from_view();
   const auto read_files = [disk = context_.config().job_disk] {
     return Files{store::read_head(*disk), store::read_final_status(*disk)};
@@ -52,6 +73,8 @@ void Election::look_up() {
   tasks_.run(Pool::kHistory, "look up", {}, read_files, [this](Result<Files> files) {
     // Only the history can tell a node that is joining that the ledger is old, or was wiped.
     is_blind_ = is_joining() && !files.value && !files.is_damage;
+    if (!is_blind_) blind_since_ = kNever;
+    read_error_ = files.error;
     // Hundreds may join at once. The history names the coordinator, and is usually right.
     const bool tries_without_ledger = is_joining() && hearsay_.highest_term() == 0 && files.value &&
                                       files.value->head && !files.value->final_status;
@@ -100,7 +123,8 @@ void Election::decide(const Files& files) {
   if (is_over(files)) {
     hearsay_.learn_end(*files.final_status);
     hooks_.leave(record);
-  } else if (why_departed(record, context_.self()) || (!is_joining() && !is_member)) {
+  } else if (why_departed(record, context_.self()) || (!is_joining() && !is_member) ||
+             has_outlived_the_job()) {
     hooks_.leave(record);
   } else if (is_joining() && is_member && !has_ended(record) &&
              head.coordinator.id != context_.self()) {
@@ -128,8 +152,16 @@ bool Election::is_over(const Files& files) const {
   if (!files.final_status || files.final_status->term() < hearsay_.record().term()) return false;
   const auto& last = *files.final_status;
   if (!is_joining() || wire::is_over(last)) return true;
-  const bool awaits_user = last.outcome() == wire::kSuspendedOnRequest || last.needs_mending();
-  return awaits_user && !context_.config().may_resume;
+  return awaits_user(last) && last.term() > context_.config().resumes_term;
+}
+
+/// The final status may never be written, as on a full disk. A node that was lost needs none to
+/// know that the job has been stopped since its process began.
+bool Election::has_outlived_the_job() const {
+  const auto& record = hearsay_.record();
+  const bool is_current = !is_blind_ && record.term() >= hearsay_.highest_term();
+  return context_.config().is_rejoining && is_joining() && is_current &&
+         wire::is_resumable(record) && awaits_user(record);
 }
 
 void Election::ask() {
@@ -245,7 +277,8 @@ void Election::knock() {
 
 void Election::claim() {
   // The coordinator may have left its final status since we looked.
-  const bool is_suspended = wire::is_resumable(hearsay_.record()) && !context_.config().may_resume;
+  const bool is_suspended = wire::is_resumable(hearsay_.record()) &&
+                            hearsay_.record().term() > context_.config().resumes_term;
   if (is_suspended &&
       std::exchange(rechecked_term_, hearsay_.record().term()) != hearsay_.record().term())
     return wait(0);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/core/contacts.hpp"
@@ -44,11 +45,13 @@ class Election {
 
   bool is_joining() const { return !context_.has_view(); }
   Seconds stagger() const;
+  void give_up_if_blind();
   void look_up();
   void found(const std::optional<LedgerEntry>& entry, const Files& files);
   void note_coordinator_lives();
   void decide(const Files& files);
   bool is_over(const Files& files) const;
+  bool has_outlived_the_job() const;
   void ask();
   void judge();
   bool may_depose();
@@ -77,7 +80,9 @@ class Election {
   bool asked_to_join_ = false;
   std::uint64_t rechecked_term_ = 0;
   bool claiming_ = false;
-  bool is_blind_ = false;  ///< It may ask to join, but must leave the ledger alone.
+  bool is_blind_ = false;         ///< It may ask to join, but must leave the ledger alone.
+  Seconds blind_since_ = kNever;  ///< The first look at JOB since the last that succeeded.
+  std::string read_error_;
 };
 
 }  // namespace bellows::protocol

@@ -39,7 +39,8 @@ class Cluster {
   std::deque<Machine>& machines() { return machines_; }
 
   /// Starts a node, unless the machine has one.
-  void start(Machine& machine);
+  /// With `earlier`, it is that process which joins again.
+  void start(Machine& machine, const Process* earlier = nullptr);
   std::vector<Process*> alive();
   Process& process(NodeId id) { return *processes_.at(id); }
 

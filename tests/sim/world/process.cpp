@@ -7,6 +7,7 @@
 
 #include "sim/world/cluster.hpp"
 #include "sim/world/wrong_engine.hpp"
+#include "store/history/history.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -39,13 +40,22 @@ void poison(wire::Message& stale) {
   }
 }
 
+/// As `bellows node` looks, before it starts the program.
+std::uint64_t term_of_last_stop(Cluster& cluster) try {
+  Volume::Mount job(cluster.job_volume(), 0);
+  return store::read_final_status(job).value_or(wire::JobStatus()).term();
+} catch (const Error&) {
+  return 0;
+}
+
 }  // namespace
 
-Process::Process(Cluster& cluster, Machine& machine, NodeId id)
+Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier)
     : cluster_(cluster),
       machine_(machine),
       id_(id),
       started_at_(cluster.now()),
+      resumes_term_(earlier != nullptr ? earlier->resumes_term_ : term_of_last_stop(cluster)),
       clock_origin_(cluster.random().uniform(0, 1e6)),
       clock_rate_(cluster.random().uniform(0.9999, 1.0001)),
       due_(kNever),
@@ -62,11 +72,11 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id)
     cluster_.tell(&Watcher::on_message, header);
     cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
   });
-  node_ = std::make_unique<protocol::Node>(*this, make_config());
+  node_ = std::make_unique<protocol::Node>(*this, make_config(earlier != nullptr));
   enter([] {});
 }
 
-protocol::NodeConfig Process::make_config() {
+protocol::NodeConfig Process::make_config(bool is_rejoining) {
   const Scenario& scenario = cluster_.scenario();
   wire::NodeInfo info;
   info.set_id(id_);
@@ -90,7 +100,9 @@ protocol::NodeConfig Process::make_config() {
           .carrier = carrier_,
           .news_reader = machine_.spec.news_reader ? machine_.spec.news_reader
                                                    : std::make_shared<protocol::NewsReader>(),
-          .snapshot_format = raw_format};
+          .snapshot_format = raw_format,
+          .resumes_term = resumes_term_,
+          .is_rejoining = is_rejoining};
 }
 
 template <class Call>
@@ -181,7 +193,7 @@ void Process::stop(protocol::Outcome outcome) {
   cluster_.tell(&Watcher::on_exit, *this, outcome);
   // A real node waits for its kernels before it joins again.
   if (outcome.kind != protocol::Outcome::Kind::kFenced || stuck_ != nullptr) return;
-  cluster_.timeline().after(0.05, [this] { cluster_.start(machine_); });
+  cluster_.timeline().after(0.05, [this] { cluster_.start(machine_, this); });
 }
 
 /// Nothing that the node held outlives it, on its disk or in memory.

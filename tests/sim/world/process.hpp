@@ -46,7 +46,7 @@ struct Machine {
 /// One incarnation of a node, and the world as it sees it.
 class Process : public protocol::World, public Endpoint {
  public:
-  Process(Cluster& cluster, Machine& machine, NodeId id);
+  Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier);
 
   NodeId id() const { return id_; }
   Machine& machine() const { return machine_; }
@@ -105,7 +105,7 @@ class Process : public protocol::World, public Endpoint {
     std::list<protocol::Task> running;
   };
 
-  protocol::NodeConfig make_config();
+  protocol::NodeConfig make_config(bool is_rejoining);
 
   /// Calls into the node now, or when it is no longer paused, or never if it is dead.
   template <class Call>
@@ -131,7 +131,8 @@ class Process : public protocol::World, public Endpoint {
   Cluster& cluster_;
   Machine& machine_;
   NodeId id_;
-  Seconds started_at_;
+  const Seconds started_at_;
+  const std::uint64_t resumes_term_;
   Seconds clock_origin_;
   double clock_rate_;
   bool alive_ = true;

@@ -106,13 +106,19 @@ bool Detector::is_refused(NodeId node) const {
   return member != nullptr && contacts_.is_gone(node) && !contacts_.is_dead(*member);
 }
 
+/// No more than is known: a firewall refuses connections just as a dead node's machine does.
+const char* Detector::sign_of_loss(NodeId node) const {
+  if (is_refused(node)) return "its connections are refused";
+  return contacts_.is_gone(node) ? "it has stopped" : "it does not answer";
+}
+
 bool Detector::review(NodeId node, Case& open_case) {
   auto& context = office_.context;
   const auto* member = find_member(office_.draft(), node);
   if (member == nullptr) return true;
   const bool is_gone = contacts_.is_gone(node);
   if (is_gone && (!is_refused(node) || may_believe_refusal(*member, open_case))) {
-    evict(node, "it has stopped", wire::Departure::LOST);
+    evict(node, sign_of_loss(node), wire::Departure::LOST);
     return true;
   }
   // The ping comes first, since whoever asked for a probe may be waiting for a pong.
@@ -123,7 +129,7 @@ bool Detector::review(NodeId node, Case& open_case) {
   if (is_gone && !context.due(open_case.verdict_at)) return false;
   if (!may_convict(node, open_case) || waits_for_the_save(*member, open_case)) return false;
   const auto neighbours = silent_neighbours_on_host(node, open_case.pressed_at);
-  evict(node, is_gone ? "it has stopped" : "it does not answer", wire::Departure::LOST);
+  evict(node, sign_of_loss(node), wire::Departure::LOST);
   for (const NodeId other : neighbours) evict(other, "its host is silent", wire::Departure::LOST);
   return true;
 }

@@ -58,6 +58,7 @@ class Detector {
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
   bool is_refused(NodeId node) const;
+  const char* sign_of_loss(NodeId node) const;
   bool may_believe_refusal(const wire::Member& member, const Case& open_case) const;
   bool is_save_safe_with_those_heard(Seconds since) const;
   bool waits_for_the_save(const wire::Member& member, const Case& open_case);

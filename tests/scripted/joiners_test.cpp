@@ -1,0 +1,94 @@
+// Nodes that are not members: which stops they may undo, and how long they wait.
+
+#include "script.hpp"
+#include "store/history/history.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::SizeIs;
+
+struct Joiners : Script {
+  void suspend() {
+    wire::Request request;
+    request.mutable_suspend();
+    client().ask(request);
+    run_until_event("suspended");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Joiners, ::testing::Values(1, 2));
+
+TEST_P(Joiners, ANodeThatIsLostInASuspensionDoesNotResumeTheJob) {
+  begin(4);
+  suspend();
+  // It shows only if the node hears of its loss before it hears of the suspension.
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    run_until([&] { return cluster().alive().empty(); });
+    for (int number = 0; number < 4; ++number) start(number);
+    run_until_event("saved");
+    run_for(0.1 * attempt);
+    if (!cluster().failure().empty()) return;
+    const Port leader = cluster().process(cluster().record().coordinator()).machine().port;
+    const Port victim = machine(leader == machine(3).port ? 2 : 3).port;
+    cluster().network().cut(victim, leader);
+    suspend();
+    run_for(10 * kTimeout);
+    require(cluster().record().state() == wire::SUSPENDED, "the job went on by itself");
+    cluster().network().mend(victim, leader);
+  }
+  start(0);
+}
+
+TEST_P(Joiners, ANodeThatWasStartedForOneSuspensionDoesNotUndoTheNext) {
+  begin(2, 1);
+  suspend();
+  run_until([&] { return cluster().alive().empty(); });
+  start(2);
+  node(2).pause(30);  // As in a long main().
+  start(0);
+  run_until_event("step");
+  suspend();
+  run_for(40);
+  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
+  EXPECT_THAT(cluster().alive(), SizeIs(0));
+  start(0);
+}
+
+TEST_P(Joiners, ALostNodeNeedsNoFinalStatusToLeaveASuspendedJobAlone) {
+  begin(3);
+  const NodeId first = node(2).id();
+  node(2).pause(3 * kTimeout);
+  run_until([&] { return machine(2).process != nullptr && node(2).id() != first; });
+  node(2).pause(30);
+  suspend();
+  run_until([&] { return cluster().alive().size() == 1; });
+  Volume::Mount job(cluster().job_volume(), 0);
+  store::clear_final_status(job);
+  run_for(60);
+  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
+  EXPECT_THAT(cluster().alive(), SizeIs(0));
+  start(0);
+}
+
+TEST_P(Joiners, ANodeThatCannotReadTheJobGivesUp) {
+  begin(2, 1);
+  machine(2).mount.hangs_until_healed = machine(2).mount.hangs_history = true;
+  start(2);
+  run_for(115);
+  EXPECT_NE(machine(2).process, nullptr);
+  run_for(10);
+  EXPECT_EQ(machine(2).process, nullptr);
+}
+
+TEST_P(Joiners, ANodeWaitsForALedgerForAsLongAsItTakes) {
+  begin(2);
+  suspend();
+  run_until([&] { return cluster().alive().empty(); });
+  take_ledger_away(280);
+  start(0);
+  run_for(270);
+  run_until_event("step");
+}
+
+}  // namespace
+}  // namespace bellows::sim
