@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import program, wait_until
@@ -36,13 +37,14 @@ def test_sigterm_ends_a_node_whose_mount_hangs_as_it_starts(job, loading_node, t
 
 def test_sigterm_releases_a_node_that_has_not_started_its_program_yet(job):
     job.create(1, program("dawdler"))
-    key = next(job.path.glob("**/*key*"))
-    key.unlink()
-    os.mkfifo(key)
+    settings = job.path / "settings.json"
+    settings.unlink()
+    os.mkfifo(settings)
     node = job.node("early")
-    with open(key, "wb"):
-        node.signal(signal.SIGTERM)
-        assert node.wait() == 0
+    state = Path(f"/proc/{node.pid}/stat")
+    wait_until(lambda: "(bellows) S" in state.read_text(), "it to hang as it opens that")
+    node.signal(signal.SIGTERM)
+    assert node.wait() == 0
 
 
 @pytest.mark.long
