@@ -9,4 +9,4 @@ save is on disk or whole without them, and the job goes back to it. A leaver tha
 
 **Test.** `LastResort`, in `tests/scripted/releases_test.cpp`.
 
-**Cost.** The work since the last save is done again. A drain that takes over 80 s writes a checkpoint. With `--save-every 0` there is no last resort, and nor while etcd is away or the disk is too slow.
+**Cost.** The work since the last save is done again. A drain that takes over 80 s writes a checkpoint. There is no last resort if the disk is too slow as well.

@@ -5,7 +5,7 @@ which had nothing to replay, and committed. The job finished with a wrong digest
 
 **Cause.** While the job stood still, a shadow that had caught up counted as ready, though it had never been compared. And a drain that fitted nowhere else took any node, even one in dispute.
 
-**Fix.** No resize commits until each shadow has matched its owner. A job that stands still lets one superstep through for that. A node in dispute gets no tiles:
+**Fix.** No resize commits until each shadow has matched its owner. A job that stands still lets one superstep through for that, unless [that would make a leaver late](slow-drain-ends-in-a-rollback.md). A node in dispute gets no tiles:
 if they fit nowhere else, the job suspends.
 
 **Test.** `Controller.AJobThatStandsStillTakesOneStepToCheckItsSeeds`. `Dispute.NoSeedIsCommittedUnchecked` shows only that a difference during a standstill stops the commit:

@@ -1,14 +1,15 @@
-# With long supersteps a drain ends in a rollback, where standing still would do
+# With long supersteps a drain ended in a rollback, where standing still would do
 
 **How it showed.** Supersteps took 24 s, and four nodes of six were asked back. Their tiles could cross in a second, but they went only after 118 s, and the job went back to its last save.
-So it is whenever a superstep on the nodes that stay takes about a minute or more, or when supersteps have just grown several times dearer.
+So it was whenever a superstep on the nodes that stay took about a minute or more, or when supersteps had just grown several times dearer.
 
-**Cause.** The survivors first replay the superstep under way, and then run a whole one at the new size to check their tiles. The job stands still for a deadline only when
-they have fallen far behind, and never because those supersteps are long. It also prices them by an average of up to 16, which trails a sudden change.
-And nodes that are running ahead of the barrier cannot be stopped for up to four supersteps.
+**Cause.** The survivors first replay the superstep under way, and then run a whole one at the new size to check their tiles. The job stood still for a deadline only when
+they had fallen far behind, and never because those supersteps were long.
 
-**Still open.** The deadline is now kept by [the last resort](a-release-needed-supersteps.md), and nothing saved is lost. But the work since the last save is done again, and the nodes go at the last moment.
-There was no time to try the fix: to stand still at the next boundary whenever one more superstep would make a leaver late.
-Until then, ask for fewer nodes at a time, or give such a job a longer `--release-within`.
+**Fix.** A drain that looks like being late takes a *shortcut*, while 40 s are still in hand. The job stands at the next boundary, the moving tiles are copied afresh there if that is quicker than replay,
+and the drain commits without the superstep that would check them. Their bytes are still checked as they cross. A newcomer gets tiles in this way only if it has matched an owner on at least one.
+Of 2,000 simulated shrinks with supersteps of 2 to 50 s, none was late, and 2 of the 1,493 without a fault still rolled back. Their supersteps took a minute even before the shrink.
 
-**Test.** The tests of `OpenBugs` whose names end in `NeedsNoRollback`, which are expected to fail.
+**Test.** `Ladder`, in `tests/scripted/ladder_test.cpp`.
+
+**Cost.** One announced stall. After a shortcut, a wrong node or an impure kernel is left to the audits and spot checks, as after a recovery. There are two new fields in messages.

@@ -1,12 +1,13 @@
-# Without saves, or without the ledger, a release can be late
+# Without saves, or without the ledger, a release could be late
 
 **How it showed.** A job with `--save-every 0` and supersteps of a minute held its leavers past 120 s. So did a job whose ledger was away, when leavers had both copies of a saved tile.
 
-**Cause.** [The last resort](a-release-needed-supersteps.md) needs a save to go back to, and the ledger to decide it. [A leaver that exits by itself](leaver-outlived-its-deadline.md) needs neither decision nor ledger,
-but does so only if a node that stays, or the disk, has each of its saved tiles.
+**Cause.** [The last resort](a-release-needed-supersteps.md) needed a save to go back to. [A leaver that exits by itself](leaver-outlived-its-deadline.md) needs no ledger, but the disk
+must have each save that only leavers hold. The job did write its save, but went on making newer ones.
 
-**Still open.** The nodes stay on purpose, since losing work is worse than being late, and they say why. But both could be had: the tiles could be written to disk at a boundary,
-and a checkpoint needs no ledger. There was no time to try either. If the scheduler then kills the leavers, the job goes back to its last checkpoint.
-Keep saves on where nodes can be reclaimed, and give the ledger three members.
+**Fix.** A job without saves now writes a checkpoint when a deadline is at risk, and may go back to one that is under three minutes old. Long supersteps are met by [the shortcut](slow-drain-ends-in-a-rollback.md).
+While the ledger is away, and a deadline is within 40 s plus the time of a checkpoint, the job writes its save and makes no newer one, unless that is overdue.
 
-**Test.** `OpenBugs.AJobWithoutSavesGivesNodesBackThoughSuperstepsAreLong` and `OpenBugs.LeaversThatShareASaveGoOnTimeWithoutALedger`, which are expected to fail.
+**Test.** `Ladder.AJobWithoutSaves...` and `Ladder.LeaversThatShareASaveGoOnTimeWithoutALedger`, in `tests/scripted/ladder_test.cpp`.
+
+**Cost.** Saves pause for that time. If no superstep ends in a job without saves, or neither the links nor the disk can take the tiles, leavers still stay, since to go would lose the work.

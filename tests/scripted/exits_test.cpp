@@ -55,9 +55,10 @@ TEST_P(Exits, SoDoesTheCoordinator) {
   EXPECT_TRUE(is_gone(0));
 }
 
-// No record can tell either of them that the other is a leaver.
+// No record can tell either of them that the other is a leaver, and the disk cannot take the save.
 TEST_P(Exits, LeaversDoNotCountOnEachOthersCopies) {
   begin_checked(2);
+  fill_disk(3 * kWithin);
   take_ledger_away(3 * kWithin);
   for (const int number : {0, 1}) node(number).demand_release(kWithin);
   run_for(2 * kWithin);

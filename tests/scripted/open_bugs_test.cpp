@@ -7,20 +7,6 @@ namespace {
 
 class OpenBugs : public TimedScript {
  protected:
-  /// Supersteps take `step_s`, and tiles cross in no time.
-  void begin_with_supersteps(Seconds step_s, int nodes, int save_every = 1) {
-    adjust_ = [=](Scenario& scenario) {
-      for (Seconds& each : scenario.kernel_s) each *= step_s / 0.5;
-      scenario.fabric.chunk_scale = 1;
-      scenario.settings.set_save_every(save_every);
-    };
-    begin(nodes);
-  }
-
-  void scale_kernels(double factor) {
-    for (Seconds& each : cluster().scenario().kernel_s) each *= factor;
-  }
-
   bool is_gone(int number) { return machine(number).process == nullptr; }
   bool goes_well() { return cluster().failure().empty(); }
 
@@ -88,33 +74,9 @@ TEST_P(OpenBugs, TheLastCheckpointEndsWhateverNodesAreLost) {
 
 // ---- Releases.
 
-TEST_P(OpenBugs, ADeepShrinkNeedsNoRollback) {
-  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
-  begin_with_supersteps(10, 16);
-  require_release_without_rollback(2, 16);
-}
-
-TEST_P(OpenBugs, AShrinkWithLongSuperstepsNeedsNoRollback) {
-  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
-  begin_with_supersteps(30, 6);
-  run_until_event("step");
-  run_for(1);
-  require_release_without_rollback(2, 6);
-}
-
-TEST_P(OpenBugs, AShrinkJustAfterSuperstepsHaveGrownDearerNeedsNoRollback) {
-  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
-  begin_with_supersteps(3, 6);
-  run_until([&] { return events("step").size() == 3; });
-  scale_kernels(3);
-  run_until_event("step");
-  run_for(1);
-  require_release_without_rollback(2, 6);
-}
-
 // The nodes are running ahead of the barrier when supersteps go from milliseconds to 40 s.
 TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
-  expect_to_fail("slow-drain-ends-in-a-rollback.md", "cost a rollback");
+  expect_to_fail("a-stretch-cannot-be-cut-short.md", "cost a rollback");
   adjust_ = [](Scenario& scenario) {
     scenario.workload = Workload::without_reductions(16);
     *scenario.settings.mutable_schema() = scenario.workload.schema();
@@ -128,21 +90,6 @@ TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
   std::ranges::fill(cluster().scenario().kernel_s, 10);
   run_for(2);
   require_release_without_rollback(3, 4);
-}
-
-TEST_P(OpenBugs, AJobWithoutSavesGivesNodesBackThoughSuperstepsAreLong) {
-  expect_to_fail("some-releases-have-no-last-resort.md", "was late");
-  begin_with_supersteps(60, 4, 0);
-  reclaim(2, 4);
-  require(time_until_gone(2, 4) < 120, "a leaver was late");
-}
-
-TEST_P(OpenBugs, LeaversThatShareASaveGoOnTimeWithoutALedger) {
-  expect_to_fail("some-releases-have-no-last-resort.md", "was late");
-  begin(4);
-  take_ledger_away(200);
-  reclaim(1, 4);
-  require(time_until_gone(1, 4) < 120, "a leaver was late");
 }
 
 }  // namespace

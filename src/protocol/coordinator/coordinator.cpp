@@ -53,7 +53,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       demands_(office_, survey_, resizer_, deadline_),
       recovery_(office_, survey_, checkpointer_),
       last_copy_(office_, tree.contacts, recovery_),
-      releaser_(office_, saver_, checkpointer_, recovery_, last_copy_),
+      releaser_(office_, tree.contacts, saver_, checkpointer_, recovery_, last_copy_),
       detector_(office_, tree.contacts, recovery_, last_copy_, checkpointer_),
       desk_({office_, tree.contacts, survey_, detector_, resizer_.planning(), demands_,
              checkpointer_}) {
@@ -285,6 +285,8 @@ void Coordinator::review() {
 void Coordinator::review_while_handing_over() {
   if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
   review_disk_work();
+  releaser_.prepare_last_resort();
+  deadline_.review(false);
   saver_.review();
   next_review_ = context_.after(tuning::kBusyReview);
 }

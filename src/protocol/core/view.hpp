@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "protocol/core/tuning.hpp"
 #include "wire/message.pb.h"
 #include "wire/peer.hpp"
 
@@ -101,6 +102,11 @@ inline NodeId keeper_of(const wire::Layout& layout, TileId tile) {
 
 /// Whether the node owns any tile. Keepers are always owners too.
 bool takes_part(const wire::Layout& layout, NodeId node);
+
+/// Whether to go back to the last checkpoint at that job time would cost no more than a save may.
+inline bool has_fresh_checkpoint(const wire::Order& order, Seconds at) {
+  return order.checkpoint_s() > 0 && order.checkpointed_at() > at - tuning::kMostAtRisk;
+}
 
 /// The step at which the order's supersteps end, and the next barrier is.
 inline Step horizon_of(const wire::Order& order) {

@@ -10,6 +10,7 @@ namespace bellows::protocol {
 std::optional<std::string> Farewell::reason_to_stay(const wire::Inventory& held) {
   const auto& order = context_.order();
   if (!order.has_kept() && order.cursor().step() > order.checkpoint_step() &&
+      !(order.has_cursor() && has_fresh_checkpoint(order, context_.job_time())) &&
       context_.view().is_working(context_.self()))
     return "its tiles have not been saved";
   const std::set<NodeId> holders = second_holders(held);

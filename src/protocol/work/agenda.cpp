@@ -59,7 +59,7 @@ std::optional<Run> Agenda::next_run(const Replica& replica) const {
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
   if (!layout || owner_of(*layout, tile) != context_.self()) {
-    if (!shadows_.contains(tile)) return std::nullopt;
+    if (!shadows_.contains(tile) || shadows_.awaits_boundary(tile)) return std::nullopt;
     return Run{.cursor = cursor, .rank = rank_as_shadow(replica), .hashed = true};
   }
   // A forwarded cursor can overtake the order, which may ask for a save of this step.

@@ -19,7 +19,7 @@ void Releaser::review() {
     const auto& member = *find_member(office_.draft(), node);
     if (may_go(member)) release(member);
   }
-  write_save_if_at_risk();
+  prepare_last_resort();
   go_on_without_the_late();
 }
 
@@ -43,26 +43,62 @@ void Releaser::dismiss(const wire::Member& leaver) {
 }
 
 /// If a leaver may have to go before the save has two copies elsewhere, the disk takes its place.
-void Releaser::write_save_if_at_risk() {
+void Releaser::prepare_last_resort() {
+  saver_.hold_back(false);
+  if (!office_.is_running() || office_.is_ending() || office_.draft().restore().packed()) return;
+  const Leavers leavers = working_leavers();
+  if (leavers.count == 0) return;
   const auto& order = office_.order();
-  if (!office_.is_running() || order.kept().step() <= order.checkpoint_step()) return;
-  if (office_.is_ending() || office_.draft().restore().packed()) return;
-  Seconds deadline = kNever;
-  Seconds last_deadline = kNever;
-  for (const auto& member : office_.draft().members()) {
-    if (!member.working() || !member.has_deadline()) continue;
-    deadline = std::min(deadline, member.deadline());
-    if (may_own_tiles(member)) last_deadline = std::min(last_deadline, member.last_deadline());
-  }
-  if (deadline == kNever) return;
   const Seconds now = office_.context.job_time();
-  const bool may_be_late =
-      now > last_deadline - tuning::kTimeInHand * release_within(office_.context.settings());
+  const bool may_be_late = now + time_for_last_resort() > leavers.last_deadline;
+  if (!office_.are_saves_on()) {
+    if (may_be_late || (order.hurry() && leavers.last_deadline != kNever))
+      write_tiles(std::max(now, leavers.last_deadline));
+    return;
+  }
+  // Without a ledger, leavers go by their own clocks. Those that share a tile can do so only if the
+  // disk has every save that they hold. A coordinator that is handing over hears of no others.
+  const bool may_share_a_tile =
+      leavers.count > 1 || find_member(office_.draft(), office_.context.self())->has_deadline();
+  saver_.hold_back(may_be_late && may_share_a_tile && office_.scribe.is_ledger_away() &&
+                   order.has_kept());
+  if (order.kept().step() <= order.checkpoint_step()) return;
   const auto next = next_layout(office_.context.record()).number();
   const bool ends_on_one_node = saver_.awaits_checkpoint(next) && !saver_.awaits_second_node(next);
   const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node;
+  const Seconds within = tuning::kTimeInHand * (leavers.deadline - now);
   if (may_be_late || (is_at_risk && !office_.is_save_on_disk()))
-    checkpointer_.write_kept(std::max(tuning::kExitMargin, tuning::kTimeInHand * (deadline - now)));
+    checkpointer_.write_kept(std::max(tuning::kExitMargin, within));
+}
+
+Releaser::Leavers Releaser::working_leavers() const {
+  Leavers leavers;
+  for (const auto& member : office_.draft().members()) {
+    if (!member.working() || !member.has_deadline()) continue;
+    ++leavers.count;
+    leavers.deadline = std::min(leavers.deadline, member.deadline());
+    if (may_own_tiles(member))
+      leavers.last_deadline = std::min(leavers.last_deadline, member.last_deadline());
+  }
+  return leavers;
+}
+
+/// Without saves, a boundary must come first. Without a ledger there is no other way to hope for,
+/// so a slow disk is given the time that it needs.
+Seconds Releaser::time_for_last_resort() const {
+  const auto& order = office_.order();
+  return tuning::kTimeInHand * release_within(office_.context.settings()) +
+         (office_.are_saves_on() ? 0 : tuning::kStepsToLeave * order.step_s()) +
+         (office_.scribe.is_ledger_away() ? order.checkpoint_s() : 0);
+}
+
+/// For a job without saves, which has nothing else to go back to.
+void Releaser::write_tiles(Seconds deadline) {
+  if (has_fresh_checkpoint(office_.order(), deadline) || !office_.context.due(next_try_)) return;
+  next_try_ = kNever;
+  checkpointer_.request([this](Step /*step*/, const std::string& /*error*/) {
+    next_try_ = office_.context.after(tuning::kRetry);
+  });
 }
 
 bool Releaser::may_own_tiles(const wire::Member& member) const {
@@ -76,19 +112,26 @@ bool Releaser::may_own_tiles(const wire::Member& member) const {
 void Releaser::go_on_without_the_late() {
   if (office_.scribe.is_ledger_away()) return;
   const auto& order = office_.order();
-  const Seconds soon = office_.context.job_time() + 2 * tuning::kExitMargin;
+  // A short notice is not to be spent on margins.
+  const Seconds margin = std::min(2 * tuning::kExitMargin,
+                                  tuning::kScantTime * release_within(office_.context.settings()));
+  const Seconds soon = office_.context.job_time() + margin;
   std::vector<NodeId> due;
   bool is_anyone_late = false;
   for (const auto& member : office_.draft().members()) {
     if (!member.working() || !is_wanted_back(office_.draft(), member)) continue;
-    if (member.last_deadline() > soon + tuning::kExitMargin) continue;
+    if (member.last_deadline() > soon + margin / 2) continue;
+    // One that has died, or left by its own clock, was not released. It is a loss like any other.
+    if (contacts_.is_gone(member.info().id())) continue;
     due.push_back(member.info().id());
     is_anyone_late = is_anyone_late || (member.last_deadline() <= soon && may_own_tiles(member));
   }
-  // Without saves, or with one that only its owners have, far more than minutes could be lost.
+  // With an old checkpoint, or a save that only its owners have, far more than minutes could be
+  // lost.
   const bool is_bounded =
-      office_.are_saves_on() &&
-      order.kept().step() <= std::max(office_.saved_step, order.checkpoint_step());
+      office_.are_saves_on()
+          ? order.kept().step() <= std::max(office_.saved_step, order.checkpoint_step())
+          : has_fresh_checkpoint(order, office_.context.job_time());
   if (!is_anyone_late || !is_bounded || last_copy_.judge(due) != LastCopy::Verdict::kMayGo) return;
   if (office_.saved_step > 0) saver_.report_exposed(office_.saved_step);
   if (office_.draft().has_restore()) recovery_.begin("a leaver's deadline has come");

@@ -13,20 +13,32 @@ namespace bellows::protocol {
 /// Lets each leaver go as soon as that is safe, or at its deadline if it has no last copy.
 class Releaser {
  public:
-  Releaser(Office& office, Saver& saver, Checkpointer& checkpointer, Recovery& recovery,
-           LastCopy& last_copy)
+  Releaser(Office& office, const Contacts& contacts, Saver& saver, Checkpointer& checkpointer,
+           Recovery& recovery, LastCopy& last_copy)
       : office_(office),
+        contacts_(contacts),
         saver_(saver),
         checkpointer_(checkpointer),
         recovery_(recovery),
         last_copy_(last_copy) {}
 
   void review();
+  /// The part of that which needs no ledger.
+  void prepare_last_resort();
 
  private:
+  /// Those that work, with the earliest deadline of any, and the earliest last one of an owner.
+  struct Leavers {
+    int count = 0;
+    Seconds deadline = kNever;
+    Seconds last_deadline = kNever;
+  };
+
+  Leavers working_leavers() const;
+  Seconds time_for_last_resort() const;
   void release(const wire::Member& leaver);
   void dismiss(const wire::Member& leaver);
-  void write_save_if_at_risk();
+  void write_tiles(Seconds deadline);
   bool may_own_tiles(const wire::Member& member) const;
   void go_on_without_the_late();
   bool is_out_of_time(const wire::Member& leaver) const;
@@ -40,10 +52,12 @@ class Releaser {
   void stop_writing(NodeId leaver);
 
   Office& office_;
+  const Contacts& contacts_;
   Saver& saver_;
   Checkpointer& checkpointer_;
   Recovery& recovery_;
   LastCopy& last_copy_;
+  Seconds next_try_ = 0;                            ///< At writing the tiles.
   std::map<NodeId, std::uint64_t> awaited_shapes_;  ///< The first in which each does not work.
 };
 

@@ -30,7 +30,8 @@ struct Follower {
   Seconds lag_s = 0;           ///< How far the faces that are forwarded to it are behind.
   Seconds seeding_s = 0;       ///< What all its seeds would take again, and what one would.
   Seconds one_seed_s = 0;
-  Seconds missed_s = 0;  ///< The debt of the seeds that are still on their way.
+  Seconds missed_s = 0;      ///< The debt of the seeds that are still on their way.
+  bool has_matched = false;  ///< Some shadow has, at some time.
 };
 
 /// The job and the resize, as far as the rule needs to know them.
@@ -48,6 +49,7 @@ struct Conditions {
   Seconds age_s = 0;                 ///< Since the resize began.
   Seconds seeding_left_s = kNever;   ///< At the rate so far, once that can be told.
   Seconds least_seeding_left_s = 0;  ///< If the links were full.
+  Seconds least_seeding_s = 0;       ///< The same, from the beginning.
   Seconds seeded_for_s = 0;          ///< Since the last seed came; zero until then.
   Seconds time_left_s = kNever;      ///< Until a leaver whose tiles these are is due.
   bool stands_still = false;         ///< The job has stopped at a boundary for this resize.

@@ -27,7 +27,7 @@ void Pace::review() {
     const Ruling& ruling = rule_on(resize);
     if (is_behind_a_drain(office_.context.record(), resize)) continue;
     if (ruling.waits) waited = std::max(waited, ruling.longest_step_s);
-    if (ruling.needs_a_step) let_one_step_pass();
+    if (ruling.needs_a_step && !resize.wave()) let_one_step_pass();
     wants_stop |= ruling.stands_still && office_.has_switched();
   }
   const Seconds not_before = order.cursor().issued_at() + waited;
@@ -47,6 +47,7 @@ void Pace::tell_the_nodes() {
       next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_work_s));
     next.set_seed_age_s(std::max(next.seed_age_s(), ruling.seed_age_s));
     next.set_seeds_first_s(std::max(next.seeds_first_s(), ruling.seeds_first_s));
+    if (courses_.at(resize.id()).shortcut == Shortcut::kSeedAgain) next.set_seeds_at_boundary(true);
     if (ruling.seeding_outlasts_step) next.add_still_seeding(resize.id());
     for (int i = 0; i < resize.nodes_size(); ++i) {
       if (ruling.followers[i].starts_afresh) next.add_start_afresh(resize.nodes(i));
@@ -60,6 +61,7 @@ void Pace::tell_the_nodes() {
   if (!differs(next.longest_step_s(), told.longest_step_s()) &&
       !differs(next.seeds_first_s(), told.seeds_first_s()) &&
       next.seed_age_s() == told.seed_age_s() &&
+      next.seeds_at_boundary() == told.seeds_at_boundary() &&
       std::ranges::equal(next.still_seeding(), told.still_seeding()) &&
       std::ranges::equal(next.start_afresh(), told.start_afresh()))
     return;
@@ -99,7 +101,22 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
           : std::max(0.0, office_.seeded_at(resize).value_or(kNever) - office_.context.job_time());
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
+  if (!resize.wave()) consider_shortcut(conditions, followers, course);
   return course.ruling;
+}
+
+/// A deadline that is shorter than the job's own is not worth leaving shadows unchecked for.
+void Pace::consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,
+                             Course& course) const {
+  const auto& context = office_.context;
+  conditions.time_left_s =
+      first_last_deadline(context.view(), context.record().layout()) - context.job_time();
+  // A coordinator that has just taken over has timed nothing yet.
+  if (conditions.busiest_s == 0) conditions.busiest_s = office_.order().step_s();
+  course.shortcut = may_stand_still()
+                        ? choose_shortcut(conditions, followers, course.ruling, course.shortcut)
+                        : Shortcut::kNone;
+  if (course.shortcut != Shortcut::kNone) take_shortcut(conditions, followers, course.ruling);
 }
 
 /// A full link holds up orders and reports too, and a node that hears of no superstep sees no lag.
@@ -136,7 +153,8 @@ Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
           .lag_s = seeding.lag_s(),
           .seeding_s = seeding.seeding_s(),
           .one_seed_s = seeding.seeding_s() / std::max(1U, seeding.shadows()),
-          .missed_s = seeding.missed_s()};
+          .missed_s = seeding.missed_s(),
+          .has_matched = seeding.has_matched()};
 }
 
 Conditions Pace::conditions_of(const wire::Resize& resize) const {
@@ -144,23 +162,24 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
   const auto& order = office_.order();
   const auto bytes_left =
       static_cast<double>(resize.bytes() - std::min(resize.bytes(), office_.bytes_done(resize)));
+  const double bytes_per_s = resize.nodes_size() * survey_.pulse().link_bytes_per_s;
   const Seconds due_at =
       resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
-  return {
-      .stall_budget_s = stall_budget(context.settings()),
-      .release_within_s = release_within(context.settings()),
-      .step_s = office_.tempo.usual_s(),
-      .busiest_s = office_.tempo.busiest_s(),
-      .mean_busiest_s = office_.tempo.mean_busiest_s(),
-      .is_layout_new = order.handing_over() != 0,
-      .elapsed_s = context.job_time() - order.cursor().issued_at(),
-      .is_wave = resize.wave(),
-      .has_time_to_spare = resize.leaves_time_to_spare(),
-      .planned_step_s = resize.step_s(),
-      .age_s = context.job_time() - resize.began_at(),
-      .least_seeding_left_s = bytes_left / resize.nodes_size() / survey_.pulse().link_bytes_per_s,
-      .time_left_s = due_at - context.job_time(),
-      .stands_still = stop_ && office_.next_cursor && holds_the_job()};
+  return {.stall_budget_s = stall_budget(context.settings()),
+          .release_within_s = release_within(context.settings()),
+          .step_s = office_.tempo.usual_s(),
+          .busiest_s = office_.tempo.busiest_s(),
+          .mean_busiest_s = office_.tempo.mean_busiest_s(),
+          .is_layout_new = order.handing_over() != 0,
+          .elapsed_s = context.job_time() - order.cursor().issued_at(),
+          .is_wave = resize.wave(),
+          .has_time_to_spare = resize.leaves_time_to_spare(),
+          .planned_step_s = resize.step_s(),
+          .age_s = context.job_time() - resize.began_at(),
+          .least_seeding_left_s = bytes_left / bytes_per_s,
+          .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
+          .time_left_s = due_at - context.job_time(),
+          .stands_still = stop_ && office_.next_cursor && holds_the_job()};
 }
 
 /// Suspects are taken on, the fastest first, until the tiles fit. Before them come all the members
@@ -223,6 +242,10 @@ bool Pace::is_promise_open() const {
 
 // ---- When the budget and the deadline cannot both be kept.
 
+bool Pace::may_stand_still() const {
+  return !office_.scribe.is_ledger_away() && (!stop_ || office_.context.now() < stop_->until);
+}
+
 /// A leaver that misses its deadline is killed with its tiles, which is worse than any stall.
 void Pace::stand_still() {
   // Seeds that never come must not end the job.
@@ -237,11 +260,10 @@ void Pace::let_one_step_pass() {
 }
 
 bool Pace::holds_the_job() const {
-  if (office_.scribe.is_ledger_away()) return false;
+  if (!may_stand_still()) return false;
   if (!stop_) return wants_stop_;
   if (stop_->passes_after == office_.order().cursor().step()) return false;
-  if (stop_->layout != office_.order().cursor().layout() || office_.context.now() >= stop_->until)
-    return false;
+  if (stop_->layout != office_.order().cursor().layout()) return false;
   // The plan may be replaced meanwhile, but a drain that has come to nothing must not hold it.
   const bool is_on_its_way =
       !office_.draft().resizes().empty() || office_.draft().layout().number() != stop_->layout;

@@ -9,6 +9,7 @@
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/resize/controller.hpp"
 #include "protocol/coordinator/resize/laggards.hpp"
+#include "protocol/coordinator/resize/shortcut.hpp"
 
 namespace bellows::protocol {
 
@@ -37,6 +38,7 @@ class Pace {
   /// Of a resize under way.
   struct Course {
     Ruling ruling;
+    Shortcut shortcut = Shortcut::kNone;
     Seconds seeded_at = kNever;
     Step step = 0;
     Seconds issued_at = 0;  ///< Of that superstep.
@@ -61,9 +63,12 @@ class Pace {
                        std::vector<Follower>& followers) const;
   bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
+  void consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,
+                         Course& course) const;
   void tell_the_nodes();
   Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
   bool is_promise_open() const;
+  bool may_stand_still() const;
   void stand_still();
   void let_one_step_pass();
 

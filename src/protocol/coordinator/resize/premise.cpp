@@ -32,13 +32,26 @@ bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
   return std::isfinite(first_deadline(view, layout));
 }
 
-Seconds first_deadline(const View& view, const wire::Layout& layout) {
+namespace {
+
+Seconds earliest(const View& view, const wire::Layout& layout,
+                 Seconds (wire::Member::*deadline)() const) {
   Seconds first = kNever;
   for (const NodeId node : layout.nodes()) {
     const auto* member = view.member(node);
-    if (member != nullptr && is_draining(*member)) first = std::min(first, member->deadline());
+    if (member != nullptr && is_draining(*member)) first = std::min(first, (member->*deadline)());
   }
   return first;
+}
+
+}  // namespace
+
+Seconds first_deadline(const View& view, const wire::Layout& layout) {
+  return earliest(view, layout, &wire::Member::deadline);
+}
+
+Seconds first_last_deadline(const View& view, const wire::Layout& layout) {
+  return earliest(view, layout, &wire::Member::last_deadline);
 }
 
 }  // namespace bellows::protocol

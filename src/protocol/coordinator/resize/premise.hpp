@@ -34,5 +34,7 @@ bool has_tiles_on_leavers(const View& view, const wire::Layout& layout);
 
 /// The earliest of those members' deadlines, in job time.
 Seconds first_deadline(const View& view, const wire::Layout& layout);
+/// The same of their last deadlines, at which the machines are taken whatever the job does.
+Seconds first_last_deadline(const View& view, const wire::Layout& layout);
 
 }  // namespace bellows::protocol

@@ -339,6 +339,10 @@ void Saver::order_if_called_for(bool may_wait) {
     if (checkpointer_.is_wanted()) order(in_force, false);
     return;
   }
+  if (is_held_back_ && !budget_.is_overdue()) {
+    if (current.has_save() && !is_kept(save)) drop();
+    return;
+  }
   if (office_.are_saves_on() && has_leavers(in_force)) return review_in_drain();
   const bool holds_up_leavers =
       current.has_save() && save.replicate() && save.layout() != in_force &&

@@ -25,6 +25,9 @@ class Saver {
   /// For a checkpoint that must be of the boundary where the job now stands.
   void review_at_boundary();
 
+  /// No save replaces the kept one, unless it is overdue.
+  void hold_back(bool holds) { is_held_back_ = holds; }
+
   /// A deadline has come: the save under way will do with one copy, and the job is exposed. Returns
   /// whether it is about to be kept.
   bool accept_one_copy();
@@ -81,7 +84,8 @@ class Saver {
 
   Office& office_;
   Checkpointer& checkpointer_;
-  bool keeping_ = false;      ///< The history is being synced, so that the save can be kept.
+  bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
+  bool is_held_back_ = false;
   bool is_held_up_ = false;   ///< The save under way waits for output or a snapshot to be written.
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
   std::uint64_t vouched_for_ = 0;

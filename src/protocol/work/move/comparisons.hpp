@@ -57,6 +57,8 @@ class Comparisons {
 
   const Standing& of(TileId tile) const { return tiles_.at(tile); }
   const std::optional<Mismatch>& mismatch() const { return mismatch_; }
+  /// Since there were last no shadows.
+  bool has_matched() const { return has_matched_; }
   bool is_open(TileId tile) const { return !tiles_.at(tile).open.empty(); }
   /// How many supersteps before `step` only one side has run.
   std::size_t open_before(TileId tile, Step step) const;
@@ -76,6 +78,7 @@ class Comparisons {
   Differs differs_;
   std::map<TileId, Entry> tiles_;
   std::optional<Mismatch> mismatch_;
+  bool has_matched_ = false;
 };
 
 }  // namespace bellows::protocol

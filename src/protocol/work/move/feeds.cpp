@@ -108,7 +108,11 @@ Supply::Stock Feeds::stock(NodeId receiver, const wire::Pull& pull) const {
   const Stock stock = stock_of(receiver, pull.tile());
   // One that is asked for again has not arrived, and never will.
   const auto others = on_their_way_.size() - on_their_way_.count(pull.tile());
-  const bool must_wait = stock == Stock::kHere && !admission_.has_room(others);
+  const auto is_early = [&] {
+    return context_.order().steering().seeds_at_boundary() &&
+           replicas_.find(pull.tile())->step < horizon_of(context_.order());
+  };
+  const bool must_wait = stock == Stock::kHere && (!admission_.has_room(others) || is_early());
   return must_wait ? Stock::kComing : stock;
 }
 

@@ -60,6 +60,7 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   seeding.set_seeded(has_all_shadows);
   // The kernel of a dropped shadow holds a thread, and may be the only sign of a crawl.
   seeding.set_checked(has_all_shadows && !workload.is_overrunning() && !replicas_.has_orphans());
+  seeding.set_has_matched(comparisons_.has_matched());
   describe_shadows(seeding);
   seeding.set_bytes_per_s(pulls_.recent_bytes_per_s());
   seeding.set_shadows(static_cast<std::uint32_t>(shadows_.size()));

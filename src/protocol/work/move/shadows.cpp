@@ -17,6 +17,7 @@ Shadows::Shadows(Context& context, Replicas& replicas, const Inbox& inbox, Recei
 
 void Shadows::advance() {
   start_afresh_if_told();
+  seed_at_boundary_if_told();
   pulls_.advance();
   take_over();
   subscriptions_.flush();
@@ -153,6 +154,26 @@ void Shadows::start_afresh_if_told() {
     return;
   pulls_.started_afresh();
   seed_again(behind);
+}
+
+bool Shadows::awaits_boundary(TileId tile) const {
+  return context_.order().steering().seeds_at_boundary() &&
+         owner_of(context_.record().layout(), tile) != context_.self();
+}
+
+/// A kernel that is running cannot be stopped, and may yet bring its shadow level.
+void Shadows::seed_at_boundary_if_told() {
+  const bool is_told = context_.order().steering().seeds_at_boundary();
+  if (std::exchange(seeds_at_boundary_, is_told) != is_told) replicas_.reconsider_all();
+  if (!is_told) return;
+  std::set<TileId> behind;
+  for (const auto& [tile, shadow] : shadows_) {
+    const auto* replica = replicas_.find(tile);
+    if (replica != nullptr && replica->step < horizon_of(context_.order()) &&
+        !replicas_.is_computing(tile) && shadow.switched_at == kNoStep && awaits_boundary(tile))
+      behind.insert(tile);
+  }
+  if (!behind.empty()) seed_again(behind);
 }
 
 // ---- Seeding.

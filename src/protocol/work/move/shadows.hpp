@@ -43,6 +43,9 @@ class Shadows {
   Step oldest_step(TileId tile) const;
   Step oldest_step() const;
 
+  /// The drain is taking a shortcut, in which this shadow is not to compute.
+  bool awaits_boundary(TileId tile) const;
+
  private:
   void follow_record();
   std::map<TileId, NodeId> wanted() const;
@@ -51,6 +54,7 @@ class Shadows {
   void seed_again(const std::set<TileId>& tiles);
   void feed_closed(NodeId source, std::uint64_t transfer);
   void start_afresh_if_told();
+  void seed_at_boundary_if_told();
   void pulled(wire::Pull& pull);
   void arrived(TileId tile, Result<Pulls::Unpacked> seed);
   void expect_seeds();
@@ -70,6 +74,7 @@ class Shadows {
   std::vector<TileId> switched_;
   std::vector<TileId> old_tiles_;  ///< Given away, and to come back, but not yet let go.
   std::uint64_t resize_ = 0;       ///< From its plan until its switch.
+  bool seeds_at_boundary_ = false;
   bool has_time_to_spare_ = false;
 };
 

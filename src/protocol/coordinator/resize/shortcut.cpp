@@ -1,0 +1,87 @@
+#include "protocol/coordinator/resize/shortcut.hpp"
+
+#include <algorithm>
+
+namespace bellows::protocol {
+namespace {
+
+/// What the slowest future owner needs. All of these err high, since being late costs more.
+struct Needs {
+  Seconds old_step_s = 0;
+  Seconds new_step_s = 0;
+  Seconds seeding_s = 0;  ///< For all the seeds, and for those that have yet to come.
+  Seconds seeding_left_s = 0;
+  Seconds replay_s = 0;  ///< To be level at the next boundary.
+};
+
+/// A node prices a shadow low until it has timed one like it. The plan does not.
+Seconds backlog_of(const Conditions& job, const Follower& follower) {
+  const double by_plan =
+      follower.settled_load_s > 0 ? job.planned_step_s / follower.settled_load_s : 1;
+  return std::clamp(by_plan, 1.0, 1 / tuning::kUntimedCost) *
+         std::max(0.0, follower.finish_s - job.elapsed_s);
+}
+
+Needs needs_of(const Conditions& job, std::span<const Follower> followers) {
+  Needs needs{.old_step_s = std::max({job.step_s, job.busiest_s, job.mean_busiest_s}),
+              .new_step_s = std::max(job.planned_step_s, job.step_s),
+              .seeding_s = job.least_seeding_s,
+              .seeding_left_s =
+                  job.seeding_left_s < kNever ? job.seeding_left_s : job.least_seeding_left_s};
+  needs.replay_s = needs.seeding_left_s;
+  for (const auto& follower : followers) {
+    needs.new_step_s = std::max({needs.new_step_s, follower.load_s, follower.settled_load_s});
+    needs.replay_s = std::max(needs.replay_s, backlog_of(job, follower) + follower.missed_s);
+    if (follower.seeding_s < kNever)
+      needs.seeding_s = std::max(needs.seeding_s, follower.seeding_s);
+  }
+  return needs;
+}
+
+bool may_go_unchecked(const Follower& follower, const Ruling::Each& ruled) {
+  return ruled.verdict != Verdict::kSilent && ruled.verdict != Verdict::kTooSlow &&
+         (!follower.is_newcomer || follower.has_matched);
+}
+
+/// Not before it must: the job gives the usual way as long as leaves time in hand. If that way
+/// still looks like being in time, it keeps only enough for a superstep that was misjudged.
+bool is_time_for_one(const Conditions& job, const Ruling& ruling, const Needs& needs) {
+  // To stand still is no help against a wire that is too slow.
+  if (needs.new_step_s <= job.stall_budget_s || needs.seeding_left_s > 2 * needs.new_step_s)
+    return false;
+  const Seconds to_boundary_s = std::max(needs.replay_s, needs.new_step_s - job.elapsed_s);
+  const Seconds usual_s = to_boundary_s + (ruling.commits ? 0 : needs.new_step_s);
+  const bool looks_late = usual_s + job.stall_budget_s > job.time_left_s;
+  if (ruling.commits && !looks_late) return false;
+  const Seconds for_errors_s = std::min(tuning::kTimeToTell * job.release_within_s,
+                                        tuning::kStepsToLeave * needs.new_step_s);
+  const Seconds in_hand_s = looks_late ? tuning::kTimeInHand * job.release_within_s : for_errors_s;
+  // One more superstep may have begun by the time that this is asked again.
+  const Seconds shortcut_s =
+      std::min(needs.old_step_s + needs.seeding_s, needs.replay_s + needs.new_step_s);
+  return shortcut_s + in_hand_s > job.time_left_s;
+}
+
+}  // namespace
+
+Shortcut choose_shortcut(const Conditions& job, std::span<const Follower> followers,
+                         const Ruling& ruling, Shortcut taken) {
+  if (!std::ranges::equal(followers, ruling.followers, may_go_unchecked)) return Shortcut::kNone;
+  const Needs needs = needs_of(job, followers);
+  if (taken == Shortcut::kNone && !is_time_for_one(job, ruling, needs)) return Shortcut::kNone;
+  const Seconds seed_again_s = std::max(0.0, needs.old_step_s - job.elapsed_s) + needs.seeding_s;
+  return std::max(taken, seed_again_s < needs.replay_s ? Shortcut::kSeedAgain : Shortcut::kReplay);
+}
+
+void take_shortcut(const Conditions& job, std::span<const Follower> followers, Ruling& ruling) {
+  const auto is_level = [](const Follower& it) {
+    return it.is_seeded && it.is_caught_up && it.is_current;
+  };
+  ruling.stands_still = true;
+  ruling.commits = job.stands_still && std::ranges::all_of(followers, is_level);
+  ruling.waits = ruling.needs_a_step = false;
+  ruling.seeding_outlasts_step = true;
+  ruling.seeds_first_s = 0;
+}
+
+}  // namespace bellows::protocol

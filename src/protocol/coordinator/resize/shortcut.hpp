@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "protocol/coordinator/resize/controller.hpp"
+
+// A drain takes a superstep or two at the new size to check its shadows. If those are so long that
+// a leaver would be late, it takes a *shortcut*: the job stands at the next boundary until the
+// shadows are level with it, and commits them as they are. That trusts nobody new: a working node
+// has a hand in the answer already, and a newcomer must have matched an owner on some tile.
+namespace bellows::protocol {
+
+/// How the shadows are brought level. A drain only ever moves down this list.
+enum class Shortcut : std::uint8_t {
+  kNone,
+  kReplay,
+  kSeedAgain,  ///< They stop computing, and are seeded anew at the boundary.
+};
+
+/// The one that is called for now, for a drain that has so far taken `taken`.
+Shortcut choose_shortcut(const Conditions& job, std::span<const Follower> followers,
+                         const Ruling& ruling, Shortcut taken);
+
+/// Amends the ruling to suit.
+void take_shortcut(const Conditions& job, std::span<const Follower> followers, Ruling& ruling);
+
+}  // namespace bellows::protocol

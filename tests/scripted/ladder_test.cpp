@@ -1,0 +1,149 @@
+// Releases for which a drain in the background would be too slow, or is not possible.
+
+#include "timed_script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class Ladder : public TimedScript {
+ protected:
+  Ladder() { checks_last_copy_ = true; }
+
+  /// Supersteps take `step_s`, and a tile crosses a link in `crossing_s`, or else in no time.
+  void begin_with_supersteps(Seconds step_s, int nodes, int save_every = 1,
+                             Seconds crossing_s = 0) {
+    adjust_ = [=](Scenario& scenario) {
+      for (Seconds& each : scenario.kernel_s) each *= step_s / 0.5;
+      scenario.fabric.chunk_scale = std::max(1.0, scenario.fabric.chunk_scale * crossing_s / 0.05);
+      scenario.settings.set_save_every(save_every);
+    };
+    begin(nodes, 1);
+    run_for(0.17 * step_s * (GetParam() - 1));
+  }
+
+  void scale_kernels(double factor) {
+    for (Seconds& each : cluster().scenario().kernel_s) each *= factor;
+  }
+
+  void expect_release_without_rollback(int first, int last) {
+    reclaim(first, last);
+    EXPECT_LT(time_until_gone(first, last), 120);
+    run_until_event("step");
+    EXPECT_THAT(events("released"), SizeIs(last - first));
+    EXPECT_THAT(events("rollback"), IsEmpty());
+  }
+
+  void run_until_it_stands() {
+    const auto before = events("warning").size();
+    run_until([&, seen = before]() mutable {
+      if (std::exchange(seen, events("warning").size()) == seen) return false;
+      return std::ranges::any_of(cluster().whole_history(), [](const wire::Event& event) {
+        return event.why().find("stands still") != std::string::npos;
+      });
+    });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Ladder, ::testing::Range(1, 7));
+
+// ---- The shortcut.
+
+TEST_P(Ladder, ADeepShrinkNeedsNoRollback) {
+  begin_with_supersteps(10, 16);
+  expect_release_without_rollback(2, 16);
+}
+
+TEST_P(Ladder, AShrinkWithLongSuperstepsNeedsNoRollback) {
+  begin_with_supersteps(30, 6);
+  run_until_event("step");
+  run_for(1 + 5 * (GetParam() - 1));
+  expect_release_without_rollback(2, 6);
+}
+
+TEST_P(Ladder, NorDoesOneWhoseTilesTakeTimeToCross) {
+  begin_with_supersteps(25, 6, 1, 0.6);
+  expect_release_without_rollback(2, 6);
+  EXPECT_THAT(events("exposed"), IsEmpty());
+}
+
+TEST_P(Ladder, NorDoesOneThatTakesTheCoordinator) {
+  begin_with_supersteps(25, 6);
+  expect_release_without_rollback(0, 4);
+}
+
+TEST_P(Ladder, NorDoesOneOntoANewcomer) {
+  begin_with_supersteps(30, 5);
+  join(5);
+  expect_release_without_rollback(1, 5);
+}
+
+TEST_P(Ladder, AShrinkJustAfterSuperstepsHaveGrownDearerNeedsNoRollback) {
+  begin_with_supersteps(3, 6);
+  run_until([&] { return events("step").size() == 3; });
+  scale_kernels(3);
+  run_until_event("step");
+  run_for(GetParam());
+  expect_release_without_rollback(2, 6);
+}
+
+TEST_P(Ladder, AJobWithoutSavesGivesNodesBackThoughSuperstepsAreLong) {
+  begin_with_supersteps(60, 4, 0);
+  expect_release_without_rollback(2, 4);
+}
+
+TEST_P(Ladder, ALossWhileTheJobStandsCostsNeitherTheSaveNorTheDeadline) {
+  begin_with_supersteps(30, 7, 1, 0.3);
+  const Seconds began = cluster().now();
+  reclaim(3, 7);
+  run_until_it_stands();
+  node(GetParam() - 1).crash();
+  time_until_gone(3, 7);
+  EXPECT_LT(cluster().now() - began, 120);
+  scale_kernels(0.1);
+}
+
+// ---- The last resort.
+
+TEST_P(Ladder, AJobWithoutSavesGoesByTheDiskIfItsTilesCannotCross) {
+  begin_with_supersteps(2, 4, 0, 8);
+  run_for(200);
+  const auto steps = events("step").size();
+  reclaim(2, 4);
+  EXPECT_LT(time_until_gone(2, 4), 120);
+  run_until_event("rollback");
+  EXPECT_GT(cluster().record().restore().cursor().step(), steps);
+}
+
+TEST_P(Ladder, AShortNoticeIsNotSpentOnMargins) {
+  adjust_ = [](Scenario& scenario) {
+    for (Seconds& each : scenario.kernel_s) each /= 5;
+    scenario.settings.set_release_within_s(3);
+  };
+  begin(4);
+  run_for(0.03 * GetParam());
+  reclaim(3, 4, 3);
+  EXPECT_LT(time_until_gone(3, 4), 3);
+  run_until_event("step");
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+TEST_P(Ladder, LeaversThatShareASaveGoOnTimeWithoutALedger) {
+  begin(4);
+  take_ledger_away(200);
+  const int first = GetParam() % 2;
+  reclaim(first, first + 3);
+  EXPECT_LT(time_until_gone(first, first + 3), 120);
+}
+
+TEST_P(Ladder, ALeaverThatWentByItsOwnClockIsNotReportedReleased) {
+  begin(4);
+  take_ledger_away(125 + GetParam());
+  reclaim(3, 4);
+  run_until_event("rollback");
+  EXPECT_THAT(events("released"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace bellows::sim
