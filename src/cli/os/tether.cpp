@@ -8,10 +8,12 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
 #include <fstream>
 #include <random>
 #include <string>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -30,9 +32,10 @@ std::string usual_name(const std::filesystem::path& job) {
   return fmt::format("bellows-run-{}-{}.", folder.st_dev, folder.st_ino);
 }
 
+/// Of a file if the name begins with a slash, and otherwise abstract.
 sockaddr_un address_of(const std::string& name) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  name.copy(address.sun_path + (name.starts_with('/') ? 0 : 1), sizeof address.sun_path - 1);
   return address;
 }
 
@@ -63,10 +66,55 @@ int connect_if_trusted(const std::string& name) {
   return -1;
 }
 
+// Anyone can also fill an abstract socket's queue. So there is a second socket, whose file is
+// removed at once and stays open. Only its owner can reach that, by /proc/PID/fd/N, and the name
+// that it was bound to, which /proc/net/unix goes on showing, ends in "PID.N".
+bool listen_privately(int socket, int file, const std::string& usual, std::string folder) {
+  if (mkdtemp(folder.data()) == nullptr) return false;
+  const int inside = open(folder.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  std::error_code unknown;
+  const std::string name =
+      fmt::format("/proc/self/fd/{}/{}{}.{}", inside, usual,
+                  std::filesystem::read_symlink("/proc/self", unknown).string(), file);
+  const int opened = listen_as(socket, name) ? open(name.c_str(), O_PATH | O_CLOEXEC) : -1;
+  const bool is_kept = opened >= 0 && dup3(opened, file, O_CLOEXEC) >= 0;
+  unlink(name.c_str());
+  rmdir(folder.c_str());
+  close(opened);
+  close(inside);
+  return is_kept;
+}
+
+bool peer_is_named(int socket, const std::string& end) {
+  sockaddr_un peer{};
+  socklen_t size = sizeof peer - 1;
+  return getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+         std::string_view(peer.sun_path).ends_with(end);
+}
+
+int connect_privately(const std::string& usual) {
+  std::ifstream sockets("/proc/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    const std::size_t at = line.find('/' + usual);
+    if (at == std::string::npos) continue;
+    const std::string place = line.substr(at + 1 + usual.size());
+    const std::size_t dot = place.find('.');
+    if (dot == std::string::npos || place.find_first_not_of("0123456789.") != std::string::npos)
+      continue;
+    const int tie = connect_if_trusted(
+        fmt::format("/proc/{}/fd/{}", place.substr(0, dot), place.substr(dot + 1)));
+    // A stranger's name may point at the tether of another job of ours.
+    if (tie >= 0 && peer_is_named(tie, line.substr(at))) return tie;
+    close(tie);
+  }
+  return -1;
+}
+
 /// Passes over `own_name`. Negative if there is no other holder.
 int connect_to_holder(const std::filesystem::path& job, const std::string& own_name = "") {
   const std::string usual = usual_name(job);
   int tie = usual == own_name ? -1 : connect_if_trusted(usual);
+  if (tie < 0) tie = connect_privately(usual);
   std::ifstream sockets("/proc/net/unix");  // It shows each zero byte of a name as '@'.
   for (std::string line; tie < 0 && std::getline(sockets, line);) {
     const std::size_t at = line.find(" @" + usual);
@@ -102,15 +150,27 @@ Tether::Tether(const std::filesystem::path& job) {
   const int error = errno;
   // Each listens before it looks, so of two with different names at least one finds the other.
   has_rival = has_rival || was_open(connect_to_holder(job, name));
-  if (is_listening && !has_rival) return;
+  if (is_listening && !has_rival) {
+    add_private_listener(usual_name(job));
+    return;
+  }
   close(listener_);
   if (!has_rival) throw Error("cannot open a local socket: {}", std::strerror(error));
   throw Error("{0} is still running; give it more nodes with `bellows add {0}`", job.string());
 }
 
+void Tether::add_private_listener(const std::string& usual) {
+  private_file_ = fcntl(listener_, F_DUPFD_CLOEXEC, 0);  // Only to have a number.
+  for (const char* folder : {"/dev/shm/bellows-XXXXXX", "/tmp/bellows-XXXXXX"}) {
+    private_listener_ = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    if (listen_privately(private_listener_, private_file_, usual, folder)) return;
+    close(std::exchange(private_listener_, -1));
+  }
+}
+
 Tether::~Tether() {
   cut();
-  close(listener_);
+  for (const int own : {listener_, private_listener_, private_file_}) close(own);
   for (const auto& [pid, socket] : tied_) {
     hung_up(socket, kDeathWaitMs);
     close(socket);
@@ -127,12 +187,14 @@ const std::map<pid_t, int>& Tether::tied() {
     if (dead) close(entry.second);
     return dead;
   });
-  // No more than can have been waiting, or a flood would keep us here.
-  for (int accepted = 0; accepted <= SOMAXCONN; ++accepted) {
-    const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
-    if (socket < 0) break;
-    const pid_t pid = trusted_peer(socket);
-    if (pid == 0 || hung_up(socket, 0) || !tied_.emplace(pid, socket).second) close(socket);
+  for (const int listener : {private_listener_, listener_}) {
+    // No more than can have been waiting, or a flood would keep us here.
+    for (int accepted = 0; accepted <= SOMAXCONN; ++accepted) {
+      const int socket = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC);
+      if (socket < 0) break;
+      const pid_t pid = trusted_peer(socket);
+      if (pid == 0 || hung_up(socket, 0) || !tied_.emplace(pid, socket).second) close(socket);
+    }
   }
   return tied_;
 }

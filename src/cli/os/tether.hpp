@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <string>
 
 namespace bellows::cli {
 
@@ -27,7 +28,11 @@ class Tether {
   const std::map<pid_t, int>& tied();
 
  private:
+  void add_private_listener(const std::string& usual);
+
   int listener_;
+  int private_listener_ = -1;  ///< No stranger can fill its queue. Negative if it cannot be had.
+  int private_file_ = -1;
   std::map<pid_t, int> tied_;
 };
 
