@@ -117,8 +117,10 @@ std::optional<double> write_draft(store::CheckpointReader& checkpoint,
   fs::create_directories(path.parent_path(), ignored);
   ::mkdir(path.c_str(), S_IRWXU);
   store::check_safe_path(path);  // A stranger may have been quicker to make a folder above.
-  const auto folder =
-      store::ExportFolder::create(store::posix_disk(path), manifest, skeleton, options.share_bytes);
+  const store::Folder draft = store::Folder::guarded(path);
+  draft.check_is_ours();
+  const auto folder = store::ExportFolder::create(store::posix_disk(draft), manifest, skeleton,
+                                                  options.share_bytes);
   const bool needs_others = options.invite && folder.plan().shares() > 1;
   const std::shared_ptr<void> writers = needs_others ? options.invite(path) : nullptr;
   return Leader(checkpoint, folder, options).fill();
@@ -137,8 +139,13 @@ void publish(store::Disk& disk, const wire::Manifest& manifest, const std::strin
   const std::string next_index = folder + "/index";
   store::write_verified(disk, next_index, "new", store::xdmf_of_one(manifest, name));
   disk.rename(folder + '/' + store::ExportFolder::kDraft, name);
-  disk.rename(next_index, index);
-  store::sync_path(disk, name);
+  try {
+    disk.rename(next_index, index);
+    store::sync_path(disk, name);
+  } catch (const Error& error) {
+    throw Error("{}; the file is new, but may not last or match {}, so export again", error.what(),
+                index);
+  }
 }
 
 }  // namespace

@@ -27,6 +27,9 @@ namespace fs = std::filesystem;
 constexpr net::PortRange kUsualPorts{20000, 32000};
 constexpr Seconds kPollGap = 0.02;
 constexpr std::string_view kScheme = "https://";
+// etcd wants the name of a socket's file to look like an address.
+constexpr const char* kClientFile = "client:0";
+constexpr const char* kPeerFile = "peer:0";
 
 /// Members that start together take turns, so that only one founds the ledger.
 class FolderLock {
@@ -85,14 +88,18 @@ bool is_running(const fs::path& job, const Member& member) {
 }
 
 std::vector<std::string> etcd_command(const std::string& program, const Member& member,
-                                      const fs::path& data, const net::Credentials& files) {
+                                      const fs::path& data, const net::Credentials& files,
+                                      bool listens_on_files) {
+  const auto listening = [&](const std::string& url, const std::string& file) {
+    return listens_on_files ? "unixs://" + file : url;
+  };
   std::vector<std::string> command = {
       program,
       "--name=" + member.name,
       "--data-dir=" + data.string(),
-      "--listen-client-urls=" + member.client_url,
+      "--listen-client-urls=" + listening(member.client_url, kClientFile),
       "--advertise-client-urls=" + member.client_url,
-      "--listen-peer-urls=" + member.peer_url,
+      "--listen-peer-urls=" + listening(member.peer_url, kPeerFile),
       "--initial-advertise-peer-urls=" + member.peer_url,
       // A machine with several interfaces may dial from another address than it listens on.
       "--experimental-peer-skip-client-san-verification",
@@ -170,8 +177,13 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
   const fs::path data = data_folder(options);
   const fs::path folder = data.parent_path();
   MemberLaunch launch{
-      etcd_command(program, member, data, net::issue_credentials(job, address.to_string(), folder)),
+      etcd_command(program, member, data, net::issue_credentials(job, address.to_string(), folder),
+                   options.listens_on_files),
       member.client_url};
+  if (options.listens_on_files) {
+    launch.doors = {member.client_url.substr(kScheme.size()), kClientFile,
+                    member.peer_url.substr(kScheme.size()), kPeerFile};
+  }
   if (fs::exists(data / "member" / "wal")) {
     publish_member(job, member);
     if (!alone) update_peer_urls(job);

@@ -18,6 +18,7 @@ struct MemberOptions {
   std::optional<net::PortRange> ports = std::nullopt;  ///< It takes two of them.
   std::filesystem::path folder = {};  ///< For its data and certificate. Default: JOB/ledger/NAME.
   bool may_move = false;              ///< As in Member.
+  bool listens_on_files = false;      ///< In its working folder. Another process serves its ports.
 };
 
 /// How to run one member of a job's private etcd. Give it an empty environment, so that no ETCD_
@@ -25,6 +26,7 @@ struct MemberOptions {
 struct MemberLaunch {
   std::vector<std::string> command;  ///< The first word is an absolute path.
   std::string endpoint;              ///< The URL at which clients will reach it.
+  std::vector<std::string> doors;    ///< If it listens on files: an IP:PORT and its file, in turn.
 };
 
 std::filesystem::path data_folder(const MemberOptions& options);

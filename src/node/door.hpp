@@ -5,6 +5,7 @@
 #include "bellows/detail/definition.hpp"
 #include "node/options.hpp"
 #include "store/disk/disk.hpp"
+#include "store/disk/folder.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
@@ -12,7 +13,8 @@ namespace bellows::node {
 /// Gives the job's settings if this process computes what they say. Otherwise it throws Error with
 /// the difference, having told the coordinator if there is one. So a node that differs never even
 /// meets the protocol, in which it might become the coordinator itself.
-wire::Settings pass_the_door(const grid::Definition& definition, const Options& options);
+wire::Settings pass_the_door(const grid::Definition& definition, const Options& options,
+                             const store::Folder& folder);
 
 /// The same program, but a kernel or the loop fails if what it reads is not what other nodes do:
 /// see InputWatch. A tile's start also fails if any large input has changed since the door.

@@ -9,22 +9,31 @@
 
 namespace bellows::node {
 
-JobFolder::JobFolder(const std::filesystem::path& path, const wire::Settings& settings)
-    : path_(path) {
-  const auto check = [path, program = path / settings.computation().folder(),
+JobFolder::JobFolder(const store::Folder& folder, const wire::Settings& settings)
+    : path_(folder.path()) {
+  const auto check = [way = folder.way() / settings.computation().folder(), path = path_,
+                      program = path_ / settings.computation().folder(),
                       is_replaced = is_replaced_] {
     // Any other trouble is for the call itself to meet.
-    if (access(program.c_str(), F_OK) == 0 || errno != ENOENT) return;
+    if (access(way.c_str(), F_OK) == 0 || errno != ENOENT) return;
     std::error_code absent;
     const std::filesystem::directory_iterator other(program.parent_path(), absent);
     if (other != end(other) && other->path() != program) *is_replaced = true;
     throw Error("the job's folder is no longer at {}", path.string());
   };
-  disk_ = store::posix_disk(path, check);
+  disk_ = store::posix_disk(folder, check);
 }
 
 void JobFolder::check_not_replaced() const {
   if (*is_replaced_) throw replaced_error(path_);
+}
+
+store::Folder find_job_folder(const std::filesystem::path& path, const std::string& program) {
+  store::Folder folder = store::Folder::guarded(path);
+  folder.check_is_ours();
+  const bool is_pinned = folder.way() != folder.path();
+  if (is_pinned && !store::posix_disk(folder)->size(program)) throw replaced_error(path);
+  return folder;
 }
 
 Error replaced_error(const std::filesystem::path& job) {

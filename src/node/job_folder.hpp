@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "store/disk/disk.hpp"
+#include "store/disk/folder.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
@@ -15,10 +16,10 @@ namespace bellows::node {
 /// deleted and made again for another job, or the job may be amended by someone who cannot reach
 /// the node. Whatever the node then wrote would be lost, or be taken for that other computation's.
 /// So each use first looks for the folder of the job's program, whose name no other computation
-/// has.
+/// has. A folder that colleagues could move is pinned, and followed wherever it goes.
 class JobFolder {
  public:
-  JobFolder(const std::filesystem::path& path, const wire::Settings& settings);
+  JobFolder(const store::Folder& folder, const wire::Settings& settings);
 
   /// Every call of it fails, like a disk that is away, while the folder is not there.
   const std::shared_ptr<store::Disk>& disk() const { return disk_; }
@@ -31,6 +32,10 @@ class JobFolder {
   std::shared_ptr<std::atomic<bool>> is_replaced_ = std::make_shared<std::atomic<bool>>(false);
   std::shared_ptr<store::Disk> disk_;
 };
+
+/// The folder that the node was started for, which `program` is in. Throws Error if a colleague has
+/// put another in its place.
+store::Folder find_job_folder(const std::filesystem::path& path, const std::string& program);
 
 /// What a node exits with that finds another computation in the folder than it was started for.
 Error replaced_error(const std::filesystem::path& job);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -49,18 +50,38 @@ std::string place_of(const fs::path& folder) {
                      hash_bytes(fmt::format("{} {} {}", boot, status.st_dev, status.st_ino)));
 }
 
-Lookout::Other other_named(const std::string& name, bool is_alive) {
+/// True if in doubt: a folder that is on no known mount is taken to be on a disk of this machine.
+bool locks_reach(const fs::path& folder) {
+  struct stat status{};
+  if (stat(folder.c_str(), &status) != 0) return true;
+  const std::string device = fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string word;
+    std::istringstream(line) >> word >> word >> word;
+    const std::size_t dash = line.find(" - ");
+    if (word != device || dash == std::string::npos) continue;
+    std::string type;
+    std::istringstream(line.substr(dash + 3)) >> type >> word >> word;
+    return locks_reach_across(type, word);
+  }
+  return true;
+}
+
+Lookout::Other other_named(const std::string& name, bool is_alive, bool is_in_doubt = false) {
   std::istringstream parts(name);
   std::string pid;
   std::string host;
   for (int part = 0; part < 3; ++part) std::getline(parts, pid, '-');
   std::getline(parts, host);
-  return {name, fmt::format("process {} on {}", pid, host), is_alive};
+  return {name, fmt::format("process {} on {}", pid, host), is_alive,
+          is_in_doubt && host != host_name()};
 }
 
 struct Sign {
   std::string name;
   bool is_locked = false;
+  bool is_here = false;
   bool is_dead = false;  ///< For certain.
   std::string beat;
   Seconds changed_at = 0;
@@ -87,6 +108,7 @@ std::vector<Sign> read_signs(const fs::path& folder) {
     signs.push_back(
         {.name = name,
          .is_locked = has_locks && lock.l_type != F_UNLCK,
+         .is_here = is_here,
          .is_dead = has_locks && lock.l_type == F_UNLCK && is_here,
          .beat = fmt::format("{} {}.{}", count, status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
          .changed_at = static_cast<Seconds>(status.st_mtim.tv_sec)});
@@ -175,8 +197,21 @@ bool Presence::is_shown() const {
   return file_->links() > 0;
 }
 
+bool locks_reach_across(std::string_view type, const std::string& options) {
+  const auto has = [all = ',' + options + ','](const char* option) {
+    return all.find(fmt::format(",{},", option)) != std::string::npos;
+  };
+  if (type.starts_with("nfs"))
+    return !has("nolock") && !has("local_lock=all") && !has("local_lock=posix");
+  if (type == "lustre") return has("flock");
+  if (type == "cifs" || type == "smb3") return !has("nobrl");
+  // BeeGFS keeps locks to itself unless a file of settings says otherwise.
+  return !type.starts_with("fuse") && type != "beegfs" && type != "9p" && type != "virtiofs";
+}
+
 Lookout::Lookout(fs::path folder, const wire::Settings& job)
     : folder_(std::move(folder)),
+      do_locks_reach_(locks_reach(folder_)),
       patience_(std::clamp(job.failure_timeout_s(), 4 * beat_gap(job), kLongestPatience)) {}
 
 std::vector<Lookout::Other> Lookout::look() {
@@ -191,7 +226,10 @@ std::vector<Lookout::Other> Lookout::look() {
     if (sign.is_dead || (!sign.is_locked && watch.silence > patience_)) {
       unlink((folder_ / sign.name).c_str());
     } else {
-      others.push_back(other_named(sign.name, sign.is_locked || watch.has_beaten));
+      const bool is_silent = !sign.is_here && !watch.has_beaten;
+      const bool hides_its_lock = sign.name.starts_with(kNowhere) || !do_locks_reach_;
+      others.push_back(other_named(sign.name, sign.is_locked || watch.has_beaten,
+                                   is_silent && (sign.is_locked || hides_its_lock)));
     }
   }
   return others;

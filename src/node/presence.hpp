@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/types.hpp"
@@ -41,6 +42,9 @@ class Presence {
   std::shared_ptr<File> file_;  ///< Shared with the beating thread, which is never joined.
 };
 
+/// Whether a lock that is taken on one machine shows on the others, by a mount's type and options.
+bool locks_reach_across(std::string_view type, const std::string& options);
+
 /// Watches a folder of such files. Every call may block, and throws Error when the disk fails.
 class Lookout {
  public:
@@ -48,6 +52,9 @@ class Lookout {
     std::string name;       ///< Of its file.
     std::string who;        ///< "process 12 on host".
     bool is_alive = false;  ///< Otherwise that is not known yet.
+    /// Its silence will never tell: it is on another machine, and either its lock stays, as a file
+    /// server may keep a dead machine's, or no lock of its would show here.
+    bool is_in_doubt = false;
   };
 
   Lookout(std::filesystem::path folder, const wire::Settings& job);
@@ -69,6 +76,7 @@ class Lookout {
   };
 
   const std::filesystem::path folder_;
+  const bool do_locks_reach_;
   const Seconds patience_;
   std::map<std::string, Watch> watches_;
   Seconds looked_at_ = 0;

@@ -30,7 +30,6 @@
 #include "node/timed_calls.hpp"
 #include "node/watchdog.hpp"
 #include "protocol/core/view.hpp"
-#include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
 #include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
@@ -74,11 +73,11 @@ class Process {
   Process(std::shared_ptr<const grid::Definition> definition, const Options& options)
       : doorbell_(catch_signals()),
         options_(with_defaults(options)),
-        credentials_(net::load_credentials(options.job)),
-        settings_(pass_the_door(*definition, options_)),
-        folder_(options.job, settings_),
-        presence_(std::filesystem::path(options.job) / kRunnersFolder, settings_,
-                  Presence::IfAbsent::kMakeAgain),
+        job_(find_job_folder(options.job, options.computation)),
+        credentials_(net::load_credentials(job_.way())),
+        settings_(pass_the_door(*definition, options_, job_)),
+        folder_(job_, settings_),
+        presence_(job_.way() / kRunnersFolder, settings_, Presence::IfAbsent::kMakeAgain),
         engine_(grid::make_engine(with_input_checks(*with_spot_checks(std::move(definition),
                                                                       steady_seconds, proved_slip_),
                                                     folder_.disk(), settings_),
@@ -99,7 +98,7 @@ class Process {
   void wait_for_first_ledger() const {
     if (!settings_.etcd().empty()) return;
     const Seconds give_up = steady_seconds() + kWaitForFirstLedger;
-    while (ledger::read_members(options_.job).empty() && !release_demanded_at() && !has_run()) {
+    while (ledger::read_members(job_.way()).empty() && !release_demanded_at() && !has_run()) {
       if (steady_seconds() > give_up)
         throw Error("the job has no ledger; start one with `bellows ledger`, and then its nodes");
       sleep_for(kLedgerGapAtStart);
@@ -120,10 +119,10 @@ class Process {
     tcp.bulk_listen = options_.bulk_listen;
     tcp.doorbell = &doorbell_;
     tcp.lanes = options_.lanes;
-    catch_crashes(options_.job, tcp.id);
+    catch_crashes(job_.way(), tcp.id);
     std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
     const auto shelf = std::make_shared<store::Shelf>(
-        store::posix_disk(scratch_.path()), tile_budget(options_.memory_bytes), scratch_.calls());
+        scratch_.disk(), tile_budget(options_.memory_bytes), scratch_.calls());
     housekeeper_.look_after(shelf);
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
                                 engine_,   folder_.disk(),
@@ -134,9 +133,9 @@ class Process {
     config.age_s = process_age();
     ProcessWorld world(
         {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
-        std::move(transport), std::make_unique<ledger::Etcd>(options_.job, settings_, seal_));
+        std::move(transport), std::make_unique<ledger::Etcd>(job_.way(), settings_, seal_));
     // For when it is fenced off. JOB is read for this, and may hang by then.
-    ledger::Etcd etcd(options_.job, settings_, seal_);
+    ledger::Etcd etcd(job_.way(), settings_, seal_);
     protocol::Node node(world, std::move(config));
 
     watchdog::may_be_needed();
@@ -160,7 +159,7 @@ class Process {
     if (settings_.etcd().empty()) return;
     const auto last = final_status();
     if (!last || !wire::is_over(*last) || last->coordinator() != options_.name) return;
-    ledger::Etcd(options_.job, settings_, seal_).erase();
+    ledger::Etcd(job_.way(), settings_, seal_).erase();
   } catch (const Error& error) {
     log_->info("the job's keys are left in etcd: {}", error.what());
   }
@@ -260,6 +259,7 @@ class Process {
 
   const net::Doorbell& doorbell_;
   const Options options_;
+  const store::Folder job_;
   const net::Credentials credentials_;
   const wire::Settings settings_;
   const ledger::Seal seal_{credentials_, settings_.job_id()};

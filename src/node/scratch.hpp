@@ -1,13 +1,17 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "node/timed_calls.hpp"
+#include "store/disk/disk.hpp"
 
 namespace bellows::node {
 
 /// A folder of this process's own, which goes when it does. A node that is killed cannot remove
 /// its folder, so the next one to start on that machine does.
+///
+/// Others may rename it, or take its name once a cleaner of /tmp has removed it. So it is pinned.
 class ScratchFolder {
  public:
   /// Throws Error.
@@ -16,7 +20,14 @@ class ScratchFolder {
   ScratchFolder(const ScratchFolder&) = delete;
   ScratchFolder& operator=(const ScratchFolder&) = delete;
 
-  const std::filesystem::path& path() const { return path_; }
+  /// Where it was made. Only for messages, and to ask about its file system.
+  const std::filesystem::path& path() const;
+
+  /// For saved copies. A folder that has been removed is replaced by a new one.
+  std::shared_ptr<store::Disk> disk() const;
+
+  /// The way to a folder in it for a member of the ledger. Throws Error.
+  std::filesystem::path ledger_folder() const;
 
   /// Every use of the folder goes through these, so that none waits for ever.
   const TimedCalls& calls() const { return calls_; }
@@ -25,8 +36,8 @@ class ScratchFolder {
   void remove() const;
 
  private:
-  std::filesystem::path path_;
-  int lock_ = -1;
+  class State;
+  std::shared_ptr<State> state_;  ///< Shared with calls that hang.
   TimedCalls calls_;
 };
 

@@ -86,7 +86,6 @@ def test_a_job_whose_nodes_died_on_other_machines_is_resumed(job):
     job.events.wait("rollback")
 
 
-@still_open("a-node-elsewhere-cannot-be-told-dead-or-alive.md")
 def test_a_node_that_is_paused_where_locks_do_not_hold_is_not_taken_for_dead(job):
     job.start(["a"], program("recipe", 10**9), failure_timeout=2)
     job.events.wait("step")
@@ -96,6 +95,22 @@ def test_a_node_that_is_paused_where_locks_do_not_hold_is_not_taken_for_dead(job
     locked.unlink()
     if job.attempt("amend", "--", *program("recipe", 5)).returncode == 0:
         pytest.fail("a job with a living node was amended")
+    assert "cannot tell" in job.refused("run", nodes=1)
+    job.nodes["a"].signal(signal.SIGCONT)
+    job.command("checkpoint")
+
+
+@pytest.mark.parametrize("place", ["elsewhere", "nowhere"], ids=["a lock stays", "no locks"])
+def test_a_command_that_cannot_know_refuses_and_says_how_to_find_out(job, place):
+    job.create(1, program("recipe", 5), failure_timeout=2)
+    left = job.path / f"runners/{place}-0-1-dark"
+    with left.open("w") as file:
+        if place == "elsewhere":
+            fcntl.lockf(file, fcntl.LOCK_EX)
+        refusal = job.refused("amend", "--", *program("recipe", 6))
+        assert "cannot tell whether process 1 on dark" in refusal and "`rm " in refusal
+        left.unlink()
+        job.command("amend", "--", *program("recipe", 6))
 
 
 @still_open("a-node-elsewhere-cannot-be-told-dead-or-alive.md")
@@ -104,7 +119,7 @@ def test_the_lock_of_a_machine_that_lost_its_power_stops_no_resume(job):
     with (job.path / "runners/elsewhere-0-1-dark").open("w") as left:
         fcntl.lockf(left, fcntl.LOCK_EX)
         resume = job.attempt("run", nodes=1, threads=1)
-    if "process 1 on dark is alive" in resume.stderr:
+    if "process 1 on dark is paused or dead" in resume.stderr:
         pytest.fail(resume.stderr)
     assert resume.returncode == 0
 
@@ -186,6 +201,36 @@ def test_an_amend_that_took_effect_says_so_though_the_disk_then_fails(job):
     disk.spoil("open", "fail", str(job.path))
     assert amend.wait() == 0 and "amended" in amend.stdout
     assert go_on(job, 1) == solo(program("recipe", 20))[1]
+
+
+def test_an_amendment_that_is_told_again_is_in_the_history_once(job):
+    finished(job, program("recipe", 10))
+    job.command("amend", "--", *program("recipe", 20))
+    (next(job.path.glob("program/*")) / "untold").touch()  # As if it could not be removed.
+    assert go_on(job, 1) == solo(program("recipe", 20))[1]
+    assert job.command("events").count('"amended"') == 1
+
+
+@pytest.mark.parametrize("file", ["manifest", "part-"])
+def test_a_read_that_fails_does_not_export_an_older_checkpoint(job, file):
+    finished(job, CONVERGE.command(10))
+    job.command("amend", "--", *CONVERGE.command(20))
+    go_on(job, 1)
+    out, disk = job.folder / "out.h5", FlakyDisk(job.folder)
+    out.write_text("precious")
+    disk.spoil("open", "fail", f"{max(job.path.glob('checkpoints/*')).name}/{file}")
+    export = job.spawn("export", out, env=disk.env)
+    assert export.wait() == 1 and "try again" in export.stderr
+    assert out.read_text() == "precious"
+
+
+def test_a_report_that_cannot_be_written_leaves_the_older_one(job):
+    finished(job, program("recipe", 10))
+    out = job.folder / "out.html"
+    out.write_text("precious")
+    full = ("sh", "-c", 'trap "" XFSZ; ulimit -f 8; exec "$@"', "-")
+    assert job.spawn("report", out, launcher=full).wait() == 1
+    assert out.read_text() == "precious"
 
 
 def with_format(job, number):

@@ -10,11 +10,11 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
 from harness import BIN, GAUNTLET, HEAT, Job, Process, is_alive, program, wait_until
-from harness.known import still_open
 
 STRANGER = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -121,7 +121,6 @@ def swap(one, other):
     assert ctypes.CDLL(None).renameat2(at_cwd, bytes(one), at_cwd, bytes(other), exchange) == 0
 
 
-@still_open("what-other-users-can-still-do.md")
 def test_a_colleague_who_swaps_the_scratch_folder_gets_no_tile(public, job):
     project = public("project", 0o2770)
     job.create(2, program("heat", 3000, 10**9), save_every=4)
@@ -141,6 +140,79 @@ def test_a_colleague_who_swaps_the_scratch_folder_gets_no_tile(public, job):
     )
     if list(project.glob("bellows-*/spill/*")):
         pytest.fail("tiles were written into the colleague's folder")
+
+
+def test_a_scratch_folder_that_was_cleaned_away_is_not_used_again_by_name(public, job):
+    scratch = public("tmp", 0o1777)
+    job.create(2, program("heat", 1500, 10**9), save_every=2)
+    job.ledger()
+    job.node("a", scratch=scratch, memory="40M")
+    job.node("b")
+    wait_until(lambda: list(scratch.glob("*/spill/*")), "a copy to spill")
+    (folder,) = scratch.iterdir()
+    job.nodes["a"].signal(signal.SIGSTOP)
+    wait_until(lambda: shutil.rmtree(folder, True) or not folder.exists(), "the folder to go")
+    folder.mkdir(0o777)  # As a stranger would.
+    job.nodes["a"].signal(signal.SIGCONT)
+    wait_until(lambda: list(scratch.glob("*/spill/*")), "more to spill")
+    assert not list(folder.iterdir())
+
+
+def test_a_job_that_is_renamed_to_look_like_old_scratch_is_not_deleted(public, job):
+    project = public("project", 0o2770)
+    thesis = project / f"bellows-scratch-{socket.gethostname()}.thesis" / "checkpoints"
+    thesis.mkdir(parents=True)
+    os.utime(thesis.parent, (0, 0))
+    assert job.run(1, HEAT.command(5), scratch=project).wait() == 0
+    assert thesis.exists()
+
+
+def test_a_colleague_who_swaps_the_job_for_another_does_not_choose_its_result(public, tmp_path):
+    project = public("project", 0o2770)
+    with Job(tmp_path / "1", project / "old") as old, Job(tmp_path / "2", project / "job") as job:
+        assert old.run(1, HEAT.command(5)).wait() == 0
+        job.run(1, program("recipe", 10**9))
+        job.wait_steady(1)
+        swap(old.path, job.path)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            job.runner.wait(1)  # It reads JOB dozens of times a second.
+        assert job.runner.running, job.runner.stdout
+        swap(old.path, job.path)
+        job.command("suspend")
+        assert job.runner.wait() == 0
+
+
+def test_a_colleague_who_swaps_the_job_to_and_fro_gets_no_file(public, tmp_path):
+    project = public("project", 0o2770)
+    theirs, stop = project / "theirs", threading.Event()
+
+    def shuffle():
+        while not stop.is_set():
+            swap(theirs, job.path)
+            swap(theirs, job.path)
+
+    with Job(tmp_path, project / "job") as job:
+        job.start(["a"], program("recipe", 10**9), checkpoint_every=0.05)
+        job.events.wait("checkpoint")
+        (theirs / "checkpoints").mkdir(parents=True)
+        thread = threading.Thread(target=shuffle)
+        thread.start()
+        stop.wait(2)
+        stop.set()
+        thread.join()
+        assert job.nodes["a"].running
+    assert [path.name for path in theirs.rglob("*")] == ["checkpoints"]
+
+
+def test_a_report_follows_no_link_that_a_colleague_could_have_laid(job, public):
+    job.run(1, HEAT.command(5))
+    job.digest()
+    link, victim = public("project", 0o2770) / "report.html", job.folder / "thesis"
+    victim.write_text("precious")
+    link.symlink_to(victim)
+    job.command("report", link)
+    assert victim.read_text() == "precious" and "<html" in link.read_text()
+    assert "<html" in job.command("report", "/dev/stdout")
 
 
 def abstract_names_of(pid):
@@ -174,7 +246,6 @@ def test_a_stranger_who_takes_the_tethers_name_stops_no_resume(running):
     wait_until(lambda: not is_alive(added), "the added node to end with `run`")
 
 
-@still_open("what-other-users-can-still-do.md")
 def test_a_node_that_is_added_during_a_flood_is_tied_to_run(running):
     job = running(1)
     (name,) = abstract_names_of(job.runner.pid)
@@ -226,13 +297,25 @@ def flood_a_ledger(job, stack, *launcher):
     return ledger
 
 
-@still_open("what-other-users-can-still-do.md")
 def test_idle_connections_lock_no_one_out_where_sockets_cannot_be_borrowed(job):
     job.create(1, GAUNTLET.command())
     with contextlib.ExitStack() as stack:
         flood_a_ledger(job, stack, sys.executable, "-c", WITHOUT_BORROWING)
         if job.status()["ledger_away"]:
             pytest.fail("the ledger does not answer")
+
+
+def test_a_ledger_of_three_serves_where_sockets_cannot_be_borrowed(job):
+    job.create(1, GAUNTLET.command(5))
+    members = []
+    for name in "abc":
+        launcher = (sys.executable, "-c", WITHOUT_BORROWING)
+        members.append(job.spawn("ledger", name=name, launcher=launcher))
+        wait_until(lambda: members[-1].stdout or not members[-1].running, "the member to start")
+        assert members[-1].running, members[-1].stderr
+    members[0].kill()
+    members[1].signal(signal.SIGSTOP)  # Its etcd serves on.
+    assert job.node("n").wait() == 0
 
 
 def test_idle_connections_to_the_private_ledger_lock_no_one_out(job):

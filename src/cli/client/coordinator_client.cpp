@@ -37,8 +37,8 @@ wire::Peer peer_of(const wire::Member& member) {
 
 CoordinatorClient::CoordinatorClient(const Job& job)
     : job_(job),
-      client_(net::load_credentials(job.path), job.settings),
-      etcd_(job.path, job.settings) {
+      client_(net::load_credentials(job.folder.way()), job.settings),
+      etcd_(job.folder.way(), job.settings) {
   etcd_.hurry();  // `status` has 5 s, and two silent members of three are no ledger anyway.
 }
 

@@ -85,13 +85,14 @@ void make_own(Job& copy, const JobLock& lock) {
                 original, *runner);
   }
   check_history_is_whole(copy);
-  if (chmod(copy.path.c_str(), 0700) != 0) {
+  if (chmod(copy.folder.way().c_str(), 0700) != 0) {
     throw Error("{} is a copy of {}, and not yours to change; copy it to a folder of your own",
                 copy.name, original);
   }
-  fs::remove_all(ledger::ledger_folder(copy.path));
-  fs::remove_all(copy.path / "credentials");  // In a copy made of hard links, they are shared.
-  net::create_credentials(copy.path);
+  fs::remove_all(ledger::ledger_folder(copy.folder.way()));
+  fs::remove_all(copy.folder.way() /
+                 "credentials");  // In a copy made of hard links, they are shared.
+  net::create_credentials(copy.folder.way());
   wire::Event event;
   event.set_event("copied");
   event.set_text(original);

@@ -38,7 +38,8 @@ Job Job::open(const std::string& folder) {
   std::optional<wire::Settings> settings;
   if (std::filesystem::is_directory(folder)) {
     job.path = std::filesystem::canonical(folder);
-    job.disk = store::posix_disk(job.path);
+    job.folder = store::Folder::guarded(job.path);
+    job.disk = store::posix_disk(job.folder);
     settings = store::read_settings(*job.disk);
   }
   if (!settings) {
@@ -54,7 +55,8 @@ Job Job::open_to_run(const std::string& folder) {
   Job job = open(folder);
   store::check_safe_path(job.path);
   check_only_we_can_write(job.path);
-  job.settings = store::parse_settings(read_own_file(job.path / store::kSettingsFile));
+  job.folder.check_is_ours();
+  job.settings = store::parse_settings(read_own_file(job.folder, store::kSettingsFile));
   return job;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "store/disk/disk.hpp"
+#include "store/disk/folder.hpp"
 #include "store/history/history.hpp"
 #include "wire/client.pb.h"
 #include "wire/job.pb.h"
@@ -56,6 +57,7 @@ struct Job {
 
   std::string name;            ///< As the user wrote it, for messages.
   std::filesystem::path path;  ///< Absolute.
+  store::Folder folder{"/"};  ///< Its files are reached by this, or by the disk, and not by `path`.
   std::shared_ptr<store::Disk> disk;
   wire::Settings settings;
   /// Of another job's folder, and not yet a job of its own. It must reach no node or ledger.

@@ -39,8 +39,10 @@ void check_only_we_can_write(const std::filesystem::path& path) {
   if (stat(path.c_str(), &file) == 0) check(path, file);
 }
 
-Bytes read_own_file(const std::filesystem::path& path) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
+Bytes read_own_file(const store::Folder& folder, const std::string& name) {
+  const std::filesystem::path path = folder.path() / name;
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen((folder.way() / name).c_str(), "re"),
+                                                   std::fclose);
   const auto failure = [&] {
     return Error("cannot read {}: {}", path.string(), std::strerror(errno));
   };

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/types.hpp"
+#include "store/disk/folder.hpp"
 
 // Whoever can write a job's settings, its program or its requests to Slurm can have a command of
 // their own run in the owner's name. So only the owner may, and that is checked before anything is
@@ -17,6 +18,6 @@ void check_only_we_can_write(const std::filesystem::path& path);
 
 /// Checks the very file that it reads, since someone who can write in the folder above JOB can make
 /// a path mean one file now and another a moment later.
-Bytes read_own_file(const std::filesystem::path& path);
+Bytes read_own_file(const store::Folder& folder, const std::string& name);
 
 }  // namespace bellows::cli

@@ -2,10 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/check.hpp"
 #include "cli/client/writer.hpp"
+#include "ledger/members.hpp"
+#include "net/standstill.hpp"
 #include "node/presence.hpp"
 #include "store/history/history_reader.hpp"
 
@@ -13,6 +16,8 @@ namespace bellows::cli {
 namespace {
 
 constexpr Seconds kPatience = 1;
+constexpr Seconds kStandstillPatience = 3;
+constexpr int kMostCalls = 256;
 
 void list_members(const wire::Record& record, wire::JobStatus& status) {
   std::map<NodeId, std::uint32_t> tiles;
@@ -75,6 +80,37 @@ std::string note_on(const Job& job, const Sighting& sighting) {
                      job.resume_command());
 }
 
+/// Of the last coordinator, a few nodes, and the private ledger if that does not answer.
+std::vector<std::string> addresses_of(const Job& job, const std::optional<wire::Record>& record) {
+  std::vector<std::string> addresses;
+  if (const auto head = store::read_head(*job.disk)) addresses.push_back(head->coordinator.address);
+  if (record) {
+    const int stride = 1 + record->members_size() / kMostCalls;
+    for (int at = 0; at < record->members_size(); at += stride)
+      addresses.push_back(record->members(at).info().address());
+    return addresses;
+  }
+  for (const ledger::Member& member : ledger::read_members(job.folder.way()))
+    addresses.push_back(member.client_url.substr(member.client_url.rfind('/') + 1));
+  return addresses;
+}
+
+/// The file of a process that is paused on another machine may look just like a dead one's, and
+/// find_runner() would remove it. So this comes first.
+void refuse_if_paused(const Job& job, const std::optional<wire::Record>& record) {
+  using Other = node::Lookout::Other;
+  const auto runners = node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).look();
+  if (runners.empty() || std::ranges::any_of(runners, &Other::is_alive)) return;
+  const auto hidden = std::ranges::find_if(runners, &Other::is_in_doubt);
+  if (hidden != runners.end())
+    throw doubt_about(
+        job, *hidden,
+        "it does not answer from here, and locks do not hold between machines on this file system");
+  if (const auto address = net::find_standstill(addresses_of(job, record), kStandstillPatience))
+    throw doubt_about(job, runners.front(),
+                      fmt::format("the job's port {} is open, but does not answer", *address));
+}
+
 }  // namespace
 
 Sighting look_at(const Job& job, CoordinatorClient& coordinator) {
@@ -90,11 +126,10 @@ Sighting look_at(const Job& job, CoordinatorClient& coordinator) {
 
 void refuse_if_running(const Job& job, CoordinatorClient& coordinator, std::string_view refusal) {
   if (job.final_status()) return;
-  const auto answers = [&] {
-    const auto record = coordinator.read_record();
-    return record && coordinator.any_member_answers(*record);
-  };
-  if (coordinator.glance() || answers()) throw Error("{}", refusal);
+  if (coordinator.glance()) throw Error("{}", refusal);
+  const auto record = coordinator.read_record();
+  if (record && coordinator.any_member_answers(*record)) throw Error("{}", refusal);
+  refuse_if_paused(job, record);
   if (const auto runner = find_runner(job)) {
     throw Error("{} is still running, though no node answers from here: {}; {}", job.name, *runner,
                 advice_on_silence(job));

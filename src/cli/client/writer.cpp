@@ -27,7 +27,7 @@ void wait_for(const Lookout::Other& writer, const Job& job, Seconds since) {
 // Each shows itself before it looks, so of two at least one sees the other. The one with the later
 // name then steps back.
 JobLock::JobLock(const Job& job) : job_name_(job.name) {
-  const auto folder = job.path / node::kWritersFolder;
+  const auto folder = job.folder.way() / node::kWritersFolder;
   Lookout lookout(folder, job.settings);
   for (const Seconds began = steady_seconds();;) {
     std::vector<Lookout::Other> others = lookout.look();
@@ -54,17 +54,27 @@ void JobLock::write_settings(const Job& job) const {
 }
 
 void wait_for_writer(const Job& job) {
-  Lookout lookout(job.path / node::kWritersFolder, job.settings);
+  Lookout lookout(job.folder.way() / node::kWritersFolder, job.settings);
   const Seconds began = steady_seconds();
   for (auto others = lookout.look(); !others.empty(); others = lookout.look())
     wait_for(others.front(), job, began);
 }
 
+Error doubt_about(const Job& job, const Lookout::Other& runner, std::string_view why) {
+  return Error(
+      "cannot tell whether {0} is paused or dead: {1}; look with `ps` on the machines that {2}/{3} "
+      "names, and if those processes are gone, say so with `rm {2}/{3}/*`",
+      runner.who, why, job.name, node::kRunnersFolder);
+}
+
 // Nodes that outlive a job's end hold nothing that it needs.
 std::optional<std::string> find_runner(const Job& job) {
   if (job.final_status()) return std::nullopt;
-  const auto alive = Lookout(job.path / node::kRunnersFolder, job.settings).wait_until_deserted();
+  const auto alive =
+      Lookout(job.folder.way() / node::kRunnersFolder, job.settings).wait_until_deserted();
   if (alive.empty() || job.final_status()) return std::nullopt;
+  if (std::ranges::all_of(alive, &Lookout::Other::is_in_doubt))
+    throw doubt_about(job, alive.front(), "it is silent, but its lock is still held");
   return fmt::format("{} is alive ({}/{} lists all that may be)", alive.front().who, job.name,
                      node::kRunnersFolder);
 }

@@ -30,9 +30,12 @@ class JobLock {
 /// Returns once no command holds the lock. Throws Error if that takes too long.
 void wait_for_writer(const Job& job);
 
+/// What a command refuses with that cannot know whether the job runs. It says how to find out.
+Error doubt_about(const Job& job, const node::Lookout::Other& runner, std::string_view why);
+
 /// A sentence about a process that is at work in this folder, whether or not it can be reached.
 /// Nothing if the job has ended, or all are dead. That is known at once of those on this machine,
-/// and of others after a failure timeout.
+/// and of others after a failure timeout. Throws Error for one whose lock outlasts its beat.
 std::optional<std::string> find_runner(const Job& job);
 
 }  // namespace bellows::cli

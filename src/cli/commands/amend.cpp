@@ -128,7 +128,7 @@ void refuse_if_nodes_may_hide(const Job& job) {
 Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const JobLock& lock) try {
   Job amended = job;
   amended.settings = describe_amendment(job, options);
-  keep_program(job.path, amended.settings);
+  keep_program(job.folder, amended.settings);
   const auto checkpoint = choose_checkpoint(job);
   if (checkpoint) check_program(job.path, amended.settings, &checkpoint->cursor());
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
@@ -148,7 +148,7 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   if (may_be_amended(job)) {
     throw Error("{} may be amended: {}; give the command again", job.name, error.what());
   }
-  if (lock.is_held()) drop_other_programs(job.path, job.settings);
+  if (lock.is_held()) drop_other_programs(job.folder.way(), job.settings);
   throw;
 }
 

@@ -56,10 +56,11 @@ class Draft {
       throw Error("cannot make {}: {}", folder, std::strerror(errno));
     }
     store::check_safe_path(folder);  // A stranger may have been quicker.
-    make_private(path_, folder);
+    folder_ = store::Folder::guarded(path_);
+    make_private(folder_.way(), folder);
     forbid_others_to_write();
     // Of two commands that create the same job at once, only one can make this.
-    if (mkdir((path_ / kLogFolder).c_str(), 0777) != 0) {
+    if (mkdir((folder_.way() / kLogFolder).c_str(), 0777) != 0) {
       if (errno == EEXIST) throw Error("{} already holds another job", folder);
       throw Error("cannot write in {}: {}", folder, std::strerror(errno));
     }
@@ -70,18 +71,17 @@ class Draft {
   ~Draft() {
     if (kept_) return;
     std::error_code ignored;
-    for (const auto& entry : fs::directory_iterator(path_, ignored)) fs::remove_all(entry, ignored);
+    for (const auto& entry : fs::directory_iterator(folder_.way(), ignored))
+      fs::remove_all(entry, ignored);
     for (const fs::path& folder : made_) fs::remove(folder, ignored);
   }
 
-  const fs::path& path() const { return path_; }
+  const store::Folder& folder() const { return folder_; }
 
   /// Makes durable all that the job's settings will count on, the folder's own name included.
   void sync() const {
+    store::posix_disk(folder_)->sync_folder("credentials");  // Its files are durable already.
     const auto root = store::posix_disk("/");
-    for (const auto& entry : fs::recursive_directory_iterator(path_ / "credentials"))
-      root->sync_file(entry.path().relative_path());
-    root->sync_folder((path_ / "credentials").relative_path());
     for (const fs::path& folder : made_) {
       if (access(folder.parent_path().c_str(), R_OK) == 0)
         root->sync_folder(folder.parent_path().relative_path());
@@ -92,6 +92,7 @@ class Draft {
 
  private:
   fs::path path_;
+  store::Folder folder_{path_};
   std::vector<fs::path> made_;  ///< Deepest first.
   bool kept_ = false;
 };
@@ -130,19 +131,19 @@ Job create_job(const std::string& folder, JobOptions options) {
 
   catch_stop_signals();  // So that no half-made folder is left.
   Draft draft(folder);
-  net::create_credentials(draft.path());
-  if (!settings.etcd().empty()) check_ledger_answers(draft.path(), settings);
-  keep_program(draft.path(), settings);
+  const fs::path& way = draft.folder().way();
+  net::create_credentials(way);
+  if (!settings.etcd().empty()) check_ledger_answers(way, settings);
+  keep_program(draft.folder(), settings);
   // Later, the disk may be too full for a folder.
   for (const char* part : {node::kRunnersFolder, node::kWritersFolder})
-    fs::create_directory(draft.path() / part);
+    fs::create_directory(way / part);
   draft.sync();
-  *settings.mutable_home() = home_of(draft.path());
+  *settings.mutable_home() = home_of(draft.folder().path());
   if (stop_signal() != 0) throw Error("interrupted before the job was created");
-  store::write_settings(*store::posix_disk(draft.path()), settings);
-  draft.keep();
-
+  store::write_settings(*store::posix_disk(draft.folder()), settings);
   Job job = Job::open_to_run(folder);
+  draft.keep();
   print_line(fmt::format("created {}: a grid of {} in {}", folder,
                          fmt::join(settings.schema().extent(), " x "),
                          counted(job.tile_count(), "tile")));

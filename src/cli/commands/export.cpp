@@ -20,11 +20,6 @@
 namespace bellows::cli {
 namespace {
 
-/// A checkpoint cannot be read, as opposed to the output not being writable.
-struct Damage {
-  std::string what;
-};
-
 class WatchedReader : public store::CheckpointReader {
  public:
   explicit WatchedReader(std::unique_ptr<store::CheckpointReader> reader)
@@ -37,16 +32,21 @@ class WatchedReader : public store::CheckpointReader {
   SharedBytes read_field(TileId tile, int field) override {
     try {
       return reader_->read_field(tile, field);
+    } catch (const Damage&) {
+      met_damage_ = true;
+      throw;
     } catch (const Error&) {
       failed_ = true;
       throw;
     }
   }
 
+  bool met_damage() const { return met_damage_; }
   bool failed() const { return failed_; }
 
  private:
   std::unique_ptr<store::CheckpointReader> reader_;
+  std::atomic<bool> met_damage_ = false;
   std::atomic<bool> failed_ = false;
 };
 
@@ -54,6 +54,12 @@ class WatchedReader : public store::CheckpointReader {
 unsigned writing_threads() {
   constexpr unsigned kMost = 16;
   return std::min(node::usable_cores(), kMost);
+}
+
+/// A disk that fails says nothing about the checkpoint, so an older one must not take its place.
+Error unreadable(const std::string& name, std::string_view why) {
+  return Error("{}; try again, or to export an older checkpoint, move checkpoints/{} aside", why,
+               name);
 }
 
 /// Gives the fraction that other processes wrote.
@@ -65,8 +71,11 @@ std::variant<double, Damage> try_export(const store::Checkpoints& checkpoints,
     const auto held = checkpoints.hold(name);
     return hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out, options);
   } catch (const Error& error) {
+    if (reader && reader->met_damage()) return Damage("{}", error.what());
     if (reader && !reader->failed()) throw;
-    return Damage{error.what()};
+    // The job may have deleted it just before it was held.
+    if (!checkpoints.is_whole(name)) return Damage("{}", error.what());
+    throw unreadable(name, error.what());
   }
 }
 
@@ -114,9 +123,9 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
       .is_interrupted = [] { return stop_signal() != 0; }};
   checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
+  const auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();
-  for (const auto& [name, why] : failures) damage.push_back(why);
   std::erase_if(manifests, [&](const auto& manifest) { return job.has_disowned(manifest); });
   const Step newest = manifests.empty() ? 0 : manifests.front().cursor().step();
   if (!anywhere && std::erase_if(manifests, is_inside_iteration) > 0) {
@@ -131,15 +140,16 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
                  newest);
   }
   for (const wire::Manifest& manifest : manifests) {
+    if (const auto newer = failures.upper_bound(manifest.name()); newer != failures.end())
+      throw unreadable(newer->first, newer->second);
     const auto outcome = try_export(checkpoints, manifest.name(), out, how);
     if (const auto* found = std::get_if<Damage>(&outcome)) {
-      damage.push_back(found->what);
+      damage.emplace_back(found->what());
       continue;
     }
     for (const std::string& line : damage) {
       fmt::print(stderr, "bellows: warning: passed over a damaged checkpoint: {}\n", line);
     }
-    const auto end = store::read_final_status(*job.disk);
     if (end && end->state() == wire::FINISHED && !manifest.cursor().finished())
       fmt::print(stderr, "bellows: warning: this is not the final state, which is not on disk\n");
     if (end && wire::is_in_doubt(end->outcome()))
@@ -153,6 +163,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
       print_line(fmt::format("other processes wrote {:.0f}% of it", 100 * by_others));
     return;
   }
+  if (!failures.empty()) throw Error("{}", failures.rbegin()->second);
   if (damage.empty()) throw Error("{} has no checkpoint to export, and is not running", job.name);
   throw Error("no checkpoint verifies: {}", damage.front());
 }

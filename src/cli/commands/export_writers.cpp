@@ -23,7 +23,7 @@ void invite_nodes(const Job& job, const fs::path& folder, const std::stop_token&
   constexpr Seconds kTimeout = 0.5;
   const auto status = job.final_status() ? std::nullopt : CoordinatorClient(job).glance();
   if (!status) return;
-  net::Client client(net::load_credentials(job.path), job.settings);
+  net::Client client(net::load_credentials(job.folder.way()), job.settings);
   wire::Request request;
   request.set_join_export(folder);
   for (const wire::NodeStatus& node : status->nodes()) {

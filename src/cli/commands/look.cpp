@@ -8,12 +8,15 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
+#include "cli/client/home.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/report/report.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/screen.hpp"
 #include "cli/show/text.hpp"
+#include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/history/history_reader.hpp"
 
@@ -93,6 +96,27 @@ void check_printed() {
     throw Error("cannot write to standard output; is its disk full?");
 }
 
+/// A file is replaced whole, and so is a link that another user could have laid. Any other link,
+/// such as /dev/stdout, is followed.
+void write_output(const std::string& out, std::string_view text) {
+  namespace fs = std::filesystem;
+  store::check_safe_path(out);
+  const fs::path path = fs::absolute(out);
+  std::error_code absent;
+  const fs::file_status found = fs::symlink_status(path, absent);
+  if (!fs::exists(found) || fs::is_regular_file(found) || store::can_be_swapped(path)) {
+    if (!fs::is_directory(path.parent_path(), absent))
+      throw Error("cannot write {}: there is no such folder", out);
+    return store::replace_file(*store::posix_disk(path.parent_path()), path.filename(),
+                               unique_name(), text);
+  }
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(out.c_str(), "we"), std::fclose);
+  if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() ||
+      std::fflush(file.get()) != 0) {
+    throw Error("cannot write {}: {}", out, std::strerror(errno));
+  }
+}
+
 }  // namespace
 
 void show_status(const Job& job, bool json, bool watch) {
@@ -126,13 +150,7 @@ void show_events(const Job& job, bool follow) {
 
 void write_report(const Job& job, const std::string& out) {
   const std::string page = report::page(job);
-  // If nothing was there, whatever is there by now may be a stranger's link.
-  const char* mode = store::check_safe_path(out) ? "we" : "wxe";
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(out.c_str(), mode), std::fclose);
-  if (!file || std::fwrite(page.data(), 1, page.size(), file.get()) != page.size() ||
-      std::fflush(file.get()) != 0) {
-    throw Error("cannot write {}: {}", out, std::strerror(errno));
-  }
+  write_output(out, page);
   print_line(fmt::format("wrote {} ({})", out, bytes_text(page.size())));
   check_history(job);
 }

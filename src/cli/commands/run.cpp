@@ -194,7 +194,7 @@ wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Opt
     if (const auto over = take_over(job, nodes, *lock)) return *over;
   }
   // It stands for its nodes, which may be minutes in main().
-  const node::Presence presence(job.path / node::kRunnersFolder, job.settings,
+  const node::Presence presence(job.folder.way() / node::kRunnersFolder, job.settings,
                                 node::Presence::IfAbsent::kMakeAgain);
   node::raise_file_limit();  // Each node from `add` costs a descriptor here.
   catch_stop_signals();

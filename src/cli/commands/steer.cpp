@@ -126,7 +126,7 @@ void cancel_in_history(const Job& job, wire::JobStatus status) {
   event.set_why(status.outcome());
   history->append({&event, 1}, true);
   history->write_final_status(status);
-  ledger::Etcd(job.path, job.settings).erase();
+  ledger::Etcd(job.folder.way(), job.settings).erase();
 }
 
 wire::JobStatus cancel_and_wait(const Job& job) {

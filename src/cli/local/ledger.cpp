@@ -42,8 +42,9 @@ bool lost_its_port(const Child& etcd) {
 
 LocalLedger::LocalLedger(const Job& job, ledger::MemberOptions options, std::string scratch)
     : job_(job), options_(std::move(options)), scratch_parent_(std::move(scratch)) {
-  options_.job = job.path;
+  options_.job = job.folder.way();
   options_.ports = net::ports_of(job.settings);
+  options_.listens_on_files = !Usher::can_borrow();
   ledger::check_may_start(options_);
   if (options_.may_move) ledger::move_data(options_, ledger::data_folder(options_));
   constexpr int kAttempts = 4;
@@ -57,10 +58,16 @@ LocalLedger::~LocalLedger() {
   process_.reset();
   try {
     const auto last = job_.final_status();
-    if (last && is_over(*last)) ledger::remove_member(job_.path, options_.name);
+    if (last && is_over(*last)) ledger::remove_member(job_.folder.way(), options_.name);
   } catch (const Error& error) {
     complain(fmt::format("warning: the ledger's data is left in JOB: {}", error.what()));
   }
+}
+
+/// An etcd that has lost its porter is of no use, and is ended.
+bool LocalLedger::is_running() {
+  if (porter_ && !porter_->running()) process_->kill();
+  return process_->running();
 }
 
 /// Returns false if etcd has exited.
@@ -68,7 +75,7 @@ bool LocalLedger::start_and_wait() {
   start();
   try {
     ledger::wait_until_healthy(options_.job, kStartPatience,
-                               [this] { return process_->running() && stop_signal() == 0; });
+                               [this] { return is_running() && stop_signal() == 0; });
   } catch (const Error&) {
     if (!process_->running()) return false;
     if (stop_signal() == 0) throw;
@@ -77,7 +84,7 @@ bool LocalLedger::start_and_wait() {
 }
 
 std::optional<std::string> LocalLedger::revive() {
-  if (process_->running() || steady_seconds() < started_at_ + kRestartGap) return std::nullopt;
+  if (is_running() || steady_seconds() < started_at_ + kRestartGap) return std::nullopt;
   const std::string why = process_->last_words();
   started_at_ = steady_seconds();
   try {
@@ -99,23 +106,40 @@ void LocalLedger::retreat() {
   fs::remove_all(ledger::data_folder(options_), ignored);
 }
 
-void LocalLedger::move_to_scratch() {
-  scratch_ = std::make_unique<node::ScratchFolder>(
+std::unique_ptr<node::ScratchFolder> LocalLedger::make_scratch() const {
+  return std::make_unique<node::ScratchFolder>(
       node::with_defaults({.scratch = scratch_parent_}).scratch);
+}
+
+void LocalLedger::move_to_scratch() {
+  scratch_ = make_scratch();
   ledger::MemberOptions moved = options_;
-  moved.folder = scratch_->path();
+  moved.folder = scratch_->ledger_folder();
   ledger::move_data(options_, ledger::data_folder(moved));
   options_ = moved;
 }
 
 void LocalLedger::start() {
   started_at_ = steady_seconds();
+  porter_.reset();
   if (!scratch_ && !has_room(job_)) move_to_scratch();
   const ledger::MemberLaunch member = ledger::prepare_member(options_);
   endpoint_ = member.endpoint;
-  process_.emplace(Launch{member.command},
-                   options_.job / kLogFolder / fmt::format("ledger-{}.log", options_.name));
-  usher_.emplace(process_->pid());
+  const fs::path log = options_.job / kLogFolder / fmt::format("ledger-{}.log", options_.name);
+  if (!options_.listens_on_files) {
+    process_.emplace(Launch{member.command}, log);
+    usher_.emplace(process_->pid());
+    return;
+  }
+  if (!sockets_) sockets_ = make_scratch();
+  const fs::path folder = sockets_->ledger_folder();
+  // A process of its own, so that the ledger serves on while this one is paused.
+  Launch porter{
+      .command = {this_program(), "porter"}, .directory = folder, .file = "/proc/self/exe"};
+  porter.command.insert(porter.command.end(), member.doors.begin(), member.doors.end());
+  porter.environment = environment_with("LC_ALL", "C");
+  process_.emplace(Launch{.command = member.command, .directory = folder}, log);
+  porter_.emplace(porter, log);
 }
 
 }  // namespace bellows::cli

@@ -38,7 +38,9 @@ class LocalLedger {
 
  private:
   void start();
+  bool is_running();
   bool start_and_wait();
+  std::unique_ptr<node::ScratchFolder> make_scratch() const;
   void retreat();
   void move_to_scratch();
 
@@ -46,9 +48,11 @@ class LocalLedger {
   ledger::MemberOptions options_;
   const std::string scratch_parent_;
   std::unique_ptr<node::ScratchFolder> scratch_;  ///< Holds the data, if JOB does not.
+  std::unique_ptr<node::ScratchFolder> sockets_;  ///< Only where there can be no usher.
   std::string endpoint_;
   std::optional<Child> process_;
   std::optional<Usher> usher_;
+  std::optional<Child> porter_;
   Seconds started_at_ = 0;
 };
 

@@ -31,7 +31,7 @@ void make_absolute(std::string& path) {
 }  // namespace
 
 fs::path log_path(const Job& job, const std::string& name) {
-  return job.path / log_file(name);
+  return job.folder.way() / log_file(name);
 }
 
 // A name belongs to whoever creates its log.

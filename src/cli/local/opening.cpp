@@ -5,8 +5,21 @@
 #include "cli/client/home.hpp"
 #include "cli/local/program.hpp"
 #include "store/disk/files.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
+namespace {
+
+/// An earlier try may have got that far.
+bool is_in_history(const Job& amended) {
+  std::uint32_t told = 0;
+  store::HistoryReader(*amended.disk).read_new([&](std::string_view line) {
+    if (line.find(R"("event":"amended")") != std::string_view::npos) ++told;
+  });
+  return told >= amended.settings.amendments();
+}
+
+}  // namespace
 
 Job reopen(const Job& job, const JobLock& lock) {
   Job now = Job::open_to_run(job.name);
@@ -30,7 +43,8 @@ Job open_to_start(const std::string& folder) {
 void tell_of_amendment(const Job& job, const JobLock& lock) {
   lock.check_held();
   job.disk->sync_folder("");  // No power cut may bring back settings that name the old program.
-  drop_other_programs(job.path, job.settings);  // That fences off any node of the old program.
+  drop_other_programs(job.folder.way(),
+                      job.settings);  // That fences off any node of the old program.
   // Opened first, so that a `cancel` which comes after the status is read has a later term.
   const auto history = job.open_history();
   if (const auto last = job.final_status()) history->write_final_status(*last);
@@ -39,7 +53,7 @@ void tell_of_amendment(const Job& job, const JobLock& lock) {
   event.set_step(job.settings.amended_step());
   event.set_text(fmt::format("{}", fmt::join(job.settings.command(), " ")));
   event.set_why(store::read_file(*job.disk, job.untold_amendment_path()).value_or(""));
-  job.note_in_history(event);
+  if (!is_in_history(job)) job.note_in_history(event);
   job.disk->remove(job.untold_amendment_path());
   store::sync_path(*job.disk, job.untold_amendment_path());
 }

@@ -86,17 +86,18 @@ void check_search_stays_inside(const fs::path& copy) {
   if (!file.eof()) throw Error("cannot read {}", copy.string());
 }
 
-void copy_into(const fs::path& job, const fs::path& from, const fs::path& to) {
+void copy_into(const store::Folder& job, const fs::path& from, const fs::path& to) {
   std::error_code error;
-  fs::create_directories((job / to).parent_path(), error);
+  fs::create_directories((job.way() / to).parent_path(), error);
   errno = 0;
-  fs::copy_file(from, job / to, fs::copy_options::skip_existing, error);
+  fs::copy_file(from, job.way() / to, fs::copy_options::skip_existing, error);
   // The library calls any failed write an I/O error.
   if (error && (errno == ENOSPC || errno == EDQUOT)) error.assign(errno, std::generic_category());
   const fs::perms others_write = fs::perms::group_write | fs::perms::others_write;
-  if (!error) fs::permissions(job / to, others_write, fs::perm_options::remove, error);
+  if (!error) fs::permissions(job.way() / to, others_write, fs::perm_options::remove, error);
   if (error) {
-    throw Error("cannot keep a copy of {} in {}: {}", from.string(), job.string(), error.message());
+    throw Error("cannot keep a copy of {} in {}: {}", from.string(), job.path().string(),
+                error.message());
   }
   const auto disk = store::posix_disk(job);
   disk->sync_file(to);
@@ -145,13 +146,13 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   }
 }
 
-void keep_program(const fs::path& job, wire::Settings& settings) {
+void keep_program(const store::Folder& job, wire::Settings& settings) {
   wire::Computation& computation = *settings.mutable_computation();
   computation.set_schema_hash(node::hash_of(settings.schema()));
   // Nodes know the job's folder by this name: see node::JobFolder. Nobody else can guess it.
   computation.set_folder(fmt::format("{}/{}-{}", kFolder, settings.amendments(), unique_name()));
   const fs::path folder = computation.folder();
-  mkdir((job / kFolder).c_str(), 0700);
+  mkdir((job.way() / kFolder).c_str(), 0700);
   copy_into(job, settings.command(0), binary_in(settings));
   for (const Ingredient& ingredient : computation.ingredients()) {
     const fs::path name = ingredient.name();
@@ -159,20 +160,20 @@ void keep_program(const fs::path& job, wire::Settings& settings) {
     if (ingredient.kind() == Ingredient::LIBRARY && is_users_own(ingredient))
       copy_into(job, ingredient.path(), folder / "lib" / name);
   }
-  check_fit_for_loader(job / folder / "lib");
+  check_fit_for_loader(job.path() / folder / "lib");
   try {
     for (const char* part : {"bin", "lib"}) {
-      if (!fs::exists(job / folder / part)) continue;
-      for (const fs::path& copy : fs::directory_iterator(job / folder / part))
+      if (!fs::exists(job.way() / folder / part)) continue;
+      for (const fs::path& copy : fs::directory_iterator(job.way() / folder / part))
         check_search_stays_inside(copy);
     }
-    try_as_node(job, settings);
+    try_as_node(job.path(), settings);
   } catch (const Error& error) {
     // It may look for files beside itself, or JOB's file system may not run programs.
     computation.set_runs_in_place(true);
-    try_as_node(job, settings);
-    fs::remove_all(job / folder / "bin");
-    fs::remove_all(job / folder / "lib");
+    try_as_node(job.path(), settings);
+    fs::remove_all(job.way() / folder / "bin");
+    fs::remove_all(job.way() / folder / "lib");
     fmt::print(stderr,
                "bellows: warning: leave {} as it is while the job lasts, since a copy of it does "
                "not work ({})\n",

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/os/process.hpp"
+#include "store/disk/folder.hpp"
 #include "wire/job.pb.h"
 
 // A job's program: learning what it computes, and keeping a copy of it, of the user's libraries and
@@ -19,7 +20,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
                    std::uint32_t max_nodes = 0);
 
 /// Makes the copies for an adopted program, and tries them. Those of an earlier one stay.
-void keep_program(const std::filesystem::path& job, wire::Settings& settings);
+void keep_program(const store::Folder& job, wire::Settings& settings);
 
 /// Deletes the copies of all but the one in `settings`.
 void drop_other_programs(const std::filesystem::path& job, const wire::Settings& settings);

@@ -6,9 +6,12 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <chrono>
 #include <condition_variable>
 #include <filesystem>
@@ -22,9 +25,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kRoundEvery{100};
-
-// Several for each node of the largest job. They cost etcd 11 kB each.
-constexpr rlim_t kMaxConnections = 4096;
 
 constexpr std::uint8_t kEstablished = 1;  // Its name is in a header that clashes with linux/tcp.h.
 
@@ -63,7 +63,7 @@ void borrow(int pidfd, int descriptor, Use use) {
 void make_room(pid_t child, int pidfd) {
   rlimit files{};
   if (prlimit(child, RLIMIT_NOFILE, nullptr, &files) != 0) return;
-  const std::size_t most = std::min(files.rlim_cur / 2, kMaxConnections);
+  const std::size_t most = std::min<std::size_t>(files.rlim_cur / 2, kMaxGuests);
   const std::vector<int> descriptors = descriptors_of(child);
   if (descriptors.size() <= most) return;
   std::vector<Guest> guests;
@@ -81,6 +81,24 @@ void make_room(pid_t child, int pidfd) {
 }
 
 }  // namespace
+
+bool Usher::can_borrow() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return false;
+  const pid_t child = fork();
+  if (child == 0) {
+    close(ends[0]);
+    char nothing = 0;
+    _exit(static_cast<int>(read(ends[1], &nothing, 1)));
+  }
+  const auto pidfd = static_cast<int>(syscall(SYS_pidfd_open, child, 0));
+  const auto borrowed = static_cast<int>(syscall(SYS_pidfd_getfd, pidfd, ends[1], 0));
+  shutdown(ends[0], SHUT_WR);
+  for (const int descriptor : {borrowed, pidfd, ends[0], ends[1]}) close(descriptor);
+  while (child > 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  }
+  return borrowed >= 0;
+}
 
 Usher::Usher(pid_t child) {
   // Unlike the process's number, this can never come to mean another.

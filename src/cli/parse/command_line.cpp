@@ -4,11 +4,13 @@
 
 #include "base/check.hpp"
 #include "cli/local/opening.hpp"
+#include "cli/os/porter.hpp"
 #include "cli/os/process.hpp"
 #include "cli/parse/arguments.hpp"
 #include "cli/parse/estimate.hpp"
 #include "cli/parse/submit.hpp"
 #include "cli/show/text.hpp"
+#include "node/machine.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -203,7 +205,17 @@ Examples:
   report.callback([&args] { write_report(Job::open(args.folder), args.out); });
 }
 
+void add_porter(CLI::App& app) {
+  CLI::App& porter = *app.add_subcommand("porter", "What may guard a private ledger")->group("");
+  const CLI::Option* doors = porter.add_option("DOORS")->required()->expected(4);
+  porter.callback([doors] {
+    node::raise_file_limit();
+    serve_as_porter(doors->results());
+  });
+}
+
 void add_commands(CLI::App& app, Arguments& args) {
+  add_porter(app);
   add_local_commands(app, args);
   add_cluster_commands(app, args);
   add_slurm_commands(app, args);

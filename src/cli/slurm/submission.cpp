@@ -21,7 +21,7 @@ void write_submission(const Job& job, const Submission& submission) {
 }
 
 Submission read_submission(const Job& job) try {
-  const auto json = nlohmann::json::parse(read_own_file(job.path / kSubmissionFile));
+  const auto json = nlohmann::json::parse(read_own_file(job.folder, kSubmissionFile));
   auto submission = json.get<Submission>();
   submission.node = node::decode_options(json.at("node").dump());
   return submission;

@@ -40,12 +40,6 @@ class File final : public Disk::Writer, public Disk::Patcher {
     if (descriptor_ >= 0) ::close(descriptor_);
   }
 
-  static File open(const fs::path& path) {
-    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0) fail("open", path);
-    return {descriptor, path};
-  }
-
   void append(std::string_view bytes) override {
     while (!bytes.empty()) {
       const ssize_t written = ::write(descriptor_, bytes.data(), bytes.size());
@@ -152,8 +146,8 @@ class File final : public Disk::Writer, public Disk::Patcher {
 
 class PosixDisk final : public Disk {
  public:
-  PosixDisk(const fs::path& root, std::function<void()> check)
-      : root_(fs::absolute(root)), check_(std::move(check)) {}
+  PosixDisk(Folder folder, std::function<void()> check)
+      : folder_(std::move(folder)), root_(folder_.path()), check_(std::move(check)) {}
 
   std::unique_ptr<Writer> create(const std::string& path) override {
     const fs::path file = reach(path);
@@ -164,11 +158,11 @@ class PosixDisk final : public Disk {
     if (descriptor < 0 && errno == ENOENT) {
       std::error_code why;
       fs::create_directories(file.parent_path(), why);
-      if (why) fail("create", file, why);
+      if (why) fail("create", root_ / path, why);
       descriptor = open();
     }
-    if (descriptor >= 0) return std::make_unique<File>(descriptor, file);
-    if (errno != EEXIST) fail("create", file);
+    if (descriptor >= 0) return std::make_unique<File>(descriptor, root_ / path);
+    if (errno != EEXIST) fail("create", root_ / path);
     return nullptr;
   }
 
@@ -180,20 +174,20 @@ class PosixDisk final : public Disk {
   }
 
   Bytes read_patch(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
-    const File file = File::open(reach(path));
+    const File file = open_to_read(path);
     if (!file.is_remote()) return file.read(offset, size);
     auto bytes = file.read_uncached(offset, size);
     return bytes ? std::move(*bytes) : read(path, offset, size);
   }
 
   Bytes read(const std::string& path, std::uint64_t offset, std::uint64_t size) override {
-    return File::open(reach(path)).read(offset, size);
+    return open_to_read(path).read(offset, size);
   }
 
   // Opening the file, unlike a bare stat, makes NFS ask the server instead of its cache.
   std::optional<std::uint64_t> size(const std::string& path) override {
-    const fs::path file = reach(path);
-    const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    const fs::path file = root_ / path;
+    const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0 && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
     if (descriptor < 0) fail("open", file);
     const File closer(descriptor, file);
@@ -226,8 +220,8 @@ class PosixDisk final : public Disk {
     if (why && why != std::errc::no_such_file_or_directory) fail("remove", root_ / path, why);
   }
 
-  void sync_file(const std::string& path) override { File::open(reach(path)).sync(); }
-  void sync_folder(const std::string& folder) override { File::open(reach(folder)).sync(); }
+  void sync_file(const std::string& path) override { open_to_read(path).sync(); }
+  void sync_folder(const std::string& folder) override { open_to_read(folder).sync(); }
 
   // A network file system forgets what it could not write, so there readers see the truth.
   void sync_anew(const std::string& path, std::uint64_t offset) override {
@@ -247,7 +241,7 @@ class PosixDisk final : public Disk {
     const bool is_locked = ::fcntl(descriptor, F_OFD_SETLK, &lock) == 0;
     if (is_locked && !file->is_remote()) return file;
     return std::make_shared<std::pair<std::shared_ptr<File>, std::shared_ptr<void>>>(
-        file, mark_as_held(root_ / path));
+        file, mark_as_held(reach(path)));
   }
 
   bool is_held(const std::string& path) override {
@@ -256,7 +250,7 @@ class PosixDisk final : public Disk {
     const File closer(descriptor, root_ / path);
     struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
     return (::fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) ||
-           is_marked_as_held(root_ / path);
+           is_marked_as_held(reach(path));
   }
 
  private:
@@ -265,28 +259,35 @@ class PosixDisk final : public Disk {
     if (path.is_absolute() || std::count(path.begin(), path.end(), "..") > 0)
       throw Error("{} is not within {}", path.string(), root_.string());
     if (check_) check_();
-    return root_ / path;
+    folder_.follow_new_mount();
+    return folder_.way() / path;
   }
 
-  fs::path root_;
+  File open_to_read(const std::string& path) const {
+    const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) fail("open", root_ / path);
+    return {descriptor, root_ / path};
+  }
+
+  Folder folder_;
+  fs::path root_;  ///< For messages.
   std::function<void()> check_;
 };
 
 }  // namespace
 
 std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root, std::function<void()> check) {
+  return posix_disk(Folder(root), std::move(check));
+}
+
+std::shared_ptr<Disk> posix_disk(const Folder& root, std::function<void()> check) {
   return std::make_shared<PosixDisk>(root, std::move(check));
 }
 
 std::shared_ptr<Disk> own_folder(const std::filesystem::path& path) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) fail("open", path);
-  const auto keep_open = [folder = std::make_shared<File>(descriptor, path)] {};
-  struct stat status{};
-  if (fstat(descriptor, &status) != 0) fail("examine", path);
-  if (status.st_uid != geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
-    throw Error("another user can write in {}", path.string());
-  return posix_disk("/proc/self/fd/" + std::to_string(descriptor), keep_open);
+  const Folder folder = Folder::pinned(path);
+  folder.check_is_ours();
+  return posix_disk(folder);
 }
 
 }  // namespace bellows::store

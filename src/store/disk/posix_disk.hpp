@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "store/disk/disk.hpp"
+#include "store/disk/folder.hpp"
 
 namespace bellows::store {
 
@@ -12,6 +13,7 @@ namespace bellows::store {
 /// called before each use, on any thread, and may throw Error.
 std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root,
                                  std::function<void()> check = {});
+std::shared_ptr<Disk> posix_disk(const Folder& root, std::function<void()> check = {});
 
 /// A folder that someone else has named, who might put links in it. Throws Error unless it is ours,
 /// and nobody else can write there. The result stays that folder, whatever becomes of its path.

@@ -52,5 +52,13 @@ TEST_F(Presences, ACommandLearnsThatItWasTakenForDead) {
   EXPECT_FALSE(presence.is_shown());
 }
 
+TEST(Locks, ReachOtherMachinesOnlyIfTheMountSaysSo) {
+  EXPECT_TRUE(locks_reach_across("nfs4", "rw,vers=4.2,local_lock=none"));
+  EXPECT_FALSE(locks_reach_across("nfs", "rw,nolock,local_lock=all"));
+  EXPECT_TRUE(locks_reach_across("lustre", "rw,flock"));
+  EXPECT_FALSE(locks_reach_across("lustre", "rw,localflock"));
+  EXPECT_FALSE(locks_reach_across("fuse.sshfs", "rw"));
+}
+
 }  // namespace
 }  // namespace bellows::node
