@@ -1,12 +1,11 @@
-# A silent node on another machine cannot be told dead or alive
+# The lock of a machine that lost its power holds up a resume
 
-**How it showed.** Where locks do not hold between machines, `amend` or `run` takes a job for stopped if all its nodes are paused for longer than a failure timeout. They are then fenced off, and
-the job goes on from its checkpoint and not from their save. Where locks do hold, a file server may keep the lock of a machine that lost its power, and a resume is refused until that runs out.
+**How it showed.** A file server may keep the lock of a machine that lost its power. `run`, `submit` and `amend` are then refused until that runs out, or the user removes the node's file.
 
-**Cause.** All that a command can see of such a node is a file in `JOB/runners` that has stopped changing, with or without a lock.
+**Cause.** All that a command can see of such a node is a file in `JOB/runners` that is locked and has stopped changing.
 
-**Still open.** Without the lock, a paused node's file is the same as a dead one's. With it, a dead one's is the same as a paused one's. So each of the two tests below has a twin that shows the command the same
-files and needs the opposite answer, and no rule that reads JOB can pass both. Refusing whenever in doubt would need an operator after every loss of a machine. The answer is never wrong, and no checkpoint is lost.
-The refusal names the file to remove.
+**Still open.** A node that is paused behind a firewall, or listens only on its own loopback, shows the same file and the same silence for any length of time, and may hold the only copy of a save.
+So no watch can tell the two apart. A lease or a new term would keep the paused node from doing harm when it wakes, as now, but would not keep its save. The command therefore errs on the safe side:
+it says that it cannot tell, where to look, and what to remove. Nothing is lost. The opposite mistake, [taking a paused node for dead](paused-node-was-taken-for-dead.md), is mended.
 
-**Test.** `test_a_node_that_is_paused_where_locks_do_not_hold_is_not_taken_for_dead` and `test_the_lock_of_a_machine_that_lost_its_power_stops_no_resume` in `tests/e2e/test_one_writer.py`, both expected to fail.
+**Test.** `test_the_lock_of_a_machine_that_lost_its_power_stops_no_resume` in `tests/e2e/test_one_writer.py`, expected to fail.
