@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import GAUNTLET, children_of, is_alive, program, put_end_near, wait_until
+from harness import GAUNTLET, Job, children_of, is_alive, program, put_end_near, wait_until
 from harness.programs import ROOT
 from harness.slurm import CPUS, MEMORY_MIB, Slurm
 
@@ -423,7 +423,7 @@ def test_an_extra_that_is_preempted_before_its_step_is_told(job, slurm, before, 
 
 
 def test_a_job_that_only_waits_can_be_withdrawn(job, slurm):
-    submit(job, "--core-with=--hold")
+    submit(job, "--hold")
     assert "waits in Slurm's queue" in job.status()["note"]
     job.command("cancel")
     assert job.status()["state"] == "failed" and not slurm.queue()
@@ -451,3 +451,23 @@ def test_a_job_outlives_the_bellows_that_submitted_it(job, slurm):
     slurm.run("scontrol", "release", *slurm.queue())
     wait_for_empty_queue(slurm)
     assert job.status()["state"] == "finished"
+
+
+def test_a_batch_script_runs_no_program_that_a_colleague_left_in_the_jobs_place(slurm, tmp_path):
+    project, proof = tmp_path / "project", tmp_path / "proof"
+    project.mkdir()
+    project.chmod(0o2770)
+    with Job(tmp_path / "output", project / "job") as job:
+        job.command("submit", "--hold", "--", *GAUNTLET.command(5), nodes=1)
+        job.path.rename(project / "aside")
+        for part in ("logs", "slurm"):
+            (job.path / part).mkdir(parents=True)
+        (job.path / "slurm/bellows").write_text(f"#!/bin/sh\ntouch {proof}\n")
+        (job.path / "slurm/bellows").chmod(0o755)  # Theirs would have to be open to the owner.
+        slurm.run("scontrol", "release", *slurm.queue())
+        wait_until(lambda: not slurm.queue(), "the script to end")
+        assert not proof.exists() and "another user" in story_of(job)
+        shutil.rmtree(job.path)
+        (project / "aside").rename(job.path)
+        job.command("submit", nodes=1)
+        job.digest()

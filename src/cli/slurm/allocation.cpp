@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "cli/slurm/queue.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
@@ -89,10 +90,11 @@ node::Options describe_node(node::Options node) {
 
 // A site's defaults may end the whole step when one task exits, which here is a mere release.
 Launch srun_nodes(const Job& job, bool is_core, const std::string& machine) {
-  Launch launch{
-      {find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0", "--no-kill",
-       "--mpi=none", this_program(), "slurm", job.path, is_core ? "core-node" : "extra-node"},
-      environment_with("SLURM_EXPORT_ENV", "ALL")};
+  Launch launch{{find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0",
+                 "--no-kill", "--mpi=none"},
+                environment_with("SLURM_EXPORT_ENV", "ALL")};
+  const auto node = command_for(job, {"slurm", job.path, is_core ? "core-node" : "extra-node"});
+  launch.command.insert(launch.command.end(), node.begin(), node.end());
   if (machine.empty()) return launch;
   // The first step still has that machine's cores, for as long as any of its tasks runs.
   launch.command.insert(launch.command.begin() + 1,

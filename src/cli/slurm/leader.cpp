@@ -202,7 +202,7 @@ void Leader::suspend() {
   if (suspender_ && suspender_->gave_up()) print_line("warning: " + suspender_->last_words());
   next_suspension_ = steady_seconds() + kSettling;
   suspender_.emplace(
-      Launch{{this_program(), "slurm", job_.path, "suspend"}, environment_with("LC_ALL", "C")},
+      Launch{command_for(job_, {"slurm", job_.path, "suspend"}), environment_with("LC_ALL", "C")},
       log_path(job_, "suspend-" + allocation_id()));
 }
 

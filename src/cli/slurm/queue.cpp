@@ -30,6 +30,11 @@ using Words = std::vector<std::string>;
 constexpr std::uint32_t kMaxArray = 1000;  // Slurm's default MaxArraySize allows no more.
 constexpr const char* kKeptCommand = "slurm/bellows";
 
+// Slurm starts it by name, perhaps days later. This runs the very file that it has looked at.
+constexpr const char* kRunIfOurs =
+    R"sh(exec 9<"$0"; [ "$(stat -Lc %u:%a /proc/self/fd/9)" = "$(id -u):700" ] && )sh"
+    R"sh(exec /proc/self/fd/9 "$@"; echo "bellows: another user may have replaced $0" >&2; exit 1)sh";
+
 std::string shell_line(const Words& words) {
   std::string line;
   for (const std::string& word : words) {
@@ -117,12 +122,6 @@ Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
   return options;
 }
 
-std::filesystem::path command_for(const Job& job) {
-  std::error_code absent;
-  const std::filesystem::path kept = job.path / kKeptCommand;
-  return std::filesystem::exists(kept, absent) ? kept : this_program();
-}
-
 /// Later options win, so the user's come after our defaults and before what must hold.
 Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& chosen,
              const Words& required) {
@@ -138,7 +137,7 @@ Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& c
   command.emplace_back("--ntasks-per-node=1");
   command.push_back("--chdir=" + working_directory(job, is_core));
   command.push_back("--wrap=exec" +
-                    shell_line({command_for(job), "slurm", job.path, is_core ? "core" : "extra"}));
+                    shell_line(command_for(job, {"slurm", job.path, is_core ? "core" : "extra"})));
   return command;
 }
 
@@ -241,12 +240,23 @@ void request_extras(const Job& job, const Submission& submission, std::uint32_t 
   }
 }
 
-void keep_command(const Job& job) try {
+std::vector<std::string> command_for(const Job& job, const std::vector<std::string>& arguments) {
+  std::error_code absent;
   const std::filesystem::path kept = job.path / kKeptCommand;
+  Words command{this_program()};
+  if (job.disk && std::filesystem::exists(job.folder.way() / kKeptCommand, absent)) {
+    command =
+        store::can_be_swapped(job.path) ? Words{"/bin/sh", "-c", kRunIfOurs, kept} : Words{kept};
+  }
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  return command;
+}
+
+void keep_command(const Job& job) try {
   store::write_verified(*job.disk, kKeptCommand, "new",
                         store::read_file(*store::posix_disk("/proc/self"), "exe").value());
-  std::filesystem::permissions(kept, std::filesystem::perms::owner_all);
-  ask({kept, "--version"});
+  std::filesystem::permissions(job.folder.way() / kKeptCommand, std::filesystem::perms::owner_all);
+  ask(command_for(job, {"--version"}));
 } catch (const std::exception& error) {
   job.disk->remove(kKeptCommand);  // JOB's file system may not run programs.
   complain(fmt::format("warning: leave {} as it is while the job lasts, since no copy works ({})",
