@@ -471,3 +471,88 @@ def test_a_batch_script_runs_no_program_that_a_colleague_left_in_the_jobs_place(
         (project / "aside").rename(job.path)
         job.command("submit", nodes=1)
         job.digest()
+
+
+@pytest.mark.parametrize("leader", ["stays", "is lost"])
+def test_a_core_on_which_no_node_can_start_is_given_back(job, slurm, tmp_path, monkeypatch, leader):
+    monkeypatch.setenv("LD_PRELOAD", program("libwrong_clock.so")[0])
+    monkeypatch.setenv("CLOCK_LEAP", str(tmp_path / "ten minutes later"))
+    hang = f'[ -z "$SLURM_JOB_ID" ] || {{ touch {tmp_path}/started-$SLURM_JOB_ID; '
+    hang += "exec env --default-signal sleep 3600; }"
+    job.command("submit", "--", *wrapped(hang), nodes=2)
+    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 2, "both nodes to hang")
+    if leader == "is lost":
+        os.kill(slurm.batch_script_of(leader_of(job, slurm)), signal.SIGKILL)
+        wait_until(lambda: story_of(job).count("is looked after from") == 2, "another leader")
+    (tmp_path / "ten minutes later").touch()
+    wait_until(lambda: "no node has been able to start the job" in story_of(job), "it to give up")
+    wait_until(lambda: not slurm.queue("--states=PD,R"), "the core to be cancelled")
+
+
+def test_a_core_that_is_preempted_without_grace_goes_on(job, slurm):
+    slurm.run("scontrol", "update", "PartitionName=scavenge", "GraceTime=0")
+    submit(job, "--partition=scavenge", extras=0)
+    step = job.wait_steady(2)["step"]
+    slurm.sbatch("true", "--partition=urgent", "--nodes=6")
+    assert job.events.wait("rollback")["step"] >= step
+    job.wait_steady(2)
+    assert len(slurm.queue("--partition=scavenge", "--states=PD,R")) == 2
+
+
+def test_a_submit_just_after_scancel_is_not_cleared_away(job, slurm, before, tmp_path):
+    """The controller is slow to answer the last script, which is clearing up."""
+    is_clearing_up = (
+        f'[ "${{PWD##*/}}" = logs ] && [ -n "$(ls {job.path}/final-status 2>/dev/null)" ]'
+    )
+    wait = f"until [ -e {tmp_path}/answer ]; do sleep 0.1; done"
+    before("squeue", f"if {is_clearing_up}; then touch {tmp_path}/asked; {wait}; fi")
+    submit(job, nodes=1, extras=0)
+    job.wait_steady(1)
+    slurm.run("scancel", *core_of(slurm))
+    wait_until((tmp_path / "asked").exists, "the script to clear up")
+    again = job.spawn("submit", nodes=1)
+    wait_until(lambda: again.stdout, "submit to say something")
+    (tmp_path / "answer").touch()
+    assert again.wait() == 0
+    job.events.wait("rollback")
+
+
+def test_only_the_first_core_waits_to_begin(job, slurm):
+    first = slurm.sbatch("true")
+    wait_for_empty_queue(slurm)
+    submit(job, "--hold", "--dep", f"afterany:{first}", "--begin=now", extras=1, nodes=1)
+    slurm.run("scontrol", "release", *core_of(slurm))
+    job.wait_steady(2)
+    kept = json.loads((job.path / "slurm.json").read_text())
+    assert kept["core_options"] == [] and kept["extra_options"] == ["--partition=scavenge"]
+
+
+def test_a_sick_node_that_is_not_slurms_spoils_no_request(job, slurm):
+    submit(job, "--core-with=--hold", nodes=1, extras=1)
+    (job.path / "slurm" / "sick").mkdir()
+    (job.path / "slurm" / "sick" / "workstation").touch()
+    slurm.run("scontrol", "release", *slurm.queue())
+    job.wait_steady(2)
+
+
+def test_a_job_that_waits_in_the_queue_is_not_run_by_hand_as_well(job, slurm):
+    submit(job, "--hold")
+    assert "is in Slurm already" in job.refused("run", nodes=1)
+
+
+def test_output_from_between_two_leaders_is_told(job, slurm):
+    submit(job, extras=0)
+    job.wait_steady(2)
+    script = slurm.batch_script_of(leader_of(job, slurm))
+    os.kill(script, signal.SIGSTOP)
+    job.events.wait("output", after=job.events.mark())
+    wait_until(lambda: story_of(job).count("is looked after from") == 2, "another leader")
+    os.kill(script, signal.SIGKILL)
+    lines = [event["text"] for event in job.events.all("output")]
+    wait_until(lambda: set(lines) <= set(story_of(job).splitlines()), "every line")
+
+
+def test_an_allocation_that_ends_as_it_is_cancelled_is_no_trouble(job, slurm, before):
+    before("scancel", 'set -- "$@" 999')
+    submit(job, "--hold")
+    assert job.attempt("cancel").stderr == "" and not slurm.queue()

@@ -13,6 +13,8 @@
 #include "cli/local/program.hpp"
 #include "cli/show/screen.hpp"
 #include "cli/show/text.hpp"
+#include "cli/slurm/marks.hpp"
+#include "cli/slurm/queue.hpp"
 #include "node/machine.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
@@ -163,6 +165,14 @@ void wait_for_earlier_run(const Job& job) {
   }
 }
 
+/// A job that was once submitted may be run where there is no Slurm.
+std::vector<slurm::Request> requests_if_known(const Job& job) try {
+  if (!job.was_submitted() || !slurm::is_wanted(job)) return {};
+  return slurm::list_requests(job);
+} catch (const Error&) {
+  return {};
+}
+
 /// Takes the job as it is now, unless it runs. Gives its final status if it is over.
 std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const JobLock& lock) {
   const std::string tried = job.settings.computation().folder();
@@ -173,6 +183,7 @@ std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const Jo
   refuse_if_running(
       job, coordinator,
       fmt::format("{0} is still running; give it more nodes with `bellows add {0}`", job.name));
+  slurm::refuse_if_queued(job, requests_if_known(job));
   job.settings.set_nodes(nodes);
   *job.settings.mutable_home() = home_of(job.path);
   return std::nullopt;

@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
@@ -22,11 +20,7 @@ namespace {
 void check_may_resume(const Job& job) {
   const auto last = job.final_status();
   if (last && is_over(*last)) throw Error("{}", job.explain_end(*last));
-  const std::vector<slurm::Request> requests = slurm::list_requests(job);
-  if (const auto core = std::ranges::find_if(requests, &slurm::Request::is_core);
-      core != requests.end()) {
-    throw Error("{} is in Slurm already, as job {}", job.name, core->id);
-  }
+  slurm::refuse_if_queued(job, slurm::list_requests(job));
   CoordinatorClient coordinator(job);
   refuse_if_running(job, coordinator, fmt::format("{} is running already", job.name));
   try {
@@ -50,6 +44,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   options.settings.set_nodes(submission.core);
   if (options.max_nodes == 0) options.max_nodes = submission.core + submission.extras;
   Job job = resuming ? open_to_start(folder) : create_job(folder, options);
+  if (resuming) slurm::wait_for_last_scripts(job);
   const JobLock lock(job);
   job = reopen(job, lock);
   if (resuming) check_may_resume(job);
@@ -57,11 +52,12 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   *job.settings.mutable_home() = home_of(job.path);
   lock.write_settings(job);
   submission.resumed_from = store::summarise(*job.disk).checkpoint;
-  slurm::write_submission(job, submission);
+  slurm::write_submission(job, slurm::for_later_requests(submission));
   slurm::keep_command(job);
   slurm::close_gate(job);
   slurm::mark_wanted(job);
   slurm::forget_sick_machines(job);
+  slurm::forget_bookmark(job);
   slurm::Lease::offer(job);
   const std::string id = slurm::request_core(job, submission, submission.core, {});
   print_line(fmt::format("submitted as Slurm job {}: a core of {}, and {}", id,

@@ -42,6 +42,10 @@ bool was_requeued() {
   return number("SLURM_RESTART_COUNT") > 0;
 }
 
+bool is_taken_back_for_good() {
+  return is_taken_back_for_good(allocation_id(), number("SLURM_RESTART_COUNT"));
+}
+
 std::string machine_name() {
   std::string machine = variable("SLURMD_NODENAME");
   if (machine.empty()) throw Error("this is not on a Slurm node; start it with srun");

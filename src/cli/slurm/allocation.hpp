@@ -16,6 +16,9 @@ std::string allocation_id();
 
 bool was_requeued();
 
+/// Once it has been told to stop: whether Slurm itself ends it, and not the user. Throws Error.
+bool is_taken_back_for_good();
+
 /// Slurm's name for this machine. Throws Error if it is not one of Slurm's.
 std::string machine_name();
 

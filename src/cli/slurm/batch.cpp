@@ -9,6 +9,7 @@
 #include "cli/slurm/leader.hpp"
 #include "cli/slurm/lease.hpp"
 #include "cli/slurm/marks.hpp"
+#include "cli/slurm/renewal.hpp"
 #include "cli/slurm/steps.hpp"
 #include "cli/slurm/succession.hpp"
 #include "cli/slurm/supply.hpp"
@@ -129,14 +130,17 @@ void BatchScript::step_down(Seconds rest) {
   may_lead_from_ = steady_seconds() + rest;
 }
 
-/// One allocation that is ended is replaced. If all of the core is, the user wants the job to stop.
+/// One allocation that is ended is replaced. If all of the core is, the job is suspended, and stays
+/// so unless that was Slurm's own doing.
 void BatchScript::notice_scancel() {
   if (!is_core_ || stop_signal() == 0 || has_noticed_stop_) return;
   const std::vector<Request> others = other_requests(job_);
+  const bool is_last = std::ranges::none_of(others, &Request::is_core);
+  const bool goes_on =
+      !is_last || (is_taken_back_for_good() && is_worth_renewing(read_submission(job_)));
   has_noticed_stop_ = true;
-  if (std::ranges::any_of(others, &Request::is_core)) return;
-  set_wish_aside(job_);
-  if (!is_gate_open(job_)) return;
+  if (!goes_on) set_wish_aside(job_);
+  if (!is_last || !is_gate_open(job_)) return;
   print_line("suspending, because Slurm is ending the core");
   close_gate(job_);
   cancel_pending(others);

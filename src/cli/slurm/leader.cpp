@@ -31,11 +31,24 @@ Leader::Leader(const Job& job)
       coordinator_(job),
       settled_at_(steady_seconds() + kSettling),
       waiting_since_(steady_seconds()) {
-  history_.skip_to_end();
+  if (!or_warn([this] { catch_up_on_story(); })) history_.skip_to_end();
   if (!job.settings.etcd().empty()) return;
   const node::Options here = describe_node(submission_.node);
   ledger_.emplace(job, ledger::MemberOptions{.listen = here.listen, .may_move = true},
                   here.scratch);
+}
+
+/// What happened while nobody led is only told. The queue and the marks show what came of it.
+void Leader::catch_up_on_story() {
+  if (const auto bookmark = read_bookmark(job_)) {
+    history_.go_to(*bookmark);
+    history_.read_new_events([](const wire::Event& event) {
+      if (const auto text = event_line(event)) print_line(*text);
+    });
+  } else {
+    history_.skip_to_end();
+  }
+  write_bookmark(job_, history_.bookmark());
 }
 
 // The machines come one by one, and the first of them alone would find that the job does not fit.
@@ -53,7 +66,8 @@ void Leader::gather() {
     if (steady_seconds() > settled_at_) top_up_core(job_, submission_, requests);
     return;
   }
-  term_at_opening_ = newest_term();
+  submission_.term_at_opening = newest_term();
+  or_warn([this] { write_submission(job_, submission_); });
   store::clear_final_status(*job_.disk);
   open_gate(job_);
   waiting_since_ = settled_at_ = steady_seconds();
@@ -103,10 +117,14 @@ bool Leader::is_in_touch() {
 void Leader::keep_house() {
   if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) print_line(*news);
   history_.read_new_events([this](const wire::Event& event) { or_warn([&] { hear(event); }); });
+  if (std::exchange(has_told_more_, false)) write_bookmark(job_, history_.bookmark());
 }
 
 void Leader::hear(const wire::Event& event) {
-  if (const auto text = event_line(event)) print_line(*text);
+  if (const auto text = event_line(event)) {
+    print_line(*text);
+    has_told_more_ = true;
+  }
   const std::string& kind = event.event();
   if (kind == "step" && !std::exchange(has_seen_step_, true)) look_within(0);
   attendance_.hear(event, steady_seconds());
@@ -118,7 +136,9 @@ void Leader::hear(const wire::Event& event) {
   if (kind == "released" && event.node() == node_name()) has_node_left_ = true;
   if (kind == "sick") mark_sick(job_, machine_of(event.node()));
   if (kind == "checkpoint") {
+    has_told_more_ = true;  // So that a successor has little to read, though nothing is printed.
     note_checkpoint(submission_, event.took_s());
+    note_progress(submission_, event.step());
     write_submission(job_, submission_);
   }
 }
@@ -145,7 +165,7 @@ void Leader::review(const std::vector<Request>& requests) {
 /// No node has coordinated since the gate was opened, so none holds anything.
 bool Leader::has_waited_in_vain() const {
   return !has_seen_step_ && steady_seconds() > waiting_since_ + kJoinPatience &&
-         term_at_opening_ == newest_term();
+         submission_.term_at_opening == newest_term();
 }
 
 void Leader::give_up(const std::vector<Request>& requests) {
@@ -183,15 +203,14 @@ void Leader::renew() {
   close_gate(job_);
   suspend();
   or_warn([this] { cancel_pending(list_requests(job_)); });
-  next_look_ = 0;
   hand_on();
 }
 
 /// The next core is asked for meanwhile, because this one may not live to see its checkpoint.
 void Leader::hand_on() {
   suspend();
-  if (has_asked_for_next_core_ || steady_seconds() < next_look_ || !is_wanted(job_)) return;
-  next_look_ = steady_seconds() + kSettling;
+  if (has_asked_for_next_core_ || steady_seconds() < next_request_ || !is_wanted(job_)) return;
+  next_request_ = steady_seconds() + kSettling;
   ask_for_next_core(job_, submission_);
   has_asked_for_next_core_ = true;
 }

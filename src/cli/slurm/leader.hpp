@@ -44,6 +44,7 @@ class Leader {
  private:
   static constexpr Seconds kNoTimeLimit = std::numeric_limits<Seconds>::max();
 
+  void catch_up_on_story();
   void keep_house();
   bool is_in_touch();
   void hear(const wire::Event& event);
@@ -69,10 +70,11 @@ class Leader {
   Seconds settled_at_;  ///< Until then the queue may not show what has happened to the nodes.
   Seconds renew_at_ = kNoTimeLimit;  ///< Remembered, since Slurm may not answer by then.
   Seconds next_suspension_ = 0;
+  Seconds next_request_ = 0;  ///< For the next core.
   Seconds next_probe_ = 0;
   std::optional<Seconds> out_of_touch_since_;
-  Seconds waiting_since_;                         ///< For the first superstep.
-  std::optional<std::uint64_t> term_at_opening_;  ///< If this leader opened the gate.
+  Seconds waiting_since_;       ///< For the first superstep.
+  bool has_told_more_ = false;  ///< Of the story, since the bookmark was moved.
   bool has_asked_for_next_core_ = false;
   bool has_seen_step_ = false;
   bool has_node_left_ = false;  ///< This script's own, by the history.

@@ -1,6 +1,7 @@
 #include "cli/slurm/marks.hpp"
 
 #include <chrono>
+#include <fstream>
 
 #include "base/check.hpp"
 
@@ -12,6 +13,7 @@ namespace fs = std::filesystem;
 constexpr const char* kWanted = "slurm/wanted";
 constexpr const char* kSetAside = "slurm/wanted-if-requeued";
 constexpr const char* kGate = "slurm/open";
+constexpr const char* kBookmark = "slurm/told";
 const std::string kSickFolder = "slurm/sick";
 constexpr std::chrono::hours kQuarantine{24};
 
@@ -80,6 +82,26 @@ std::vector<std::string> sick_machines(const Job& job) {
 
 void forget_sick_machines(const Job& job) {
   job.disk->remove(kSickFolder);
+}
+
+std::optional<store::HistoryReader::Bookmark> read_bookmark(const Job& job) {
+  std::ifstream file(job.path / kBookmark);
+  store::HistoryReader::Bookmark bookmark;
+  if (!(file >> bookmark.offset) || !file.ignore() || !std::getline(file, bookmark.segment) ||
+      file.eof())
+    return std::nullopt;
+  return bookmark;
+}
+
+void write_bookmark(const Job& job, const store::HistoryReader::Bookmark& bookmark) {
+  // Over the old one, so that a leader which stops at any moment leaves one or the other.
+  std::fstream file(job.path / kBookmark);
+  if (!file.is_open()) file.open(job.path / kBookmark, std::ios::out);
+  file << bookmark.offset << ' ' << bookmark.segment << '\n';
+}
+
+void forget_bookmark(const Job& job) {
+  job.disk->remove(kBookmark);
 }
 
 }  // namespace bellows::cli::slurm

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/client/job.hpp"
+#include "store/history/history_reader.hpp"
 
-// What a job's batch scripts tell each other, as empty files under JOB/slurm. Each call throws
-// Error if the disk fails.
+// What a job's batch scripts tell each other, mostly as empty files under JOB/slurm. Each call
+// throws Error if the disk fails.
 namespace bellows::cli::slurm {
 
 /// What the user wants: that the job run, from `submit` until `suspend`, `cancel` or an `scancel`
@@ -32,5 +34,11 @@ void close_gate(const Job& job);
 void mark_sick(const Job& job, const std::string& machine);
 std::vector<std::string> sick_machines(const Job& job);
 void forget_sick_machines(const Job& job);
+
+/// How far the leaders have told the job's story. It is no loss if it cannot be read or written, so
+/// those two never throw.
+std::optional<store::HistoryReader::Bookmark> read_bookmark(const Job& job);
+void write_bookmark(const Job& job, const store::HistoryReader::Bookmark& bookmark);
+void forget_bookmark(const Job& job);
 
 }  // namespace bellows::cli::slurm

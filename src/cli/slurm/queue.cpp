@@ -62,8 +62,8 @@ Words without_inherited_settings() {
   return env;
 }
 
-/// The lines that a command prints.
-Words ask(Words command) {
+/// The lines that a command prints. It may fail, if each of them `is_harmless`.
+Words ask(Words command, bool (*is_harmless)(const std::string&) = nullptr) {
   const std::string name = command.front();
   command.front() = find_program(name);
   const std::string line = shell_line(without_inherited_settings()) + shell_line(command) + " 2>&1";
@@ -74,8 +74,10 @@ Words ask(Words command) {
   while (std::fgets(block.data(), block.size(), pipe) != nullptr) output << block.data();
   Words lines;
   for (std::string text; std::getline(output, text);) lines.push_back(text);
-  if (pclose(pipe) != 0) throw Error("{} failed: {}", name, fmt::join(lines, "; "));
-  return lines;
+  if (pclose(pipe) == 0) return lines;
+  if (is_harmless != nullptr && !lines.empty() && std::ranges::all_of(lines, is_harmless))
+    return {};
+  throw Error("{} failed: {}", name, fmt::join(lines, "; "));
 }
 
 // It tells the core from the extras. The batch scripts' output goes there by default, too.
@@ -83,15 +85,21 @@ std::string working_directory(const Job& job, bool is_core) {
   return is_core ? job.path / kLogFolder : job.path / kLogFolder / "extras";
 }
 
+/// sbatch takes any beginning of an option that is its alone.
+bool is_spelling_of(const std::string& option, const std::string& word) {
+  return word.size() > std::strlen("--x") && option.starts_with(word);
+}
+
 /// Takes an option out of those for sbatch, however it is spelt, and gives its last value.
 std::string take_option(Words& options, const std::string& brief, const std::string& full) {
   std::string value;
   Words rest;
   for (auto word = options.begin(); word != options.end(); ++word) {
-    if ((*word == brief || *word == full) && word + 1 != options.end()) {
+    const std::string name = word->substr(0, word->find('='));
+    if ((*word == brief || is_spelling_of(full, *word)) && word + 1 != options.end()) {
       value = *++word;
-    } else if (word->starts_with(full + "=")) {
-      value = word->substr(full.size() + 1);
+    } else if (name != *word && is_spelling_of(full, name)) {
+      value = word->substr(name.size() + 1);
     } else if (word->starts_with(brief)) {
       value = word->substr(brief.size());
     } else {
@@ -102,10 +110,24 @@ std::string take_option(Words& options, const std::string& brief, const std::str
   return value;
 }
 
+std::set<std::string> all_machines() {
+  const Words names = ask({"sinfo", "--all", "--noheader", "--Node", "--format=%N"});
+  return {names.begin(), names.end()};
+}
+
+/// sbatch refuses to exclude what is no machine of its own, such as a node that was added by hand.
+Words sick_machines_of_slurm(const Job& job) {
+  Words sick = job.disk ? sick_machines(job) : Words();
+  if (sick.empty()) return sick;
+  const std::set<std::string> all = all_machines();
+  std::erase_if(sick, [&](const std::string& name) { return !all.contains(name); });
+  return sick;
+}
+
 /// Adds the sick machines to those that the user excludes. For allocations of one machine, a list
 /// of nodes means "these and no others", which sbatch can only be told by excluding the others.
 Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
-  Words excluded = job.disk ? sick_machines(job) : Words();
+  Words excluded = sick_machines_of_slurm(job);
   if (const std::string own = take_option(options, "-x", "--exclude"); !own.empty()) {
     const Words names = ask({"scontrol", "show", "hostnames", own});
     excluded.insert(excluded.end(), names.begin(), names.end());
@@ -113,8 +135,7 @@ Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
   const std::string list = is_one_machine ? take_option(options, "-w", "--nodelist") : "";
   if (!list.empty()) {
     const Words names = ask({"scontrol", "show", "hostnames", list});
-    const Words all = ask({"sinfo", "--all", "--noheader", "--Node", "--format=%N"});
-    std::set<std::string> others(all.begin(), all.end());
+    std::set<std::string> others = all_machines();
     for (const std::string& name : names) others.erase(name);
     excluded.insert(excluded.end(), others.begin(), others.end());
   }
@@ -175,6 +196,10 @@ std::optional<Seconds> parse_time(std::string text) {
   return total;
 }
 
+bool is_a_date(const std::string& text) {
+  return text != "N/A" && text != "None";
+}
+
 Words with(Words command, std::string option) {
   command.push_back(std::move(option));
   return command;
@@ -183,18 +208,19 @@ Words with(Words command, std::string option) {
 void cancel(Words command, const std::vector<Request>& requests) {
   if (requests.empty()) return;
   for (const Request& request : requests) command.push_back(request.id);
-  ask(std::move(command));
+  // One may have ended since it was listed. The others are cancelled all the same.
+  ask(std::move(command), [](const std::string& line) {
+    return line.ends_with("Invalid job id specified") || line.ends_with("completing or completed");
+  });
 }
 
-}  // namespace
-
-std::vector<Request> list_requests(const Job& job) {
+std::vector<Request> list_requests(const Job& job, const std::string& states) {
   const std::string columns =
       "JobArrayID: ,StateCompact: ,PreemptTime: ,NumNodes: ,BatchHost: ,TimeLimit: ,TimeUsed: ,"
       "WorkDir:";
   std::vector<Request> requests;
   for (const std::string& line : ask({"squeue", "--me", "--all", "--array", "--noheader",
-                                      "--states=PD,CF,R,S", "--Format=" + columns})) {
+                                      "--states=" + states, "--Format=" + columns})) {
     std::istringstream fields(line);
     Request request;
     std::string state;
@@ -208,13 +234,65 @@ std::vector<Request> list_requests(const Job& job) {
     request.is_core = directory == working_directory(job, true);
     if (!request.is_core && directory != working_directory(job, false)) continue;
     request.is_pending = state == "PD";
-    request.is_preempted = preempted_at != "N/A" && preempted_at != "None";
+    request.is_preempted = is_a_date(preempted_at);
     request.machines = static_cast<std::uint32_t>(std::strtoul(machines.c_str(), nullptr, 10));
     request.time_limit = parse_time(limit).value_or(std::numeric_limits<Seconds>::max());
     request.time_used = parse_time(used).value_or(0);
     requests.push_back(std::move(request));
   }
   return requests;
+}
+
+}  // namespace
+
+std::vector<Request> list_requests(const Job& job) {
+  return list_requests(job, "PD,CF,R,S");
+}
+
+void refuse_if_queued(const Job& job, const std::vector<Request>& requests) {
+  const auto core = std::ranges::find_if(requests, &Request::is_core);
+  if (core == requests.end()) return;
+  throw Error("{0} is in Slurm already, as job {1}; `bellows suspend {0}` takes it out", job.name,
+              core->id);
+}
+
+void wait_for_last_scripts(const Job& job) {
+  constexpr Seconds kPatience = 60;  // Twice Slurm's usual KillWait.
+  constexpr Seconds kLookGap = 1;
+  const auto are_only_stragglers_left = [&] {
+    return !list_requests(job, "CF,R,S,CG").empty() &&
+           std::ranges::none_of(list_requests(job), &Request::is_core);
+  };
+  if (!are_only_stragglers_left()) return;
+  print_line("waiting for the job's last allocations to end");
+  const Seconds deadline = steady_seconds() + kPatience;
+  while (steady_seconds() < deadline && are_only_stragglers_left()) sleep_for(kLookGap);
+}
+
+bool is_taken_back_for_good(const std::string& id, std::uint64_t restarts) {
+  for (const std::string& line : ask({"squeue", "--noheader", "--states=all", "--jobs=" + id,
+                                      "--Format=JobID: ,PreemptTime: ,RestartCnt: ,Reason:"})) {
+    std::string listed;
+    std::string preempted_at;
+    std::uint64_t restarts_now = 0;
+    std::string reason;
+    std::istringstream(line) >> listed >> preempted_at >> restarts_now >> reason;
+    // One element of an array has the id of the whole, which lists them all.
+    if (listed != id) continue;
+    return restarts_now == restarts && (is_a_date(preempted_at) || reason == "TimeLimit");
+  }
+  return false;
+}
+
+Submission for_later_requests(Submission submission) {
+  for (Words* options : {&submission.core_options, &submission.extra_options}) {
+    take_option(*options, "-d", "--dependency");
+    take_option(*options, "-b", "--begin");
+    std::erase_if(*options, [](const std::string& word) {
+      return word == "-H" || is_spelling_of("--hold", word);
+    });
+  }
+  return submission;
 }
 
 std::string request_core(const Job& job, const Submission& submission, std::uint32_t count,
@@ -268,8 +346,9 @@ void check_submission(const Job& job, const Submission& submission) {
     throw Error("Slurm cannot write its output in {}; choose a path with no % or backslash",
                 job.path.string());
   }
-  // sbatch takes any beginning of an option that is its alone.
-  const auto is_signal = [](const std::string& option) { return option.starts_with("--si"); };
+  const auto is_signal = [](const std::string& option) {
+    return is_spelling_of("--signal", option.substr(0, option.find('=')));
+  };
   if (std::ranges::any_of(submission.core_options, is_signal))
     throw Error("--signal would kill the core's nodes; leave it out, and see --margin");
   ask(with(core_command(job, submission, submission.core), "--test-only"));
@@ -279,15 +358,15 @@ void check_submission(const Job& job, const Submission& submission) {
 }
 
 void cancel_pending(const std::vector<Request>& requests) {
-  cancel({"scancel", "--quiet", "--state=PENDING"}, requests);
+  cancel({"scancel", "--state=PENDING"}, requests);
 }
 
 void cancel_all(const std::vector<Request>& requests) {
-  cancel({"scancel", "--quiet"}, requests);
+  cancel({"scancel"}, requests);
 }
 
 void signal_nodes(const std::vector<Request>& requests) {
-  cancel({"scancel", "--quiet", "--signal=TERM"}, requests);
+  cancel({"scancel", "--signal=TERM"}, requests);
 }
 
 void withdraw(const Job& job) try {

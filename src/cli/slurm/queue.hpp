@@ -28,6 +28,21 @@ struct Request {
 /// to name them.
 std::vector<Request> list_requests(const Job& job);
 
+/// Throws Error if a core runs or waits. It would resume the job, whatever else runs it by then.
+void refuse_if_queued(const Job& job, const std::vector<Request>& requests);
+
+/// The scripts of a core that has ended would take a new one for theirs, and cancel it as they
+/// clear up. It does not wait for ever, since an allocation on a dead machine is slow to end.
+void wait_for_last_scripts(const Job& job);
+
+/// Of an allocation that is ending, and had been requeued so often when it began: whether that is
+/// for a preemption or its time limit, and Slurm will not requeue it.
+bool is_taken_back_for_good(const std::string& id, std::uint64_t restarts);
+
+/// Without the options that only say when the job may begin. A replacement must not wait for them
+/// again, and Slurm refuses a dependency on a job that it has forgotten.
+Submission for_later_requests(Submission submission);
+
 /// Asks for so many machines, none of them sick, to start once all of `after` have ended. Gives
 /// Slurm's id for them.
 std::string request_core(const Job& job, const Submission& submission, std::uint32_t count,

@@ -6,6 +6,11 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::cli::slurm {
+namespace {
+
+constexpr std::uint32_t kMostInVain = 3;
+
+}  // namespace
 
 Seconds margin_before(Seconds time_limit, const Submission& submission) {
   // A checkpoint that is under way may have to end before the last one can begin.
@@ -23,8 +28,13 @@ void note_checkpoint(Submission& submission, Seconds took) {
   submission.checkpoint_s = std::max(took, kMemory * submission.checkpoint_s);
 }
 
+// The margin stays long, since it may still be too short for a last checkpoint.
+void note_progress(Submission& submission, Step checkpoint) {
+  if (checkpoint > submission.resumed_from)
+    submission.renewals_in_vain = std::min(submission.renewals_in_vain, kMostInVain - 1);
+}
+
 bool is_getting_anywhere(const Submission& submission) {
-  constexpr std::uint32_t kMostInVain = 3;
   return submission.renewals_in_vain < kMostInVain;
 }
 

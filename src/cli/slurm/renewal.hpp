@@ -14,6 +14,9 @@ Seconds margin_before(Seconds time_limit, const Submission& submission);
 
 void note_checkpoint(Submission& submission, Seconds took);
 
+/// A core that has written a newer checkpoint has not run in vain, however it ends.
+void note_progress(Submission& submission, Step checkpoint);
+
 /// False once several cores in a row have left the job no further than they found it.
 bool is_getting_anywhere(const Submission& submission);
 

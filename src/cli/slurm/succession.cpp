@@ -40,8 +40,9 @@ bool provide_next_core(const Job& job, const wire::JobStatus& last, bool is_rene
 }  // namespace
 
 void ask_for_next_core(const Job& job, Submission& submission) {
-  const std::vector<Request> requests = list_requests(job);
+  std::vector<Request> requests = other_requests(job);
   if (std::ranges::any_of(requests, is_waiting_core) || !is_wanted(job)) return;
+  requests.push_back({.id = allocation_id()});  // Which is not listed once Slurm is ending it.
   const std::string id = request_core(job, submission, submission.core, requests);
   ++submission.renewals_in_vain;  // Until the checkpoint shows otherwise.
   or_warn([&] { write_submission(job, submission); });

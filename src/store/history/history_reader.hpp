@@ -42,6 +42,17 @@ class HistoryReader {
   /// Passes over all that read_new() would give now. It reads only the history's end.
   void skip_to_end();
 
+  /// Lets another reader go on from where this one is.
+  struct Bookmark {
+    std::string segment;
+    std::uint64_t offset = 0;
+  };
+  Bookmark bookmark() const { return {segment_, offset_}; }
+  void go_to(const Bookmark& bookmark) {
+    segment_ = bookmark.segment;
+    offset_ = bookmark.offset;
+  }
+
  private:
   Disk* job_;
   Extent extent_;

@@ -31,6 +31,15 @@ TEST(Renewal, ACoreThatEndedWithoutACheckpointLeavesTheNextMoreTime) {
   EXPECT_FALSE(is_worth_renewing(submission));
 }
 
+TEST(Renewal, ACoreWithAPeriodicCheckpointHasNotRunInVain) {
+  Submission submission{.resumed_from = 100, .renewals_in_vain = 3};
+  note_progress(submission, 100);
+  EXPECT_FALSE(is_worth_renewing(submission));
+  note_progress(submission, 101);
+  EXPECT_TRUE(is_worth_renewing(submission));
+  EXPECT_EQ(margin_before(kDay, submission), 600);
+}
+
 TEST(Renewal, OnlyASuspensionThatNobodyMustSeeToGoesOnByItself) {
   wire::JobStatus last;
   last.set_state(wire::SUSPENDED);
