@@ -1,5 +1,6 @@
 #include "base/fiber.hpp"
 
+#include <cxxabi.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <ucontext.h>
@@ -26,6 +27,16 @@ constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
 struct Abandoned {};
 
 thread_local Fiber* entering = nullptr;
+
+/// The exceptions that a thread is in the middle of, as the Itanium C++ ABI lays them out.
+struct Exceptions {
+  void* caught = nullptr;
+  unsigned int uncaught = 0;
+};
+
+Exceptions& exceptions_of_thread() {
+  return *reinterpret_cast<Exceptions*>(abi::__cxa_get_globals());
+}
 
 }  // namespace
 
@@ -63,7 +74,15 @@ struct Fiber::Machine {
     munmap(stack - kGuardBytes, kGuardBytes + size);
   }
 
+  /// A body may pause inside a `catch`. If it shared the thread's list of exceptions, the next
+  /// handler to end would destroy the wrong one.
   void go_in() {
+    std::swap(exceptions, exceptions_of_thread());
+    switch_in();
+    std::swap(exceptions, exceptions_of_thread());
+  }
+
+  void switch_in() {
 #ifdef __SANITIZE_THREAD__
     tsan_outside = __tsan_get_current_fiber();
     __tsan_switch_to_fiber(tsan_inside, 0);
@@ -106,6 +125,7 @@ struct Fiber::Machine {
 
   const std::size_t size = stack_bytes();
   std::byte* stack = nullptr;
+  Exceptions exceptions;  ///< Of whichever side is not running.
   ucontext_t inside{};
   ucontext_t outside{};
 #ifdef __SANITIZE_THREAD__
