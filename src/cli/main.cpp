@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <string_view>
 
@@ -20,8 +23,17 @@ namespace {
 
 [[gnu::section(".preinit_array"), gnu::used]] const auto kFirstOfAll = &hold_signals_for_node;
 
+/// Or a file of the job's would get the number of one that is closed, and be printed into. To write
+/// to them still fails.
+void occupy_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDONLY);
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
+  occupy_standard_descriptors();
   return bellows::cli::run_command_line(argc, argv);
 }

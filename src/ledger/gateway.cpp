@@ -40,6 +40,16 @@ std::string raft_term(const nlohmann::json& answer) {
   return answer.contains(term) ? answer.at(term).dump() : "";
 }
 
+/// How many it has got through. Each takes a round trip, and so has a patience of its own.
+int stages_of_connecting(CURL* curl) {
+  int done = 0;
+  for (const CURLINFO stage : {CURLINFO_CONNECT_TIME_T, CURLINFO_APPCONNECT_TIME_T}) {
+    curl_off_t at = 0;
+    if (curl_easy_getinfo(curl, stage, &at) == CURLE_OK && at > 0) ++done;
+  }
+  return done;
+}
+
 CURL* make_curl() {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   BELLOWS_CHECK(started == CURLE_OK);
@@ -166,7 +176,10 @@ CURLcode Gateway::perform(bool may_wait_for_disk) {
   if (curl_multi_add_handle(transfers, curl_.get()) != CURLM_OK) return CURLE_OUT_OF_MEMORY;
   Seconds give_up = steady_seconds() + kPatience;
   int running = 0;
+  int stages = 0;
   while (curl_multi_perform(transfers, &running) == CURLM_OK && running > 0) {
+    if (const int done = stages_of_connecting(curl_.get()); std::exchange(stages, done) < done)
+      give_up = steady_seconds() + kPatience;
     if (steady_seconds() >= give_up) {
       if (!may_wait_for_disk || !is_only_slow()) break;
       give_up = steady_seconds() + kPatience;

@@ -110,6 +110,8 @@ std::vector<std::string> etcd_command(const std::string& program, const Member& 
       "--auto-compaction-mode=revision",
       "--auto-compaction-retention=16",
       "--snapshot-count=1000",
+      // With its usual quota, which is much the same, etcd maps 10 GB and fails under `ulimit -v`.
+      "--quota-backend-bytes=2000000000",
       "--logger=zap",
       "--log-level=error",
   };

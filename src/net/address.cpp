@@ -1,6 +1,7 @@
 #include "net/address.hpp"
 
 #include <ifaddrs.h>
+#include <net/if.h>
 #include <netinet/in.h>
 
 #include <asio/io_context.hpp>
@@ -15,12 +16,13 @@
 namespace bellows::net {
 namespace {
 
-std::optional<asio::ip::address> interface_address(const std::string& name) {
+template <class Predicate>
+std::optional<asio::ip::address> find_interface(Predicate is_wanted) {
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) return std::nullopt;
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
   for (const ifaddrs* at = first; at != nullptr; at = at->ifa_next) {
-    if (name != at->ifa_name || at->ifa_addr == nullptr || at->ifa_addr->sa_family != AF_INET) {
+    if (!is_wanted(*at) || at->ifa_addr == nullptr || at->ifa_addr->sa_family != AF_INET) {
       continue;
     }
     sockaddr_in found{};
@@ -28,6 +30,15 @@ std::optional<asio::ip::address> interface_address(const std::string& name) {
     return asio::ip::address_v4(ntohl(found.sin_addr.s_addr));
   }
   return std::nullopt;
+}
+
+/// Debian's /etc/hosts gives a machine's own name an address that no other machine can call.
+asio::ip::address reachable(const asio::ip::address& resolved) {
+  if (resolved != asio::ip::make_address("127.0.1.1")) return resolved;
+  const auto leads_out = [](const ifaddrs& one) {
+    return (one.ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) == IFF_RUNNING;
+  };
+  return find_interface(leads_out).value_or(resolved);
 }
 
 asio::ip::address resolve(const std::string& host) {
@@ -40,7 +51,7 @@ asio::ip::address resolve(const std::string& host) {
                 host);
   }
   for (const auto& entry : found) {
-    if (entry.endpoint().address().is_v4()) return entry.endpoint().address();
+    if (entry.endpoint().address().is_v4()) return reachable(entry.endpoint().address());
   }
   return found.begin()->endpoint().address();
 }
@@ -52,7 +63,8 @@ asio::ip::address local_address(const std::string& host) {
   asio::error_code error;
   const asio::ip::address literal = asio::ip::make_address(host, error);
   if (!error) return literal.is_unspecified() ? resolve(asio::ip::host_name()) : literal;
-  if (const auto address = interface_address(host)) return *address;
+  const auto is_named = [&](const ifaddrs& one) { return host == one.ifa_name; };
+  if (const auto address = find_interface(is_named)) return *address;
   return resolve(host);
 }
 

@@ -9,7 +9,7 @@ import socket
 import subprocess
 
 import pytest
-from harness import Job, Process, program, wait_until
+from harness import BIN, Job, Process, program, wait_until
 
 ENDLESS = program("recipe", 10**9)
 
@@ -85,3 +85,25 @@ def test_a_node_is_added_from_outside_the_pid_namespace_of_run(job):
         job.events.wait("step")
         (added,) = job.add(1)
         job.events.wait("joined", node=added, timeout=60)
+
+
+@pytest.mark.parametrize("verb", ["checkpoint", "export"])
+def test_a_command_says_that_it_waits_for_the_job_to_start(job, verb):
+    job.create(2, ENDLESS)
+    job.ledger()
+    job.node("a")
+    job.events.wait("joined")
+    command = job.spawn(verb, *([job.folder / "out.h5"] if verb == "export" else []))
+    wait_until(lambda: "has not started" in command.stderr, "it to say so")
+    job.node("b")
+    assert command.wait() == 0
+
+
+@pytest.mark.parametrize("shell", ["exec <&- >&- 2>&-", "exec 2>&-", "ulimit -v 8000000"])
+def test_a_job_runs_with_what_a_job_script_may_take_away(job, shell):
+    if "ulimit" in shell and BIN.parent.name != "build":
+        pytest.skip("a sanitizer reserves terabytes")
+    launcher = ("bash", "-c", f'{shell}; exec "$@"', "-")
+    run = job.spawn("run", "--", *program("recipe", 5), nodes=1, threads=1, launcher=launcher)
+    assert run.wait() == 0, run.stderr
+    assert job.status()["state"] == "finished"

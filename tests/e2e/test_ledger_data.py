@@ -6,6 +6,8 @@ import json
 import os
 import socket
 import subprocess
+import threading
+import time
 import urllib.request
 
 import pytest
@@ -179,3 +181,34 @@ def test_a_sites_etcd_is_left_as_it_was(running, site_etcd, assert_exact, end):
             job.command(verb)
     job.runner.wait()
     assert not keys_in(site_etcd) and not (job.path / "ledger").exists()
+
+
+def pass_on_late(source, sink, delay):
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 16):
+            time.sleep(delay)
+            with contextlib.suppress(BlockingIOError):
+                data += source.recv(1 << 16, socket.MSG_DONTWAIT)  # The rest of that flight.
+            sink.sendall(data)
+
+
+def serve_from_afar(server, port, delay):
+    with contextlib.suppress(OSError):
+        while True:
+            ends = server.accept()[0], socket.create_connection(("127.0.0.1", port))
+            for pair in ends, ends[::-1]:
+                threading.Thread(target=pass_on_late, args=(*pair, delay), daemon=True).start()
+
+
+def test_a_ledger_is_reached_over_a_round_trip_of_most_of_a_second(job):
+    job.create(1, GAUNTLET.command())
+    job.ledger()
+    listing = job.path / "ledger" / "first.json"
+    member = json.loads(listing.read_text())
+    host, _, port = member["client_url"].rpartition(":")
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=serve_from_afar, args=(server, int(port), 0.4), daemon=True).start()
+        member["client_url"] = f"{host}:{server.getsockname()[1]}"
+        listing.write_text(json.dumps(member))
+        job.node("far")
+        job.events.wait("joined")

@@ -299,5 +299,17 @@ TEST_P(Checkpoints, TheyEndWhateverNodesComeAndGo) {
   }
 }
 
+TEST_P(Checkpoints, NoSaveIsCalledLateWhileTheLastCheckpointIsWritten) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.part_s = 50;
+    scenario.fabric.chunk_scale *= 10;
+  };
+  begin(3);
+  run_for(0.4 * GetParam());
+  cluster().scenario().workload.end_soon();
+  run_until_event("finished");
+  EXPECT_THAT(warnings(), ::testing::Not(Contains(HasSubstr("a save is late"))));
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -6,6 +6,8 @@
 namespace bellows::sim {
 namespace {
 
+using ::testing::Contains;
+using ::testing::HasSubstr;
 using ::testing::SizeIs;
 
 struct Joiners : Script {
@@ -80,6 +82,19 @@ TEST_P(Joiners, ANodeThatCannotReadTheJobGivesUp) {
   EXPECT_EQ(machine(2).process, nullptr);
 }
 
+TEST_P(Joiners, AJobThatDoesNotFitOnThoseWhoHaveComeSaysSo) {
+  begin(4);
+  suspend();
+  run_until([&] { return cluster().alive().empty(); });
+  const auto memory = std::exchange(cluster().scenario().memory_bytes, 1);
+  start(0);
+  run_for(40);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("waits for nodes: it has 1 of 4")));
+  node(0).crash();
+  cluster().scenario().memory_bytes = memory;
+  for (int number = 0; number < 4; ++number) start(number);
+}
+
 TEST_P(Joiners, ANodeWaitsForALedgerForAsLongAsItTakes) {
   begin(2);
   suspend();
@@ -88,6 +103,18 @@ TEST_P(Joiners, ANodeWaitsForALedgerForAsLongAsItTakes) {
   start(0);
   run_for(270);
   run_until_event("step");
+}
+
+struct JoinersExpectedToFail : Joiners {};
+INSTANTIATE_TEST_SUITE_P(Seeds, JoinersExpectedToFail, ::testing::Values(1));
+
+TEST_P(JoinersExpectedToFail, ANodeThatIsTooSickToJoinIsNamed) {
+  expect_to_fail("a-node-too-sick-to-join-is-not-named.md", "not named");
+  begin(2, 1);
+  machine(2).mount.hangs_until_healed = machine(2).mount.hangs_history = true;
+  start(2);
+  run_for(125);
+  require(!events("sick").empty() || !events("refused").empty(), "the node was not named");
 }
 
 }  // namespace

@@ -50,6 +50,7 @@ std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
   request.set_id(new_request_id());
   // A checkpoint is answered only when it is durable, however long that takes.
   const Seconds timeout = request.has_checkpoint() ? recovery_patience() : 3 * kAskTimeout;
+  if (request.has_checkpoint()) tell_if_starting();
   Seconds heard_at = steady_seconds();
   while (!job_.final_status()) {
     if (auto reply = address(request) ? find_and_ask(request, timeout) : std::nullopt) {
@@ -61,6 +62,14 @@ std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
     sleep_for(kRetryGap);
   }
   return std::nullopt;
+}
+
+void CoordinatorClient::tell_if_starting() {
+  const auto status = glance();
+  if (!status || status->state() != wire::STARTING) return;
+  fmt::print(stderr,
+             "bellows: waiting, since the job has not started: {} of {} nodes have joined\n",
+             status->nodes_size(), job_.settings.nodes());
 }
 
 std::optional<wire::Reply> CoordinatorClient::follow_up(const wire::Reply& release) {

@@ -257,9 +257,21 @@ void Recovery::start_when_enough_have_joined() {
   const bool may_resume = (has_run || have_all_come) &&
                           office_.context.job_time() > last_arrival + tuning::kArrivalsSettle &&
                           plan::fits(survey_.situation().problem);
-  if (staying < office_.context.settings().nodes() && !may_resume) return;
+  if (staying < office_.context.settings().nodes() && !may_resume) {
+    if (office_.context.job_time() > last_arrival + tuning::kGivesWay)
+      say_that_it_waits(staying, has_run);
+    return;
+  }
+  office_.late.clear();
   begin("the job is starting");
   enlist_everyone();
+}
+
+void Recovery::say_that_it_waits(std::uint32_t nodes, bool has_run) {
+  office_.late = {fmt::format(
+      "the job waits for nodes: it has {} of {}{}; start more, or suspend it", nodes,
+      office_.context.settings().nodes(), has_run ? ", and does not fit on those" : "")};
+  office_.chronicle.remind("waits for nodes", office_.late.front());
 }
 
 /// Returns whether there was anyone to enlist.

@@ -74,6 +74,7 @@ class Recovery {
   bool should_write_first(const wire::Restore& restore) const;
   bool is_about_to_hand_over() const;
   void start_when_enough_have_joined();
+  void say_that_it_waits(std::uint32_t nodes, bool has_run);
   bool enlist_everyone();
   void check_restore();
   bool knows_the_last_save();

@@ -51,6 +51,8 @@ std::string Lateness::late_save() {
   }
   if (order.save().replicate() && order.save().step() != kept_step_)
     save_awaited_since_ = std::min(save_awaited_since_, now);
+  // It gives way to the last checkpoint, and nobody waits for it any more.
+  if (office_.is_ending()) save_awaited_since_ = kNever;
   // A save is meant to wait behind the tiles that are moving, but not for ever.
   const bool is_moving = !office_.draft().resizes().empty() || !office_.has_switched();
   has_met_resize_ = save_awaited_since_ != kNever && (has_met_resize_ || is_moving);
