@@ -184,6 +184,15 @@ def test_scancel_of_the_core_suspends_the_job_for_good(job, slurm):
     assert status["state"] == "suspended" and status["checkpoint_step"] >= step
 
 
+def test_scancel_holds_though_the_leader_was_just_looking(job, slurm, before, tmp_path):
+    is_first_look = f"[ -e {job.path}/slurm/open ] && mkdir {tmp_path}/looked 2>/dev/null"
+    before("squeue", f"if {is_first_look}; then trap '' TERM; scancel --me; fi")
+    submit(job, extras=0)
+    wait_until((tmp_path / "looked").exists, "the leader to look at the queue")
+    wait_for_empty_queue(slurm)
+    assert "asked Slurm for" not in story_of(job)
+
+
 def test_a_core_that_slurm_requeues_goes_on(job, slurm):
     submit(job, "--together", extras=0)
     job.wait_steady(2)

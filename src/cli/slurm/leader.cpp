@@ -63,7 +63,7 @@ void Leader::gather() {
       std::min<std::size_t>(sick_machines(job_).size(), std::max(1U, submission_.core / 20));
   if (!is_wanted(job_)) return;  // Slurm may have taken long to answer.
   if (running_core(requests) + excused < submission_.core) {
-    if (steady_seconds() > settled_at_) top_up_core(job_, submission_, requests);
+    if (steady_seconds() > settled_at_) replace_core(requests);
     return;
   }
   submission_.term_at_opening = newest_term();
@@ -156,10 +156,22 @@ void Leader::review(const std::vector<Request>& requests) {
   if (steady_seconds() < settled_at_) return look_within(settled_at_ - steady_seconds());
   if (std::ranges::any_of(requests, &Request::is_preempted)) look_within(kSettling);
   if (has_waited_in_vain()) return give_up(requests);
-  or_warn([&] { top_up_core(job_, submission_, requests); });
+  or_warn([&] { replace_core(requests); });
   or_warn([&] { drop_idle_machines(requests); });
   // Sooner, extras would only wait for the core, and leave the job to start on nodes that may go.
   if (has_seen_step_) top_up_extras(job_, submission_, requests);
+}
+
+/// If all of it is gone, that may be the user's `scancel`, which its scripts are about to notice.
+void Leader::replace_core(const std::vector<Request>& requests) {
+  if (std::ranges::any_of(requests, &Request::is_core)) {
+    core_gone_since_.reset();
+  } else {
+    if (!core_gone_since_) core_gone_since_ = steady_seconds();
+    if (steady_seconds() < *core_gone_since_ + kSettling) return look_within(kSettling);
+  }
+  top_up_core(job_, submission_, requests);
+  core_gone_since_.reset();
 }
 
 /// No node has coordinated since the gate was opened, so none holds anything.

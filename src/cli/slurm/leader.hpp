@@ -49,6 +49,7 @@ class Leader {
   bool is_in_touch();
   void hear(const wire::Event& event);
   void review(const std::vector<Request>& requests);
+  void replace_core(const std::vector<Request>& requests);
   std::uint64_t newest_term() const;
   bool has_waited_in_vain() const;
   void give_up(const std::vector<Request>& requests);
@@ -73,6 +74,7 @@ class Leader {
   Seconds next_request_ = 0;  ///< For the next core.
   Seconds next_probe_ = 0;
   std::optional<Seconds> out_of_touch_since_;
+  std::optional<Seconds> core_gone_since_;
   Seconds waiting_since_;       ///< For the first superstep.
   bool has_told_more_ = false;  ///< Of the story, since the bookmark was moved.
   bool has_asked_for_next_core_ = false;
