@@ -30,7 +30,7 @@ pick, so there are two versions, plain and AVX2.
 
 Zeroing buffers is not enough: assigning a struct may copy the padding of a temporary on the stack. So
 after each kernel the runtime clears the padding of the fields and lists that changed, and of the globals,
-with `__builtin_clear_padding`. Fields of plain numbers pay nothing. Only g++ has this builtin.
+with `__builtin_clear_padding`. Fields of plain numbers pay nothing. Only g++ has this builtin: for clang++, see [its page](bugs/clang-hashed-a-byte-of-the-stack.md).
 
 ## Sums
 

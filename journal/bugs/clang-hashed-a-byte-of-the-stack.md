@@ -4,9 +4,10 @@
 
 **Cause.** An empty struct is one byte of padding, and only g++ can be asked to clear padding.
 
-**Fix.** An empty type's byte is zeroed with any compiler. clang++ is asked which bytes of a constant are themselves constant, and the others are zeroed.
+**Fix.** An empty type's byte is zeroed with any compiler. Under clang++ a mask of each type's values is worked out once, member by member, and the rest is zeroed.
+A bit-field's bits are found by setting one at a time. From version 15 on, clang++ lists the members of any class or union. Version 14 can take apart only a plain struct of up to 16 members,
+or tell which bytes of a constant are constant. A type that yields to neither, and may have padding, does not compile, with a message that names the cure.
 
-**Still open.** clang++ cannot make that constant of a type with a bit-field, a union, a pointer or a `std::complex` in it, or of hundreds of kilobytes. Such a type's padding stays as it is.
-Refusing all of them would refuse those that have none.
+**Test.** `Padding.AnEmptyTypeIsZeroWithAnyCompiler`, and `test_padding_is_cleared_under_clang` in `tests/e2e/test_one_computation.py`.
 
-**Test.** `Padding.AnEmptyTypeIsZeroWithAnyCompiler`, and `test_padding_is_cleared_under_clang` in `tests/e2e/test_one_computation.py`, whose case `bits` is expected to fail.
+**Cost.** clang++ 14 refuses a few types that may have no padding at all, such as a class with private members of `std::complex`.

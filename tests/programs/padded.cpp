@@ -2,6 +2,7 @@
 // padding has been cleared.
 
 #include <array>
+#include <complex>
 #include <cstdio>
 
 #include "bellows/detail/bytes.hpp"
@@ -25,9 +26,32 @@ struct WithBits {
   double value;
 };
 
+struct Mixed {
+  char kind;
+  std::complex<float> wave;
+  const char* name;
+  enum class Side : unsigned { kLeft, kRight } side : 2;
+  bool flag : 1;
+};
+
+union Either {
+  float real;
+  int whole;
+};
+
+struct Huge {
+  Plain many[100'000];
+  Either last;
+};
+
+class Hidden : Plain {
+  [[maybe_unused]] short rest_ = 0;
+  [[maybe_unused]] double value_ = 0;
+};
+
 template <class T>
 void show(const char* name) {
-  alignas(T) std::array<std::byte, 2 * sizeof(T)> bytes;
+  alignas(T) static std::array<std::byte, 2 * sizeof(T)> bytes;
   bytes.fill(std::byte{0xff});
   bellows::detail::clear_padding<T>(bytes.data(), 2);
   std::printf("%s ", name);
@@ -41,4 +65,7 @@ int main() {
   show<Plain>("plain");
   show<Nested>("nested");
   show<WithBits>("bits");
+  show<Mixed>("mixed");
+  show<Huge>("huge");
+  show<Hidden>("hidden");
 }

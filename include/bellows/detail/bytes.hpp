@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstring>
 #include <string>
@@ -9,42 +8,9 @@
 
 #include "bellows/detail/cell_type.hpp"
 #include "bellows/detail/definition.hpp"
+#include "bellows/detail/padding.hpp"
 
 namespace bellows::detail {
-
-#if !__has_builtin(__builtin_clear_padding)
-/// All ones for each byte that is not padding: a constant's padding is no constant. This is not one
-/// itself if T is huge, or has a union, a bit-field, a pointer or a complex number in it.
-template <class T>
-constexpr std::array<std::byte, sizeof(T)> value_mask() {
-  using Raw = std::array<unsigned char, sizeof(T)>;
-  const Raw raw = __builtin_bit_cast(Raw, __builtin_bit_cast(T, Raw{}));
-  std::array<std::byte, sizeof(T)> mask{};
-  for (std::size_t i = 0; i < sizeof(T); ++i) {
-    if (__builtin_constant_p(raw[i] + 0)) mask[i] = std::byte{0xff};
-  }
-  return mask;
-}
-#endif
-
-/// Padding holds whatever the stack did, which would make equal states hash differently. An empty
-/// type, such as NoGlobals, is nothing else.
-template <class T>
-void clear_padding([[maybe_unused]] std::byte* elements, [[maybe_unused]] std::size_t count) {
-  if constexpr (std::is_empty_v<T>) std::memset(elements, 0, count * sizeof(T));
-#if __has_builtin(__builtin_clear_padding)
-  for (std::size_t i = 0; i < count; ++i) {
-    __builtin_clear_padding(reinterpret_cast<T*>(elements) + i);
-  }
-#else
-  if constexpr (requires { typename std::bool_constant<!value_mask<T>().empty()>; }) {
-    static constexpr auto kMask = value_mask<T>();
-    for (std::size_t i = 0; i < count; ++i, elements += sizeof(T)) {
-      for (std::size_t at = 0; at < sizeof(T); ++at) elements[at] &= kMask[at];
-    }
-  }
-#endif
-}
 
 template <class T>
 std::string to_bytes(T value) {

@@ -66,29 +66,34 @@ constexpr int member_count() {
   return 0;
 }
 
+template <class T, class Use>
+constexpr auto with_members(const T& whole, const Use& use) {
+  constexpr int kCount = member_count<T>();
+  if constexpr (kCount == 1) { const auto& [a] = whole; return use(a); }
+  if constexpr (kCount == 2) { const auto& [a,b] = whole; return use(a,b); }
+  if constexpr (kCount == 3) { const auto& [a,b,c] = whole; return use(a,b,c); }
+  if constexpr (kCount == 4) { const auto& [a,b,c,d] = whole; return use(a,b,c,d); }
+  if constexpr (kCount == 5) { const auto& [a,b,c,d,e] = whole; return use(a,b,c,d,e); }
+  if constexpr (kCount == 6) { const auto& [a,b,c,d,e,f] = whole; return use(a,b,c,d,e,f); }
+  if constexpr (kCount == 7) { const auto& [a,b,c,d,e,f,g] = whole; return use(a,b,c,d,e,f,g); }
+  if constexpr (kCount == 8) { const auto& [a,b,c,d,e,f,g,h] = whole; return use(a,b,c,d,e,f,g,h); }
+  if constexpr (kCount == 9) { const auto& [a,b,c,d,e,f,g,h,i] = whole; return use(a,b,c,d,e,f,g,h,i); }
+  if constexpr (kCount == 10) { const auto& [a,b,c,d,e,f,g,h,i,j] = whole; return use(a,b,c,d,e,f,g,h,i,j); }
+  if constexpr (kCount == 11) { const auto& [a,b,c,d,e,f,g,h,i,j,k] = whole; return use(a,b,c,d,e,f,g,h,i,j,k); }
+  if constexpr (kCount == 12) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l] = whole; return use(a,b,c,d,e,f,g,h,i,j,k,l); }
+  if constexpr (kCount == 13) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m] = whole; return use(a,b,c,d,e,f,g,h,i,j,k,l,m); }
+  if constexpr (kCount == 14) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n] = whole; return use(a,b,c,d,e,f,g,h,i,j,k,l,m,n); }
+  if constexpr (kCount == 15) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o] = whole; return use(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o); }
+  if constexpr (kCount == 16) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p] = whole; return use(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p); }
+}
+// clang-format on
+
 /// A tuple of pointers to the members. A bit-field gives one that points elsewhere.
 template <class T>
 constexpr auto members_of(const T& whole) {
-  constexpr int kCount = member_count<T>();
-  const auto point = [](const auto&... member) { return std::tuple(std::addressof(member)...); };
-  if constexpr (kCount == 1) { const auto& [a] = whole; return point(a); }
-  if constexpr (kCount == 2) { const auto& [a,b] = whole; return point(a,b); }
-  if constexpr (kCount == 3) { const auto& [a,b,c] = whole; return point(a,b,c); }
-  if constexpr (kCount == 4) { const auto& [a,b,c,d] = whole; return point(a,b,c,d); }
-  if constexpr (kCount == 5) { const auto& [a,b,c,d,e] = whole; return point(a,b,c,d,e); }
-  if constexpr (kCount == 6) { const auto& [a,b,c,d,e,f] = whole; return point(a,b,c,d,e,f); }
-  if constexpr (kCount == 7) { const auto& [a,b,c,d,e,f,g] = whole; return point(a,b,c,d,e,f,g); }
-  if constexpr (kCount == 8) { const auto& [a,b,c,d,e,f,g,h] = whole; return point(a,b,c,d,e,f,g,h); }
-  if constexpr (kCount == 9) { const auto& [a,b,c,d,e,f,g,h,i] = whole; return point(a,b,c,d,e,f,g,h,i); }
-  if constexpr (kCount == 10) { const auto& [a,b,c,d,e,f,g,h,i,j] = whole; return point(a,b,c,d,e,f,g,h,i,j); }
-  if constexpr (kCount == 11) { const auto& [a,b,c,d,e,f,g,h,i,j,k] = whole; return point(a,b,c,d,e,f,g,h,i,j,k); }
-  if constexpr (kCount == 12) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l] = whole; return point(a,b,c,d,e,f,g,h,i,j,k,l); }
-  if constexpr (kCount == 13) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m] = whole; return point(a,b,c,d,e,f,g,h,i,j,k,l,m); }
-  if constexpr (kCount == 14) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n] = whole; return point(a,b,c,d,e,f,g,h,i,j,k,l,m,n); }
-  if constexpr (kCount == 15) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o] = whole; return point(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o); }
-  if constexpr (kCount == 16) { const auto& [a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p] = whole; return point(a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p); }
+  return with_members(whole,
+                      [](const auto&... member) { return std::tuple(std::addressof(member)...); });
 }
-// clang-format on
 
 template <class T>
 struct Specimen {
