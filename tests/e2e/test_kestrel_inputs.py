@@ -106,16 +106,23 @@ def test_a_bad_file_is_refused_before_there_is_a_job(job, tmp_path, case):
     assert not (job.path / "settings.json").exists()
 
 
-@still_open("a-cut-segy-file-passed.md")
-def test_shots_that_are_cut_after_a_trace_are_refused_though_no_header_counts_them(job, tmp_path):
+@pytest.mark.parametrize(
+    "lost", [1, pytest.param(3, marks=still_open("a-cut-segy-file-passed.md"))]
+)
+def test_shots_that_are_cut_are_refused_though_no_header_counts_them(job, tmp_path, lost):
     shots = shots_in(tmp_path / "shots.sgy")
     with segyio.open(shots, "r+", ignore_geometry=True) as file:
         file.bin.update(ntrpr=0)
-    options = "--model", model_in(tmp_path / "model.h5"), "--observed", cut_trace(shots)
+    for _ in range(lost):
+        cut_trace(shots)
+    options = "--model", model_in(tmp_path / "model.h5"), "--observed", shots
     result = job.attempt("create", "--", *program("kestrel", *options), nodes=1)
     if result.returncode == 0:
         pytest.fail("it passed as a smaller survey")
     assert "truncated" in result.stderr
+    with segyio.open(shots, "r+", ignore_geometry=True) as file:
+        file.bin.update(ntrpr=2)
+    job.command("create", "--", *program("kestrel", *options), nodes=1)
 
 
 @pytest.mark.parametrize("noise", [(), ("--noise", 7)])

@@ -26,10 +26,8 @@ SegyFile::SegyFile(std::string path)
   require(segy_traces(file_.get(), &traces_, first_trace_offset_, trace_bytes_) == SEGY_OK &&
               traces_ > 0,
           "is truncated: it does not end with a whole trace");
-  // Many writers give the whole file's count here. Others give a shot's, or none.
-  std::int32_t in_ensemble = 0;
-  segy_get_bfield(binary.data(), SEGY_BIN_TRACES, &in_ensemble);
-  require(traces_ >= in_ensemble,
+  segy_get_bfield(binary.data(), SEGY_BIN_TRACES, &in_ensemble_);
+  require(traces_ >= in_ensemble_,
           "is truncated: it has fewer traces than its binary header gives for one ensemble");
 }
 

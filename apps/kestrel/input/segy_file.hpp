@@ -25,6 +25,8 @@ class SegyFile {
   explicit SegyFile(std::string path);
 
   Index traces() const { return traces_; }
+  /// As the binary header has it: the whole file's count, a shot's, or zero.
+  Index traces_in_ensemble() const { return in_ensemble_; }
   Index samples() const { return samples_; }
   double interval_s() const;
 
@@ -42,6 +44,7 @@ class SegyFile {
   int format_ = 0;
   int samples_ = 0;
   int traces_ = 0;
+  std::int32_t in_ensemble_ = 0;
   long first_trace_offset_ = 0;
   int trace_bytes_ = 0;
 };

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
+#include <optional>
 #include <stdexcept>
 
 #include "input/hdf5_file.hpp"
@@ -53,10 +55,27 @@ double scaled(double value, std::int32_t scalar) {
   return scalar > 0 ? value * scalar : scalar < 0 ? value / -scalar : value;
 }
 
+/// The number of traces in the last shot, if they seem to be only its first: their receivers begin
+/// the list of the shot before, or several shots come before that are all of one greater size.
+std::optional<Index> find_short_last_shot(const std::vector<ShotFile::Geometry>& traces) {
+  std::vector<std::vector<ShotFile::Position>> shots;
+  for (std::size_t n = 0; n < traces.size(); ++n) {
+    if (n == 0 || traces[n].source != traces[n - 1].source) shots.emplace_back();
+    shots.back().push_back(traces[n].receiver);
+  }
+  const std::vector<ShotFile::Position> last = std::move(shots.back());
+  shots.pop_back();
+  if (shots.empty() || last.size() >= shots.back().size()) return std::nullopt;
+  const auto is_as_long = [&](const auto& shot) { return shot.size() == shots.back().size(); };
+  const bool seems_cut = std::equal(last.begin(), last.end(), shots.back().begin()) ||
+                         (shots.size() > 1 && std::ranges::all_of(shots, is_as_long));
+  return seems_cut ? std::optional(std::ssize(last)) : std::nullopt;
+}
+
 /// Depth counts down from an elevation of zero.
 class SegyShots : public ShotFile {
  public:
-  explicit SegyShots(const std::string& path) : file_(path) {}
+  explicit SegyShots(const std::string& path) : path_(path), file_(path) {}
 
   Index samples() const override { return file_.samples(); }
   double interval_s() const override { return file_.interval_s(); }
@@ -76,12 +95,24 @@ class SegyShots : public ShotFile {
           {{across(SEGY_TR_SOURCE_X), across(SEGY_TR_SOURCE_Y), depth},
            {across(SEGY_TR_GROUP_X), across(SEGY_TR_GROUP_Y), -vertical(SEGY_TR_RECV_GROUP_ELEV)}});
     }
+    check_last_shot(result);
     return result;
   }
 
   std::vector<float> read(Index trace) const override { return file_.read(trace, 0, samples()); }
 
  private:
+  void check_last_shot(const std::vector<Geometry>& traces) const {
+    const std::optional<Index> last = find_short_last_shot(traces);
+    const Index declared = file_.traces_in_ensemble();
+    if (!last || declared == *last || declared == file_.traces()) return;
+    throw std::runtime_error(fmt::format(
+        "{0} seems truncated, as its last shot has only {1} traces; if it is whole, give {1} as "
+        "the traces in an ensemble, in its binary header",
+        path_, *last));
+  }
+
+  std::string path_;
   SegyFile file_;
 };
 
