@@ -7,9 +7,13 @@
 **Fix.** Spot checks now look for writes to what is only read, halo included, and for writes beyond the array. Writes to the margin of a field that the phase changes are harmless, and pass.
 And no save reuses a copy unseen: the owner first compares it with the live field. So a write in a single superstep stops the job at the next save, or at the last.
 
-**Still open.** A rare write to the halo alone, or to a field that is changed before the next save, is left to the samples. To see it, every run would have to hash its inputs before and after.
-Check mode finds it. `rare-halo-write` in `tests/e2e/test_slips.py` is expected to fail.
+A halo is in no save, so one that has outlived a superstep is hashed after every kernel that reads it.
 
-**Test.** `SpotChecks.CatchAWriteToWhatIsOnlyRead...`, and `rare-write` in `tests/e2e/test_slips.py`.
+**Still open.** A rare write to a field that a phase changes again before the next save is left to the samples. Every node makes that write alike, so it changes the answer only if a save or a move falls between the field's two changes.
+The cells have no other copy then, and their pages are shared with the halo, so seeing it takes a hash of all inputs before and after every kernel.
+That was tried on a 7-point stencil of 128³ cells: it took 15 to 28% longer, which every correct program would pay. Check mode does it on request.
+
+**Test.** `SpotChecks.CatchAWriteToWhatIsOnlyRead...`, and `rare-write` and `rare-halo-write` in `tests/e2e/test_slips.py`. `rare-write-between-changes` there is expected to fail.
 
 **Cost.** Each save reads and hashes the unchanged fields once, off the compute threads. That was not timed apart; it is one pass over memory, where a changed field is copied, hashed and sent.
+Hashing a constant field's halo added about 1% to that stencil, in tiles of 32³ cells, which is less than the runs differed.

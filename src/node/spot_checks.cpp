@@ -15,12 +15,15 @@
 #include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
+#include "node/draws.hpp"
 #include "node/sampler.hpp"
 
 namespace bellows::node {
 namespace {
 
 using Forbids = grid::Stage::Forbids;
+
+constexpr Step kNoStep = ~Step{0};
 
 constexpr grid::Stage kWide{.guard_cells = 4, .forbids = Forbids::kNoWrites};
 constexpr grid::Stage kWider{.guard_cells = 5, .forbids = Forbids::kNoWrites};
@@ -47,6 +50,9 @@ class SpotChecker {
       : common_(std::move(common)), phase_(std::move(phase)) {}
 
   void run(grid::KernelContext& real) try {
+    if (Step step = real.step;
+        suspect_step_ == step && suspect_step_.compare_exchange_strong(step, kNoStep))
+      check(real);
     if (!sampler_.looks_at(real.step) && !real.is_debut) return run_for_real(real);
     if (const auto reserved = sampler_.reserve(real.tile, real.step,
                                                real.is_debut && is_middle(real.box), clock_())) {
@@ -85,12 +91,23 @@ class SpotChecker {
   /// is found all the same. One that a comparison swallows is found only by a rehearsal.
   void run_for_real(grid::KernelContext& real) {
     constexpr std::uint64_t kOneIn = 64;
-    if (!tripwire_.run(real)) return;
+    const std::uint64_t draws = own_draws();
+    const bool has_tripped = tripwire_.run(real);
+    if (own_draws() != draws && std::has_single_bit(++runs_with_draws_)) follow_up_draws(real);
+    if (!has_tripped) return;
     const std::uint64_t trips = ++trips_;
     if (trips < kOneIn || trips % kOneIn == 0) tripwire_.inspect(real);
-    const bool has_its_input =
-        std::ranges::count(phase_.uses, grid::Access::kUpdate, &grid::FieldUse::access) == 0;
-    if (has_its_input && std::has_single_bit(trips)) check(real);
+    if (keeps_its_input() && std::has_single_bit(trips)) check(real);
+  }
+
+  /// The results need not depend on what was drawn. If the input is gone, the next tile must tell.
+  void follow_up_draws(grid::KernelContext& real) {
+    if (keeps_its_input()) return check(real);
+    suspect_step_ = real.step;
+  }
+
+  bool keeps_its_input() const {
+    return std::ranges::count(phase_.uses, grid::Access::kUpdate, &grid::FieldUse::access) == 0;
   }
 
   Outcome rehearse(grid::KernelContext& real, const grid::Poison& poison,
@@ -205,6 +222,8 @@ class SpotChecker {
   Sampler sampler_;
   std::atomic<std::size_t> later_checks_ = 0;
   std::atomic<std::uint64_t> trips_ = 0;
+  std::atomic<std::uint64_t> runs_with_draws_ = 0;
+  std::atomic<Step> suspect_step_ = kNoStep;
   std::mutex precedent_mutex_;
   Precedent precedent_;
 };

@@ -45,6 +45,7 @@ def test_a_slip_that_is_caught_in_a_shadow_stops_the_job(job):
     [
         ("rare-corner", "corner of 'u'"),
         ("rare-write", "writes what it only reads"),
+        ("rare-halo-write", "only reads, in the halo"),
         ("random", "impure"),
     ],
 )
@@ -82,10 +83,14 @@ def test_check_mode_finds_state_that_the_loop_keeps(slip):
     "slip",
     [
         pytest.param("rare-label", marks=still_open("a-rare-read-beyond-the-halo.md")),
-        pytest.param("rare-random", marks=still_open("an-impure-kernel-finished.md")),
+        pytest.param("rare-static", marks=still_open("an-impure-kernel-finished.md")),
         pytest.param(
-            "rare-halo-write", marks=still_open("a-kernel-wrote-a-field-that-it-only-reads.md")
+            "rare-write-between-changes",
+            marks=still_open("a-kernel-wrote-a-field-that-it-only-reads.md"),
         ),
+        "rare-random",
+        "rare-noise",
+        "rare-halo-write",
     ],
 )
 def test_a_slip_that_no_sample_meets_stops_the_run(slip):

@@ -1,6 +1,7 @@
 // Diffusion with one of the slips that users make, named by the first argument. The second is the
 // number of supersteps.
 
+#include <atomic>
 #include <bellows/bellows.hpp>
 #include <chrono>
 #include <cstdlib>
@@ -51,17 +52,26 @@ int main(int argc, char** argv) {
     if (slip == "rare-halo-write" && is_rare_step) const_cast<int&>(kinds(x - 1, y)) = 7;
     if (slip == "random" || (slip == "rare-random" && is_rare_step))
       out(x, y) += 1e-9 * std::rand();  // NOLINT: it is the slip.
+    static std::atomic<int> calls = 0;
+    if (slip == "rare-static" && is_rare_step) out(x, y) += 1e-9 * ++calls;
+    if (slip == "rare-write-between-changes" && is_rare_step) const_cast<int&>(kinds(x, y)) = 7;
   };
   const auto spread = program.phase("spread").reads({u, kind}, {}).writes(u).kernel(kernel);
   const auto warm = program.phase("warm").updates(u).kernel([=](auto& tile) {
     tile.for_each([&](Index i, Index j, Index) { tile.write(u)(i, j) += 100; });
+    if (slip == "rare-noise" && tile.step() == kRareStep)
+      tile.write(u)(tile.box().lower[0], tile.box().lower[1]) += drand48();
+  });
+  const auto age = program.phase("age").updates(kind).kernel([=](auto& tile) {
+    tile.for_each([&](Index i, Index j, Index) { ++tile.write(kind)(i, j); });
   });
 
   std::uint64_t done = 0;
   program.loop([&](auto& loop) {
     if (slip == "rate-set-once") rate = 0.1;
     if (slip == "rate") rate = 0.2 / static_cast<double>(1 + loop.step() / 50);
-    loop.run(spread);
+    loop.run(slip == "rare-noise" ? warm : spread);
+    if (slip == "rare-write-between-changes") loop.run(age);
     if (slip == "own-rare-count" && ++done == 200) loop.run(warm);
     return (slip == "own-count" ? ++done : loop.step()) < steps;
   });

@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "grid/call.hpp"
+#include "grid/slip.hpp"
 #include "grid/tile/edges.hpp"
 #include "grid/tile/seams.hpp"
 
@@ -79,7 +80,9 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
   run.is_debut = is_debut;
   Partial partial = run_user_code({"phase", spec.name.c_str(), id_, run.step}, [&] {
     fill_edges(definition, blueprint_->phases[phase].halos, run);
+    const FieldSet guarded = guard_halos(phase);
     spec.kernel(run);
+    check_halos(guarded);
     return run.finish();
   });
 
@@ -143,6 +146,49 @@ void LiveTile::for_each_face(FieldSet set, Side side, Visit visit) const {
     const Offset& offset = blueprint_->sides[side];
     if ((set >> bit & 1) == 0 || !reaches(halo, opposite(offset))) continue;
     visit(shapes_[field], fields_[field].cells.data(), shapes_[field].face(offset, halo));
+  }
+}
+
+std::uint64_t LiveTile::hash_halo(std::size_t bit) const {
+  thread_local Bytes packed;
+  std::uint64_t hash = 0;
+  for (Side side = 0; side < blueprint_->sides.size(); ++side) {
+    if (!has_neighbour(side)) continue;
+    for_each_halo(FieldSet{1} << bit, side,
+                  [&](const ArrayShape& shape, const std::byte* cells, const Box& box) {
+                    if (packed.size() < shape.bytes(box)) packed.resize(shape.bytes(box));
+                    hash =
+                        hash_bytes({packed.data(), shape.gather(cells, box, packed.data())}, hash);
+                  });
+  }
+  return hash;
+}
+
+/// A halo is filled only when its field changes, and is in no save. So a stray write to it would
+/// last on this node, and be lost in a rollback. Those that have always been filled again before
+/// their next use are left out.
+LiveTile::FieldSet LiveTile::guard_halos(std::uint32_t phase) {
+  const Blueprint::PhasePlan& plan = blueprint_->phases[phase];
+  FieldSet guarded = 0;
+  for (std::size_t bit = 0; bit < blueprint_->halo_fields.size(); ++bit) {
+    const std::uint32_t field = blueprint_->halo_fields[bit];
+    Version& version = versions_[field];
+    if (plan.access[field] != Access::kRead || plan.halos[field].depth == 0) continue;
+    if (version.step < step_) reused_halos_ |= FieldSet{1} << bit;
+    if ((reused_halos_ >> bit & 1) == 0 || std::ranges::count(plan.changed, field) > 0) continue;
+    if (!version.halo_hash) version.halo_hash = hash_halo(bit);
+    guarded |= FieldSet{1} << bit;
+  }
+  return guarded;
+}
+
+void LiveTile::check_halos(FieldSet guarded) const {
+  for (; guarded != 0; guarded &= guarded - 1) {
+    const std::size_t bit = std::countr_zero(guarded);
+    const std::uint32_t field = blueprint_->halo_fields[bit];
+    if (hash_halo(bit) == versions_[field].halo_hash) continue;
+    throw slip(fmt::format("it wrote to '{}', which its phase only reads, in the halo",
+                           blueprint_->definition->fields[field].name));
   }
 }
 

@@ -48,6 +48,7 @@ class LiveTile final : public Tile {
   struct Version {
     Step step = 0;
     mutable std::optional<std::uint64_t> hash;  ///< Kept, so that a static field is hashed once.
+    std::optional<std::uint64_t> halo_hash;     ///< From before a kernel first had this halo.
   };
 
   bool has_neighbour(Side side) const { return (neighbours_ >> side & 1) != 0; }
@@ -65,6 +66,9 @@ class LiveTile final : public Tile {
   std::size_t rim_bytes() const;
   const char* scatter_halos(FieldSet set, Side side, const char* packed);
   SharedBytes pack_face(FieldSet set, Side side) const;
+  std::uint64_t hash_halo(std::size_t bit) const;
+  FieldSet guard_halos(std::uint32_t phase);
+  void check_halos(FieldSet guarded) const;
   void add_seams(Partial& partial) const;
   void fill_outside(std::uint32_t field);
   void unpack_field(std::uint32_t field, const Buffer& packed);
@@ -77,6 +81,7 @@ class LiveTile final : public Tile {
   bool has_computed_ = false;
   SideSet neighbours_ = 0;
   SideSet absorbed_ = 0;
+  FieldSet reused_halos_ = 0;  ///< They have outlived a superstep.
   Partial start_;
   std::vector<FieldData> fields_;
   std::vector<ArrayShape> shapes_;  ///< By field.

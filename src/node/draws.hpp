@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace bellows::node {
+
+/// How often this thread has called rand(), or another of the C library's generators whose state
+/// belongs to the process. A kernel that does is most likely impure.
+std::uint64_t own_draws();
+
+}  // namespace bellows::node
