@@ -9,10 +9,13 @@ for the other in the iteration at which it had stopped or finished, and gave a w
 the phase's `reduces()`. Otherwise a job that stopped inside an iteration refuses the program, and one that had finished leaves
 its last iteration as it was.
 
-**Still open.** Two reductions of the very same kind, swapped both where they are declared and in `reduces()`, leave every
-declaration as it was. That cannot be told from a new program that means to use the results the other way round, which `amend`
-exists to allow. It would take names for reductions. `Amending.StillMistakes...` expects that to fail.
+Two of the very same kind, swapped both where they are declared and in `reduces()`, leave every declaration as it was. They are known by what the kernel gives for each on
+[the probe's](door-never-compared-a-result.md) made-up cells. If each now gives what the other gave, to within 3% of their difference, `amend` refuses.
 
-**Test.** `Amending.NeverGivesOneReductionsResultForAnothers`, in `tests/unit/grid/loop_test.cpp`.
+**Still open.** The swap is missed if the same amendment also changes what the kernel gives for them, or if the probe cannot run that kernel or gets the same for both.
+Reductions have no names, and their inputs are gone, so nothing then ties a new one to an old one. That very program is also what a user writes who has changed both sums and swapped nothing, so no rule can refuse the one and admit the other.
+Refusing when just one gives the other's old value was tried: it refused a program that had merely been given a larger factor.
 
-**Cost.** Three more bytes for each result in the record of an iteration. Older records are still read.
+**Test.** `Amending.NeverGivesOneReductionsResultForAnothers`, in `tests/unit/grid/loop_test.cpp`, and `test_amend_refuses_reductions_that_have_traded_places`, in `tests/e2e/test_one_computation.py`, whose case `3` is expected to fail.
+
+**Cost.** Three more bytes for each result in the record of an iteration, and a number for each reduction in the settings. Older records are still read. `--unchecked probe` overrides the refusal.

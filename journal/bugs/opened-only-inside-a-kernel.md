@@ -10,10 +10,11 @@ a file or library records its hash in JOB, and a kernel that has met another ver
 The job stops with its last save, and goes on if the file is put back. Forbidding such opens would have been simpler, but MKL and
 HDF5 load parts of themselves that way. A file that a kernel fails to open, and does without, is put on record as absent.
 
-**Still open.** A kernel that only asks whether a file exists is not watched, since libraries ask that of many paths that rightly differ between nodes. Nor is a thread that a kernel
-has started, which cannot be told from the runtime's own. Both are cases of `test_a_file_that_a_kernel_found_absent_may_not_appear` that are expected to fail.
+So is one that it only asks for, with `stat`, `access`, `std::filesystem::exists` or `INQUIRE`: the record then says whether it was there, and nothing of what it held.
+Files that the program makes itself are left out. And a thread that `main()`, the loop or a kernel has started is watched as its parent is.
 
-**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, in `tests/e2e/test_one_computation.py`.
+**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` and `...found_may_not_vanish`, in `tests/e2e/test_one_computation.py`.
 
 **Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
-open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`.
+open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must a path that kernels ask for and that only some nodes have,
+and a changing file that one of the program's threads keeps an eye on.

@@ -20,3 +20,27 @@ bool may_use_avx2() {
 }
 
 }  // namespace bellows::detail
+
+#ifdef CPU_FEATURE_ACTIVE
+// The compiler's resolver for a BELLOWS_VECTORISED function has libgcc fill in this record, and
+// then reads it. Programs are linked with `--wrap`, so that it comes here for that, and finds AVX2
+// only if the job allows it. The loader is still at work then, so nothing else may be called.
+// NOLINTBEGIN(bugprone-reserved-identifier)
+extern "C" {
+extern struct {
+  unsigned vendor, type, subtype, features;
+} __cpu_model;
+[[gnu::weak]] int __real___cpu_indicator_init();
+
+[[gnu::no_sanitize("address", "thread", "undefined")]] int __wrap___cpu_indicator_init() {
+  constexpr unsigned kAvx2 = 1U << 10;
+  constexpr unsigned kAvx2InCpuid = 1U << 5;
+  const int result = __real___cpu_indicator_init();
+  const cpuid_feature* const leaf = __x86_get_cpuid_feature_leaf(CPUID_INDEX_7);
+  if ((leaf->active_array[cpuid_register_index_ebx] & kAvx2InCpuid) == 0)
+    __cpu_model.features &= ~kAvx2;
+  return result;
+}
+}
+// NOLINTEND(bugprone-reserved-identifier)
+#endif

@@ -14,3 +14,5 @@ add_library(Bellows::bellows ALIAS bellows_program)
 target_link_libraries(bellows_program INTERFACE bellows_node)
 target_compile_options(bellows_program INTERFACE $<$<NOT:$<CONFIG:Debug>>:-O3> -ffp-contract=off)
 target_compile_definitions(bellows_program INTERFACE $<$<CONFIG:Debug>:BELLOWS_CHECK_BOUNDS=1>)
+# See base/vectorise.cpp.
+target_link_options(bellows_program INTERFACE LINKER:--wrap=__cpu_indicator_init)

@@ -45,7 +45,7 @@ wire::Settings pass_the_door(const grid::Definition& definition, const Options& 
   if (!settings) throw Error("{} holds no job; make one with `bellows create`", options.job);
   // main() may have taken minutes, with the arguments and the inputs of an earlier computation.
   if (settings->computation().folder() != options.computation) throw replaced_error(options.job);
-  const std::optional<std::string> difference = find_difference(definition, *settings);
+  const std::optional<std::string> difference = find_difference(definition, *settings, job);
   if (!difference) return *settings;
   tell_coordinator(folder, *settings, options, *difference);
   throw Error("{}", *difference);
@@ -65,7 +65,7 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
       try {
         kernel(tile);
       } catch (...) {
-        Inputs::forget_missed();
+        inputs->forget_missed();
         throw;
       }
       check();

@@ -22,6 +22,7 @@
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::node {
@@ -68,11 +69,12 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   return EXIT_FAILURE;
 }
 
-int verify_self(std::shared_ptr<const grid::Definition> definition) try {
+int verify_self(std::shared_ptr<const grid::Definition> definition, const std::string& folder) try {
   wire::Candidacy asked;
   if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
   const wire::Settings& job = asked.settings();
-  if (const auto difference = find_difference(*definition, job)) throw Error("{}", *difference);
+  if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
+    throw Error("{}", *difference);
   if (asked.wants_probe() && !repeat_probe(*definition, job.computation().probe())
                                   .SerializeToFileDescriptor(kDescriptionDescriptor))
     throw Error("cannot answer `bellows`");
@@ -94,7 +96,8 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   unsetenv(kKeptInputsVariable);
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
   if (inputs != nullptr) inputs->stop_noting();
-  if (take_variable(kVerifyVariable)) return verify_self(std::move(definition));
+  if (const auto job = take_variable(kVerifyVariable))
+    return verify_self(std::move(definition), *job);
   if (const auto options = take_variable(kNodeVariable)) {
     return run_node(std::move(definition), decode_options(*options));
   }

@@ -110,6 +110,9 @@ def test_a_node_that_differs_is_refused_with_the_difference(job, tmp_path):
         file.write(b"2")
     assert str(model) in refusal(job, "g")
     assert str(model) in job.refused("add", nodes=1)
+    with open(model, "r+b") as file:
+        file.seek(123_456_789)
+        file.write(b"\0")
     os.utime(model, ns=(before.st_atime_ns, before.st_mtime_ns))
 
     job.node("profiled", env={"LD_PRELOAD": BIN / "libwrong_clock.so"})
@@ -239,7 +242,7 @@ def pretend_that_it_differed(job, name):
     def change(settings):
         for ingredient in settings["computation"]["ingredients"]:
             if name in ingredient.get("name", ""):
-                ingredient["hash"] = "1"
+                ingredient["hash"] = "2"
 
     edit_settings(job, change)
 
@@ -372,6 +375,18 @@ def test_a_log_of_a_fortran_loop_is_no_input(job, tmp_path, way):
     assert job.digest() == expected
 
 
+@pytest.mark.parametrize("way", ["early", "greeting"])
+def test_a_log_that_main_opens_may_have_earlier_lines(job, tmp_path, way):
+    log = write(tmp_path / "log", "an earlier run\n")
+    command = program("logbook", 300, way, log)
+    suspend_midway(job, command)
+    job.run(2)
+    digest = job.digest()
+    lines = log.read_text().splitlines()
+    assert lines[0] == "an earlier run" and {str(step) for step in range(1, 301)} <= set(lines)
+    assert digest == solo(command)
+
+
 def expect_the_first_answer_or_a_stop(job, command, change):
     expected = solo(command)
     suspend_midway(job, command)
@@ -391,17 +406,22 @@ def test_a_deck_that_a_fortran_kernel_reads_is_held_to_its_first_version(job, tm
     assert f"{deck} has changed since" in job.events.wait("failed")["why"]
 
 
-@pytest.mark.parametrize(
-    "way",
-    [
-        "stream",
-        pytest.param("exists", marks=still_open("opened-only-inside-a-kernel.md")),
-        pytest.param("thread", marks=still_open("opened-only-inside-a-kernel.md")),
-    ],
-)
+@pytest.mark.parametrize("way", ["stream", "exists", "thread", "pool"])
 def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
     command = program("recipe", 300, f"lazy-{way}", tmp_path / "table")
     expect_the_first_answer_or_a_stop(job, command, lambda: write(tmp_path / "table", "0.6"))
+
+
+def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path):
+    flag = write(tmp_path / "flag", "")
+    expect_the_first_answer_or_a_stop(job, program("recipe", 300, "lazy-exists", flag), flag.unlink)
+
+
+def test_a_kernel_may_look_for_what_it_makes_itself(job, tmp_path):
+    command = program("recipe", 300, "lazy-scratch", tmp_path / "scratch")
+    suspend_midway(job, command)
+    job.run(2)
+    assert job.digest() == solo(command)
 
 
 def test_a_file_that_a_kernel_cannot_do_without_may_be_supplied_later(job, tmp_path):
@@ -413,7 +433,6 @@ def test_a_file_that_a_kernel_cannot_do_without_may_be_supplied_later(job, tmp_p
     assert job.digest() == solo(command)
 
 
-@still_open("large-input-edited-in-place.md")
 def test_a_large_input_is_held_though_its_time_is_put_back(job, tmp_path):
     unsampled = " " * 5000
     model = large_file(tmp_path / "model", unsampled + "0.5 ")
@@ -426,30 +445,67 @@ def test_a_large_input_is_held_though_its_time_is_put_back(job, tmp_path):
     expect_the_first_answer_or_a_stop(job, program("recipe", 300, "stream", model), edit)
 
 
-@still_open("two-builds-of-a-kernel-differed.md")
+def test_a_mapped_input_may_change_its_mode_but_not_a_byte(job, tmp_path):
+    model = large_file(tmp_path / "model", "1")
+    job.start(["a"], program("recipe", ENDLESS, "mapped", model))
+    job.events.wait("step")
+    model.chmod(0o600)
+    job.node("b")
+    job.wait_steady(2)
+    assert not job.events.all("fault")
+    before = model.stat()
+    for node in job.nodes.values():  # So that none sees the time before it is put back.
+        node.signal(signal.SIGSTOP)
+    with open(model, "r+b") as file:
+        file.seek(123_456_789)
+        file.write(b"2")
+    os.utime(model, ns=(before.st_atime_ns, before.st_mtime_ns))
+    for node in job.nodes.values():
+        node.signal(signal.SIGCONT)
+    assert f"{model} has changed" in job.events.wait("failed")["why"]
+
+
+@pytest.mark.parametrize(
+    "factor",
+    [1, 1.01, pytest.param(3, marks=still_open("amend-swapped-reductions.md"))],
+)
+def test_amend_refuses_reductions_that_have_traded_places(job, factor):
+    job.run(1, program("traders", 2, "low-first", 1))
+    assert job.runner.wait() == 0
+    amend = job.attempt("amend", "--", *program("traders", 4, "high-first", factor))
+    if amend.returncode == 0:
+        pytest.fail("its loop will get each one's result for the other's")
+    assert "reductions of phase 'measure' have traded places" in amend.stderr
+    job.command("amend", "--", *program("traders", 4, "low-first", 8 * factor))
+
+
 def test_portable_math_picks_the_plain_build_of_a_marked_function(job, monkeypatch):
     if " avx2 " not in open("/proc/cpuinfo").read():
         pytest.skip("this processor has no AVX2")
     monkeypatch.setenv("CROWD_ADDS_APART", "1")
     job.create(1, program("crowd-simd"), portable_math=True)
     job.run(1)
-    if job.digest() != solo(program("crowd")):
-        pytest.fail("a node without AVX2 would have given another answer")
+    assert job.digest() == solo(program("crowd"))
 
 
-@pytest.mark.parametrize(
-    "kind, values",
-    [
-        ("plain", "x...xxxxxx.."),
-        ("nested", "x...x...xxxxxx..xxxxxxxxxx......"),
-        pytest.param(
-            "bits", "x.......xxxxxxxx", marks=still_open("clang-hashed-a-byte-of-the-stack.md")
-        ),
-    ],
-)
-def test_padding_is_cleared_under_clang(kind, values):
-    if not (BIN / "padded").exists():
-        pytest.skip("needs clang++")
-    left = dict(map(str.split, subprocess.check_output(program("padded"), text=True).splitlines()))
-    if left[kind] != 2 * values:
-        pytest.fail(left[kind])
+def test_a_library_that_picks_its_own_build_gets_only_processors_that_pick_alike(job):
+    job.create(1, program("recipe", 5, "plugin", BIN / "libtwo_builds.so"), portable_math=True)
+    pretend_that_it_differed(job, "uses AVX2")
+    assert "whether libtwo_builds.so uses AVX2" in job.refused("run", nodes=1)
+
+
+@pytest.mark.parametrize("version", [14, 19])
+def test_padding_is_cleared_under_clang(version):
+    if not (BIN / f"padded-{version}").exists():
+        pytest.skip(f"needs clang++-{version}")
+    lines = subprocess.check_output(program(f"padded-{version}"), text=True).splitlines()
+    expected = {
+        "plain": "x...xxxxxx..",
+        "nested": "x...x...xxxxxx..xxxxxxxxxx......",
+        "bits": "x.......xxxxxxxx",
+        "mixed": "x...xxxxxxxx....xxxxxxxxx.......",
+        "huge": 100_000 * "x...xxxxxx.." + "xxxx",
+        "hidden": "x...xxxxxx..xx..xxxxxxxx",
+    }
+    left = dict(map(str.split, lines))
+    assert [kind for kind in expected if left[kind] != 2 * expected[kind]] == []

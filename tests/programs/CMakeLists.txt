@@ -6,7 +6,7 @@ target_link_libraries(gauntlet_program PUBLIC bellows_grid)
 add_executable(gauntlet gauntlet_main.cpp)
 target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
 
-foreach(program album ballast dawdler fickle frail glacier highway marsh medley orchard reef slipper survey toil)
+foreach(program album ballast dawdler fickle frail glacier highway marsh medley orchard reef slipper survey toil traders)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()
@@ -16,7 +16,8 @@ target_link_options(frail PRIVATE LINKER:--no-as-needed)
 add_library(wrong_clock MODULE wrong_clock.cpp)
 set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-foreach(variant seasoning:SEASONING=0.99 salt:SEASONING=0.98 round_up:ROUND_UP own_cbrt:OWN_CBRT)
+foreach(variant seasoning:SEASONING=0.99 salt:SEASONING=0.98 round_up:ROUND_UP own_cbrt:OWN_CBRT
+                two_builds:TWO_BUILDS)
   string(REPLACE ":" ";" variant ${variant})
   list(POP_FRONT variant name)
   add_library(${name} SHARED seasoning.cpp)
@@ -53,14 +54,18 @@ set_target_properties(sick_mount PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUN
 add_library(flaky_disk MODULE flaky_disk.cpp)
 set_target_properties(flaky_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-find_program(CLANG NAMES clang++-19 clang++)
-if(CLANG)
-  add_custom_command(OUTPUT ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded
-    COMMAND ${CLANG} -std=c++20 -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/padded.cpp
-            -o ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded
-    DEPENDS padded.cpp ${PROJECT_SOURCE_DIR}/include/bellows/detail/bytes.hpp)
-  add_custom_target(padded_by_clang ALL DEPENDS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded)
-endif()
+# From version 15 on, clang++ finds padding in another way.
+foreach(version 14 19)
+  find_program(CLANG_${version} clang++-${version})
+  if(CLANG_${version})
+    set(padded ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded-${version})
+    add_custom_command(OUTPUT ${padded}
+      COMMAND ${CLANG_${version}} -std=c++20 -I${PROJECT_SOURCE_DIR}/include
+              ${CMAKE_CURRENT_SOURCE_DIR}/padded.cpp -o ${padded}
+      DEPENDS padded.cpp ${PROJECT_SOURCE_DIR}/include/bellows/detail/padding.hpp)
+    add_custom_target(padded_by_clang_${version} ALL DEPENDS ${padded})
+  endif()
+endforeach()
 
 if(TARGET Bellows::fortran)
   add_executable(labels labels.f90)

@@ -3,6 +3,7 @@
 !   append: the loop opens the file, adds a line and closes it;
 !   keep:   the loop opens it once, and adds lines;
 !   early:  the main program opens it, and the loop adds lines;
+!   greeting: the main program opens and closes it, and the loop does as for append;
 !   deck:   the kernel reads a number from it, if it has one.
 module logbook
   use, intrinsic :: iso_c_binding, only: c_int
@@ -57,7 +58,7 @@ contains
     if (.not. is_open) open (log, file=path, position='append')
     write (log, '(i0)') loop%step()
     flush (log)
-    if (way == 'append') close (log)
+    if (way == 'append' .or. way == 'greeting') close (log)
   end function
 end module
 
@@ -69,7 +70,8 @@ program main
   read (way, *) steps
   call get_command_argument(2, way)
   call get_command_argument(3, path)
-  if (way == 'early') open (log, file=path, position='append')
+  if (way == 'early' .or. way == 'greeting') open (log, file=path, position='append')
+  if (way == 'greeting') close (log)
   p = bellows_program([64])
   u = p%field('u', 0d0, margin=bellows_halo(1))
   call p%tiles(least=[32])

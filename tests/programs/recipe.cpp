@@ -15,6 +15,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <string>
 #include <thread>
 
@@ -50,6 +51,7 @@ double take(const std::string& way, const char* path) {
   if (way == "stack") fill_stack();
   if (way == "exists") value = std::filesystem::exists(path) ? 1 : 0;
   if (way == "thread") std::thread([&] { value = take("stream", path); }).join();
+  if (way == "scratch" && !std::filesystem::exists(path)) std::ofstream(path) << 1;
   if (way == "needed" && !(std::ifstream(path) >> value)) throw std::runtime_error("no table");
   if (way == "glance") take("stream", path);
   if (way == "plugin" || way == "visitor") {
@@ -91,6 +93,13 @@ int main(int argc, char** argv) {
     if (way == "held") held = open(argv[at + 1], O_RDONLY);
   }
 
+  // A thread of main()'s, which reads the file once a kernel asks for it.
+  const auto asked = std::make_shared<std::promise<void>>();
+  std::packaged_task<double()> task(
+      [=] { return asked->get_future().wait(), take("stream", lazy[1].c_str()); });
+  const std::shared_future<double> answer = task.get_future();
+  if (lazy[0] == "pool") std::thread(std::move(task)).detach();
+
   bellows::Program<Globals> program({.extent = {64, 64}});
   const auto u = program.field<double>("u");
   if (std::getenv("RECIPE_WALLS") != nullptr) program.mirror(u, bellows::kAllEdges);
@@ -104,7 +113,8 @@ int main(int argc, char** argv) {
     tile.for_each([&](Index i, Index j, Index) { out(i, j) = base + (i * 79 + j * 31) % 101; });
   });
   const auto stir = program.phase("stir").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
-    static const double table = take(lazy[0], lazy[1].c_str());
+    static const double table =
+        lazy[0] == "pool" ? (asked->set_value(), answer.get()) : take(lazy[0], lazy[1].c_str());
     const double shift = spice + table + (*mapped - '0');
     const auto in = tile.read(u);
     const auto out = tile.write(u);

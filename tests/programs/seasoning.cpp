@@ -6,6 +6,12 @@ extern "C" double seasoning() {
 }
 #endif
 
+#ifdef TWO_BUILDS
+extern "C" [[gnu::target_clones("avx2", "default")]] double seasoning() {
+  return 1;
+}
+#endif
+
 #ifdef ROUND_UP
 #include <cfenv>
 const int rounding = std::fesetround(FE_UPWARD);

@@ -12,6 +12,7 @@
 #include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
+#include "node/computation/probe.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -60,6 +61,20 @@ void check_state_fits(const wire::Settings& before, const wire::Settings& after)
     if (now != then)
       throw Error("this program has {{{}}} where the job has {{{}}}; {}", now, then, advice);
   }
+}
+
+/// The last iteration is replayed with the results that the earlier program got.
+void check_reductions_fit(const wire::Settings& before, const wire::Settings& after,
+                          const wire::Cursor& cursor) {
+  wire::Trail trail;
+  if (!trail.ParseFromString(cursor.trail())) return;  // The program will say so.
+  const auto kernel = node::find_traded_reductions(before.computation().probe(),
+                                                   after.computation().probe(), trail);
+  if (!kernel || std::ranges::count(after.unchecked(), "probe") > 0) return;
+  throw Error(
+      "two reductions of {} have traded places, and would be given each other's results; declare "
+      "them in the earlier order, or if they have not, pass `--unchecked probe`",
+      *kernel);
 }
 
 std::string changes(const wire::Settings& before, const wire::Settings& after) {
@@ -130,7 +145,10 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   amended.settings = describe_amendment(job, options);
   keep_program(job.folder, amended.settings);
   const auto checkpoint = choose_checkpoint(job);
-  if (checkpoint) check_program(job.path, amended.settings, &checkpoint->cursor());
+  if (checkpoint) {
+    check_program(job.path, amended.settings, &checkpoint->cursor());
+    check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
+  }
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
   amended.settings.set_bygone_term(term);
   store::replace_file(*job.disk, amended.untold_amendment_path(), "new",

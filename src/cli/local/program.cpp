@@ -17,6 +17,7 @@
 #include "cli/local/describe.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
+#include "node/computation/contents.hpp"
 #include "node/computation/inputs.hpp"
 #include "node/computation/teams.hpp"
 #include "node/entry.hpp"
@@ -104,13 +105,24 @@ void copy_into(const store::Folder& job, const fs::path& from, const fs::path& t
   store::sync_path(*disk, to);
 }
 
+/// Here and not in the program, which has only minutes to answer. It then finds the hashes in JOB.
+void hash_large_inputs(const fs::path& job, const wire::Computation& computation) {
+  const node::Contents contents(store::posix_disk(job), computation);
+  for (const Ingredient& input : computation.ingredients()) {
+    if (input.kind() != Ingredient::INPUT || input.kept()) continue;
+    const node::Version now = node::version_of(input.name());
+    if (now.looks_like({input.size(), input.modified_ns()}))
+      contents.is_as_at_first(input.name(), now);
+  }
+}
+
 /// Tries the job's program as a node would run it, which also settles what its probe is.
 void try_as_node(const fs::path& job, wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
   asked.set_wants_probe(true);
   const wire::Probe repeated =
-      verify_program(program_launch(job, settings, node::kVerifyVariable, ""), asked);
+      verify_program(program_launch(job, settings, node::kVerifyVariable, job), asked);
   *settings.mutable_computation()->mutable_probe() = repeated;
 }
 
@@ -161,6 +173,7 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
       copy_into(job, ingredient.path(), folder / "lib" / name);
   }
   check_fit_for_loader(job.path() / folder / "lib");
+  hash_large_inputs(job.way(), computation);
   try {
     for (const char* part : {"bin", "lib"}) {
       if (!fs::exists(job.way() / folder / part)) continue;
@@ -228,10 +241,11 @@ Launch program_launch(const fs::path& job, const wire::Settings& settings, const
 
 void check_program(const fs::path& job, const wire::Settings& settings,
                    const wire::Cursor* cursor) {
+  hash_large_inputs(job, settings.computation());
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
   if (cursor != nullptr) *asked.mutable_cursor() = *cursor;
-  verify_program(program_launch(job, settings, node::kVerifyVariable, ""), asked);
+  verify_program(program_launch(job, settings, node::kVerifyVariable, job), asked);
 }
 
 }  // namespace bellows::cli

@@ -10,6 +10,10 @@
 #include <limits>
 #include <sstream>
 
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
 #include "base/hash.hpp"
 #include "bellows/vectorise.hpp"
 
@@ -65,6 +69,26 @@ std::uint64_t sample(Function function) {
   return hash_of(results);
 }
 
+/// Whatever the job allows.
+bool has_avx2() {
+#ifdef __x86_64__
+  unsigned unused = 0;
+  unsigned features = 0;
+  __get_cpuid_count(7, 0, &unused, &features, &unused, &unused);
+  return __builtin_cpu_supports("avx") && (features & bit_AVX2) != 0;
+#else
+  return false;
+#endif
+}
+
+bool do_own_resolvers_find_avx2() {
+#ifdef __x86_64__
+  return __builtin_cpu_supports("avx2");
+#else
+  return false;
+#endif
+}
+
 }  // namespace
 
 std::vector<wire::Ingredient> probe_arithmetic() {
@@ -110,9 +134,12 @@ wire::Ingredient probe_long_double() {
 wire::Ingredient probe_processor(const std::string& library) {
   std::array<bool, 7> features{};
 #ifdef __x86_64__
-  features = {__builtin_cpu_is("intel") != 0,      __builtin_cpu_supports("avx") != 0,
-              __builtin_cpu_supports("avx2") != 0, __builtin_cpu_supports("avx512f") != 0,
-              __builtin_cpu_is("amd") != 0,        __builtin_cpu_supports("fma") != 0,
+  features = {__builtin_cpu_is("intel") != 0,
+              __builtin_cpu_supports("avx") != 0,
+              has_avx2(),
+              __builtin_cpu_supports("avx512f") != 0,
+              __builtin_cpu_is("amd") != 0,
+              __builtin_cpu_supports("fma") != 0,
               __builtin_cpu_supports("fma4") != 0};
 #endif
   wire::Ingredient processor =
@@ -120,6 +147,21 @@ wire::Ingredient probe_processor(const std::string& library) {
                  hash_of(features));
   processor.set_path(library);
   return processor;
+}
+
+std::vector<wire::Ingredient> probe_choices(const Libraries& libraries) {
+  std::vector<wire::Ingredient> found;
+  const auto add = [&](const std::string& name, bool uses_avx2) {
+    found.push_back(ingredient(fmt::format("whether {} uses AVX2", name), uses_avx2 ? 1 : 0));
+    found.back().set_path(name);
+  };
+  if (!detail::may_use_avx2()) {
+    if (libraries.has_resolver) add("BELLOWS_VECTORISED", do_own_resolvers_find_avx2());
+    for (const std::string& library : libraries.with_resolvers) add(library, has_avx2());
+  }
+  for (const std::string& library : libraries.self_tuning)
+    found.push_back(probe_processor(library));
+  return found;
 }
 
 std::string hwcaps_to_match([[maybe_unused]] bool portable) {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "node/computation/libraries.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
@@ -16,6 +17,11 @@ wire::Ingredient probe_long_double();
 
 /// The vector instructions of this processor, by which `library` chooses its algorithms.
 wire::Ingredient probe_processor(const std::string& library);
+
+/// That, for each self-tuning library. And if the job does without AVX2, whether code that goes by
+/// the processor uses it all the same: a library's, or a program's that was linked without
+/// `--wrap`.
+std::vector<wire::Ingredient> probe_choices(const Libraries& libraries);
 
 /// glibc has several versions of sin, exp and the like, which round differently, and picks one for
 /// the processor. This is the value of the tunable glibc.cpu.hwcaps that makes a better processor

@@ -9,6 +9,7 @@
 
 #include "base/hash.hpp"
 #include "node/computation/arithmetic.hpp"
+#include "node/computation/contents.hpp"
 #include "node/computation/declarations.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/libraries.hpp"
@@ -37,7 +38,7 @@ wire::Computation take_stock(const grid::Definition& definition, const wire::Com
   add(libraries.counted);
   add(probe_arithmetic());
   if (libraries.calls_long_double) add({probe_long_double()});
-  for (const std::string& library : libraries.self_tuning) add({probe_processor(library)});
+  add(probe_choices(libraries));
   add({declarations_of(definition)});
   return found;
 }
@@ -45,6 +46,17 @@ wire::Computation take_stock(const grid::Definition& definition, const wire::Com
 bool are_same(const Ingredient& ours, const Ingredient& jobs) {
   return ours.hash() == jobs.hash() && ours.size() == jobs.size() &&
          (jobs.kept() || ours.modified_ns() == jobs.modified_ns());
+}
+
+/// Its size, its time and a sample of it are the job's.
+std::optional<std::string> find_edited_input(const Contents& contents) {
+  const Inputs* const inputs = watched_inputs();
+  if (inputs == nullptr) return std::nullopt;
+  for (const auto& [name, opened] : inputs->not_kept()) {
+    if (!contents.is_as_at_first(name, opened))
+      return explain(input_named(name), "has changed since the job was created");
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -110,7 +122,8 @@ void describe_computation(const grid::Definition& definition, wire::Settings& se
 }
 
 std::optional<std::string> find_difference(const grid::Definition& definition,
-                                           const wire::Settings& job) {
+                                           const wire::Settings& job,
+                                           std::shared_ptr<store::Disk> disk) {
   const wire::Computation found = take_stock(definition, &job.computation());
   if (binary_hash() != job.binary_hash()) {
     return "this is not the binary that the job was created with; put that one back, or adopt "
@@ -139,6 +152,7 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
     expected.erase(jobs);
   }
   if (!expected.empty()) return explain(*expected.begin()->second, "is missing on this node");
+  if (auto edit = find_edited_input({std::move(disk), job.computation()})) return edit;
   if (consequence) return consequence;
   const std::optional<Ingredient> result = find_other_result(definition, job.computation().probe());
   if (result && !is_exempt(*result, job)) return explain(*result, "differs");

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "bellows/detail/definition.hpp"
+#include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
 // What this process would compute: all that its results depend on, as far as that can be seen. Call
@@ -19,7 +21,8 @@ void describe_computation(const grid::Definition& definition, wire::Settings& se
 /// The door that every node comes through. Says in one line how this process differs from the job,
 /// and what to do about it.
 std::optional<std::string> find_difference(const grid::Definition& definition,
-                                           const wire::Settings& job);
+                                           const wire::Settings& job,
+                                           std::shared_ptr<store::Disk> disk);
 
 std::uint64_t hash_of(const wire::Schema& schema);
 

@@ -1,21 +1,22 @@
-// The C library's calls that take a file's name, and read(). Defined in the program itself, these
-// are found before the library's own, by C++'s streams, Fortran's OPEN and HDF5 too. Each passes
-// its call on, having asked Inputs which file is meant. They are weak, so a program may define its
-// own.
+// The C library's calls that take a file's name, read(), those that write, and pthread_create().
+// Defined in the program itself, these are found before the library's own, by C++'s streams,
+// Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which file is meant.
+// They are weak, so a program may define its own.
 
 #include "node/computation/file_calls.hpp"
 
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdarg>
 #include <cstdio>
+#include <memory>
 #include <string_view>
-
-#include "grid/call.hpp"
+#include <tuple>
 
 namespace bellows::node {
 namespace {
@@ -26,9 +27,32 @@ Function* next(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-const char* substitute(int folder, const char* path) {
-  const Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
-  return inputs == nullptr ? path : inputs->substitute(folder, path);
+/// `ask` takes the path to ask about.
+template <class Ask>
+int ask_watched(int folder, const char* path, Ask ask) {
+  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  if (inputs == nullptr) return ask(path);
+  const int answer = ask(inputs->substitute(folder, path));
+  const int error = errno;
+  if (answer == 0 || error == ENOENT) inputs->looked_for(folder, path, answer == 0);
+  errno = error;
+  return answer;
+}
+
+void before_writing(int descriptor) {
+  if (Inputs* const inputs = Inputs::of_process()) inputs->writing(descriptor);
+}
+
+struct ThreadStart {
+  void* (*function)(void*);
+  void* argument;
+  Work work;
+};
+
+void* start_thread(void* given) {
+  const ThreadStart start = *std::unique_ptr<ThreadStart>(static_cast<ThreadStart*>(given));
+  set_own_work(start.work);
+  return start.function(start.argument);
 }
 
 int descriptor_of(int file) {
@@ -55,7 +79,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
   auto file = open(overwrites ? path : inputs->substitute(folder, path));
   if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites && (flags & O_CREAT) == 0) {
-    inputs->missed(folder, path);
+    inputs->looked_for(folder, path, false);
     errno = ENOENT;
   }
   if (descriptor_of(file) >= 0 &&
@@ -127,13 +151,14 @@ bool takes_mode(int flags) {
   }
 
 // A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
-#define BELLOWS_ASKS(name, Detail)                                \
-  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) { \
-    return next_##name()(substitute(AT_FDCWD, path), detail);     \
+#define BELLOWS_ASKS(name, Detail)                                                                 \
+  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                                  \
+    return ask_watched(AT_FDCWD, path, [&](const char* at) { return next_##name()(at, detail); }); \
   }
-#define BELLOWS_ASKS_AT(name, Detail)                                                    \
-  BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) { \
-    return next_##name()(folder, substitute(folder, path), detail, flags);               \
+#define BELLOWS_ASKS_AT(name, Detail)                                                             \
+  BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) {          \
+    return ask_watched(folder, path,                                                              \
+                       [&](const char* at) { return next_##name()(folder, at, detail, flags); }); \
   }
 
 BELLOWS_OPENS()
@@ -148,9 +173,34 @@ BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
 
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
-  Inputs* const inputs = grid::own_call() ? Inputs::of_process() : nullptr;
+  Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;
   if (inputs != nullptr) inputs->reading(descriptor);
   return next_read()(descriptor, to, bytes);
+}
+
+BELLOWS_STANDS_IN(write, ssize_t, int descriptor, const void* from, std::size_t bytes) {
+  before_writing(descriptor);
+  return next_write()(descriptor, from, bytes);
+}
+
+BELLOWS_STANDS_IN(writev, ssize_t, int descriptor, const void* parts, int count) {
+  before_writing(descriptor);
+  return next_writev()(descriptor, parts, count);
+}
+
+BELLOWS_STANDS_IN(ftruncate, int, int descriptor, off_t size) {
+  before_writing(descriptor);
+  return next_ftruncate()(descriptor, size);
+}
+
+BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* attributes,
+                  void* (*function)(void*), void* argument) {
+  if (own_work() == Work::kRuntime || Inputs::of_process() == nullptr)
+    return next_pthread_create()(thread, attributes, function, argument);
+  auto start = std::make_unique<ThreadStart>(ThreadStart{function, argument, own_work()});
+  const int error = next_pthread_create()(thread, attributes, start_thread, start.get());
+  if (error == 0) std::ignore = start.release();
+  return error;
 }
 
 BELLOWS_STANDS_IN(dlclose, int, void* handle) {

@@ -1,10 +1,8 @@
 #include "node/computation/input_watch.hpp"
 
-#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -12,12 +10,9 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "base/hash.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/libraries.hpp"
-#include "node/computation/mapped_file.hpp"
-#include "store/disk/files.hpp"
 
 namespace bellows::node {
 namespace {
@@ -27,13 +22,7 @@ using wire::Ingredient;
 
 constexpr Seconds kWeedingGap = 1;
 constexpr const char* kChangedInUse = "has changed while the program was using it";
-
-Ingredient input_named(const std::string& name) {
-  Ingredient input;
-  input.set_kind(Ingredient::INPUT);
-  input.set_name(name);
-  return input;
-}
+constexpr const char* kChangedSinceUse = "has changed since the job first used it";
 
 /// Of the files that this process has open or mapped, without their folders. None if that cannot be
 /// told. It touches no disk, which might hang.
@@ -58,8 +47,8 @@ std::optional<std::set<std::string>> names_in_use() {
 
 InputWatch::InputWatch(Inputs& inputs, std::shared_ptr<store::Disk> job, wire::Settings settings)
     : inputs_(inputs),
-      job_(std::move(job)),
       settings_(std::move(settings)),
+      contents_(std::move(job), settings_.computation()),
       loadings_seen_(library_loadings()),
       libraries_(library_paths(inputs.closed_libraries())),
       files_(inputs.not_kept()) {
@@ -70,7 +59,7 @@ InputWatch::InputWatch(Inputs& inputs, std::shared_ptr<store::Disk> job, wire::S
 void InputWatch::check() {
   const std::uint64_t openings = inputs_.late_openings();
   const std::uint64_t loadings = library_loadings();
-  const std::map<std::string, Version> opened_here = Inputs::take_opened_here();
+  const std::map<std::string, Version> opened_here = inputs_.take_opened_here();
   if (openings == openings_seen_ && loadings == loadings_seen_ && is_at_ease_ &&
       opened_here.empty())
     return;
@@ -80,20 +69,19 @@ void InputWatch::check() {
   is_at_ease_ = false;
   if (loadings > loadings_seen_) take_libraries();
   loadings_seen_ = std::max<std::uint64_t>(loadings, loadings_seen_);
+  for (const auto& file : inputs_.take_opened_late()) pending_.insert(file);
   for (const auto& [name, opened] : opened_here) {
-    std::error_code unknown;  // If it is there by now, the kernel has made it.
-    if (opened == kAbsent && !fs::exists(name, unknown)) pending_.emplace(name, opened);
+    // If it has come or gone by now, the kernel has done that.
+    const bool is_own_doing = opened == kAbsent ? version_of(name) != kAbsent
+                                                : opened == kPresent && version_of(name) == kAbsent;
+    if (!is_own_doing) pending_.emplace(name, opened);
   }
-  pending_.merge(inputs_.take_opened_late());
   openings_seen_ = std::max<std::uint64_t>(openings, openings_seen_);
   for (auto file = pending_.begin(); file != pending_.end(); file = pending_.erase(file))
     take_file(file->first, file->second);
   // They may have been edited as they were read, and be closed by now.
   for (const auto& [name, opened] : opened_here) {
-    struct stat now{};
-    if (opened != kAbsent && stat(name.c_str(), &now) == 0 && version_of(now) != opened &&
-        !is_exempt(input_named(name), settings_))
-      fail(input_named(name), kChangedInUse);
+    if (opened != kAbsent && opened != kPresent) check_unchanged(name, opened, version_of(name));
   }
   look_at_watched();
   is_at_ease_ = watched_.empty();
@@ -107,54 +95,40 @@ void InputWatch::take_libraries() {
   for (const Ingredient& library : found.counted) {
     if (!libraries_.contains(library.path())) compare_with_record(library);
   }
-  for (const std::string& library : found.self_tuning)
-    compare_with_record(probe_processor(library));
+  for (const Ingredient& choice : probe_choices(found)) compare_with_record(choice);
   libraries_.merge(paths);
 }
 
 void InputWatch::take_file(const std::string& name, const Version& opened) {
-  Ingredient input = input_named(name);
+  const Ingredient input = input_named(name);
   if (is_exempt(input, settings_)) return;
   const auto known = files_.find(name);
-  if (known == files_.end() || known->second != opened) {
-    if (inputs_.not_kept().contains(name)) fail(input, "has changed since the job was created");
-    if (opened == kAbsent) {
-      input.set_modified_ns(kAbsent.modified_ns);
-    } else if (!describe(opened, input)) {
-      return;  // The kernel's own scratch.
-    }
-    compare_with_record(input);
-    files_[name] = opened;
+  if (opened == kPresent) {
+    if (known != files_.end() && known->second != kAbsent) return;
+    if (!contents_.admit_presence(name)) fail(input, kChangedSinceUse);
+  } else if (known == files_.end() || known->second != opened) {
+    const auto large = inputs_.not_kept().find(name);
+    if (large != inputs_.not_kept().end() && !large->second.looks_like(opened))
+      fail(input, "has changed since the job was created");
+    const auto found = opened == kAbsent ? absent_input(name) : contents_.describe(name, opened);
+    if (!found && version_of(name) == kAbsent) return;  // The kernel's own scratch.
+    if (!found) fail(input, kChangedInUse);
+    compare_with_record(*found);
   }
-  if (opened != kAbsent) watch(name, opened);
+  files_[name] = opened;
+  if (opened != kAbsent && opened != kPresent) watch(name, opened);
 }
 
-/// Gives false if the file has gone.
-bool InputWatch::describe(const Version& opened, Ingredient& input) {
-  struct stat now{};
-  if (stat(input.name().c_str(), &now) != 0 && errno == ENOENT) return false;
-  if (version_of(now) != opened) fail(input, kChangedInUse);
-  const bool is_small = opened.size <= kMaxKeptFileBytes;
-  input.set_hash(hash_of_input(MappedFile(input.name()).bytes(), is_small));
-  input.set_size(opened.size);
-  if (!is_small) input.set_modified_ns(opened.modified_ns);
-  return true;
+/// If only its stamp has changed, its bytes decide.
+void InputWatch::check_unchanged(const std::string& name, const Version& was, const Version& now) {
+  if (now == was || now == kAbsent || is_exempt(input_named(name), settings_)) return;
+  if (!now.looks_like(was)) fail(input_named(name), kChangedInUse);
+  take_file(name, now);
 }
 
-/// The record is a folder with an empty file for each version that a node has used. So two nodes
-/// that come at once with different ones cannot both find theirs alone there.
 void InputWatch::compare_with_record(const Ingredient& ingredient) {
-  if (is_exempt(ingredient, settings_)) return;
-  const std::string folder = fmt::format("{}/opened/{:016x}", settings_.computation().folder(),
-                                         hash_bytes(ingredient.name(), ingredient.kind()));
-  const std::vector<std::string> ours{
-      fmt::format("{:016x}-{}-{}", ingredient.hash(), ingredient.size(), ingredient.modified_ns())};
-  if (job_->list(folder).empty()) {
-    const std::string path = folder + "/" + ours.front();
-    if (const auto file = job_->create(path)) file->sync();
-    store::sync_path(*job_, path);
-  }
-  if (job_->list(folder) != ours) fail(ingredient, "has changed since the job first used it");
+  if (!is_exempt(ingredient, settings_) && !contents_.admit(ingredient))
+    fail(ingredient, kChangedSinceUse);
 }
 
 void InputWatch::watch(const std::string& name, const Version& version) {
@@ -168,17 +142,17 @@ void InputWatch::watch(const std::string& name, const Version& version) {
 
 /// One that has been deleted, or replaced by another file, stays as it was for whoever has it open.
 void InputWatch::look_at_watched() {
-  std::vector<std::string> changed;
+  std::map<std::string, Version> changed;
   for (const auto& [name, file] : watched_) {
     struct stat now{};
     if (stat(name.c_str(), &now) == 0 && now.st_ino == file.inode &&
         version_of(now) != file.version)
-      changed.push_back(name);
+      changed.emplace(name, version_of(now));
   }
   if (changed.empty() && !(may_watch_too_many_ && steady_seconds() >= next_weeding_)) return;
   forget_closed();
-  for (const std::string& name : changed) {
-    if (watched_.contains(name)) fail(input_named(name), kChangedInUse);
+  for (const auto& [name, now] : changed) {
+    if (watched_.contains(name)) check_unchanged(name, Version(watched_.at(name).version), now);
   }
 }
 

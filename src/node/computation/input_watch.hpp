@@ -11,15 +11,17 @@
 #include <string>
 
 #include "base/types.hpp"
+#include "node/computation/contents.hpp"
 #include "node/computation/inputs.hpp"
 #include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
 
-/// Holds fixed what the door cannot. A file or a library that only a kernel opens is put on record
-/// in JOB by the first node that meets it, and must be the same for all others. And a file of which
-/// the job has no copy must not change while this process has it open or mapped. Thread-safe.
+/// Holds fixed what the door cannot. A file or a library that only a kernel opens, or looks for, is
+/// put on record in JOB by the first node that meets it, and must be the same for all others. And a
+/// file of which the job has no copy must not change while this process has it open or mapped.
+/// Thread-safe.
 class InputWatch {
  public:
   /// For a process that has just come through the door.
@@ -38,7 +40,7 @@ class InputWatch {
 
   void take_libraries();
   void take_file(const std::string& name, const Version& opened);
-  bool describe(const Version& opened, wire::Ingredient& input);
+  void check_unchanged(const std::string& name, const Version& was, const Version& now);
   void compare_with_record(const wire::Ingredient& ingredient);
   void watch(const std::string& name, const Version& version);
   void look_at_watched();
@@ -46,8 +48,8 @@ class InputWatch {
   [[noreturn]] void fail(const wire::Ingredient& ingredient, std::string_view how);
 
   Inputs& inputs_;
-  const std::shared_ptr<store::Disk> job_;
   const wire::Settings settings_;
+  const Contents contents_;
 
   // While nothing is watched and these counts stand, check() takes no lock.
   std::atomic<std::uint64_t> openings_seen_ = 0;
@@ -56,9 +58,9 @@ class InputWatch {
 
   std::mutex mutex_;
   std::string failure_;
-  std::set<std::string> libraries_;         ///< The paths of those that are settled.
-  std::map<std::string, Version> files_;    ///< Those that are settled.
-  std::map<std::string, Version> pending_;  ///< They wait here if JOB's disk fails.
+  std::set<std::string> libraries_;              ///< The paths of those that are settled.
+  std::map<std::string, Version> files_;         ///< Those that are settled.
+  std::multimap<std::string, Version> pending_;  ///< They wait here if JOB's disk fails.
   std::map<std::string, Watched> watched_;
   bool may_watch_too_many_ = false;
   Seconds next_weeding_ = 0;

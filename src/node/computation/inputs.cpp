@@ -41,6 +41,22 @@ constexpr std::array kMachineFolders{"/proc/",
 
 thread_local bool is_inside = false;
 thread_local std::map<std::string, Version> opened_here;
+thread_local Work inherited_work = Work::kRuntime;
+
+/// Threads that libraries have started before this, a profiler's for one, are not the program's.
+[[gnu::constructor(101)]] void begin_main() {
+  inherited_work = Work::kMain;
+}
+
+std::uint64_t bit_of(int descriptor) {
+  return std::uint64_t{1} << (descriptor & 63);
+}
+
+/// To have opened a file says more than to have found it.
+void note(std::map<std::string, Version>& files, const std::string& name, const Version& version) {
+  Version& noted = files.try_emplace(name, version).first->second;
+  if (noted == kPresent && version != kAbsent) noted = version;
+}
 
 /// Links are not followed, so that one which is pointed elsewhere is like a file that is edited.
 /// But ".." after a link leads out of the link's target, which only the file system knows.
@@ -97,9 +113,27 @@ Inside::~Inside() {
   is_inside = was_;
 }
 
+Work own_work() {
+  if (const std::optional<grid::Call> call = grid::own_call())
+    return call->tile ? Work::kKernel : Work::kLoop;
+  return inherited_work;
+}
+
+void set_own_work(Work work) {
+  inherited_work = work;
+}
+
 Version version_of(const struct stat& status) {
-  return {static_cast<std::uint64_t>(status.st_size),
-          status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+  const auto nanoseconds = [](const timespec& time) {
+    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+  };
+  return {static_cast<std::uint64_t>(status.st_size), nanoseconds(status.st_mtim),
+          status.st_ino * 0x9e3779b97f4a7c15 + nanoseconds(status.st_ctim)};
+}
+
+Version version_of(const std::string& name) {
+  struct stat status{};
+  return stat(name.c_str(), &status) == 0 ? version_of(status) : kAbsent;
 }
 
 std::uint64_t hash_of_input(std::string_view bytes, bool is_whole) {
@@ -144,16 +178,24 @@ std::string Inputs::place_of(const std::string& name) const {
   return kept_.contains(name) ? kept_.at(name) : name;
 }
 
+void Inputs::stop_noting() {
+  is_noting_ = false;
+  set_own_work(Work::kRuntime);
+}
+
 bool Inputs::opened(int folder, const char* path, int flags, int descriptor, const void* caller) {
-  if (is_closed_ ? !grid::own_call() && !may_be_among(not_kept_, path) : !is_noting_) return true;
+  const bool is_programs = own_work() != Work::kRuntime;
+  if (is_closed_ ? !is_programs && !may_be_among(not_kept_, path) : !is_noting_) return true;
   const Inside inside;
   struct stat status{};
   if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return true;
   const Version version = version_of(status);
   const std::string name = name_of(folder, path);
-  const bool may_be_log = is_closed_ && (flags & O_ACCMODE) == O_RDWR && !is_output(flags) &&
-                          !not_kept_.contains(name) && is_in_libgfortran(caller);
+  const bool reads_and_writes = (flags & O_ACCMODE) == O_RDWR && !is_output(flags);
+  const bool may_be_log =
+      is_closed_ && reads_and_writes && !not_kept_.contains(name) && is_in_libgfortran(caller);
   const std::lock_guard lock(mutex_);
+  if (reads_and_writes && kept_.contains(name)) note_copy(descriptor, {name, version.size == 0});
   if (may_be_log) {
     unread_[descriptor] = {name, status.st_ino};
     if (version.size == 0) written_.insert(name);
@@ -167,24 +209,32 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
     written_.insert(name);
   } else if (!written_.contains(name)) {
     read_.try_emplace(name, version, writable);
-    if (writable && version.size == 0 && kept_.contains(name)) empty_copies_[descriptor] = name;
   }
   return true;
 }
 
-void Inputs::missed(int folder, const char* path) {
-  const std::optional<grid::Call> call = grid::own_call();
-  if (!is_closed_ || !call || !call->tile) return;
+void Inputs::looked_for(int folder, const char* path, bool exists) {
+  const Work work = own_work();
+  if (!is_closed_ || work == Work::kRuntime || work == Work::kLoop || path[0] == '\0') return;
   const Inside inside;
   const std::string name = name_of(folder, path);
   const std::lock_guard lock(mutex_);
   const bool is_settled = kept_.contains(name) || not_kept_.contains(name);
-  if (!is_settled && !is_the_machines(name) && !written_.contains(name))
-    opened_here.try_emplace(name, kAbsent);
+  if (!is_settled && !is_the_machines(name + "/") && !written_.contains(name))
+    note_here(name, exists ? kPresent : kAbsent);
+}
+
+void Inputs::note_here(const std::string& name, const Version& version) {
+  if (grid::own_call()) return note(opened_here, name, version);
+  note(opened_by_threads_, name, version);
+  have_threads_opened_ = true;
 }
 
 void Inputs::forget_missed() {
-  std::erase_if(opened_here, [](const auto& file) { return file.second == kAbsent; });
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  for (auto* files : {&opened_here, &opened_by_threads_})
+    std::erase_if(*files, [](const auto& file) { return file.second == kAbsent; });
 }
 
 void Inputs::reading(int descriptor) {
@@ -200,16 +250,16 @@ void Inputs::reading(int descriptor) {
 bool Inputs::opened_late(const std::string& name, const Version& version, int flags) {
   const auto input = not_kept_.find(name);
   if (input == not_kept_.end()) {
-    if (!grid::own_call() || is_the_machines(name) || kept_.contains(name)) return true;
+    if (own_work() == Work::kRuntime || is_the_machines(name) || kept_.contains(name)) return true;
     const bool is_new_log = (flags & O_ACCMODE) == O_RDWR && version.size == 0;
     if (is_output(flags) || is_new_log) written_.insert(name);
     if (written_.contains(name)) return true;
   }
   // Even one that is denied is noted, since the program may carry on without it.
   opened_late_.try_emplace(name, version);
-  opened_here.try_emplace(name, version);
+  note_here(name, version);
   ++late_openings_;
-  if (input == not_kept_.end() || input->second == version) return true;
+  if (input == not_kept_.end() || input->second.looks_like(version)) return true;
   fmt::print(stderr, "bellows: the input file {} has changed, and may not be read\n", name);
   return false;
 }
@@ -220,11 +270,22 @@ std::map<std::string, Version> Inputs::take_opened_late() {
 }
 
 std::map<std::string, Version> Inputs::take_opened_here() {
-  return std::exchange(opened_here, {});
+  if (opened_here.empty() && !have_threads_opened_) return {};
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, Version> files = std::exchange(opened_here, {});
+  for (const auto& [name, version] : std::exchange(opened_by_threads_, {}))
+    note(files, name, version);
+  have_threads_opened_ = false;
+  // A program looks for a file before it writes that, and Fortran's OPEN always does.
+  std::erase_if(files, [&](const auto& file) {
+    return (file.second == kPresent || file.second == kAbsent) && written_.contains(file.first);
+  });
+  return files;
 }
 
 void Inputs::closing_library(const char* path) {
-  if (!(is_noting_ || grid::own_call()) || path[0] == '\0') return;
+  if (!(is_noting_ || own_work() != Work::kRuntime) || path[0] == '\0') return;
   const Inside inside;
   const std::lock_guard lock(mutex_);
   closed_libraries_.insert(name_of(AT_FDCWD, path));
@@ -240,23 +301,45 @@ void Inputs::check_unchanged() const {
   for (const auto& [name, version] : not_kept_) {
     struct stat status{};
     if (stat(name.c_str(), &status) != 0) continue;  // Whoever has it open still has the right one.
-    if (version_of(status) != version)
+    if (!version_of(status).looks_like(version))
       throw Error("the input file {} has changed; undo that, or use `bellows amend`", name);
   }
 }
 
-/// An empty file that is still open for writing has been read, if it is a deck. If it is a log,
-/// what is written from now on belongs in the original, and would spoil the job's copy.
-void Inputs::leave_empty_copies() {
-  for (const auto& [descriptor, name] : std::exchange(empty_copies_, {})) {
-    std::error_code closed;
-    if (!fs::equivalent(fmt::format("/proc/self/fd/{}", descriptor), kept_.at(name), closed))
-      continue;
-    const int original = open(name.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
-    if (original < 0) continue;
+void Inputs::note_copy(int descriptor, const Copy& copy) {
+  writable_copies_[descriptor] = copy;
+  writable_bits_ |= bit_of(descriptor);
+}
+
+void Inputs::writing(int descriptor) {
+  if ((writable_bits_ & bit_of(descriptor)) == 0) return;
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  leave_copy(descriptor);
+}
+
+/// What the program writes belongs in the original, and would spoil the job's copy. Other processes
+/// may have added to the original, so what is written at the copy's end goes after that.
+void Inputs::leave_copy(int descriptor) {
+  const auto copy = writable_copies_.extract(descriptor);
+  if (!copy) return;
+  const std::string& name = copy.mapped().name;
+  std::error_code closed;
+  if (fs::equivalent(fmt::format("/proc/self/fd/{}", descriptor), kept_.at(name), closed)) {
+    const off_t offset = lseek(descriptor, 0, SEEK_CUR);
+    const bool appends = static_cast<std::uint64_t>(offset) >= version_of(kept_.at(name)).size ||
+                         (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
+    int original =
+        open(name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | (appends ? O_APPEND : 0), 0666);
+    // Then the write fails, as it would have on the original.
+    if (original < 0) original = open(kept_.at(name).c_str(), O_RDONLY | O_CLOEXEC);
+    lseek(original, offset, SEEK_SET);
     dup3(original, descriptor, O_CLOEXEC);
     ::close(original);
   }
+  std::uint64_t bits = 0;
+  for (const auto& [other, unused] : writable_copies_) bits |= bit_of(other);
+  writable_bits_ = bits;
 }
 
 void Inputs::close(const wire::Computation* job, wire::Computation& found) {
@@ -282,7 +365,8 @@ void Inputs::close(const wire::Computation* job, wire::Computation& found) {
     if (stat(place_of(name).c_str(), &status) != 0) continue;
     const MappedFile file(place_of(name));
     const auto read = read_.find(name);
-    const Version now{file.bytes().size(), version_of(status).modified_ns};
+    const Version now{file.bytes().size(), version_of(status).modified_ns,
+                      version_of(status).stamp};
     wire::Ingredient& input = *found.add_ingredients();
     input.set_kind(wire::Ingredient::INPUT);
     input.set_name(name);
@@ -290,14 +374,17 @@ void Inputs::close(const wire::Computation* job, wire::Computation& found) {
     input.set_hash(hash_of_input(file.bytes(), input.kept()));
     // As it was when the program opened it, so that an edit since then shows as a difference.
     const Version then = read == read_.end() ? now : read->second.version;
-    if (then != now) input.set_hash(~input.hash());
+    if (!then.looks_like(now)) input.set_hash(~input.hash());
     input.set_size(then.size);
     input.set_modified_ns(then.modified_ns);
     input.set_writable(read != read_.end() && read->second.writable);
     if (input.kept()) room -= std::min(room, now.size);
-    if (is_kept == false) not_kept_.emplace(name, now);
+    if (is_kept == false) not_kept_.emplace(name, then);
   }
-  leave_empty_copies();
+  // An empty deck has nothing more to give. And the C library's own writes are not seen.
+  for (const auto& [descriptor, copy] : std::map(writable_copies_)) {
+    if (copy.is_empty) leave_copy(descriptor);
+  }
   is_closed_ = true;
 }
 

@@ -23,12 +23,21 @@ inline constexpr const char* kKeptInputsVariable = "BELLOWS_KEPT_INPUTS";
 struct Version {
   std::uint64_t size = 0;
   std::int64_t modified_ns = 0;
+  /// Of the inode and the time of its last change, which nobody can put back. But it also differs
+  /// after a chmod, and between copies, so it only tells when the bytes must be read.
+  std::uint64_t stamp = 0;
 
   bool operator==(const Version&) const = default;
+  bool looks_like(const Version& other) const {
+    return size == other.size && modified_ns == other.modified_ns;
+  }
 };
-Version version_of(const struct stat& status);
-/// Of a file that was not there to be opened.
+/// Of a file that was not there.
 inline constexpr Version kAbsent{.modified_ns = -1};
+/// Of one that the program has found, and not opened.
+inline constexpr Version kPresent{.modified_ns = -2};
+Version version_of(const struct stat& status);
+Version version_of(const std::string& name);
 
 /// Of all of an input's bytes if it is small enough to be kept, and otherwise of a sample.
 std::uint64_t hash_of_input(std::string_view bytes, bool is_whole);
@@ -46,6 +55,11 @@ class Inside {
   bool was_;
 };
 
+/// Whose code a thread runs. One that the program starts goes on with the work of its parent.
+enum class Work : std::uint8_t { kRuntime, kMain, kLoop, kKernel };
+Work own_work();
+void set_own_work(Work work);
+
 /// The files that the program opens, as file_calls.cpp reports them. Those that the job keeps are
 /// read from its copies, so an edit to the original changes nothing. Thread-safe.
 class Inputs {
@@ -62,10 +76,13 @@ class Inputs {
   /// an address in the code that opened it.
   bool opened(int folder, const char* path, int flags, int descriptor, const void* caller);
 
-  /// There was no such file to open. A kernel may have carried on without it.
-  void missed(int folder, const char* path);
+  /// A kernel has asked for such a file, or failed to open it. It may have carried on without it.
+  void looked_for(int folder, const char* path, bool exists);
   /// This thread's kernel has not. Its node may lack a mount, which is no standard for others.
-  static void forget_missed();
+  void forget_missed();
+
+  /// Anyone is about to change a file. If that is the job's copy, the original takes its place.
+  void writing(int descriptor);
 
   /// A kernel or the loop is about to read. Fortran opens logs just as it does decks, so one that
   /// it opens that late counts only from then on.
@@ -76,7 +93,7 @@ class Inputs {
   std::vector<std::string> closed_libraries();
 
   /// What is opened from now on is the runtime's business, unless a kernel or the loop opens it.
-  void stop_noting() { is_noting_ = false; }
+  void stop_noting();
 
   /// Adds to `found` the files that were written, and those that were read
   /// or that are inputs of `job`. That is null while the job is being created. Throws Error.
@@ -85,15 +102,15 @@ class Inputs {
   /// Throws Error if an input that the job does not keep has changed since close().
   void check_unchanged() const;
 
-  /// Those inputs, as they were at close().
+  /// Those inputs, as main() found them, or else as they were at close().
   const std::map<std::string, Version>& not_kept() const { return not_kept_; }
 
   /// How often kernels or the loop have opened a file to read it, of which the job has no copy.
   std::uint64_t late_openings() const { return late_openings_; }
   /// Those files since the last call, as they were when they were opened.
   std::map<std::string, Version> take_opened_late();
-  /// The same, of those that this thread has opened or missed.
-  static std::map<std::string, Version> take_opened_here();
+  /// The same, of those that this thread has opened or looked for, or any that the program started.
+  std::map<std::string, Version> take_opened_here();
 
  private:
   struct Read {
@@ -106,9 +123,16 @@ class Inputs {
     ino_t inode = 0;
   };
 
+  struct Copy {
+    std::string name;  ///< The original's.
+    bool is_empty = false;
+  };
+
   explicit Inputs(const std::string& kept_folder);
   std::string place_of(const std::string& name) const;
-  void leave_empty_copies();
+  void note_here(const std::string& name, const Version& version);
+  void note_copy(int descriptor, const Copy& copy);
+  void leave_copy(int descriptor);
   bool opened_late(const std::string& name, const Version& version, int flags);
 
   std::map<std::string, std::string> kept_;  ///< From the original's name to the copy's.
@@ -118,9 +142,12 @@ class Inputs {
   std::mutex mutex_;
   std::map<std::string, Read> read_;
   std::set<std::string> written_;
-  std::map<int, std::string> empty_copies_;  ///< Opened for writing too; by descriptor.
+  std::map<int, Copy> writable_copies_;  ///< By descriptor, which may have been closed since.
+  std::atomic<std::uint64_t> writable_bits_ = 0;  ///< Those modulo 64, for a look with no lock.
   std::set<std::string> closed_libraries_;
   std::map<std::string, Version> opened_late_;
+  std::map<std::string, Version> opened_by_threads_;
+  std::atomic<bool> have_threads_opened_ = false;
   std::map<int, Unread> unread_;  ///< By descriptor, which may have been closed since.
   std::atomic<std::uint64_t> late_openings_ = 0;
 };

@@ -56,10 +56,11 @@ struct Object {
 
   std::string name() const { return std::filesystem::path(path).filename(); }
 
+  bool is_the_systems() const { return path.starts_with("/lib") || path.starts_with("/usr/lib"); }
+
   bool calls_long_double() const {
     const auto is_one = [](const std::string& name) { return matches_any(kLongDouble, name); };
-    return counts && !path.starts_with("/lib") && !path.starts_with("/usr/lib") &&
-           std::ranges::any_of(linkage.imports, is_one);
+    return counts && !is_the_systems() && std::ranges::any_of(linkage.imports, is_one);
   }
 
   bool is_needed_by(const Object& other) const {
@@ -136,6 +137,7 @@ Libraries find_libraries(const std::vector<std::string>& closed) {
 
   Libraries found;
   found.calls_long_double = std::ranges::any_of(objects, &Object::calls_long_double);
+  found.has_resolver = objects[0].linkage.has_resolver;
   bool has_matmul = objects[0].linkage.has_matmul;
   for (const Object& object : std::span(objects).subspan(1)) {
     if (!object.counts) continue;
@@ -145,6 +147,8 @@ Libraries find_libraries(const std::vector<std::string>& closed) {
     library.set_path(std::filesystem::absolute(object.path));
     library.set_hash(hash_bytes(MappedFile(object.path).bytes()));
     if (matches_any(kSelfTuning, object.name())) found.self_tuning.push_back(object.name());
+    if (object.linkage.has_resolver && !object.is_the_systems())
+      found.with_resolvers.push_back(object.name());
     has_matmul |= object.linkage.has_matmul && !object.name().starts_with("libgfortran");
   }
   if (has_matmul) found.self_tuning.emplace_back("libgfortran's MATMUL");

@@ -13,6 +13,9 @@ struct Libraries {
   std::vector<wire::Ingredient> counted;
   /// The names of what is known to pick an algorithm to suit the processor.
   std::vector<std::string> self_tuning;
+  /// The names of those that are not the system's, and pick versions of functions as they load.
+  std::vector<std::string> with_resolvers;
+  bool has_resolver = false;  ///< The program itself does that.
   /// The program, or a library that is not the system's, calls such a function as expl().
   bool calls_long_double = false;
 };

@@ -48,11 +48,15 @@ Linkage read_linkage(std::string_view file) {
         if (entry.d_tag == DT_NEEDED) linkage.needed.push_back(text_at(strings, entry.d_un.d_val));
         if (entry.d_tag == DT_SONAME) linkage.soname = text_at(strings, entry.d_un.d_val);
       }
+    } else if (section.sh_type == SHT_RELA) {
+      for (const Elf64_Rela& entry : table<Elf64_Rela>(contents(section)))
+        linkage.has_resolver |= ELF64_R_TYPE(entry.r_info) == R_X86_64_IRELATIVE;
     } else if (section.sh_type == SHT_DYNSYM) {
       for (const Elf64_Sym& symbol : table<Elf64_Sym>(contents(section))) {
         if (symbol.st_shndx == SHN_UNDEF)
           linkage.imports.push_back(text_at(strings, symbol.st_name));
         if (symbol.st_shndx == SHN_UNDEF || symbol.st_shndx == SHN_ABS) continue;
+        linkage.has_resolver |= ELF64_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC;
         const std::string& name = *linkage.exports.insert(text_at(strings, symbol.st_name)).first;
         if (ELF64_ST_BIND(symbol.st_info) == STB_GLOBAL) linkage.strong_exports.push_back(name);
       }

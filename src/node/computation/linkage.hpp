@@ -16,6 +16,8 @@ struct Linkage {
   std::vector<std::string> strong_exports;  ///< Without such as a template's instances.
   /// It calls Fortran's MATMUL on reals, or has that linked in.
   bool has_matmul = false;
+  /// The loader asks it which version of a function to use, as for BELLOWS_VECTORISED.
+  bool has_resolver = false;
 };
 
 /// From the bytes of an ELF file. What is missing or out of bounds is left out.

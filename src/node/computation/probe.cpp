@@ -4,12 +4,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <clocale>
 #include <cmath>
 #include <cstring>
 #include <functional>
 #include <limits>
 #include <memory>
+#include <numeric>
 
 #ifdef __x86_64__
 #include <cpuid.h>
@@ -83,9 +85,67 @@ void make_nans_alike(Bytes& cells) {
   }
 }
 
-/// Of the middle tile, after the program's start if there is no `phase`.
-std::uint64_t try_kernel(const grid::Definition& definition, const TileCounts& tiles,
-                         std::optional<std::uint32_t> phase) {
+/// The start kernels may make them all.
+std::vector<std::uint32_t> reductions_of(const grid::Definition& definition,
+                                         std::optional<std::uint32_t> phase) {
+  if (phase) return definition.phases[*phase].reductions;
+  std::vector<std::uint32_t> all(definition.reductions.size());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
+double weighted_sum(const grid::Column& column, const grid::ReductionSpec& spec) {
+  const grid::ReductionValues values = column.result(spec);
+  double sum = 0;
+  for (std::size_t at = 0; at < spec.size; ++at) {
+    std::int64_t bits = 0;
+    std::memcpy(&bits, &values[at * sizeof bits], sizeof bits);
+    const double value = spec.integer ? static_cast<double>(bits) : std::bit_cast<double>(bits);
+    if (std::isfinite(value)) sum += value / static_cast<double>(at + 1);
+  }
+  return sum;
+}
+
+/// `words` are what try_kernel() gave.
+void add_reduced(const grid::Definition& definition, std::optional<std::uint32_t> phase,
+                 const std::string& kernel, const Words& words, wire::Probe& probe) {
+  if (words.size() < 3) return;
+  const std::vector<std::uint32_t> reductions = reductions_of(definition, phase);
+  wire::Probe::Reduced& reduced = *probe.add_reduced();
+  reduced.set_kernel(kernel);
+  for (std::size_t place = 0; place + 1 < words.size(); ++place) {
+    const auto& [combine, integer, size] = definition.reductions[reductions[place]];
+    reduced.add_reductions(reductions[place]);
+    reduced.add_kinds(fmt::format("{} {} {}", static_cast<int>(combine), integer, size));
+    reduced.add_values(std::bit_cast<double>(words[place + 1]));
+  }
+}
+
+/// Whether the reduction at `place` now gives nearly what the one at `other` gave, and another what
+/// it gave itself. Half of that could be a coincidence. "Nearly" lets a kernel change a little too.
+bool has_taken_over(const wire::Probe::Reduced& then, const wire::Probe::Reduced& now, int place,
+                    int other) {
+  const auto gives_for = [&](int one, int earlier) {
+    constexpr double kFarNearer = 0.03;
+    return then.kinds(one) == then.kinds(earlier) &&
+           std::abs(now.values(one) - then.values(earlier)) <
+               kFarNearer * std::abs(then.values(one) - then.values(earlier));
+  };
+  // Where there are many, some are near by chance.
+  const auto gives_just = [&](int one, int earlier) {
+    return gives_for(one, earlier) && now.values(one) == then.values(earlier);
+  };
+  if (gives_for(place, other) && gives_for(other, place)) return true;
+  for (int third = 0; gives_just(place, other) && third < then.values_size(); ++third) {
+    if (gives_just(third, place)) return true;
+  }
+  return false;
+}
+
+/// Gives a hash of the middle tile, after the program's start if there is no `phase`, and then the
+/// value of each reduction.
+Words try_kernel(const grid::Definition& definition, const TileCounts& tiles,
+                 std::optional<std::uint32_t> phase) {
   auto tried = std::make_shared<grid::Definition>(definition);
   if (phase) tried->starts = {[&](grid::KernelContext& tile) { make_up_cells(definition, tile); }};
   Triple counts{1, 1, 1};
@@ -105,7 +165,13 @@ std::uint64_t try_kernel(const grid::Definition& definition, const TileCounts& t
     if (definition.fields[field].type == "f64") make_nans_alike<double>(cells);
     hash = hash_bytes(cells, hash);
   }
-  return hash;
+  Words words{hash};
+  const std::vector<std::uint32_t> reductions = reductions_of(definition, phase);
+  for (std::size_t place = 0; place < partial.columns().size(); ++place) {
+    words.push_back(std::bit_cast<std::uint64_t>(
+        weighted_sum(partial.columns()[place], definition.reductions[reductions[place]])));
+  }
+  return words;
 }
 
 const Ingredient* find(const wire::Probe& probe, const std::string& name) {
@@ -123,13 +189,14 @@ wire::Probe try_kernels(const grid::Definition& definition, const TileCounts& ti
   const auto attempt = [&](const std::string& kernel, std::optional<std::uint32_t> phase) {
     const std::string name = fmt::format("what {} gives on a probe tile", kernel);
     if (steady_seconds() > until || (earlier != nullptr && find(*earlier, name) == nullptr)) return;
-    const auto hash =
+    const auto words =
         run_in_sandbox([&] { return try_kernel(definition, tiles, phase); }, limits.each);
-    if (!hash) return;
+    if (!words) return;
     Ingredient& result = *probe.add_results();
     result.set_name(name);
     result.set_path("probe");
-    result.set_hash(*hash);
+    result.set_hash(words->front());
+    add_reduced(definition, phase, kernel, *words, probe);
   };
   for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase)
     attempt(fmt::format("phase '{}'", definition.phases[phase].name), phase);
@@ -151,6 +218,32 @@ wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& 
   };
   results.erase(std::remove_if(results.begin(), results.end(), differs), results.end());
   return second;
+}
+
+std::optional<std::string> find_traded_reductions(const wire::Probe& before,
+                                                  const wire::Probe& after,
+                                                  const wire::Trail& trail) {
+  const auto is_whole = [](const wire::Probe::Reduced& one) {
+    return one.kinds_size() == one.reductions_size() && one.values_size() == one.reductions_size();
+  };
+  for (const wire::Probe::Reduced& then : before.reduced()) {
+    const auto now =
+        std::ranges::find(after.reduced(), then.kernel(), &wire::Probe::Reduced::kernel);
+    if (now == after.reduced().end() || !is_whole(then) || !is_whole(*now)) continue;
+    // Any other change of the declarations shows when the iteration is replayed.
+    if (!std::ranges::equal(then.reductions(), now->reductions()) ||
+        !std::ranges::equal(then.kinds(), now->kinds()))
+      continue;
+    for (int place = 0; place < then.reductions_size(); ++place) {
+      if (std::ranges::count(trail.results(), then.reductions(place),
+                             &wire::Trail::Result::reduction) == 0)
+        continue;
+      for (int other = 0; other < then.reductions_size(); ++other) {
+        if (has_taken_over(then, *now, place, other)) return then.kernel();
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Ingredient> find_other_result(const grid::Definition& definition,

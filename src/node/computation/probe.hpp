@@ -5,6 +5,7 @@
 
 #include "bellows/detail/definition.hpp"
 #include "wire/job.pb.h"
+#include "wire/trail.pb.h"
 
 // The ingredients are what is known to bear on an answer. The probe is for the rest, such as a
 // library that is linked in and tunes itself: it runs the start and each phase on one tile.
@@ -24,5 +25,11 @@ wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& 
 /// fault of one node is for comparisons on real tiles to find, which can tell whose it is.
 std::optional<wire::Ingredient> find_other_result(const grid::Definition& definition,
                                                   const wire::Probe& job);
+
+/// Names a kernel in which an amended program has swapped two reductions of one kind, if `trail`
+/// has a result of one. The declarations do not show that, but what the kernel gives for each does.
+std::optional<std::string> find_traded_reductions(const wire::Probe& before,
+                                                  const wire::Probe& after,
+                                                  const wire::Trail& trail);
 
 }  // namespace bellows::node

@@ -10,7 +10,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstddef>
@@ -24,7 +26,11 @@
 namespace bellows::node {
 namespace {
 
-using Answer = std::optional<std::uint64_t>;
+struct Answer {
+  std::array<std::uint64_t, kMaxWords> words{};
+  std::size_t count = 0;
+  std::atomic<bool> is_whole = false;
+};
 
 // On a busy machine, computing takes longer than the processor time that it uses.
 constexpr double kPatience = 8;
@@ -89,13 +95,18 @@ bool forbid_system_calls() {
          prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
 }
 
-[[noreturn]] void be_the_copy(const std::function<std::uint64_t()>& code, Seconds limit,
+[[noreturn]] void be_the_copy(const std::function<Words()>& code, Seconds limit,
                               Answer& answer) try {
   leave_on_signals();
   set_timer(ITIMER_PROF, limit);
   set_timer(ITIMER_REAL, kPatience * limit);
   syscall(SYS_close_range, 0, ~0U, 0);  // Or a file could be mapped afresh.
-  if (protect_shared_memory(&answer) && forbid_system_calls()) answer = code();
+  if (protect_shared_memory(&answer) && forbid_system_calls()) {
+    const Words words = code();
+    answer.count = std::min(words.size(), kMaxWords);
+    std::copy_n(words.begin(), answer.count, answer.words.begin());
+    answer.is_whole = true;
+  }
   leave();
 } catch (...) {
   leave();
@@ -103,7 +114,7 @@ bool forbid_system_calls() {
 
 }  // namespace
 
-Answer run_in_sandbox(const std::function<std::uint64_t()>& code, Seconds limit) {
+std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit) {
   void* const page =
       mmap(nullptr, sizeof(Answer), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (page == MAP_FAILED) return std::nullopt;
@@ -112,7 +123,9 @@ Answer run_in_sandbox(const std::function<std::uint64_t()>& code, Seconds limit)
   if (child == 0) be_the_copy(code, limit, shared);
   while (child > 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
   }
-  const Answer answer = shared;
+  std::optional<Words> answer;
+  if (shared.is_whole)
+    answer.emplace(shared.words.begin(), shared.words.begin() + std::min(shared.count, kMaxWords));
   munmap(page, sizeof(Answer));
   return answer;
 }

@@ -371,16 +371,6 @@ TEST(Amending, NeverGivesOneReductionsResultForAnothers) {
   }
 }
 
-// Expected to fail: see journal/bugs/amend-swapped-reductions.md.
-TEST(Amending, StillMistakesReductionsThatAreAlikeInAllButTheirUse) {
-  SerialRun run(differing(true, false, true, 2));
-  run.advance();
-  run.advance();
-  const Decision next =
-      differing(true, true, true, 4)->take_over(2, run.decision().globals, run.decision().trail);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detail::from_bytes<double>(next.globals), 7), "-7");
-}
-
 TEST(Reducing, IntegersWrapWithinATile) {
   constexpr std::int64_t kSum = [] {  // An overflow would not compile.
     std::int64_t sum = INT64_MAX;

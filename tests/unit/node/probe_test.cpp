@@ -42,7 +42,7 @@ TEST(Sandbox, CodeThatDoesMoreThanComputeHasNoResultAndLeavesNoTrace) {
       [&] { *calls = 1; },
       [&] { std::ofstream(folder.path() / "trace") << 1; }};
   for (const auto& misdeed : misdeeds)
-    EXPECT_EQ(run_in_sandbox([&] { return misdeed(), 1; }, 0.05), std::nullopt);
+    EXPECT_EQ(run_in_sandbox([&] { return misdeed(), Words{1}; }, 0.05), std::nullopt);
   EXPECT_EQ(*calls, 0);
   EXPECT_TRUE(std::filesystem::is_empty(folder.path()));
 }

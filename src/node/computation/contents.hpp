@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "node/computation/inputs.hpp"
+#include "store/disk/disk.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::node {
+
+/// What JOB knows of the files and libraries of which it has no copy. Any number of processes may
+/// use it at once. Calls throw Error if a disk fails.
+class Contents {
+ public:
+  Contents(std::shared_ptr<store::Disk> job, const wire::Computation& computation);
+
+  /// Puts `ingredient` on record if it is the first of its name. Gives whether it agrees with all
+  /// that is there.
+  bool admit(const wire::Ingredient& ingredient) const;
+
+  /// The same for a file of which the program knows only that it exists.
+  bool admit_presence(const std::string& name) const;
+
+  /// The file, with a hash of all its bytes; or nothing if it no longer looks like `version`. A
+  /// large one is read by the first process that meets it with this stamp, which tells the others.
+  std::optional<wire::Ingredient> describe(const std::string& name, const Version& version) const;
+
+  /// Whether a large input, which the program has found as `opened`, is what it was when the job
+  /// was created. That is when this is first asked.
+  bool is_as_at_first(const std::string& name, const Version& opened) const;
+
+ private:
+  bool admit(const wire::Ingredient& ingredient, const std::string& ours) const;
+  std::string folder_of(const std::string& name, const Version& version) const;
+  std::optional<std::uint64_t> recall(const std::string& name, const Version& version) const;
+  void remember(const std::string& name, const Version& version, std::uint64_t hash) const;
+
+  std::shared_ptr<store::Disk> job_;
+  std::string folder_;
+};
+
+wire::Ingredient input_named(const std::string& name);
+
+/// As the record has a file that was not there.
+wire::Ingredient absent_input(const std::string& name);
+
+}  // namespace bellows::node
