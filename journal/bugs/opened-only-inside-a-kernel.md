@@ -10,11 +10,16 @@ a file or library records its hash in JOB, and a kernel that has met another ver
 The job stops with its last save, and goes on if the file is put back. Forbidding such opens would have been simpler, but MKL and
 HDF5 load parts of themselves that way. A file that a kernel fails to open, and does without, is put on record as absent.
 
-So is one that it only asks for, with `stat`, `access`, `std::filesystem::exists` or `INQUIRE`: the record then says whether it was there, and nothing of what it held.
+So is one that it only asks for, with `stat`, `access`, `std::filesystem::exists` or `INQUIRE`: the record then says whether it was there.
+To fail on another answer was tried first, and stopped a correct program, which took such files as cues to wait. So the process now splits at that question. A confined copy hears the first answer,
+both run the kernel to its end, and the kernel fails if their results differ. That is done at the first such question in a process, and at the second, fourth, eighth and so on. A file that the job has read may not go, nor may one be read that was absent.
 Files that the program makes itself are left out. And a thread that `main()`, the loop or a kernel has started is watched as its parent is.
+
+**Still open.** A file's mere presence is missed if it bears only on other runs than those that are split, as when a kernel keeps the answer for a later superstep, or has a thread ask.
+Until that run it cannot be told from a cue, short of running the whole job twice. The case `late-switch` is expected to fail.
 
 **Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` and `...found_may_not_vanish`, in `tests/e2e/test_one_computation.py`.
 
 **Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
-open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must a path that kernels ask for and that only some nodes have,
-and a changing file that one of the program's threads keeps an eye on.
+open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must a changing file that one of the program's threads keeps reading.
+Each split costs a `fork`, and if the copy sticks, 2 s or more.

@@ -2,11 +2,13 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "grid/check/rehearsal.hpp"
 #include "grid/user_code.hpp"
 #include "net/client.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/input_watch.hpp"
+#include "node/computation/twin.hpp"
 #include "node/job_folder.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
@@ -57,29 +59,32 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
   auto checked = std::make_shared<grid::Definition>(definition);
   Inputs* const inputs = watched_inputs();
   if (inputs == nullptr) return checked;
-  const auto check = [watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings)] {
-    watch->check();
-  };
-  const auto watched = [=](const grid::Kernel& kernel) -> grid::Kernel {
+  const auto watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings);
+  // With no kernels, which may hold large tables.
+  const auto declared = std::make_shared<const grid::Definition>(grid::Definition{
+      .grid = definition.grid, .fields = definition.fields, .reductions = definition.reductions});
+  const auto watched = [=](const grid::PhaseSpec& phase) -> grid::Kernel {
     return [=](grid::KernelContext& tile) {
       try {
-        kernel(tile);
+        Twin twin(*watch);
+        phase.kernel(tile);
+        twin.compare(*declared, phase, tile);
       } catch (...) {
         inputs->forget_missed();
         throw;
       }
-      check();
+      watch->check();
     };
   };
   checked->starts.emplace_back([=](grid::KernelContext&) { inputs->check_unchanged(); });
-  for (grid::Kernel& start : checked->starts) start = watched(start);
+  for (grid::Kernel& start : checked->starts) start = watched(as_phase(definition, start));
   for (grid::PhaseSpec& phase : checked->phases) {
-    if (phase.kernel) phase.kernel = watched(phase.kernel);
+    if (phase.kernel) phase.kernel = watched(phase);
   }
   if (!definition.loop) return checked;
   checked->loop = [=, body = definition.loop](grid::LoopContext& loop) {
     const bool goes_on = body(loop);
-    check();
+    watch->check();
     return goes_on;
   };
   return checked;

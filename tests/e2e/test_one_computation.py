@@ -406,15 +406,37 @@ def test_a_deck_that_a_fortran_kernel_reads_is_held_to_its_first_version(job, tm
     assert f"{deck} has changed since" in job.events.wait("failed")["why"]
 
 
-@pytest.mark.parametrize("way", ["stream", "exists", "thread", "pool"])
+@pytest.mark.parametrize(
+    "way",
+    [
+        "stream",
+        "exists",
+        "switch",
+        "optional",
+        "thread",
+        "pool",
+        pytest.param("late-switch", marks=still_open("opened-only-inside-a-kernel.md")),
+    ],
+)
 def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
     command = program("recipe", 300, f"lazy-{way}", tmp_path / "table")
     expect_the_first_answer_or_a_stop(job, command, lambda: write(tmp_path / "table", "0.6"))
 
 
-def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path):
-    flag = write(tmp_path / "flag", "")
-    expect_the_first_answer_or_a_stop(job, program("recipe", 300, "lazy-exists", flag), flag.unlink)
+@pytest.mark.parametrize("way", ["exists", "optional"])
+def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path, way):
+    table = write(tmp_path / "table", "0.5")
+    expect_the_first_answer_or_a_stop(
+        job, program("recipe", 300, f"lazy-{way}", table), table.unlink
+    )
+
+
+def test_a_file_that_changes_no_result_may_appear(job, tmp_path):
+    command = program("recipe", 300, "lazy-cue", tmp_path / "cue")
+    suspend_midway(job, command)
+    write(tmp_path / "cue", "")
+    job.run(2)
+    assert job.digest() == solo(command) and not job.events.all("fault")
 
 
 def test_a_kernel_may_look_for_what_it_makes_itself(job, tmp_path):

@@ -51,6 +51,7 @@ double take(const std::string& way, const char* path) {
   if (way == "stack") fill_stack();
   if (way == "exists") value = std::filesystem::exists(path) ? 1 : 0;
   if (way == "thread") std::thread([&] { value = take("stream", path); }).join();
+  if (way == "optional" && std::filesystem::exists(path)) value = take("stream", path);
   if (way == "scratch" && !std::filesystem::exists(path)) std::ofstream(path) << 1;
   if (way == "needed" && !(std::ifstream(path) >> value)) throw std::runtime_error("no table");
   if (way == "glance") take("stream", path);
@@ -115,7 +116,13 @@ int main(int argc, char** argv) {
   const auto stir = program.phase("stir").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
     static const double table =
         lazy[0] == "pool" ? (asked->set_value(), answer.get()) : take(lazy[0], lazy[1].c_str());
-    const double shift = spice + table + (*mapped - '0');
+    const bool is_cued = lazy[0] == "cue" && access(lazy[1].c_str(), F_OK) == 0;
+    if (is_cued) usleep(10);
+    const bool is_switched = lazy[0] == "switch" && access(lazy[1].c_str(), F_OK) == 0;
+    static const bool is_switched_late =
+        lazy[0] == "late-switch" && access(lazy[1].c_str(), F_OK) == 0;
+    const double shift = spice + table + (is_switched_late && tile.step() == steps ? 1 : 0) +
+                         (is_switched ? 1 : 0) + (*mapped - '0');
     const auto in = tile.read(u);
     const auto out = tile.write(u);
     tile.for_each([&](Index i, Index j, Index) {

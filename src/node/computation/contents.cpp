@@ -27,8 +27,12 @@ std::string text_of(const Ingredient& ingredient) {
                      ingredient.modified_ns());
 }
 
+std::string text_of_presence(bool exists) {
+  return exists ? kJustPresent : text_of(absent_input(""));
+}
+
 bool agree(const std::string& one, const std::string& other) {
-  const std::string absent = text_of(absent_input(""));
+  const std::string absent = text_of_presence(false);
   return one == other ||
          ((one == kJustPresent || other == kJustPresent) && one != absent && other != absent);
 }
@@ -95,15 +99,27 @@ bool Contents::admit(const Ingredient& ingredient) const {
   return admit(ingredient, text_of(ingredient));
 }
 
-bool Contents::admit_presence(const std::string& name) const {
-  return admit(input_named(name), kJustPresent);
+bool Contents::admit_presence(const std::string& name, bool exists) const {
+  if (admit(input_named(name), text_of_presence(exists)) || exists) return true;
+  return std::ranges::all_of(job_->list(record_of(input_named(name))), [](const std::string& text) {
+    return text == text_of_presence(true) || text == text_of_presence(false);
+  });
+}
+
+bool Contents::contradicts(const std::string& name, bool exists) const {
+  return std::ranges::count(job_->list(record_of(input_named(name))), text_of_presence(!exists)) >
+         0;
+}
+
+std::string Contents::record_of(const Ingredient& ingredient) const {
+  return fmt::format("{}/opened/{:016x}", folder_,
+                     hash_bytes(ingredient.name(), ingredient.kind()));
 }
 
 /// The record is a folder with an empty file for each version that a node has used. So two nodes
 /// that come at once with different ones cannot both find theirs alone there.
 bool Contents::admit(const Ingredient& ingredient, const std::string& ours) const {
-  const std::string folder =
-      fmt::format("{}/opened/{:016x}", folder_, hash_bytes(ingredient.name(), ingredient.kind()));
+  const std::string folder = record_of(ingredient);
   const auto is_compatible = [&](const std::string& other) { return agree(ours, other); };
   const std::vector<std::string> found = job_->list(folder);
   if (!std::ranges::all_of(found, is_compatible)) return false;
@@ -157,11 +173,12 @@ std::optional<std::uint64_t> Contents::recall(const std::string& name,
   return hash;
 }
 
-void Contents::remember(const std::string& name, const Version& version, std::uint64_t hash) const
-    try {
-  job_->create(fmt::format("{}/{:016x}", folder_of(name, version), hash));
-} catch (
-    const Error&) {  // NOLINT(bugprone-empty-catch): the next process will read the file again.
+/// If this fails, the next process reads the file again.
+void Contents::remember(const std::string& name, const Version& version, std::uint64_t hash) const {
+  try {
+    job_->create(fmt::format("{}/{:016x}", folder_of(name, version), hash));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+  }
 }
 
 }  // namespace bellows::node

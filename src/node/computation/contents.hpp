@@ -21,8 +21,12 @@ class Contents {
   /// that is there.
   bool admit(const wire::Ingredient& ingredient) const;
 
-  /// The same for a file of which the program knows only that it exists.
-  bool admit_presence(const std::string& name) const;
+  /// For a file of which the program has only asked whether it exists. That may be a mere cue, so
+  /// this gives false only if one has gone that the job has read.
+  bool admit_presence(const std::string& name, bool exists) const;
+
+  /// Whether the job has had the other answer.
+  bool contradicts(const std::string& name, bool exists) const;
 
   /// The file, with a hash of all its bytes; or nothing if it no longer looks like `version`. A
   /// large one is read by the first process that meets it with this stamp, which tells the others.
@@ -34,6 +38,7 @@ class Contents {
 
  private:
   bool admit(const wire::Ingredient& ingredient, const std::string& ours) const;
+  std::string record_of(const wire::Ingredient& ingredient) const;
   std::string folder_of(const std::string& name, const Version& version) const;
   std::optional<std::uint64_t> recall(const std::string& name, const Version& version) const;
   void remember(const std::string& name, const Version& version, std::uint64_t hash) const;

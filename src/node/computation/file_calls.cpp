@@ -14,9 +14,12 @@
 #include <cerrno>
 #include <cstdarg>
 #include <cstdio>
+#include <cstring>
 #include <memory>
 #include <string_view>
 #include <tuple>
+
+#include "node/computation/twin.hpp"
 
 namespace bellows::node {
 namespace {
@@ -27,16 +30,27 @@ Function* next(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-/// `ask` takes the path to ask about.
-template <class Ask>
-int ask_watched(int folder, const char* path, Ask ask) {
+void make_up(int /*rights*/) {}
+void make_up(void* status) {
+  struct stat file{};
+  file.st_mode = S_IFREG | S_IRUSR;
+  std::memcpy(status, &file, sizeof file);
+}
+
+/// `ask` takes the path to ask about. `detail` is where its answer goes, if not a number.
+template <class Detail, class Ask>
+int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return ask(path);
   const int answer = ask(inputs->substitute(folder, path));
+  if (answer != 0 && errno != ENOENT) return answer;
   const int error = errno;
-  if (answer == 0 || error == ENOENT) inputs->looked_for(folder, path, answer == 0);
-  errno = error;
-  return answer;
+  bool exists = answer == 0;
+  const auto name = inputs->looked_for(folder, path, exists ? kFound : kNotFound);
+  if (name && Twin::of_thread() != nullptr) exists = Twin::of_thread()->answer(*name, exists);
+  if (exists && answer != 0) make_up(detail);
+  errno = exists ? error : ENOENT;
+  return exists ? 0 : -1;
 }
 
 void before_writing(int descriptor) {
@@ -79,7 +93,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
   auto file = open(overwrites ? path : inputs->substitute(folder, path));
   if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites && (flags & O_CREAT) == 0) {
-    inputs->looked_for(folder, path, false);
+    inputs->looked_for(folder, path, kAbsent);
     errno = ENOENT;
   }
   if (descriptor_of(file) >= 0 &&
@@ -151,13 +165,14 @@ bool takes_mode(int flags) {
   }
 
 // A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
-#define BELLOWS_ASKS(name, Detail)                                                                 \
-  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                                  \
-    return ask_watched(AT_FDCWD, path, [&](const char* at) { return next_##name()(at, detail); }); \
+#define BELLOWS_ASKS(name, Detail)                                                 \
+  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                  \
+    return ask_watched(AT_FDCWD, path, detail,                                     \
+                       [&](const char* at) { return next_##name()(at, detail); }); \
   }
 #define BELLOWS_ASKS_AT(name, Detail)                                                             \
   BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) {          \
-    return ask_watched(folder, path,                                                              \
+    return ask_watched(folder, path, detail,                                                      \
                        [&](const char* at) { return next_##name()(folder, at, detail, flags); }); \
   }
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -72,8 +73,8 @@ void InputWatch::check() {
   for (const auto& file : inputs_.take_opened_late()) pending_.insert(file);
   for (const auto& [name, opened] : opened_here) {
     // If it has come or gone by now, the kernel has done that.
-    const bool is_own_doing = opened == kAbsent ? version_of(name) != kAbsent
-                                                : opened == kPresent && version_of(name) == kAbsent;
+    const bool is_own_doing = (opened == kAbsent || is_only_asked_for(opened)) &&
+                              (opened == kFound) == (version_of(name) == kAbsent);
     if (!is_own_doing) pending_.emplace(name, opened);
   }
   openings_seen_ = std::max<std::uint64_t>(openings, openings_seen_);
@@ -81,10 +82,32 @@ void InputWatch::check() {
     take_file(file->first, file->second);
   // They may have been edited as they were read, and be closed by now.
   for (const auto& [name, opened] : opened_here) {
-    if (opened != kAbsent && opened != kPresent) check_unchanged(name, opened, version_of(name));
+    if (opened != kAbsent && !is_only_asked_for(opened))
+      check_unchanged(name, opened, version_of(name));
   }
   look_at_watched();
   is_at_ease_ = watched_.empty();
+}
+
+bool InputWatch::is_worth_a_twin(const std::string& name, bool exists) try {
+  const std::lock_guard lock(mutex_);
+  auto known = contradictions_.find({name, exists});
+  if (known == contradictions_.end()) {
+    const bool counts =
+        !is_exempt(input_named(name), settings_) && contents_.contradicts(name, exists);
+    known = contradictions_.emplace(std::pair(name, exists), std::nullopt).first;
+    if (counts) known->second = 0;
+  }
+  std::optional<std::uint64_t>& times = known->second;
+  return times && std::has_single_bit(++*times);
+} catch (const Error&) {
+  return false;  // It cannot pass through the C library's callers. check() will meet it too.
+}
+
+void InputWatch::fail_for_presence(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  is_at_ease_ = false;
+  fail(input_named(name), kChangedSinceUse);
 }
 
 void InputWatch::take_libraries() {
@@ -103,10 +126,13 @@ void InputWatch::take_file(const std::string& name, const Version& opened) {
   const Ingredient input = input_named(name);
   if (is_exempt(input, settings_)) return;
   const auto known = files_.find(name);
-  if (opened == kPresent) {
-    if (known != files_.end() && known->second != kAbsent) return;
-    if (!contents_.admit_presence(name)) fail(input, kChangedSinceUse);
-  } else if (known == files_.end() || known->second != opened) {
+  if (is_only_asked_for(opened)) {
+    if (known != files_.end() && known->second == opened) return;
+    if (!contents_.admit_presence(name, opened == kFound)) fail(input, kChangedSinceUse);
+    if (known == files_.end() || is_only_asked_for(known->second)) files_[name] = opened;
+    return;
+  }
+  if (known == files_.end() || known->second != opened) {
     const auto large = inputs_.not_kept().find(name);
     if (large != inputs_.not_kept().end() && !large->second.looks_like(opened))
       fail(input, "has changed since the job was created");
@@ -116,7 +142,7 @@ void InputWatch::take_file(const std::string& name, const Version& opened) {
     compare_with_record(*found);
   }
   files_[name] = opened;
-  if (opened != kAbsent && opened != kPresent) watch(name, opened);
+  if (opened != kAbsent) watch(name, opened);
 }
 
 /// If only its stamp has changed, its bytes decide.

@@ -7,8 +7,10 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/types.hpp"
 #include "node/computation/contents.hpp"
@@ -30,6 +32,11 @@ class InputWatch {
   /// To be called after the program's code has run, and before its result is used. Throws Error if
   /// it may have read something else than other nodes, and from then on.
   void check();
+
+  /// A kernel has asked whether a file exists. Gives true if the job has had the other answer: the
+  /// first time, and then ever more seldom. See Twin.
+  bool is_worth_a_twin(const std::string& name, bool exists);
+  [[noreturn]] void fail_for_presence(const std::string& name);
 
  private:
   struct Watched {
@@ -62,6 +69,8 @@ class InputWatch {
   std::map<std::string, Version> files_;         ///< Those that are settled.
   std::multimap<std::string, Version> pending_;  ///< They wait here if JOB's disk fails.
   std::map<std::string, Watched> watched_;
+  /// By name and answer, how often that was given. None if it is what the job has had.
+  std::map<std::pair<std::string, bool>, std::optional<std::uint64_t>> contradictions_;
   bool may_watch_too_many_ = false;
   Seconds next_weeding_ = 0;
 };

@@ -52,10 +52,10 @@ std::uint64_t bit_of(int descriptor) {
   return std::uint64_t{1} << (descriptor & 63);
 }
 
-/// To have opened a file says more than to have found it.
+/// To have opened a file says more than to have asked for it.
 void note(std::map<std::string, Version>& files, const std::string& name, const Version& version) {
   Version& noted = files.try_emplace(name, version).first->second;
-  if (noted == kPresent && version != kAbsent) noted = version;
+  if (is_only_asked_for(noted) && !is_only_asked_for(version)) noted = version;
 }
 
 /// Links are not followed, so that one which is pointed elsewhere is like a file that is edited.
@@ -213,15 +213,18 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
   return true;
 }
 
-void Inputs::looked_for(int folder, const char* path, bool exists) {
+std::optional<std::string> Inputs::looked_for(int folder, const char* path,
+                                              const Version& outcome) {
   const Work work = own_work();
-  if (!is_closed_ || work == Work::kRuntime || work == Work::kLoop || path[0] == '\0') return;
+  if (!is_closed_ || work == Work::kRuntime || work == Work::kLoop || path[0] == '\0')
+    return std::nullopt;
   const Inside inside;
   const std::string name = name_of(folder, path);
   const std::lock_guard lock(mutex_);
   const bool is_settled = kept_.contains(name) || not_kept_.contains(name);
-  if (!is_settled && !is_the_machines(name + "/") && !written_.contains(name))
-    note_here(name, exists ? kPresent : kAbsent);
+  if (is_settled || is_the_machines(name + "/") || written_.contains(name)) return std::nullopt;
+  note_here(name, outcome);
+  return name;
 }
 
 void Inputs::note_here(const std::string& name, const Version& version) {
@@ -234,7 +237,9 @@ void Inputs::forget_missed() {
   const Inside inside;
   const std::lock_guard lock(mutex_);
   for (auto* files : {&opened_here, &opened_by_threads_})
-    std::erase_if(*files, [](const auto& file) { return file.second == kAbsent; });
+    std::erase_if(*files, [](const auto& file) {
+      return file.second == kAbsent || file.second == kNotFound;
+    });
 }
 
 void Inputs::reading(int descriptor) {
@@ -279,7 +284,8 @@ std::map<std::string, Version> Inputs::take_opened_here() {
   have_threads_opened_ = false;
   // A program looks for a file before it writes that, and Fortran's OPEN always does.
   std::erase_if(files, [&](const auto& file) {
-    return (file.second == kPresent || file.second == kAbsent) && written_.contains(file.first);
+    return (is_only_asked_for(file.second) || file.second == kAbsent) &&
+           written_.contains(file.first);
   });
   return files;
 }

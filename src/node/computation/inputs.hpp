@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -32,10 +33,15 @@ struct Version {
     return size == other.size && modified_ns == other.modified_ns;
   }
 };
-/// Of a file that was not there.
+/// Of a file that was not there to be opened.
 inline constexpr Version kAbsent{.modified_ns = -1};
-/// Of one that the program has found, and not opened.
-inline constexpr Version kPresent{.modified_ns = -2};
+/// Of one for which the program has only asked.
+inline constexpr Version kFound{.modified_ns = -2};
+inline constexpr Version kNotFound{.modified_ns = -3};
+inline bool is_only_asked_for(const Version& version) {
+  return version == kFound || version == kNotFound;
+}
+
 Version version_of(const struct stat& status);
 Version version_of(const std::string& name);
 
@@ -76,8 +82,9 @@ class Inputs {
   /// an address in the code that opened it.
   bool opened(int folder, const char* path, int flags, int descriptor, const void* caller);
 
-  /// A kernel has asked for such a file, or failed to open it. It may have carried on without it.
-  void looked_for(int folder, const char* path, bool exists);
+  /// A kernel has asked for a file, or failed to open it and may have carried on without. `outcome`
+  /// is one of the three constants. Gives the file's name, if it counts.
+  std::optional<std::string> looked_for(int folder, const char* path, const Version& outcome);
   /// This thread's kernel has not. Its node may lack a mount, which is no standard for others.
   void forget_missed();
 

@@ -23,14 +23,10 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.hpp"
+
 namespace bellows::node {
 namespace {
-
-struct Answer {
-  std::array<std::uint64_t, kMaxWords> words{};
-  std::size_t count = 0;
-  std::atomic<bool> is_whole = false;
-};
 
 // On a busy machine, computing takes longer than the processor time that it uses.
 constexpr double kPatience = 8;
@@ -41,7 +37,13 @@ constexpr std::array kHarmlessCalls{
 /// These fail, and the code goes on. So it may print, but cannot shut out the timers.
 constexpr std::array kDeniedCalls{SYS_write, SYS_writev, SYS_rt_sigprocmask};
 
-[[noreturn]] void leave(int /*signal*/ = 0) {
+constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2, SYS_getcwd,
+#ifdef SYS_access
+                                  SYS_access
+#endif
+};
+
+[[noreturn]] void end_copy(int /*signal*/ = 0) {
   for (;;) syscall(SYS_exit_group, 0);
 }
 
@@ -58,7 +60,7 @@ void leave_on_signals() {
   setrlimit(RLIMIT_CORE, &no_core);
   prctl(PR_SET_DUMPABLE, 0);
   struct sigaction action{};
-  action.sa_handler = leave;
+  action.sa_handler = end_copy;
   for (int number = 1; number < SIGRTMIN; ++number) sigaction(number, &action, nullptr);
   // A sanitizer may put off a handler for as long as the code spins.
   for (const int timer : {SIGPROF, SIGALRM}) std::signal(timer, SIG_DFL);
@@ -81,7 +83,7 @@ bool protect_shared_memory(const void* except) {
   return maps.eof();
 }
 
-bool forbid_system_calls() {
+bool forbid_system_calls(Sandbox::Rules given) {
   std::vector<sock_filter> rules{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
   const auto answer = [&](std::uint32_t call, std::uint32_t verdict) {
     rules.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1));
@@ -89,45 +91,78 @@ bool forbid_system_calls() {
   };
   for (const int call : kHarmlessCalls) answer(call, SECCOMP_RET_ALLOW);
   for (const int call : kDeniedCalls) answer(call, SECCOMP_RET_ERRNO | EPERM);
+  if (given == Sandbox::Rules::kMayAskForFiles) {
+    for (const int call : kAskingCalls) answer(call, SECCOMP_RET_ALLOW);
+    answer(SYS_clock_nanosleep, SECCOMP_RET_ERRNO);  // Of zero, so it seems to have worked.
+  }
   rules.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP));
   const sock_fprog filter{static_cast<std::uint16_t>(rules.size()), rules.data()};
   return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
          prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
 }
 
-[[noreturn]] void be_the_copy(const std::function<Words()>& code, Seconds limit,
-                              Answer& answer) try {
+void confine(Seconds limit, Sandbox::Rules rules, const void* answer) try {
   leave_on_signals();
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
   set_timer(ITIMER_PROF, limit);
   set_timer(ITIMER_REAL, kPatience * limit);
   syscall(SYS_close_range, 0, ~0U, 0);  // Or a file could be mapped afresh.
-  if (protect_shared_memory(&answer) && forbid_system_calls()) {
-    const Words words = code();
-    answer.count = std::min(words.size(), kMaxWords);
-    std::copy_n(words.begin(), answer.count, answer.words.begin());
-    answer.is_whole = true;
-  }
-  leave();
+  if (!protect_shared_memory(answer) || !forbid_system_calls(rules)) end_copy();
 } catch (...) {
-  leave();
+  end_copy();
 }
 
 }  // namespace
 
-std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit) {
-  void* const page =
+struct Sandbox::Answer {
+  std::array<std::uint64_t, kMaxWords> words{};
+  std::size_t count = 0;
+  std::atomic<bool> is_whole = false;
+};
+
+Sandbox::Sandbox(Seconds limit, Rules rules) {
+  void* const pages =
       mmap(nullptr, sizeof(Answer), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (page == MAP_FAILED) return std::nullopt;
-  Answer& shared = *new (page) Answer;
-  const pid_t child = fork();
-  if (child == 0) be_the_copy(code, limit, shared);
-  while (child > 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  if (pages == MAP_FAILED) return;
+  answer_ = new (pages) Answer;
+  child_ = fork();
+  if (is_inside()) confine(limit, rules, answer_);
+}
+
+Sandbox::~Sandbox() {
+  if (is_inside()) end_copy();
+  if (child_ > 0) kill(child_, SIGKILL);
+  while (child_ > 0 && waitpid(child_, nullptr, 0) < 0 && errno == EINTR) {
   }
-  std::optional<Words> answer;
-  if (shared.is_whole)
-    answer.emplace(shared.words.begin(), shared.words.begin() + std::min(shared.count, kMaxWords));
-  munmap(page, sizeof(Answer));
-  return answer;
+  if (answer_ != nullptr) munmap(answer_, sizeof(Answer));
+}
+
+void Sandbox::leave(const Words& words) {
+  answer_->count = std::min(words.size(), kMaxWords);
+  std::copy_n(words.begin(), answer_->count, answer_->words.begin());
+  answer_->is_whole = true;
+  end_copy();
+}
+
+std::optional<Words> Sandbox::wait(Seconds patience) {
+  constexpr Seconds kPollGap = 0.0005;
+  const Seconds give_up = steady_seconds() + patience;
+  for (; child_ > 0 && steady_seconds() < give_up; sleep_for(kPollGap)) {
+    if (waitpid(child_, nullptr, WNOHANG) != 0) child_ = -1;
+  }
+  if (answer_ == nullptr || !answer_->is_whole) return std::nullopt;
+  const auto* const first = answer_->words.data();
+  return Words(first, first + std::min(answer_->count, kMaxWords));
+}
+
+std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit) {
+  Sandbox sandbox(limit, Sandbox::Rules::kComputesOnly);
+  try {
+    if (sandbox.is_inside()) sandbox.leave(code());
+  } catch (...) {
+    end_copy();
+  }
+  return sandbox.wait(2 * kPatience * limit);
 }
 
 }  // namespace bellows::node

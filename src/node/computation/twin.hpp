@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "bellows/detail/definition.hpp"
+#include "node/computation/input_watch.hpp"
+#include "node/computation/sandbox.hpp"
+
+namespace bellows::node {
+
+/// Finds out whether it matters that a file which a kernel asks for has come or gone. It may be a
+/// mere cue, to pause or to print more, and then the job must go on.
+///
+/// So the process splits at the question. A confined copy hears what the job first heard, and both
+/// run the kernel to its end. A rehearsal would not do, since a kernel may ask once and keep the
+/// answer. One of these lives on its thread's stack for one run of a kernel.
+class Twin {
+ public:
+  explicit Twin(InputWatch& watch);
+  Twin(const Twin&) = delete;
+  Twin& operator=(const Twin&) = delete;
+  ~Twin();
+
+  /// Null outside a kernel.
+  static Twin* of_thread();
+
+  /// The kernel has asked whether a file exists. Gives what it is to be told.
+  bool answer(const std::string& name, bool exists);
+
+  /// The kernel has returned. Throws Error if the copy got other results. If that failed, or ran
+  /// out of time, nothing is proved.
+  void compare(const grid::Definition& definition, const grid::PhaseSpec& phase,
+               grid::KernelContext& tile);
+
+ private:
+  InputWatch& watch_;
+  std::optional<Sandbox> copy_;
+  std::string name_;
+  bool existed_ = false;
+  int lies_ = 0;
+  Seconds split_at_ = 0;
+};
+
+}  // namespace bellows::node
