@@ -137,6 +137,19 @@ TEST_P(Ladder, LeaversThatShareASaveGoOnTimeWithoutALedger) {
   EXPECT_LT(time_until_gone(first, first + 3), 120);
 }
 
+TEST_P(Ladder, AWarningNamesEveryLeaver) {
+  begin(4);
+  take_ledger_away(130);
+  reclaim(1, 4);
+  run_for(119);
+  std::string warnings;
+  for (const auto& event : cluster().whole_history()) {
+    if (event.why().find("may be late") != std::string::npos) warnings += event.why();
+  }
+  for (int number = 1; number < 4; ++number)
+    EXPECT_THAT(warnings, ::testing::HasSubstr(machine(number).name));
+}
+
 TEST_P(Ladder, ALeaverThatWentByItsOwnClockIsNotReportedReleased) {
   begin(4);
   take_ledger_away(125 + GetParam());

@@ -75,6 +75,26 @@ TEST_P(LastCopy, ANewcomerWhoseConnectionsAreRefusedDeposesNobody) {
   EXPECT_THAT(events("lost"), IsEmpty());
 }
 
+// It still hears the news, and so learns of the answer to its knock before it reads the ledger.
+TEST_P(LastCopy, NorDoesOneThatHasJoinedAlready) {
+  begin_slowly(4, 1, 1);
+  start(4);
+  run_until_event("resize_begin");
+  refuse(4, Ways::kOutward, 40);
+  run_for(60);
+  EXPECT_THAT(events("coordinator"), ElementsAre("n0"));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+// Its children in the tree could not otherwise say what they hold.
+TEST_P(LastCopy, ADeadCoordinatorOfManyIsNotWaitedFor) {
+  begin(16 + GetParam());
+  const Seconds died_at = cluster().now();
+  node(0).crash();
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - died_at, kTimeout / 2);
+}
+
 TEST_P(LastCopy, AFirewallOnOneNodeCostsThatNodeAlone) {
   begin(5);
   const Step saved = saved_step();

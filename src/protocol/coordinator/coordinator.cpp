@@ -93,6 +93,7 @@ void Coordinator::take_office() {
     office_.changes.admit(context_.config().info, 0);
   if (const auto& sick = context_.order().resignation(); sick.id() != 0)
     retire(office_, sick.id(), sick.evidence(), wire::Retirement::LOSE);
+  if (context_.has_view()) office_.changes.distrust_predecessor(context_.record().coordinator());
   recovery_.count_setback();
   recovery_.begin("the coordinator was lost");
   for (const auto& member : office_.draft().members()) {

@@ -89,7 +89,10 @@ void Election::look_up() {
 
 void Election::found(const std::optional<LedgerEntry>& entry, const Files& files) {
   if (!entry) knocked_at_ = kNever;  // The coordinator may not have been able to answer.
-  const bool was_knock_answered = hearsay_.learn_from_ledger(entry) && knocked_at_ != kNever;
+  const bool is_news = hearsay_.learn_from_ledger(entry);
+  // The answer may have come down the tree first, and is then no news.
+  const bool is_knock_gone = entry && !is_knock(entry->stamp) && !hearsay_.is_ledger_behind();
+  const bool was_knock_answered = knocked_at_ != kNever && (is_news || is_knock_gone);
   if (hearsay_.learn_coordinator(files.head) || was_knock_answered)
     unanswered_since_ = knocked_at_ = kNever;
   if (was_knock_answered) note_coordinator_lives();

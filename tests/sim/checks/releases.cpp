@@ -14,6 +14,8 @@ namespace {
 
 /// Shorter deadlines may be out of reach of the wire, and in a few scenarios this one is.
 constexpr Seconds kPromised = 120;
+/// For a silence to be noticed, and a successor chosen.
+constexpr Seconds kTimeToRecover = 20;
 
 /// Whether a released node held a sole copy shows in the check of saves.
 class ReleaseCheck : public Watcher {
@@ -61,9 +63,17 @@ class ReleaseCheck : public Watcher {
   void on_event(const wire::Event& event) override {
     const std::string& kind = event.event();
     if (kind == "warning" && !event.has_layout()) warnings_.insert(event.t());
+    // The save comes before a deadline, for as long as the job has said.
+    if (event.why().find("may have the only copies") != std::string::npos)
+      faults_end_at_ =
+          std::max(faults_end_at_, cluster_.now() + protocol::tuning::kWaitForLastCopy);
     if (kind == "release_requested") asked_at_[event.node()] = event.t();
     if (kind == "released") check_warning(event);
     if (kind == "released" || kind == "lost") asked_at_.erase(event.node());
+  }
+
+  void on_fault(const Fault& fault) override {
+    faults_end_at_ = std::max(faults_end_at_, cluster_.now() + fault.lasts);
   }
 
   void on_superstep(Step /*ended*/) override {
@@ -179,8 +189,9 @@ class ReleaseCheck : public Watcher {
 
   void on_demand(NodeId id, Seconds asked_at, Seconds within) {
     note_leaver(id);
-    if (cluster_.scenario().weather != Weather::kCalm) return;
-    expect_gone(id, asked_at + std::max(within, kPromised));
+    const Seconds by = asked_at + std::max(within, kPromised);
+    if (cluster_.scenario().weather == Weather::kCalm) expect_gone(id, by);
+    expect_gone_in_any_weather(id, by);
   }
 
   void expect_gone(NodeId id, Seconds by) {
@@ -192,6 +203,19 @@ class ReleaseCheck : public Watcher {
     });
   }
 
+  /// The last resort needs no superstep, but it does need a coordinator, a ledger or a disk, and a
+  /// leaver that runs. So a fault excuses a late leaver until the job has had time to get over it.
+  void expect_gone_in_any_weather(NodeId id, Seconds by) {
+    cluster_.timeline().at(by, [this, id] {
+      const Process& process = cluster_.process(id);
+      if (!process.alive()) return;
+      const Seconds excused_until = faults_end_at_ + kTimeToRecover;
+      if (excused_until > cluster_.now()) return expect_gone_in_any_weather(id, excused_until);
+      cluster_.fail("releases: {} missed its deadline, with no fault to excuse it",
+                    process.machine().name);
+    });
+  }
+
   Cluster& cluster_;
   const DrainClock& drains_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
@@ -199,6 +223,7 @@ class ReleaseCheck : public Watcher {
   std::set<std::uint64_t> receipts_;
   std::map<std::string, Seconds> asked_at_;  ///< In job time, like the warnings.
   std::set<Seconds> warnings_;
+  Seconds faults_end_at_ = 0;
   Seconds stepped_at_ = 0;
   Seconds longest_step_s_ = 0;
   bool may_be_exposed_ = false;

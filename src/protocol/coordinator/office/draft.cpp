@@ -69,7 +69,8 @@ wire::Record Draft::next_version(const wire::Record& previous) {
   has_changed_ = false;
   record_.set_version(record_.version() + 1);
   record_.set_written_at(context_.job_time());
-  arrange_tree(record_, previous);
+  if (record_.has_restore()) deposed_ = 0;
+  arrange_tree(record_, previous, deposed_);
   check(record_, previous);
   for (auto& event : *record_.mutable_events()) event.set_version(record_.version());
   wire::Record version = record_;

@@ -47,6 +47,8 @@ class Draft {
   void vouch_for_save(Step step);
   void set_support(std::optional<std::uint32_t> support);
   void name_successor(NodeId node);
+  /// Makes it a leaf of the tree until stock has been taken, so that no report has to pass it.
+  void distrust_predecessor(NodeId node) { deposed_ = node; }
   // Each of these two has one writer, which tools/check_protocol.py sees to.
   List<wire::Retirement>& edit_retirements() { return *edit().mutable_retirements(); }
   List<wire::Dispute>& edit_disputes() { return *edit().mutable_disputes(); }
@@ -95,6 +97,7 @@ class Draft {
 
   Context& context_;
   wire::Record record_;
+  NodeId deposed_ = 0;
   bool has_changed_ = false;
   std::uint64_t settles_at_ = 0;
 };

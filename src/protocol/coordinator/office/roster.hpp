@@ -21,9 +21,9 @@ bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Secon
 
 bool receives_in_drain(const wire::Record& record, NodeId node);
 
-/// Puts the members in the order of the tree: the coordinator, those who stay, leavers, newcomers.
-/// As many as can keep their position in `previous`. Counts a new shape if the working part has
-/// changed.
-void arrange_tree(wire::Record& record, const wire::Record& previous);
+/// Puts the members in the order of the tree: the coordinator, those who stay, leavers, one
+/// that may be dead, newcomers. As many as can keep their position in `previous`. Counts a new
+/// shape if the working part has changed.
+void arrange_tree(wire::Record& record, const wire::Record& previous, NodeId may_be_dead = 0);
 
 }  // namespace bellows::protocol

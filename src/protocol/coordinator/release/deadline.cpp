@@ -12,12 +12,14 @@
 namespace bellows::protocol {
 namespace {
 
-const wire::Member* first_due(const wire::Record& record, const std::set<NodeId>& except = {}) {
+const wire::Member* first_due(const wire::Record& record, bool must_all_wait = false,
+                              const std::set<NodeId>& except = {}) {
   const wire::Member* first = nullptr;
   for (const auto& member : record.members()) {
     // Any other leaver goes at once.
     const NodeId node = member.info().id();
-    const bool must_wait = member.working() || member.queued() || node == record.coordinator();
+    const bool must_wait =
+        must_all_wait || member.working() || member.queued() || node == record.coordinator();
     if (!must_wait || !member.has_deadline() || except.contains(node)) continue;
     if (first == nullptr || member.deadline() < first->deadline()) first = &member;
   }
@@ -79,17 +81,27 @@ void Deadline::review(bool are_more_coming) {
   const auto* leaver = first_due(office_.draft());
   if (leaver == nullptr) {
     expected_at_.reset();
-    warned_of_.clear();
+    std::erase_if(warned_of_,
+                  [&](NodeId node) { return find_member(office_.draft(), node) == nullptr; });
   } else if (!expected_at_ && !are_more_coming) {
     expected_at_ = office_.context.job_time() + time_to_drain().value_or(0);
   }
-  const auto* unwarned = first_due(office_.draft(), warned_of_);
-  if (unwarned != nullptr && is_at_risk(unwarned->deadline())) warn(*unwarned);
+  // Signals that were sent together are heard of one by one.
+  if (!are_more_coming) warn_if_at_risk();
   if (!office_.is_running()) return;
   const bool hurry = leaver != nullptr && is_at_risk(leaver->deadline());
   const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
   if (release_by != office_.order().release_by()) office_.edit_order().set_release_by(release_by);
   if (hurry != office_.order().hurry()) office_.edit_order().set_hurry(hurry);
+}
+
+void Deadline::warn_if_at_risk() {
+  // No leaver at all is released without the ledger, however little it holds.
+  const bool is_ledger_away = office_.scribe.is_ledger_away();
+  const auto* leaver = first_due(office_.draft(), is_ledger_away, warned_of_);
+  if (leaver == nullptr) return;
+  const bool is_near = office_.context.job_time() > leaver->deadline() - office_.last_moments();
+  if (is_at_risk(leaver->deadline()) || (is_ledger_away && is_near)) warn(*leaver);
 }
 
 /// An estimate that has passed says nothing more.
@@ -102,22 +114,22 @@ bool Deadline::is_at_risk(Seconds deadline) const {
                           (now > *expected_at_ && now > deadline - office_.last_moments()));
 }
 
-/// Once for all who are in the same danger.
+/// Once for all who are in the same danger, and naming each.
 void Deadline::warn(const wire::Member& leaver) {
+  std::string others;
   for (const auto& member : office_.draft().members()) {
-    if (member.has_deadline() && member.deadline() < leaver.deadline() + office_.last_moments())
-      warned_of_.insert(member.info().id());
+    if (!member.has_deadline() || member.deadline() >= leaver.deadline() + office_.last_moments())
+      continue;
+    if (warned_of_.insert(member.info().id()).second && &member != &leaver)
+      others += (others.empty() ? ", and so may " : ", ") + member.info().name();
   }
-  // Signals that were sent together are heard of one by one.
-  const Seconds before = std::exchange(warned_for_, leaver.deadline());
-  if (std::abs(leaver.deadline() - before) < tuning::kQuiet) return;
   auto event = office_.chronicle.event("warning");
   event.set_node(leaver.info().name());
   event.set_deadline(leaver.deadline());
   event.set_why(fmt::format(
-      "node {} is due back in {:.0f} s, and may be late. The job will hurry, write its last save "
+      "node {} is due back in {:.0f} s, and may be late{}. The job will hurry, write its last save "
       "to disk, and let go of the nodes as soon as that is safe",
-      leaver.info().name(), std::max(0.0, leaver.deadline() - office_.context.job_time())));
+      leaver.info().name(), std::max(0.0, leaver.deadline() - office_.context.job_time()), others));
   office_.context.world().log(event.why());
   office_.chronicle.log(std::move(event));
 }

@@ -28,13 +28,13 @@ class Deadline {
  private:
   Seconds time_in_its_turn() const;
   bool is_at_risk(Seconds deadline) const;
+  void warn_if_at_risk();
   void warn(const wire::Member& leaver);
 
   Office& office_;
   Survey& survey_;
   std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
   std::set<NodeId> warned_of_;
-  Seconds warned_for_ = 0;  ///< The deadline in the last warning.
 };
 
 }  // namespace bellows::protocol
