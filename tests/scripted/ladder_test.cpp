@@ -116,6 +116,33 @@ TEST_P(Ladder, AJobWithoutSavesGoesByTheDiskIfItsTilesCannotCross) {
   EXPECT_GT(cluster().record().restore().cursor().step(), steps);
 }
 
+// They would be killed with the only copies of the save.
+TEST_P(Ladder, ASuspensionThatMeetsNoBoundaryWritesTheSaveInTime) {
+  const int nodes = 1 + GetParam() % 3;
+  begin(nodes);
+  run_for(5);
+  scale_kernels(1000);
+  run_for(2);
+  reclaim(0, nodes);
+  EXPECT_LT(time_until_gone(0, nodes), 120);
+  EXPECT_THAT(events("released"), SizeIs(nodes));
+  EXPECT_THAT(events("checkpoint"), SizeIs(1));
+  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
+  EXPECT_FALSE(cluster().record().needs_mending());
+  scale_kernels(0.001);
+  start(0);
+}
+
+TEST_P(Ladder, AllNodesGoOnTimeIfTheLedgerLeavesJustAfterTheyAreAskedFor) {
+  begin(3);
+  reclaim(0, 3);
+  run_for(0.04 * GetParam());
+  take_ledger_away(200);
+  EXPECT_LT(time_until_gone(0, 3), 120);
+  run_for(200);
+  start(0);
+}
+
 TEST_P(Ladder, AShortNoticeIsNotSpentOnMargins) {
   adjust_ = [](Scenario& scenario) {
     for (Seconds& each : scenario.kernel_s) each /= 5;

@@ -20,6 +20,7 @@ void Releaser::review() {
     if (may_go(member)) release(member);
   }
   prepare_last_resort();
+  stop_without_a_boundary();
   go_on_without_the_late();
 }
 
@@ -45,10 +46,11 @@ void Releaser::dismiss(const wire::Member& leaver) {
 /// If a leaver may have to go before the save has two copies elsewhere, the disk takes its place.
 void Releaser::prepare_last_resort() {
   saver_.hold_back(false);
-  if (!office_.is_running() || office_.is_ending() || office_.draft().restore().packed()) return;
-  const Leavers leavers = working_leavers();
-  if (leavers.count == 0) return;
   const auto& order = office_.order();
+  if (!office_.is_running() || order.cursor().finished() || office_.draft().restore().packed())
+    return;
+  const Leavers leavers = working_leavers();
+  if (leavers.count == 0 || office_.context.record().suspending()) return;
   const Seconds now = office_.context.job_time();
   const bool may_be_late = now + time_for_last_resort() > leavers.last_deadline;
   if (!office_.are_saves_on()) {
@@ -104,6 +106,23 @@ void Releaser::write_tiles(Seconds deadline) {
 bool Releaser::may_own_tiles(const wire::Member& member) const {
   return !office_.is_running() || office_.draft().restore().packed() ||
          office_.may_be_in(office_.order().cursor().layout(), member.info().id());
+}
+
+/// A suspension waits for the superstep to end, and its leavers would be killed with the save. So
+/// in time for that to be written, the superstep is given up.
+void Releaser::stop_without_a_boundary() {
+  const auto& order = office_.order();
+  if (!office_.is_running() || !office_.context.record().suspending() || office_.next_cursor ||
+      order.cursor().finished() || !office_.are_saves_on() || office_.draft().has_halt())
+    return;
+  const bool is_on_disk = order.kept().step() <= order.checkpoint_step();
+  const Seconds needed_s =
+      is_on_disk ? office_.last_moments() : time_for_last_resort() + order.checkpoint_s();
+  if (office_.context.job_time() + needed_s < working_leavers().last_deadline) return;
+  office_.changes.announce("warning").set_why(
+      "a deadline is near and the superstep has not ended, so the job is suspended as of its last "
+      "save");
+  recovery_.stop(wire::SUSPENDED, std::string(office_.draft().outcome()));
 }
 
 /// The last resort, which needs no superstep. A leaver that is about to be killed with its tiles is

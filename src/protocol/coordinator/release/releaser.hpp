@@ -40,6 +40,7 @@ class Releaser {
   void dismiss(const wire::Member& leaver);
   void write_tiles(Seconds deadline);
   bool may_own_tiles(const wire::Member& member) const;
+  void stop_without_a_boundary();
   void go_on_without_the_late();
   bool is_out_of_time(const wire::Member& leaver) const;
   bool leaves_tree_first(const wire::Member& leaver);
