@@ -196,8 +196,8 @@ void Context::watch_tasks(bool is_in_a_call) {
   if (had_hung || !hung_task_.empty()) report_chores();
 }
 
-void Context::tried_to(Chore chore, const std::string& error) {
-  streaks_.note(chore, error, now());
+void Context::tried_to(Chore chore, const std::string& error, bool is_out_of_room) {
+  streaks_.note(chore, error, now(), is_out_of_room);
   report_chores();
 }
 

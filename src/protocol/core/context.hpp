@@ -103,7 +103,7 @@ class Context {
   void watch_calls();
   void drop_reported_costs() { report_.clear_costs(); }
   /// How a chore went: `error` is empty if it went well. One that keeps failing is reported.
-  void tried_to(Chore chore, const std::string& error);
+  void tried_to(Chore chore, const std::string& error, bool is_out_of_room = false);
 
   SharedDisk& shared_disk() { return shared_disk_; }
 

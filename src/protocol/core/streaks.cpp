@@ -15,8 +15,9 @@ constexpr std::array kChores{"pack tiles", "receive tiles", "unpack tiles", "sav
 }  // namespace
 
 /// A disk that is full fails only the saves that spill. So a success does not wipe out the failures
-/// before it: it takes several to make up for each.
-void Streaks::note(Chore chore, const std::string& error, Seconds now) {
+/// before it: it takes several to make up for each. A hundred may pass between two that spill, so
+/// one that found no room is remembered for a while, however many succeed.
+void Streaks::note(Chore chore, const std::string& error, Seconds now, bool is_out_of_room) {
   if (error.empty() && !streaks_.contains(chore)) return;
   auto& streak = streaks_.try_emplace(chore, Streak{now}).first->second;
   if (error.empty()) {
@@ -24,12 +25,13 @@ void Streaks::note(Chore chore, const std::string& error, Seconds now) {
     if (!streak.comes_and_goes || now > streak.failed_at + 2 * tuning::kLasting)
       streak.lasting_fault.clear();
     streak.has_succeeded = true;
-    streak.failures -= 1 / tuning::kSuccessesPerFailure;
+    if (now >= streak.stands_until) streak.failures -= 1 / tuning::kSuccessesPerFailure;
     if (streak.failures <= 0) streaks_.erase(chore);
     return;
   }
   streak.failures = std::min<double>(streak.failures + 1, tuning::kTrials);
   streak.failed_at = now;
+  if (is_out_of_room) streak.stands_until = now + tuning::kRetirementMemory;
   streak.comes_and_goes = streak.has_succeeded;
   // Tries can follow each other within milliseconds, or be minutes apart.
   const bool lasts = streak.failures >= tuning::kTrials && now >= streak.began + tuning::kLasting;

@@ -16,7 +16,7 @@ enum class Chore : std::uint8_t { kPack, kReceive, kUnpack, kSave };
 class Streaks {
  public:
   /// `error` is empty if it went well.
-  void note(Chore chore, const std::string& error, Seconds now);
+  void note(Chore chore, const std::string& error, Seconds now, bool is_out_of_room = false);
 
   bool keeps_failing(Chore chore) const;
   /// What is wrong with a chore that keeps failing; empty if none does.
@@ -26,6 +26,7 @@ class Streaks {
   struct Streak {
     Seconds began = 0;
     Seconds failed_at = 0;
+    Seconds stands_until = 0;  ///< No success makes up for its failures before then.
     double failures = 0;
     bool has_succeeded = false;
     bool comes_and_goes = false;

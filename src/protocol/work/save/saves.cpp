@@ -268,7 +268,7 @@ void Saves::hold(std::uint64_t save, TileId tile, Result<store::Copy> copy) {
   if (!copy.value) {
     const bool is_needed_here = owner_of(*duty_->target, tile) == context_.self() ||
                                 keeper_of(*duty_->target, tile) == context_.self();
-    return is_needed_here ? fail(copy.error) : give_up(tile);
+    return is_needed_here ? fail(copy.error, copy.is_out_of_room) : give_up(tile);
   }
   BELLOWS_CHECK(copy.value->step == duty_->order.step());
   count_as_held(*copy.value);
@@ -282,10 +282,10 @@ void Saves::give_up(TileId tile) {
   duty_->given_up.insert(tile);
 }
 
-void Saves::fail(const std::string& error) {
+void Saves::fail(const std::string& error, bool is_out_of_room) {
   if (!duty_ || !duty_->error.empty()) return;
   duty_->error = error;
-  context_.tried_to(Chore::kSave, error);
+  context_.tried_to(Chore::kSave, error, is_out_of_room);
 }
 
 void Saves::cross_off(TileId tile) {

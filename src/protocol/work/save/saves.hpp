@@ -71,7 +71,7 @@ class Saves : public Supply {
   void count_as_held(const store::Copy& copy);
   void cross_off(TileId tile);
   void give_up(TileId tile);
-  void fail(const std::string& error);
+  void fail(const std::string& error, bool is_out_of_room = false);
   void limit_waiting();
   wire::SaveLevel level() const;
   void begin_part_if_pinned();
