@@ -32,7 +32,8 @@ CRASH = re.compile(r".*(broken invariant|terminate called).*")
 def play(name, seed, folder):
     kind, draw = SCENES[name], random.Random(f"site {seed}")
     site = {"failure_timeout": kind.failure_timeout, "can_sicken": kind.can_sicken}
-    job = Job(folder, kind.program(draw), pace=0, mbit=draw.choice(kind.links), **site)
+    program, mbit = kind.program(draw), draw.choice(kind.links)
+    job = Job(folder, program, pace=draw.choice(kind.paces), mbit=mbit, **site)
     scene = kind(job, seed)
     try:
         scene.play()

@@ -24,6 +24,13 @@ def roll_back_for_the_leaver(story):
     story.event(38.7, "rollback", step=33, source="memory", layout=3)
 
 
+def blame_the_newcomer(story):
+    """Whose loss, long before, stopped no superstep."""
+    story.event(25, "lost", node="d")
+    story.event(38.6, "last_copy", node="c", why="")
+    roll_back_for_the_leaver(story)
+
+
 SPOILERS = [
     ("B1", lambda story: story.finished.update(digest="bad")),
     ("B1", lambda story: story.event(2.1, "output", step=2, text="hello")),
@@ -34,12 +41,14 @@ SPOILERS = [
     ("B6", lambda story: story.again.update(owners=list("abcc"))),
     ("B7", lambda story: story.shrunk.update(holders=[["c"]] * 4)),
     ("B7", roll_back_for_the_leaver),
+    ("B7", blame_the_newcomer),
     ("B8", lambda story: story.exit.update(t=160)),
     ("B10", lambda story: delay(story.last_steps, 3)),
     ("B14", lambda story: story.event(299.5, "failed", why="")),
     ("B16", lambda story: story.event(6, "snapshot_lost", step=6, why="")),
     ("D4", lambda story: story.snapshots.update({"5": "bad"})),
     ("D18", lambda story: story.history.remove(story.last_checkpoint)),
+    ("D20", lambda story: story.release.update(args=["--names", "e"])),
     ("D22", lambda story: story.exit.update(t=60)),
     ("D33", lambda story: story.event(25, "lost", node="e")),
     ("D40", lambda story: story.event(25, "sick", node="e", why="")),
@@ -49,6 +58,8 @@ SPOILERS = [
     ("D49", lambda story: story.history.remove(story.released)),
     ("D50", lambda story: story.command(25, "suspend", [], "")),
     ("D51", lambda story: story.command(25, "cancel", [], "")),
+    ("D54", lambda story: story.command(25, "report", [], "").update(code=1, err="no\n")),
+    ("D55", lambda story: story.note(25, "trial", promise="D55", held=False, what="anything")),
     ("HANG", lambda story: story.note(50, "gave_up", what="a superstep")),
     ("CRASH", lambda story: story.note(50, "crash", log="a.log", line="broken invariant")),
 ]

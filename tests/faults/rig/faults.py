@@ -161,6 +161,11 @@ class Faults:
         refuse = functools.partial(self._job.network.refuse, side, **how)
         return self._lasting("partition", refuse, nodes=names, refused=True, **how)
 
+    def wall_in(self, name):
+        """Other nodes cannot call it, though it can call them."""
+        wall_in = functools.partial(self._job.network.wall_in, self._address(name))
+        return self._lasting("wall", wall_in, nodes=[name])
+
     def bad_link(self, one, other, *, both_ways=True):
         pair = self._address(one), self._address(other)
         pairs = [pair, pair[::-1]] if both_ways else [pair]

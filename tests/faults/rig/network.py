@@ -137,6 +137,14 @@ class Network:
         self._nft(lines)
         return lambda: self._nft([f"delete table {table}"])
 
+    def wall_in(self, address):
+        """Drops the calls that come to an address, but not those that it makes. Returns a cure."""
+        table, call = f"ip wall{next(self._preferences)}", "tcp flags & (syn | ack) == syn"
+        lines = [f"add table {table}"]
+        lines += [f"add chain {table} wall {{ type filter hook forward priority 0; }}"]
+        self._nft([*lines, f"add rule {table} wall ip daddr {address} {call} drop"])
+        return lambda: self._nft([f"delete table {table}"])
+
     def close(self):
         if self._delay_line:
             self._delay_line.kill()

@@ -56,6 +56,8 @@ class Process:
                 head, _, tail = stat.read_text().rpartition(")")
                 if head.endswith(f"({name}") and int(tail.split()[1]) == self.pid:
                     found.append(int(stat.parent.name))
+        if not found:
+            raise ProcessLookupError(f"no {name} is running")
         (pid,) = found
         return pid
 

@@ -53,6 +53,71 @@ class Stuck(Scene):
         }[how]()
 
 
+class LongSteps(Scene):
+    """Supersteps take 10 to 25 s, and four nodes of six are asked back. Saves may be off."""
+
+    paces = (60, 100, 144)
+
+    @staticmethod
+    def program(draw):
+        return Reef.of(63)
+
+    def play(self):
+        job, draw = self._job, self._draw
+        job.create(6, *self.by_seed([], ["--save-every", 0], ["--save-every", 1]))
+        job.grant(6)
+        job.steps(2)
+        time.sleep(draw.uniform(0, 20))
+        names = self._victims()[:4]
+        self.reclaim(names)
+        self._comes_soon(lambda: self.have_exited(names), 135)
+        job.grant(4)
+        self.steps_on()
+        job.finish()
+
+
+class NoLedger(Scene):
+    """The ledger is away for over 120 s, and nodes that have both copies of a tile must go."""
+
+    def play(self):
+        job, draw = self._job, self._draw
+        options = self.by_seed([], ["--save-every", 2], ["--save-every", 0])
+        job.create(5, *options, "--checkpoint-every", draw.choice([0, 5]))
+        job.grant(5)
+        job.steps(50)
+        names = draw.choice(job.layout()["holders"] or [None]) or self._victims()[:2]
+        heal = draw.choice([self._faults.kill_ledger, self._faults.pause_ledger])()
+        time.sleep(draw.choice([0, 2]))
+        self._reclaim(names, True)
+        self._comes_soon(lambda: self.have_exited(names), 135)
+        heal()
+        time.sleep(8)
+        self.end()
+
+
+class Walled(Scene):
+    """Newcomers can call out but cannot be called, while the job drains or recovers."""
+
+    def play(self):
+        job, draw, heals = self._job, self._draw, []
+        job.start(5, *self._job_options())
+        self._client.wait("checkpoint")
+        names = self._victims()
+        job.grant(draw.choice([1, 3]), prepare=lambda n: heals.append(self._faults.wall_in(n)))
+        time.sleep(draw.choice([0.3, 3, 10]))
+        how = self.by_seed("drain", "loss", "two losses")
+        if how == "drain":
+            self.reclaim(names[:2])
+            self._comes_soon(lambda: self.have_exited(names[:2]), 135)
+        else:
+            self._faults.kill(*names[: 1 if how == "loss" else 2])
+            time.sleep(2)
+        self.steps_on(60)
+        for heal in heals:
+            heal()
+        self.end()
+
+
 class Tight(Scene):
     """Nodes have little memory, so copies spill, and a loss or a reclaim may leave no room."""
 
@@ -116,4 +181,4 @@ class Calm(Scene):
         job.finish()
 
 
-SCENES = (Deadlines, Stuck, Tight, Churn, Calm)
+SCENES = (Deadlines, Stuck, LongSteps, NoLedger, Walled, Tight, Churn, Calm)

@@ -1,10 +1,11 @@
 """What all scenes are made of."""
 
 import contextlib
+import subprocess
 import time
 
 from rig.lying import LyingStorm
-from rig.programs import ENDLESS, PROGRAMS, Marsh
+from rig.programs import BIN, ENDLESS, PROGRAMS, Marsh
 from rig.storm import Storm
 
 MOUNT_AND_MEMORY = [
@@ -39,6 +40,7 @@ class Scene(LyingStorm):
 
     faults = 12
     links = (200,)  # In Mbit/s. One of these is drawn.
+    paces = (0,)  # In node-seconds a superstep. So is one of these.
     failure_timeout = 4
     can_sicken = True
     needs_the_machine = False  # Such a scene is played only when it is named.
@@ -71,6 +73,15 @@ class Scene(LyingStorm):
         if not (met := self._comes_soon(condition, seconds)):
             self._job.notes.add("gave_up", what=what, status=self._client.poll("status"))
         return met
+
+    def require(self, promise, holds, what):
+        """For a promise of which the rest of the record would not tell."""
+        self._job.notes.add("trial", promise=promise, held=bool(holds), what=what)
+
+    def aside(self, verb, folder, *args):
+        """A command on another folder than the job's, which is none of the record's business."""
+        line = [*self._job.network.core.launcher, BIN / "bellows", verb, folder, *args]
+        return subprocess.run([*map(str, line)], capture_output=True, text=True, timeout=120)
 
     def comes_next(self, kind, seconds):
         now = time.time()

@@ -2,7 +2,16 @@
 
 import time
 
+from rig.programs import ENDLESS, Program, Reef
+
 from .scene import ANY_NUMBER, MOUNT_AND_MEMORY, SICKNESSES, Scene
+
+
+class Talker(Program):
+    """`survey` takes its pace as a nap in each of its eight tiles."""
+
+    def command(self, steps=ENDLESS, pace=0):
+        return [*super().command(steps), "--nap", str(int(pace * 1e6 / 8))]
 
 
 class TwoSick(Scene):
@@ -135,4 +144,106 @@ class FullDisk(Scene):
         job.await_the_end()
 
 
-SCENES = (TwoSick, SickJoin, Incurable, Store, FullDisk)
+class Crashes(Scene):
+    """Nodes crash or run out of memory, two at once or one after another, in a job of any size."""
+
+    def play(self):
+        job, draw = self._job, self._draw
+        self._client.failures_expected = ANY_NUMBER
+        job.start(draw.choice([3, 4, 6]), *self._job_options())
+        for _ in range(self.by_seed(2, 5)):
+            names = self.members()[: self.by_seed(2, 1)]
+            ailments = [("crashing_kernels", 1), ("failing_allocations", 4096)]
+            dealt = [self._faults.sicken(name, *draw.choice(ailments)) for name in names]
+            self._comes_soon(lambda: self.have_exited(names), 40)
+            self.top_up(draw.choice([3, 5]))
+            if not self.comes_next("step", 30):  # The job may have failed, and taken all along.
+                self.top_up(3)
+                self.steps_on()
+            for sickness in dealt:
+                sickness.heal()
+            time.sleep(draw.uniform(0, 4))
+        self.end()
+
+
+class Scribe(Scene):
+    """The coordinator can never write again, and the job must end, suspend or checkpoint."""
+
+    def play(self):
+        job, draw = self._job, self._draw
+        how = self.by_seed("end", "suspend", "checkpoint", "others leave")
+        length = {"steps": draw.randint(700, 900)} if how == "end" else {}
+        job.start(draw.choice([2, 3, 5]), *self._job_options(), **length)
+        name, others = job.coordinator(), job.followers()
+        if how == "end":
+            self._client.wait("step", step=length["steps"] - draw.choice([5, 100]))
+        ailment = draw.choice(["failing_writes", "stale_mount", "hung_mount"])
+        sickness = self._faults.sicken(name, ailment)
+        if how == "end":
+            self.expect(lambda: self._client.events("finished"), "the job to finish", 135)
+        elif how == "others leave":
+            self.reclaim(others)
+            time.sleep(draw.choice([0, 5]))
+            job.grant(2)
+        else:
+            done = self._client.command(how)
+            self.require("D41", done["code"] == 0, f"{how} beside one sick node: {done['err']}")
+        self._comes_soon(lambda: self.have_exited([name]), 135)
+        sickness.heal()
+        job.await_the_end() if how == "end" else self.end()
+
+
+class Wrong(Scene):
+    """A node computes wrongly from some time before a suspension, its release or the end."""
+
+    @staticmethod
+    def program(draw):
+        return Reef.of(63)
+
+    paces = (0, 0.3, 3)
+
+    def play(self):
+        job, client, draw = self._job, self._client, self._draw
+        client.failures_expected = ANY_NUMBER
+        job.start(draw.choice([2, 3, 5]), *self._job_options())
+        name = self._victims()[0]
+        sickness = self._faults.sicken(name, "odd_kernels")
+        self._comes_soon(sickness.has_landed)
+        time.sleep(draw.choice([0, 0.2, 2]))
+        how = self.by_seed("suspend", "release", "short deadline", "all leave")
+        if how == "suspend":
+            client.command("suspend")
+        elif how == "all leave":
+            self._reclaim(job.alive(), True)
+        else:
+            within = 120 if how == "release" else draw.choice([2, 5, 10])
+            client.command("release", "--names", name, "--json", "--within", within)
+        self._comes_soon(lambda: self.have_exited([name]), 135)
+        sickness.heal()
+        # To stop in doubt is no wrong answer. Such a job is not resumed without its user.
+        time.sleep(3)
+        if not any("in doubt" in failed["why"] for failed in client.events("failed")):
+            self.end()
+
+
+class Chatty(Scene):
+    """A program prints megabytes while the disk is full for four minutes. Then one node dies."""
+
+    @staticmethod
+    def program(draw):
+        return Talker("survey --size 12 --receivers --steps {steps}", tile="6,3")
+
+    paces = (1.2,)
+
+    def play(self):
+        job, draw = self._job, self._draw
+        job.start(4, *self._job_options())
+        heal = self._faults.cut_quota()
+        time.sleep(self.by_seed(230, 70))
+        self.by_seed(self._kill, lambda names: self._reclaim(names[:1], True))(self._victims())
+        time.sleep(draw.choice([5, 20]))
+        heal()
+        self.end()
+
+
+SCENES = (TwoSick, SickJoin, Incurable, Store, FullDisk, Crashes, Scribe, Wrong, Chatty)

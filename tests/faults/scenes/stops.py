@@ -1,5 +1,6 @@
 """Faults that meet `suspend`, `amend`, `cancel` and the last superstep."""
 
+import re
 import time
 from functools import partial
 
@@ -53,6 +54,29 @@ class Stops(Scene):
 
 class SickStops(Worse, Stops):
     """The same, with sicknesses, a full disk and the death of everything."""
+
+
+class Relapse(Scene):
+    """A node is lost while a job is suspended for the second time, and comes back afterwards."""
+
+    def play(self):
+        job, client, draw = self._job, self._client, self._draw
+        job.start(3, *self._job_options())
+        job.suspend()
+        for _ in range(4):
+            job.grant(draw.choice([3, 4]))
+            job.settle()
+            name = self._victims()[0]
+            ways = [partial(self._faults.partition, [name]), partial(self._faults.refuse, [name])]
+            heal = draw.choice([*ways, partial(self._faults.pause, name)])()
+            time.sleep(draw.choice([0, 0.5, 3.5]))
+            done = client.command("suspend")
+            time.sleep(draw.choice([0, 2, 10]))
+            heal()
+            self.require("D50", done["code"] == 0, f"suspend beside one loss: {done['err']}")
+            if not self.expect(lambda: not job.alive(), "the nodes of a suspended job to exit", 75):
+                break
+        self.end()
 
 
 class Amends(Stops):
@@ -175,7 +199,7 @@ class Headless(Scene):
         elif verb == "export":
             job.export()
         elif verb == "amend":
-            self.amend(1)
+            self.require("D6", self.amend(1)["code"] == 1, "amend is refused while nodes live")
         else:
             self._client.command(verb)
         for heal in heals:
@@ -190,11 +214,13 @@ class Headless(Scene):
         job = self._job
         job.run(2)
         if self._comes_soon(lambda: not job.runner.running, 30):
-            job.notes.add("note", run=job.runner.code, err=job.runner.last_words())
+            code, words = job.runner.code, job.runner.last_words()
+            is_refusal = code == 1 and re.search("still (running|alive)", words)
+            self.require("D53", is_refusal, f"run on a live job exited with {code}: {words}")
             job.runner = None
             return False
         self.steps_on(30)
         return True
 
 
-SCENES = (Stops, SickStops, Amends, Ending, SickEnding, Cancel, Headless)
+SCENES = (Stops, SickStops, Relapse, Amends, Ending, SickEnding, Cancel, Headless)

@@ -57,12 +57,24 @@ def the_healthy_are_not_blamed(r):
         text = f"{node} was healthy, but {event['event']} {r.at(t)}: {event.get('why')}"
         if event["event"] != "lost":
             yield "D40", text
+        elif life.code and life.ended <= t and any(d.node == node for d in r.demands()):
+            yield "D24", f"{node} was asked for, and exited with {life.code} {r.at(t)}: {life.err}"
         elif not any(fault.what == "partition" or "poison" in fault.what for fault in lately):
             if not r.events("sick", node=node):
                 yield "D33", text
 
 
+def few_are_retired(r):
+    for named in r.events("sick"):
+        lately = r.events("sick", after=named["t"] - 600, before=named["t"])
+        workers = {node for poll in r.polls("layout") for node in poll["answer"]["owners"]}
+        if len({event["node"] for event in lately} & workers) > 8:
+            yield "D44", f"over eight nodes were retired in ten minutes {r.at(named['t'])}"
+            return
+
+
 RULES = (
+    few_are_retired,
     waits_end,
     nodes_end_with_the_job,
     no_log_tells_of_a_crash,

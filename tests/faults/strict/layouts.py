@@ -49,12 +49,16 @@ def resize_does_not_stall(r):
     """A gap in which a working node or the whole site was under a fault is not the resize's."""
     steps = r.events("step")
     spans = _spans_of_resizes(r, steps)
-    usual = median([(b["t"] - a["t"]) * b["nodes"] for a, b in zip(steps, steps[1:])] or [0])
+    costs = defaultdict(list)
+    for last, step in zip(steps, steps[1:]):
+        costs[_program_at(r, step["t"])].append((step["t"] - last["t"]) * step["nodes"])
+    usuals = {program: median(node_seconds) for program, node_seconds in costs.items()}
     worked = defaultdict(lambda: inf)
     for poll in reversed(r.polls("layout")):
         worked.update(dict.fromkeys(poll["answer"]["owners"], poll["began"] - 3))
     for index, (last, step) in enumerate(zip(steps, steps[1:])):
         began, ended = last["t"], step["t"]
+        usual = usuals[_program_at(r, ended)]
         stall = ended - began - usual / max(1, last["nodes"])
         if stall <= 2 or r.events("rollback", "started", after=began, before=ended):
             continue
@@ -68,6 +72,11 @@ def resize_does_not_stall(r):
             slower = ended - began - usual / max(1, fewest)
             took = f"{stall:.1f} s ({slower:.1f} s against the slower size)"
             yield "B10", f"step {step['step']} stalled for {took} {r.at(ended, began)}"
+
+
+def _program_at(r, t):
+    """An amended program may have another pace."""
+    return len(r.events("amended", before=t))
 
 
 def _when_made(r):

@@ -1,5 +1,8 @@
 """A node goes in time, and is not missed."""
 
+from itertools import pairwise
+from math import inf
+
 from .record import ENDS, SLACK
 
 _LONGEST_S = 120
@@ -21,20 +24,26 @@ def released_node_is_not_needed(r):
 
 
 def release_costs_no_rollback(r):
-    released, has_cause = [], False
-    for event in r.history:
-        kind = event["event"]
-        if kind == "released":
-            released.append(event)
-        elif kind in ("lost", "set_aside", "sick", "last_copy", "fault", "amended", *ENDS):
-            has_cause = True
-        elif kind in ("rollback", "started"):
-            names = [e["node"] for e in released if e["t"] > event["t"] - 10]
-            # A coordinator that was cut off may be replaced, and be back before it is lost.
-            has_cause = has_cause or any(f.nodes for f in r.faults(event["t"] - 10, event["t"]))
-            if kind == "rollback" and names and not has_cause:
-                yield "B7", f"a rollback followed the release of {names} {r.at(event['t'])}"
-            released, has_cause = [], False
+    """Only a fault that was dealt is a cause, as what the job says of itself excuses nothing."""
+    for rollback in r.events("rollback"):
+        t = rollback["t"]
+        # A loss stops the job within a few supersteps, however long it then takes to recover.
+        step = r.last("step", before=t)
+        since = min(step["t"] if step else -inf, t - 10)
+        names = [event["node"] for event in r.events("released", after=since, before=t)]
+        if not names or r.events(*ENDS, "amended", after=since, before=t):
+            continue
+        hit = {e["node"] for e in r.events("lost", "set_aside", "sick", after=since, before=t)}
+        # A coordinator that was cut off may be replaced, and be back before it is lost.
+        terms = r.events("coordinator", before=t)
+        hit |= {old["node"] for old, new in pairwise(terms) if new["t"] >= since}
+        faults = r.faults(since - 120, t + SLACK)
+        if not any(hit & {*f.nodes} or hit and _may_cost_any_node(f) for f in faults):
+            yield "B7", f"a rollback followed the release of {names} {r.at(t, since)}"
+
+
+def _may_cost_any_node(fault):
+    return fault.what == "partition" or "poison" in fault.what
 
 
 def leavers_go_in_time(r):

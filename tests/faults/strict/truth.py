@@ -85,6 +85,23 @@ def release_keeps_its_word(r):
                 yield "D23", f"release --wait returned without {node} {r.at(command['t'])}"
 
 
+def release_gives_what_was_asked(r):
+    for command in (c for c in r.commands("release") if c["out"] and "--names" in c["args"]):
+        asked = command["args"][command["args"].index("--names") + 1].split(",")
+        if set(given := json.loads(command["out"].splitlines()[0])["names"]) != set(asked):
+            yield "D20", f"{asked} were asked for, and {given} given {r.at(command['t'])}"
+
+
+def report_works(r):
+    for command in (c for c in r.commands("report") if c["code"] != 0):
+        yield "D54", f"report failed {r.at(command['t'])}: {command['err'].strip()}"
+
+
+def trials_held(r):
+    for trial in (trial for trial in r.of["trial"] if not trial["held"]):
+        yield trial["promise"], f"did not hold {r.at(trial['t'])}: {trial['what'].strip()}"
+
+
 def _was_free(r, node, span):
     state = r.last(*ENDS, "rollback", "started", before=span["after"])
     return (
@@ -121,4 +138,7 @@ RULES = (
     suspend_keeps_its_word,
     cancel_keeps_its_word,
     release_keeps_its_word,
+    release_gives_what_was_asked,
+    report_works,
+    trials_held,
 )
