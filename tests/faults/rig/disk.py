@@ -2,8 +2,10 @@
 
 import os
 import subprocess
+import threading
 
 _SIZE = "1g"
+_MORE_THAN_A_CHECKPOINT = 32 << 20
 
 
 class Disk:
@@ -21,6 +23,20 @@ class Disk:
             room = os.statvfs(self._folder)
             self._resize((room.f_blocks - room.f_bfree) * room.f_frsize)
         return lambda: self._resize(_SIZE)
+
+    def keep_full(self):
+        """A ledger moves off a full disk, and leaves 125 MB behind. This takes those too."""
+        cure, is_over = self.fill(), threading.Event()
+
+        def take_what_is_freed():
+            while not is_over.wait(0.05):
+                room = os.statvfs(self._folder)
+                if room.f_bfree * room.f_frsize > _MORE_THAN_A_CHECKPOINT:
+                    self.fill()
+
+        taker = threading.Thread(target=take_what_is_freed, daemon=True)
+        taker.start()
+        return lambda: (is_over.set(), taker.join(), cure())
 
     def close(self):
         subprocess.run(["umount", "--lazy", self._folder], check=True)

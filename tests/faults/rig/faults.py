@@ -236,6 +236,9 @@ class Faults:
     def cut_quota(self):
         return self._lasting("full_disk", self._job.disk.fill)
 
+    def keep_disk_full(self):
+        return self._lasting("full_disk", self._job.disk.keep_full)
+
     def _stop(self, what, send, **details):
         def stop():
             send(signal.SIGSTOP)

@@ -48,7 +48,7 @@ class Stuck(Scene):
             "hang": lambda: faults.trouble("poison_hang", soon).heal,
             "cut_off": lambda: faults.partition(names, from_core=True),
             "slow_suspend": lambda: faults.trouble("slow_store", 3e3).heal,
-            "full_suspend": faults.cut_quota,
+            "full_suspend": faults.keep_disk_full,
             "crawl": lambda: faults.crawl(names[0], 0.02),
         }[how]()
 

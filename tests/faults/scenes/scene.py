@@ -159,7 +159,7 @@ class Worse:
         if how == "sick" and names:
             self._sicken_for(draw.uniform(1, 25), names[0], *draw.choice(SICKNESSES))
         elif how == "full":
-            self._for_a_while(["disk"], self._faults.cut_quota)
+            self._for_a_while(["disk"], self._faults.keep_disk_full)
         elif how == "all":
             self._faults.kill(*self._job.alive())
             if draw.random() < 0.5:

@@ -97,7 +97,9 @@ class Store(Scene):
         self._client.wait("checkpoint")
         setting = draw.choice([5e3, 2e4]) if how == "slow_store" else 1
         heal = (
-            self._faults.cut_quota() if how == "full" else self._faults.trouble(how, setting).heal
+            self._faults.keep_disk_full()
+            if how == "full"
+            else self._faults.trouble(how, setting).heal
         )
         until = time.time() + draw.choice([40, 140])
         self._reclaim(self._victims()[:2], draw.random() < 0.7)
@@ -124,7 +126,7 @@ class FullDisk(Scene):
         how = self.by_seed("end", "suspend", "shrink")
         length = {"steps": draw.randint(700, 900)} if how == "end" else {}
         job.start(draw.choice([3, 5]), *self._job_options(), **length)
-        heal = self._faults.cut_quota()
+        heal = self._faults.keep_disk_full()
         time.sleep(draw.uniform(0, 5))
         if how == "suspend":
             self._later(self._client.command, "suspend")
@@ -238,7 +240,7 @@ class Chatty(Scene):
     def play(self):
         job, draw = self._job, self._draw
         job.start(4, *self._job_options())
-        heal = self._faults.cut_quota()
+        heal = self._faults.keep_disk_full()
         time.sleep(self.by_seed(230, 70))
         self.by_seed(self._kill, lambda names: self._reclaim(names[:1], True))(self._victims())
         time.sleep(draw.choice([5, 20]))

@@ -96,7 +96,7 @@ class Amends(Stops):
             self._client.command("suspend")
         tasks = [partial(job.grant, 1), partial(self.amend, 100 + cycle), job.export]
         tasks += [partial(self._upset_ledger, None)]
-        tasks += [partial(self._for_a_while, ["disk"], self._faults.cut_quota)]
+        tasks += [partial(self._for_a_while, ["disk"], self._faults.keep_disk_full)]
         for task in draw.sample(tasks, 2):
             self.after(draw.uniform(0, 0.4), task)
         time.sleep(0.2)
