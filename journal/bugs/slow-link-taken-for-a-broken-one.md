@@ -5,6 +5,6 @@
 **Cause.** A save fails if no bytes arrive for a while, and a link on which saves keep failing costs one of its ends. The simulator sends a tile as one piece, so no bytes arrive until all have.
 Real nodes send small pieces, and this has not been seen with them.
 
-**Still open.** It was found too late to try a fix. It would be for the simulator to count the bytes of a piece as they cross, and then to see whether the eviction remains.
+**Fix.** A carrier can say whose bytes are crossing, and the simulator's does. That counts as progress, and as proof that the link works. The eviction is gone.
 
-**Test.** Seed 1339 in `tests/sim/known-failures.txt`.
+**Test.** Seed 1339 in `tests/sim/regressions-other-mixes.txt`, and seed 2357 of `sim`.

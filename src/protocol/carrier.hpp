@@ -26,6 +26,10 @@ class Carrier {
   /// header as any other message, with `began_at` set. Chunks may overtake each other. If some
   /// may have been lost, this node is told by Node::chunks_lost().
   virtual void send(const wire::Peer& to, wire::Message header, std::vector<Slice> bytes) = 0;
+
+  /// Those whose bytes are coming in, for a chunk that is not whole yet. A carrier whose chunks
+  /// take no more than moments need not say.
+  virtual std::vector<NodeId> senders_in_mid_chunk() const { return {}; }
 };
 
 }  // namespace bellows::protocol

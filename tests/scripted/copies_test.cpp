@@ -268,6 +268,128 @@ TEST_P(SickCoordinator, WithTheOnlyCopiesAndABadMountItLetsAnotherPublishThem) {
   }
 }
 
+TEST_P(SickCoordinator, ThatCannotWriteHoldsUpNoSuspension) {
+  begin(3, 2);
+  machine(0).mount.kind = MountHealth::kFailsWrites;
+  for (const int number : {1, 2}) node(number).demand_release(120);
+  run_for(10);
+  start(3);
+  start(4);
+  const auto steps = events("step").size();
+  run_for(40);
+  require(!events("suspended").empty() || events("step").size() > steps, "the job stood still");
+  machine(0).mount = {};
+  if (cluster().alive().empty()) {
+    for (const int number : {3, 4}) start(number);
+  }
+}
+
+TEST_P(SickCoordinator, LetsALeaverPublishTheLastCheckpoint) {
+  checks_last_copy_ = true;
+  adjust_ = [](Scenario& scenario) { scenario.part_s = 3; };
+  begin(3);
+  cluster().scenario().workload.end_soon();
+  run_until([&] { return cluster().job_disk().list("checkpoints").size() > 0; });
+  machine(0).mount.kind = static_cast<MountHealth::Kind>(GetParam());
+  for (const int number : {1, 2}) node(number).demand_release(120);
+  run_for(80);
+  EXPECT_TRUE(cluster().finished());
+  EXPECT_THAT(events("rollback"), IsEmpty());
+  machine(0).mount = {};
+}
+
+TEST_P(SickCoordinator, ThatIsKeptForItsCopiesLetsALeaverPublishThem) {
+  checks_last_copy_ = true;
+  begin(3, 1);
+  run_for(0.37 * GetParam());
+  machine(0).mount.kind = MountHealth::kFlipsWrites;
+  node(0).ail(Ailment::kCrash);
+  node(1).crash();
+  node(2).demand_release(120);
+  run_for(100);
+  EXPECT_THAT(events("released"), ::testing::Contains("n2"));
+  machine(0).mount = {};
+  start(3);
+}
+
+TEST_P(SickCoordinator, WhoseCopyingHangsTooStillHandsOverTheOnlyCopies) {
+  checks_last_copy_ = true;
+  begin(2, 2);
+  run_for(0.37 * GetParam());
+  node(1).crash();
+  run_until_event("rollback");
+  machine(0).mount.kind = MountHealth::kFlipsWrites;
+  node(0).hang_tasks(protocol::Pool::kCopy);
+  start(2);
+  start(3);
+  run_for(200);
+  EXPECT_EQ(machine(0).process, nullptr);
+  EXPECT_THAT(events("checkpoint"), Not(IsEmpty()));
+  machine(0).mount = {};
+}
+
+TEST_P(SickCoordinator, IsNotKeptForARepairThatItsOwnThreadHoldsUp) {
+  checks_last_copy_ = true;
+  begin(4, 1);
+  node(0).hang_tasks(protocol::Pool::kCopy);
+  node(1 + GetParam() % 3).crash();
+  start(4);  // While it is being seeded, no save runs out of patience.
+  run_for(60);
+  EXPECT_EQ(machine(0).process, nullptr);
+}
+
+TEST_P(SickCoordinator, WhoseMountHangsWaitsForNoDeputyThatWaitsForIt) {
+  begin(2);
+  run_for(0.37 * GetParam());
+  machine(0).mount = {.kind = MountHealth::kHangs, .hangs_until_healed = true};
+  fill_disk(20);
+  cluster().scenario().workload.end_soon();
+  run_for(100);
+  EXPECT_TRUE(cluster().finished());
+  machine(0).mount = {};
+}
+
+class HungMounts : public Script {
+ protected:
+  void hang_mount(int number) {
+    machine(number).mount = {.kind = MountHealth::kHangs, .hangs_until_healed = true};
+  }
+  void expect_to_finish() {
+    cluster().scenario().workload.end_soon();
+    run_for(200);
+    EXPECT_TRUE(cluster().finished());
+    for (Machine& machine : cluster().machines()) machine.mount = {};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HungMounts, ::testing::Range(1, 4));
+
+TEST_P(HungMounts, OnMostNodesDoNotKeepTheJobFromEnding) {
+  begin(3);
+  hang_mount(1);
+  hang_mount(2);
+  expect_to_finish();
+}
+
+TEST_P(HungMounts, KeepNoPartThatOnlyFoundTheDiskFull) {
+  begin(2);
+  hang_mount(1);
+  fill_disk(20);
+  expect_to_finish();
+}
+
+class SavedStep : public Script {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SavedStep, ::testing::Range(1, 5));
+
+TEST_P(SavedStep, IsNotShownByACoordinatorThatWakesToFindItselfDeposed) {
+  checks_last_copy_ = true;
+  begin(2);
+  node(0).pause(8 * kTimeout);
+  wire::Request request;
+  request.mutable_status();
+  client().ask(request);
+  run_for(10 * kTimeout);
+}
+
 class NoScratch : public Script {};
 INSTANTIATE_TEST_SUITE_P(Seeds, NoScratch, ::testing::Range(1, 5));
 

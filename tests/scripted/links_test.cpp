@@ -67,6 +67,18 @@ TEST_P(Links, ANewcomerWhoseLinksNeverWorkIsSentAway) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+TEST_P(Links, ChunksThatWereLostUnnoticedAreAskedForAgain) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(0); };
+  begin(3, 1);
+  cluster().network().lose_chunks(machine(0).port, Network::ChunkLoss::kOutwardUnnoticed);
+  start(3);
+  run_for(5);
+  cluster().network().lose_chunks(machine(0).port, Network::ChunkLoss::kNone);
+  run_until([&] { return works(3); });
+  EXPECT_THAT(events("lost"), IsEmpty());
+  EXPECT_THAT(events("resize_abort"), IsEmpty());
+}
+
 TEST_P(Links, ANewcomerOutlastsAPeerThatWasCutOff) {
   begin(3, 1);
   start(3);

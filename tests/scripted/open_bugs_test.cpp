@@ -21,42 +21,6 @@ INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
 
 // ---- Stops and hangs.
 
-TEST_P(OpenBugs, SickNodesThatAreReplacedOneByOneNeverFailTheJob) {
-  expect_to_fail("one-more-sick-node-fails-the-job.md", "no node to spare");
-  constexpr int kSick = 12;
-  begin(4, kSick);
-  for (int number = 0; number < kSick && goes_well(); ++number) {
-    node(number).ail(Ailment::kCrash);
-    run_until([&] { return is_gone(number); });
-    start(4 + number);
-    run_until([&] { return works(4 + number); });
-    run_until_event("saved");
-    run_for(3);
-  }
-}
-
-TEST_P(OpenBugs, TwoNodesThatFallSickTogetherDoNotFailTheJob) {
-  expect_to_fail("two-sick-nodes-fail-the-job.md", "so the program is at fault");
-  begin(6);
-  node(2).ail(Ailment::kCrash);
-  node(4).ail(Ailment::kCrash);
-  run_until_event("rollback");
-  run_until_event("saved");
-}
-
-TEST_P(OpenBugs, ACoordinatorThatCannotWriteHoldsUpNoSuspension) {
-  expect_to_fail("sick-coordinator-among-leavers.md", "stood still");
-  begin(3, 2);
-  machine(0).mount.kind = MountHealth::kFailsWrites;
-  reclaim(1, 3);
-  run_for(10);
-  start(3);
-  start(4);
-  const auto steps = events("step").size();
-  run_for(40);
-  require(!events("suspended").empty() || events("step").size() > steps, "the job stood still");
-}
-
 TEST_P(OpenBugs, TheLastCheckpointEndsWhateverNodesAreLost) {
   expect_to_fail("rollbacks-restarted-the-checkpoint.md", "not finished");
   adjust_ = [](Scenario& scenario) {

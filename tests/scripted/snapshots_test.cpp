@@ -45,6 +45,25 @@ struct Snapshots : Script {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Snapshots, ::testing::Range(1, 7));
 
+/// A successor has yet to hear which parts are written, when the leavers that wrote them are due.
+TEST_P(Snapshots, AHandoverAmongDrainedLeaversRepeatsNoSuperstep) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload.snapshot_every(1);
+    scenario.part_s = 0.3 * GetParam();
+  };
+  begin(12);
+  for (int first = 0; first < 9; first += 3) {
+    const Machine& leader = cluster().process(cluster().record().coordinator()).machine();
+    std::vector<Process*> leavers{leader.process};
+    for (Process* other : cluster().alive()) {
+      if (other != leader.process && leavers.size() < 3) leavers.push_back(other);
+    }
+    for (Process* leaver : leavers) leaver->demand_release(120);
+    run_until([&] { return std::ranges::none_of(leavers, &Process::alive); });
+  }
+  EXPECT_THAT(events("rollback"), ::testing::IsEmpty());
+}
+
 TEST_P(Snapshots, ACoordinatorThatMisreadsAManifestNeitherSpoilsNorLosesOne) {
   adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(2); };
   begin(4);

@@ -116,6 +116,53 @@ TEST_P(Trial, TwoNodesThatHangTogetherAreBothFound) {
   EXPECT_THAT(events("sick"), ::testing::UnorderedElementsAre(machine(2).name, machine(4).name));
 }
 
+TEST_P(Trial, TwoNodesThatFallSickTogetherDoNotFailTheJob) {
+  begin(6);
+  node(2).ail(Ailment::kCrash);
+  node(4).ail(Ailment::kCrash);
+  run_until_event("rollback");
+  run_until_event("saved");
+  EXPECT_THAT(events("failed"), IsEmpty());
+}
+
+TEST_P(Trial, NorDoTwoOfThreeThatHoldEachOthersCopies) {
+  checks_last_copy_ = true;
+  begin(3);
+  for (const int number : {GetParam() % 3, (GetParam() + 1) % 3}) node(number).ail(Ailment::kCrash);
+  run_until([&] { return events("sick").size() == 2; });
+  EXPECT_THAT(events("failed"), IsEmpty());
+}
+
+TEST_P(Trial, SickNodesThatAreReplacedOneByOneNeverFailTheJob) {
+  constexpr int kSick = 12;
+  begin(4, kSick);
+  for (int number = 0; number < kSick && cluster().failure().empty(); ++number) {
+    node(number).ail(Ailment::kCrash);
+    run_until([&] { return machine(number).process == nullptr; });
+    start(4 + number);
+    run_until([&] { return works(4 + number); });
+    run_until_event("saved");
+    run_for(3);
+  }
+  EXPECT_THAT(events("failed"), IsEmpty());
+  EXPECT_EQ(events("sick").size(), 8) << "no more are retired in ten minutes";
+}
+
+TEST_P(Trial, AProgramThatCrashesAtRandomDoesNotEatTheJob) {
+  begin(10);
+  for (Machine& machine : cluster().machines())
+    machine.poison = [](TileId, Step) { return std::nullopt; };
+  for (int number = 9; number > 0 && events("failed").empty(); --number) {
+    node(number).ail(Ailment::kCrash);
+    run_until([&] { return machine(number).process == nullptr; });
+    run_for(30);
+  }
+  EXPECT_EQ(events("sick").size(), 5);
+  EXPECT_EQ(events("failed").size(), 1);
+  for (Machine& machine : cluster().machines()) machine.poison = nullptr;
+  for (int number = 0; number < 4; ++number) start(number);
+}
+
 TEST_P(Trial, AHangIsFoundThoughAllTheOthersWereLongForAWhile) {
   begin(4);
   const Step step = lengthen(15, [](TileId) { return true; });

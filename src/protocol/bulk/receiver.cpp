@@ -1,6 +1,7 @@
 #include "protocol/bulk/receiver.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.hpp"
@@ -165,7 +166,10 @@ void Receiver::pull(Queued queued) {
 }
 
 void Receiver::receive(NodeId from, const wire::Offer& offer) {
-  if (offer.chunks_lost()) return pull_again_from(from);
+  if (offer.chunks_lost()) {
+    if (pull_again_from(from)) context_.post().chunks_lost_from(from, context_.now());
+    return;
+  }
   const auto found = transfers_.find(offer.transfer());
   if (found == transfers_.end() || found->second.queued.source() != from) return;
   if (offer.missing()) return void(retry(found));
@@ -186,16 +190,16 @@ void Receiver::receive(NodeId from, const wire::Offer& offer) {
 
 /// Connections seldom break, and a tile is soon sent again. So nobody keeps track of which chunks
 /// were lost.
-void Receiver::pull_again_from(NodeId source) {
+bool Receiver::pull_again_from(NodeId source) {
+  bool was_any_hit = false;
   for (auto next = transfers_.begin(); next != transfers_.end();) {
     const bool may_be_hit =
         next->second.queued.source() == source && pacer_.awaits_chunks(next->first);
-    if (may_be_hit) {
-      context_.post().chunks_lost_from(source, context_.now());
-      cancel(next);
-    }
+    if (may_be_hit) cancel(next);
+    was_any_hit = was_any_hit || may_be_hit;
     next = may_be_hit ? retry(next) : std::next(next);
   }
+  return was_any_hit;
 }
 
 /// A sender serves what is more urgent first.
@@ -212,6 +216,9 @@ void Receiver::limit_waiting() {
   const Seconds interval = context_.heartbeat_interval();
   if (context_.now() < counted_at_ + interval) return;
   const Seconds gap = context_.now() - std::exchange(counted_at_, context_.now());
+  const auto senders = context_.config().carrier->senders_in_mid_chunk();
+  for (const NodeId sender : senders) context_.post().chunk_came_from(sender);
+  if (!senders.empty()) return;
   std::map<NodeId, wire::Purpose> awaited;
   for (const auto& [id, transfer] : transfers_) {
     if (!pacer_.awaits_chunks(id)) continue;
@@ -229,8 +236,13 @@ void Receiver::limit_waiting() {
                                   tuning::kStepsToDoubtCall * std::max(step_s, last_wait_s_)});
   for (const auto& [source, purpose] : awaited) {
     const double weight = may_be_held_back(purpose) ? tuning::kWaitWhileHeldBack : 1;
+    const Seconds before = waited_s_[source];
     const Seconds waited = waited_s_[source] += weight * std::min(gap, 3 * interval);
     if (waited > limit) context_.post().chunks_lost_from(source, context_.now() - waited);
+    // The link may have healed, so it is tried again before it is blamed, and ever more rarely
+    // after.
+    if (waited >= limit / 2 && std::ilogb(waited / limit) > std::ilogb(before / limit))
+      pull_again_from(source);
   }
 }
 

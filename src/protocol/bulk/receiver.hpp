@@ -79,7 +79,8 @@ class Receiver {
   void pull(Queued queued);
   void grant(std::uint64_t id, Transfer& transfer);
   void verify(Transfers::iterator transfer);
-  void pull_again_from(NodeId source);
+  /// Returns whether any chunk of that node's was awaited.
+  bool pull_again_from(NodeId source);
   bool may_be_held_back(wire::Purpose purpose) const;
   void limit_waiting();
   void cancel(Transfers::const_iterator transfer);

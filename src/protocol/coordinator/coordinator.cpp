@@ -149,7 +149,11 @@ void Coordinator::receive(const wire::Peer& from, const wire::Message& message) 
   if (message.has_join() && may_change_record()) desk_.receive(from, message.join());
   if (message.has_suspicion()) suspect(from.id, message.suspicion());
   if (!message.has_request()) return;
-  if (!has_published_ || stage_ >= Stage::kHandedOver) {
+  // After a pause it takes a moment to learn whether another has taken over.
+  const Seconds woke_at = tree_.contacts.running_since();
+  const bool has_just_woken = message.request().has_status() && woke_at > opened_at_ &&
+                              context_.now() < woke_at + tuning::kProbePatience;
+  if (!has_published_ || stage_ >= Stage::kHandedOver || has_just_woken) {
     ask_to_retry(context_, from, message.request());
   } else {
     desk_.receive(from, message.request(), may_change_record());
@@ -268,7 +272,7 @@ void Coordinator::review() {
     demands_.review();
     releaser_.review();
     deadline_.review(!resizer_.planning().has_settled());
-    hand_over_if_leaving();
+    hand_over_if_due();
   }
   if (may_change_record() && office_.is_running()) disputes_.review();
   if (may_change_record() && office_.is_running()) {
@@ -313,18 +317,22 @@ bool Coordinator::has_business() const {
          std::ranges::any_of(office_.draft().members(), is_in_transit);
 }
 
-/// This node goes on stepping the job until the ledger has the successor's name.
-void Coordinator::hand_over_if_leaving() {
+/// A successor that holds nothing can join a recovery's barrier only while it takes stock.
+bool Coordinator::is_time_to_hand_over() const {
   const auto& record = office_.draft();
-  const auto& self = record.members(0);
-  const bool is_kept_for_copies = !record.has_restore() && is_to_be_lost(record, context_.self());
-  if (!office_.scribe.has_published_all() || !detector_.is_idle()) return;
-  if (!self.has_deadline() && !is_kept_for_copies) return;
+  const auto& self = *find_member(record, context_.self());
+  if (must_yield(office_) && is_at_a_standstill(office_))
+    return !record.has_restore() || office_.is_running();
+  if (!self.has_deadline() && !must_yield(office_)) return false;
   const bool is_steady = office_.is_running() && !office_.is_ending() && !office_.next_cursor &&
                          office_.has_switched();
-  // A successor that holds nothing can join a recovery's barrier only while it takes stock.
-  if ((self.working() || record.has_restore()) && !is_steady && !is_kept_for_copies) return;
-  if (self.working() && !context_.has_passed(demands_.last_made_at() + tuning::kDemandsSettle))
+  if (!self.working()) return is_steady || !record.has_restore();
+  return is_steady && context_.has_passed(demands_.last_made_at() + tuning::kDemandsSettle);
+}
+
+/// This node goes on stepping the job until the ledger has the successor's name.
+void Coordinator::hand_over_if_due() {
+  if (!office_.scribe.has_published_all() || !detector_.is_idle() || !is_time_to_hand_over())
     return;
   const auto* successor = choose_successor(office_);
   if (successor == nullptr) return;

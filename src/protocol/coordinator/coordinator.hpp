@@ -67,7 +67,8 @@ class Coordinator {
   void review_while_handing_over();
   void review_disk_work();
   bool has_business() const;
-  void hand_over_if_leaving();
+  bool is_time_to_hand_over() const;
+  void hand_over_if_due();
 
   Context& context_;
   Tree tree_;
@@ -93,6 +94,7 @@ class Coordinator {
   Desk desk_;
   Stage stage_ = Stage::kOpening;
   bool has_published_ = false;
+  const Seconds opened_at_ = context_.now();
   Seconds reviewed_at_ = 0;
   Seconds next_review_ = 0;
 };

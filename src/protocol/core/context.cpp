@@ -148,11 +148,12 @@ bool Context::has_failed() const {
   return report_.has_fault() && report_.fault().running_s() == 0;
 }
 
-void Context::report_fault(const std::string& what, Step step) {
+void Context::report_fault(const std::string& what, Step step, std::optional<TileId> tile) {
   if (has_failed() && (grid::is_slip(report_.fault().what()) || !grid::is_slip(what))) return;
   auto& fault = *edit_report().mutable_fault() = {};
   fault.set_what(what);
   fault.set_step(step);
+  if (tile) fault.set_tile(*tile);
 }
 
 void Context::report_difference(const wire::Comparison& difference) {
@@ -184,14 +185,16 @@ void Context::watch_tasks(bool is_in_a_call) {
   const Seconds limit = std::max(tuning::kLongestTask, 2 * failure_timeout()) +
                         static_cast<double>(engine().live_bytes(0)) / tuning::kSlowestBytesPerS;
   const bool had_hung = !std::exchange(hung_task_, {}).empty();
+  hung_pools_.clear();
   for (const Pool pool : {Pool::kCopy, Pool::kPin, Pool::kCompute, Pool::kPlan}) {
     const bool is_excused =
         pool != Pool::kPlan && (uses_scratch || (pool == Pool::kCompute && is_in_a_call));
     if (!is_excused) world_.task_clock().add_time(pool, passed);
     const auto oldest = world_.task_clock().oldest(pool);
     const Seconds allowed = pool == Pool::kPlan ? tuning::kLongestPlan : limit;
-    if (oldest && oldest->age_s > allowed)
-      hung_task_ = fmt::format("its task '{}' has not ended in {:.0f} s", oldest->name, allowed);
+    if (!oldest || oldest->age_s <= allowed) continue;
+    hung_pools_.insert(pool);
+    hung_task_ = fmt::format("its task '{}' has not ended in {:.0f} s", oldest->name, allowed);
   }
   if (had_hung || !hung_task_.empty()) report_chores();
 }

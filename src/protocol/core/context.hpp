@@ -92,7 +92,7 @@ class Context {
   const wire::Report& report() const { return report_; }
   wire::Report& edit_report();
   /// This node has failed at a task of that superstep, which a second node should now try.
-  void report_fault(const std::string& what, Step step);
+  void report_fault(const std::string& what, Step step, std::optional<TileId> tile = {});
   /// This node has computed another result than a tile's owner did.
   void report_difference(const wire::Comparison& difference);
   /// The first step from which this process has owned a tile; kNoStep if it never has.
@@ -101,6 +101,8 @@ class Context {
   /// Reports a call of the program's that has crashed, or is taking far longer than a superstep;
   /// and a task of the runtime's own that does not end.
   void watch_calls();
+  /// One of the runtime's own tasks there has outlasted its limit.
+  bool has_hung(Pool pool) const { return hung_pools_.contains(pool); }
   void drop_reported_costs() { report_.clear_costs(); }
   /// How a chore went: `error` is empty if it went well. One that keeps failing is reported.
   void tried_to(Chore chore, const std::string& error, bool is_out_of_room = false);
@@ -134,6 +136,7 @@ class Context {
   Streaks streaks_;
   Seconds tasks_watched_at_ = world_.now();
   std::string hung_task_;
+  std::set<Pool> hung_pools_;
   wire::Traffic sent_;
   SharedDisk shared_disk_{world_, failure_timeout()};
   std::uint64_t last_number_ = 0;

@@ -308,6 +308,8 @@ inline constexpr Seconds kRetirementMemory = 600;
 /// of the site or the program.
 inline constexpr int kNodesPerRetirement = 20;
 inline constexpr int kHandful = 8;
+/// Once calls have failed on two nodes, the others have this long to say that theirs have too.
+inline constexpr Seconds kFailuresSettle = 2;
 /// Of the release deadline: a sick node's drain is then given up, before it costs stalls.
 inline constexpr double kSickDrain = 0.75;
 /// Unless the job says otherwise. A kernel that is slow once, for a minute, costs no rollback.

@@ -253,10 +253,10 @@ void Work::threw(TileId tile, const Run& run, const std::string& error) {
   const Step step = run.cursor->step() + 1;
   // A shadow that is at odds with itself may only be on a faulty newcomer, which has done no harm.
   if (run.as_owner || (grid::is_slip(error) && !grid::is_impurity(error)))
-    return context_.report_fault(error, step);
+    return context_.report_fault(error, step, tile);
   const auto what = fmt::format("a shadow failed ({})", error);
   context_.view().is_working(context_.self()) ? shadows_.diverged(tile, what)
-                                              : context_.report_fault(what, step);
+                                              : context_.report_fault(what, step, tile);
 }
 
 /// Only owners' faces reach owners, so nothing that is unchecked can touch the answer.

@@ -50,7 +50,9 @@ class Work : private Replicas::Rules {
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
   void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
-  void failed(Step step, const std::string& error) override { context_.report_fault(error, step); }
+  void failed(TileId tile, Step step, const std::string& error) override {
+    context_.report_fault(error, step, tile);
+  }
 
   void follow_record_and_order();
   void follow_plan();

@@ -1,6 +1,9 @@
 #include <algorithm>
+#include <map>
+#include <set>
 #include <utility>
 
+#include "protocol/core/view.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -10,16 +13,23 @@ class AnswerCheck : public Watcher {
  public:
   explicit AnswerCheck(Cluster& cluster) : cluster_(cluster) {}
 
-  /// A job may stop, to be resumed, if its program is at fault or a sick node is its only one.
+  /// A job may stop, to be resumed, if its program is at fault or it has no node that is well. The
+  /// proof of the first is a second crash of the very same call, or more than two of any.
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    for (const wire::Event& event : written.events()) {
+      if (event.event() == "fault") failed_on_[event.why()].insert(event.node());
+    }
     if (before.has_halt() || !written.has_halt()) return;
     const auto is_sick = [&](const wire::Member& member) {
-      return cluster_.process(member.info().id()).has_crashed();
+      return cluster_.process(member.info().id()).has_crashed() ||
+             protocol::retirement_of(written, member.info().id()) != nullptr;
+    };
+    const auto has_failed_twice = [&](const auto& call) {
+      return call.second.size() > 1 && written.halt().why().starts_with(call.first);
     };
     const bool is_poisoned = cluster_.machines().front().poison != nullptr;
-    // A second node that fails as the first did is the proof of a fault in the program.
-    may_fail_ =
-        is_poisoned || crashes_ > 1 || (before.members_size() == 1 && is_sick(before.members(0)));
+    may_fail_ = is_poisoned || crashes_ > 2 || std::ranges::any_of(failed_on_, has_failed_twice) ||
+                std::ranges::all_of(written.members(), is_sick);
   }
 
   void on_fault(const Fault& fault) override {
@@ -64,6 +74,7 @@ class AnswerCheck : public Watcher {
   Cluster& cluster_;
   bool may_fail_ = false;
   int crashes_ = 0;
+  std::map<std::string, std::set<std::string>> failed_on_;
 };
 
 }  // namespace

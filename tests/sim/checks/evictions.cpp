@@ -111,7 +111,7 @@ class EvictionCheck : public Watcher {
     };
     if (written.has_halt() && std::ranges::any_of(before.members(), is_sick)) return;
     // Or because its snapshots have failed for minutes, and still do.
-    if (written.has_halt() && does_disk_fail()) return;
+    if (written.halt().is_for_disk() && can_nobody_write(before)) return;
     const auto is_loss = [&](const wire::Event& event) {
       return (event.event() == "lost" || event.event() == "set_aside") &&
              event.version() == written.version();
@@ -125,6 +125,12 @@ class EvictionCheck : public Watcher {
       return retired_.contains(id) || !healthy(id);
     };
     if (std::ranges::any_of(written.events(), is_put_off)) return;
+    // Its eviction has lapsed while the ledger was away, and is about to be tried again.
+    const auto is_going = [&](const wire::Member& member) {
+      return member.working() && protocol::is_to_be_lost(written, member.info().id()) &&
+             cluster_.process(member.info().id()).is_sick();
+    };
+    if (verdicts_may_lapse_ && std::ranges::any_of(written.members(), is_going)) return;
     const auto was_silent = [&](const wire::Member& member) {
       const Process& process = cluster_.process(member.info().id());
       return member.working() && (!process.alive() || suspect_until_.contains(&process.machine()));
@@ -135,9 +141,12 @@ class EvictionCheck : public Watcher {
     cluster_.fail("evictions: the job rolled back, and nobody was lost");
   }
 
-  bool does_disk_fail() {
-    const auto is_cut_off = [](const Machine& it) { return it.mount.kind != MountHealth::kWell; };
-    return cluster_.job_volume()->is_full() || std::ranges::any_of(cluster_.machines(), is_cut_off);
+  bool can_nobody_write(const wire::Record& record) {
+    const auto can_write = [&](const wire::Member& member) {
+      const Process& process = cluster_.process(member.info().id());
+      return member.working() && process.machine().mount.kind == MountHealth::kWell;
+    };
+    return cluster_.job_volume()->is_full() || std::ranges::none_of(record.members(), can_write);
   }
 
   bool healthy(NodeId id) {

@@ -2,6 +2,8 @@
 #include <optional>
 #include <set>
 
+#include "protocol/core/tuning.hpp"
+#include "protocol/core/view.hpp"
 #include "sim/checks/checks.hpp"
 #include "sim/checks/step_time.hpp"
 
@@ -23,6 +25,13 @@ class ProgressCheck : public Watcher {
     leavers_.insert(reply.ids().begin(), reply.ids().end());
   }
 
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    for (const auto& retirement : written.retirements()) {
+      const auto* was = protocol::retirement_of(before, retirement.id());
+      if (was == nullptr || was->at() != retirement.at()) last_retired_at_ = cluster_.now();
+    }
+  }
+
   void on_event(const wire::Event& event) override {
     if (event.event() == "step") stepped_ = quiet_since_.has_value();
     if (event.event() == "saved") saved_ = quiet_since_.has_value();
@@ -41,9 +50,25 @@ class ProgressCheck : public Watcher {
       return;
     }
     // No fault lasts half as long as this.
-    if (cluster_.now() > quiet_since_.value_or(scenario.busy_s + 500) + patience) {
+    const Seconds free_since =
+        std::max(quiet_since_.value_or(scenario.busy_s + 500), bound_until());
+    if (cluster_.now() > free_since + patience) {
       cluster_.fail("progress: still waiting for {}", waiting_for);
     }
+  }
+
+  /// The job promises to retire no more than half of its nodes in ten minutes, and takes none of
+  /// their names back in that time. It may have to wait that out, if another falls sick for good.
+  Seconds bound_until() {
+    const wire::Record& record = cluster_.record();
+    const auto is_well = [&](const wire::Member& member) {
+      return protocol::retirement_of(record, member.info().id()) == nullptr;
+    };
+    const auto retired = record.retirements_size();
+    const bool is_bound =
+        retired > 0 && retired >= std::ranges::count_if(record.members(), is_well);
+    if (!cluster_.scenario().harshness.several_sick || !is_bound) return bound_until_;
+    return bound_until_ = last_retired_at_ + protocol::tuning::kRetirementMemory;
   }
 
   std::string unsettled() {
@@ -89,6 +114,8 @@ class ProgressCheck : public Watcher {
   Cluster& cluster_;
   std::function<bool()> quiet_;
   std::optional<Seconds> quiet_since_;
+  Seconds last_retired_at_ = 0;
+  Seconds bound_until_ = 0;
   std::set<NodeId> leavers_;
   bool stepped_ = false;
   bool saved_ = false;

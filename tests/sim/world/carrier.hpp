@@ -12,9 +12,14 @@ namespace bellows::sim {
 /// One node's Carrier. Its chunks share the simulated connection of the bulk lane's messages.
 class Carrier final : public protocol::Carrier {
  public:
+  using Senders = std::function<std::vector<NodeId>()>;
   using Transmit = std::function<void(NodeId to, wire::Message header, Bytes bytes)>;
 
-  explicit Carrier(Transmit transmit) : transmit_(std::move(transmit)) {}
+  Carrier(Senders senders, Transmit transmit)
+      : senders_(std::move(senders)), transmit_(std::move(transmit)) {}
+
+  /// Tiles are tiny and their bytes are dear, so one chunk stands for thousands of real ones.
+  std::vector<NodeId> senders_in_mid_chunk() const override { return senders_(); }
 
   void expect(NodeId from, std::uint64_t transfer, std::vector<Buffer> places) override {
     landings_[transfer] = {from, std::move(places)};
@@ -38,6 +43,7 @@ class Carrier final : public protocol::Carrier {
   }
 
  private:
+  Senders senders_;
   Transmit transmit_;
   std::map<std::uint64_t, std::pair<NodeId, std::vector<Buffer>>> landings_;
 };

@@ -303,6 +303,18 @@ void Network::fail(Connection& connection, wire::Suspicion::Sign sign) {
   });
 }
 
+std::vector<NodeId> Network::senders_in_mid_chunk(NodeId to) const {
+  std::vector<NodeId> senders;
+  for (const Key& key : stations_.at(to).connections) {
+    if (std::get<1>(key) != to || std::get<2>(key) != wire::Lane::kBulk) continue;
+    const Connection& connection = connections_.at(key);
+    if (!connection.chunks.empty() && connection.last_arrival > timeline_.now() &&
+        !are_parted(connection.from->port, connection.to->port))
+      senders.push_back(std::get<0>(key));
+  }
+  return senders;
+}
+
 bool Network::are_parted(Port a, Port b) const {
   const auto bars = [&](const auto& ways) {
     return ways.contains({a, b}) || ways.contains({b, a});

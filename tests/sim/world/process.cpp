@@ -67,11 +67,13 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* e
   pools_[static_cast<int>(protocol::Pool::kCopy)].threads = 2;
   pools_[static_cast<int>(protocol::Pool::kPin)].threads = 2;
   cluster.network().attach({id, machine.name}, machine.port, *this);
-  carrier_ = std::make_shared<Carrier>([this](NodeId to, wire::Message header, Bytes bytes) {
-    if (!alive_) return;
-    cluster_.tell(&Watcher::on_message, header);
-    cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
-  });
+  const auto senders = [this] { return cluster_.network().senders_in_mid_chunk(id_); };
+  carrier_ =
+      std::make_shared<Carrier>(senders, [this](NodeId to, wire::Message header, Bytes bytes) {
+        if (!alive_) return;
+        cluster_.tell(&Watcher::on_message, header);
+        cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
+      });
   node_ = std::make_unique<protocol::Node>(*this, make_config(earlier != nullptr));
   enter([] {});
 }

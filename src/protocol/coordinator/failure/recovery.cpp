@@ -156,12 +156,10 @@ bool Recovery::can_do_without(const wire::Member& member) const {
                               [&](auto layout) { return office_.may_be_in(layout, node); });
 }
 
-/// A leaver that coordinates can hand over now, or else only once the job runs again. A sick node
-/// that is kept for its copies must, since it may be unable to publish their checkpoint.
+/// A coordinator can hand over now, or else only once every tile has been restored.
 bool Recovery::is_about_to_hand_over() const {
   const auto& self = *find_member(office_.draft(), office_.context.self());
-  const bool must_go =
-      (self.has_deadline() && !self.working()) || is_to_be_lost(office_.draft(), self.info().id());
+  const bool must_go = (self.has_deadline() && !self.working()) || must_yield(office_);
   return must_go && choose_successor(office_) != nullptr;
 }
 
@@ -178,17 +176,13 @@ bool Recovery::is_save_listed_by(const std::function<bool(NodeId)>& counts) cons
   return find_save(survey_.situation(is_counted)).has_value();
 }
 
-/// A repair needs no superstep either, and does without the disk.
+/// A repair needs no superstep either, and does without the disk, if the node can still copy.
 void Recovery::write_save_first(NodeId node) {
   const auto& record = office_.draft();
   const auto& name = office_.name_of(node);
-  const bool is_repairing = office_.is_running() && office_.order().save().repair();
-  const auto could_succeed = [&](const wire::Member& member) {
-    return !member.has_deadline() && !is_to_be_lost(record, member.info().id());
-  };
-  const bool hands_over = node == office_.context.self() && is_to_be_lost(record, node) &&
-                          std::ranges::any_of(record.members(), could_succeed);
-  if (record.has_restore() && (!record.restore().packed() || hands_over) && !is_repairing) {
+  const bool is_repairing = office_.is_running() && office_.order().save().repair() &&
+                            !office_.report_of(node).cannot_be_drained();
+  if (record.has_restore() && !record.restore().packed() && !is_repairing) {
     const auto why = fmt::format(
         "node {} has to go, but may have the last copy of a saved tile, so "
         "the job stops to write its save",

@@ -20,16 +20,19 @@ bool is_unexplained(const wire::Departure& gone) {
   return gone.why() == wire::Departure::LOST || gone.why() == wire::Departure::RECLAIMED;
 }
 
-/// The trial of another node for the same superstep. Nodes run ahead of each other within a
-/// stretch, so a scheme that blows up fails on each in a superstep of its own.
-const wire::Retirement* earlier_trial(const wire::Record& record, NodeId node, Step step) {
-  const auto found = std::ranges::find_if(record.retirements(), [&](const auto& other) {
-    const Step tried = other.on_trial().step();
-    const Step reach = other.on_trial().running_s() > 0 ? 1 : tuning::kStepsInStretch;
-    return other.id() != node && other.has_on_trial() &&
-           std::max(tried, step) - std::min(tried, step) < reach;
-  });
-  return found == record.retirements().end() ? nullptr : &*found;
+/// Last words have no tile, but begin by naming the call.
+bool is_same_call(const wire::Fault& one, const wire::Fault& other) {
+  if (one.step() != other.step()) return false;
+  if (one.has_tile() && other.has_tile()) return one.tile() == other.tile();
+  const auto call = [](const std::string& what) { return what.substr(0, what.find(": ")); };
+  return call(one.what()) == call(other.what());
+}
+
+/// Of the working members whose calls have failed, those that the job has yet to get past.
+int count_open_trials(const wire::Record& record) {
+  return static_cast<int>(std::ranges::count_if(record.retirements(), [](const auto& one) {
+    return one.has_on_trial() && one.has_failed() && one.was_working();
+  }));
 }
 
 }  // namespace
@@ -52,7 +55,7 @@ void Trials::review() {
     (report.fault().running_s() > 0 ? slow : failed)
         .push_back({member.info(), report.fault(), member.working()});
   }
-  for (const Suspect& suspect : failed) hear_failure(suspect);
+  hear_failures(std::move(failed));
   if (!slow.empty() && !office_.draft().has_halt()) hear_long_calls(slow);
   give_verdicts();
   read_last_words();
@@ -69,6 +72,7 @@ void Trials::read_last_words() {
   tasks_.run(Pool::kCleanUp, "last words", {}, read, [this](auto words) {
     if (!words.value) return;
     const auto departures = office_.draft().departures();
+    std::vector<Suspect> dead;
     for (const auto& gone : departures) {
       if (!is_unexplained(gone) || !words.value->contains(gone.id())) continue;
       // So that no later coordinator, and no later run of the job, hears the same words again.
@@ -76,36 +80,87 @@ void Trials::read_last_words() {
       Suspect suspect{.fault = words.value->at(gone.id())};
       suspect.node.set_id(gone.id());
       suspect.node.set_name(gone.name());
-      hear_failure(suspect);
+      dead.push_back(std::move(suspect));
     }
+    hear_failures(std::move(dead));
   });
 }
 
-void Trials::hear_failure(const Suspect& suspect) {
-  const auto& [node, fault, is_working] = suspect;
-  if (grid::is_slip(fault.what())) return hear_slip(suspect);
+/// Those that are heard together are not each other's second try.
+void Trials::hear_failures(std::vector<Suspect> suspects) {
   const auto& record = office_.draft();
-  const auto* known = retirement_of(record, node.id());
-  if (has_ended(record) || record.has_halt() || (known != nullptr && known->has_on_trial())) return;
-  if (!heard_.insert(node.id()).second) return;
-  auto& event = office_.changes.announce("fault", node.name(), fault.what());
-  event.set_step(fault.step());
-  if (!fault.backtrace().empty()) event.set_backtrace(fault.backtrace());
-
-  // A whole rack of newcomers may crash in one superstep that its owners compute well.
-  const bool stops_the_job = is_working && furthest_ < fault.step();
-  const auto* first = earlier_trial(record, node.id(), fault.step());
-  if (first != nullptr && stops_the_job) {
-    const auto why = fmt::format("{} (on {} and on {}, so the program is at fault)", fault.what(),
-                                 first->name(), node.name());
-    // If it has yet to be evicted, its copies are of use for the last checkpoint.
-    acquit(office_, first->id());
-    recovery_.stop(wire::FAILED, why);
-  } else if (!put_on_trial(office_, node, fault)) {
-    recovery_.stop(wire::FAILED,
-                   fmt::format("{} (on {}, and the job has no node to spare for a second try)",
-                               fault.what(), node.name()));
+  for (const Suspect& suspect : suspects) {
+    if (grid::is_slip(suspect.fault.what())) hear_slip(suspect);
   }
+  std::erase_if(suspects, [&](const Suspect& suspect) {
+    const auto* known = retirement_of(record, suspect.node.id());
+    return heard_.contains(suspect.node.id()) || (known != nullptr && known->has_on_trial());
+  });
+  if (suspects.empty() || has_ended(record) || record.has_halt()) return;
+  const auto blame = blame_program(suspects);
+  if (!blame && awaits_more_failures(suspects)) return;
+  failures_settle_at_ = kNever;
+  for (const auto& [node, fault, is_working] : suspects) {
+    heard_.insert(node.id());
+    auto& event = office_.changes.announce("fault", node.name(), fault.what());
+    event.set_step(fault.step());
+    if (!fault.backtrace().empty()) event.set_backtrace(fault.backtrace());
+  }
+  if (blame) return stop_for(*blame);
+  for (const auto& [node, fault, is_working] : suspects) {
+    if (put_on_trial(office_, node, fault)) continue;
+    return stop_for(fmt::format("{} (on {}, and the job has no node to spare for a second try)",
+                                fault.what(), node.name()));
+  }
+}
+
+/// A scheme that blows up fails on many nodes, each on a tile of its own. So before a second is put
+/// out, the others are given time to say so too.
+bool Trials::awaits_more_failures(const std::vector<Suspect>& suspects) {
+  const auto living = std::ranges::count_if(suspects, [&](const Suspect& suspect) {
+    return suspect.is_working && find_member(office_.draft(), suspect.node.id()) != nullptr;
+  });
+  if (living == 0 || living + count_open_trials(office_.draft()) < 2) return false;
+  failures_settle_at_ =
+      std::min(failures_settle_at_, office_.context.now() + tuning::kFailuresSettle);
+  return !office_.context.due(failures_settle_at_);
+}
+
+/// Says why, if the same call has failed on another node, or if too many nodes have failed for that
+/// to be their own fault. A whole rack of newcomers may crash where the owners compute well.
+std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) const {
+  std::erase_if(suspects, [](const Suspect& suspect) { return !suspect.is_working; });
+  if (suspects.empty()) return std::nullopt;
+  const auto& record = office_.draft();
+  auto toll = toll_of(office_, true);
+  for (const auto& [node, fault, is_working] : suspects) {
+    ++toll.gone;
+    if (find_member(record, node.id()) != nullptr && retirement_of(record, node.id()) == nullptr)
+      --toll.well;
+    if (furthest_ >= fault.step()) continue;
+    for (const auto& first : record.retirements()) {
+      if (!first.has_on_trial() || !is_same_call(first.on_trial(), fault)) continue;
+      return fmt::format("{} (on {} and on {}, so the program is at fault)", fault.what(),
+                         first.name(), node.name());
+    }
+  }
+  const int at_once = count_open_trials(record) + static_cast<int>(suspects.size());
+  const int bearable = std::min(toll.well, toll.most);
+  const bool are_many = at_once > std::max(bearable, toll.well > 0 ? 2 : 1) ||
+                        toll.gone > std::max(bearable, tuning::kTrials);
+  if (!are_many) return std::nullopt;
+  return fmt::format("{} (on {}; {} nodes have failed of late, so the program is at fault)",
+                     suspects[0].fault.what(), suspects[0].node.name(),
+                     std::max(at_once, toll.gone));
+}
+
+/// The copies of those that have yet to be evicted are of use for the last checkpoint.
+void Trials::stop_for(const std::string& why) {
+  const auto retirements = office_.draft().retirements();
+  for (const auto& retirement : retirements) {
+    if (retirement.has_on_trial()) acquit(office_, retirement.id());
+  }
+  recovery_.stop(wire::FAILED, why);
 }
 
 /// It outranks any other reason to halt, after which the job could be resumed as it is.

@@ -16,9 +16,9 @@ namespace bellows::protocol {
 ///
 /// Kernels are pure, so a second node can make the very same call. The first is taken out of the
 /// job, which goes back to its last save and comes to that superstep again. If it gets through, the
-/// first node was sick. If the call fails again, the program is at fault, and the job stops before
-/// it loses another node. If the call is just as slow there, it is only a long one.
-/// A slip (grid/slip.hpp) needs no second node.
+/// first node was sick. If that very call fails again, the program is at fault, and the job stops
+/// before it loses another node. So it does if more nodes fail than are left. If the call is just
+/// as slow there, it is only a long one. A slip (grid/slip.hpp) needs no second node.
 class Trials {
  public:
   Trials(Office& office, const Contacts& contacts, Recovery& recovery)
@@ -41,7 +41,10 @@ class Trials {
   };
 
   void read_last_words();
-  void hear_failure(const Suspect& suspect);
+  void hear_failures(std::vector<Suspect> suspects);
+  bool awaits_more_failures(const std::vector<Suspect>& suspects);
+  std::optional<std::string> blame_program(std::vector<Suspect> suspects) const;
+  void stop_for(const std::string& why);
   void hear_slip(const Suspect& suspect);
   void hear_long_calls(const std::vector<Suspect>& suspects);
   void compare_long_calls(std::vector<Suspect> suspects);
@@ -55,6 +58,7 @@ class Trials {
   Tasks tasks_;
   std::optional<Step> furthest_;  ///< That the job is known to have got, in any era.
   std::set<NodeId> heard_;  ///< Whose failure has been logged. A trial or a halt follows each.
+  Seconds failures_settle_at_ = kNever;
   std::uint64_t read_in_era_ = 0;
   KnownLong known_long_;
   std::optional<Step> seconded_;  ///< One that the node now trying it has found long too.

@@ -150,6 +150,12 @@ void Draft::call_up_queue() {
   for (auto& member : *edit().mutable_members()) member.clear_queued();
 }
 
+void Draft::set_cannot_write(NodeId node, bool cannot) {
+  const auto* member = find_member(record_, node);
+  if (member != nullptr && member->cannot_write() != cannot)
+    edit_member(edit_aside(), node).set_cannot_write(cannot);
+}
+
 void Draft::remove(NodeId node, wire::Departure::Why why) {
   BELLOWS_CHECK(node != context_.self());
   const std::string name = edit_member(record_, node).info().name();

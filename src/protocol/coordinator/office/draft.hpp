@@ -37,6 +37,7 @@ class Draft {
   void set_working(NodeId node, bool is_working);
   void set_deadline(NodeId node, Seconds deadline, Seconds last_deadline, bool is_queued);
   void call_up_queue();
+  void set_cannot_write(NodeId node, bool cannot);
   void remove(NodeId node, wire::Departure::Why why);
   /// Undoes remove().
   void reinstate(const wire::Member& member);

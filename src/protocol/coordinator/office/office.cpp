@@ -152,6 +152,10 @@ bool Office::has_outgrown_save() const {
 }
 
 bool Office::counts_as_saved() const {
+  // A recovery may go back to a later save than that, which never had two copies.
+  if (has_flawed_save() ||
+      (is_exposed() && order_.kept().repair() && order_.kept().step() > saved_step))
+    return false;
   const auto layout = context.layout(order_.kept().layout());
   const bool was_given_up = order_.has_exposed_after() && order_.exposed_after() == saved_step;
   return !is_exposed() || (!was_given_up && !(layout && layout->nodes_size() == 1));

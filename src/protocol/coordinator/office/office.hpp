@@ -94,6 +94,8 @@ class Office {
   bool is_exposed() const;
   /// The job has spread to more nodes, hosts or racks than the kept save has.
   bool has_outgrown_save() const;
+  /// A copy of the kept save has been found damaged. Only the next save mends that.
+  bool has_flawed_save() const { return order_.has_kept() && flaw.save() == order_.kept().id(); }
   /// The last save that was reported still has its two copies, or a repair is making them again.
   bool counts_as_saved() const;
   /// A checkpoint has come as far as the last save that was reported, if there is one.

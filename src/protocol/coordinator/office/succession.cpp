@@ -20,19 +20,38 @@ void keep_reported_save(const Office& office, wire::Order& order) {
 
 }  // namespace
 
+bool is_at_a_standstill(const Office& office) {
+  return !office.is_running() || office.is_ending() || office.draft().restore().packed();
+}
+
+bool must_yield(const Office& office) {
+  const NodeId self = office.context.self();
+  return find_member(office.draft(), self)->cannot_write() ||
+         (is_to_be_lost(office.draft(), self) && is_at_a_standstill(office));
+}
+
 const wire::Member* choose_successor(const Office& office) {
   // The oldest is the most likely to know every layout that a save still rests on.
   const auto merit = [&](const wire::Member& member) {
     const bool disk_works = office.report_of(member.info().id()).disk_trouble().empty();
-    return std::tuple(member.has_deadline() ? member.deadline() : kNever, disk_works,
-                      member.working(), !member.info().preemptible(), -member.joined_at());
+    return std::tuple(!member.cannot_write(), member.has_deadline() ? member.deadline() : kNever,
+                      disk_works, member.working(), !member.info().preemptible(),
+                      -member.joined_at());
   };
+  const auto& record = office.draft();
+  const NodeId self = office.context.self();
+  const bool stands_still = is_at_a_standstill(office);
+  const bool is_leaving = find_member(record, self)->has_deadline();
   // A coordinator that has been drained must not wait for the drain of those who took its tiles.
-  const auto& layout = office.draft().layout();
-  const bool is_drained = office.is_running() && !takes_part(layout, office.context.self());
+  const bool is_drained = is_leaving && office.is_running() && !takes_part(record.layout(), self);
+  const bool anyone_will_do = stands_still && must_yield(office);
   const auto is_fit = [&](const wire::Member& member) {
-    if (is_to_be_lost(office.draft(), member.info().id())) return false;
-    if (member.has_deadline()) return is_drained && takes_part(layout, member.info().id());
+    const NodeId node = member.info().id();
+    if (node == self || is_to_be_lost(record, node)) return false;
+    // It would only hand the role back.
+    if (member.cannot_write() && (stands_still || !is_leaving)) return false;
+    if (anyone_will_do) return member.working() || !member.has_deadline();
+    if (member.has_deadline()) return is_drained && takes_part(record.layout(), node);
     return member.working() || !office.is_running();
   };
   const wire::Member* successor = nullptr;
@@ -52,7 +71,9 @@ wire::Succession bequeath(Office& office, wire::Record record) {
     succession.mutable_order()->clear_exposed_after();
   keep_reported_save(office, *succession.mutable_order());
   const auto& kept = succession.order().kept();
-  std::set needed{kept.layout(), kept.source_layout(), office.order().checkpoint().layout()};
+  if (office.next_cursor) *succession.mutable_next_cursor() = *office.next_cursor;
+  std::set needed{kept.layout(), kept.source_layout(), office.order().checkpoint().layout(),
+                  office.order().cursor().layout()};
   for (const auto& snapshot : office.order().snapshots()) needed.insert(snapshot.layout());
   for (const auto number : needed) {
     if (const auto layout = office.context.layout(number)) *succession.add_layouts() = *layout;
@@ -77,6 +98,7 @@ wire::Order inherited_order(const wire::Succession& succession) {
 
 void inherit(Office& office, const wire::Succession& succession) {
   for (const auto& layout : succession.layouts()) office.context.remember(layout);
+  if (succession.has_next_cursor()) office.next_cursor = succession.next_cursor();
   for (const auto& holders : succession.recovered())
     office.recovered_copies.emplace_back(holders.nodes().begin(), holders.nodes().end());
 }

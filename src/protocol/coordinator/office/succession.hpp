@@ -7,6 +7,13 @@
 
 namespace bellows::protocol {
 
+/// The job computes nothing, and may need a checkpoint to get any further.
+bool is_at_a_standstill(const Office& office);
+
+/// Only a coordinator publishes checkpoints. So one that cannot write must give up its role, and at
+/// a standstill so must one that is kept only for its copies.
+bool must_yield(const Office& office);
+
 /// Null if nobody is fit for it.
 const wire::Member* choose_successor(const Office& office);
 

@@ -72,6 +72,7 @@ std::optional<DiskTrial::Verdict> DiskTrial::review() {
   if (!is_clear && !round.is_whole && !office_.context.due(round_ends_)) return std::nullopt;
 
   Verdict verdict{.accused = accused_, .found_damage = round.found_damage};
+  if (round.succeeded != nullptr) verdict.witness = round.succeeded->info().id();
   const bool is_alone = has_failed && has_failed_alone(round);
   // A disk that fills, or gets room, in the middle of a round can make anyone seem alone.
   if (is_alone && ++times_alone_ < (round.accused->hangs() ? 2 : 5)) {

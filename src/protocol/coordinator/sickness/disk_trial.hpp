@@ -21,6 +21,7 @@ class DiskTrial {
   struct Verdict {
     Finding finding = Finding::kWorksNow;
     NodeId accused = 0;
+    NodeId witness = 0;    ///< One that succeeded, if any did.
     std::string evidence;  ///< For a `sick` event.
     int found_damage = 0;  ///< By so many nodes.
   };

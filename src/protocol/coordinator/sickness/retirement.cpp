@@ -25,25 +25,30 @@ wire::Retirement& edit_retirement(Office& office, NodeId node) {
   return *found;
 }
 
-bool has_another_node(const wire::Record& record, NodeId node) {
-  return std::ranges::any_of(record.members(), [&](const wire::Member& member) {
+int count_well_besides(const wire::Record& record, NodeId node) {
+  return static_cast<int>(std::ranges::count_if(record.members(), [&](const wire::Member& member) {
     return member.info().id() != node && retirement_of(record, member.info().id()) == nullptr;
-  });
+  }));
 }
 
 /// Null if no more may be retired.
-wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node) {
+wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node,
+                                 bool has_failed = false) {
   const auto* member = find_member(office.draft(), node.id());
   // However many newcomers are turned away, the job keeps the nodes that it has.
   const bool is_working = member == nullptr || member->working();
-  if (is_working && retirements_left(office) == 0) return nullptr;
-  if (!has_another_node(office.draft(), node.id())) return nullptr;
+  const bool is_past_bound = is_working && retirements_left(office) == 0;
+  if (is_past_bound && !has_failed) return nullptr;
+  const int others = count_well_besides(office.draft(), node.id());
+  if (others == 0 && (is_working || office.draft().members_size() == 1)) return nullptr;
   auto& all = office.changes.edit_retirements();
   erase_if(all, [&](const auto& one) { return !is_remembered(office, one); });
   auto* retirement = all.Add();
   retirement->set_id(node.id());
   retirement->set_name(node.name());
   retirement->set_was_working(is_working);
+  retirement->set_is_past_bound(is_past_bound);
+  retirement->set_members_before(others + 1);
   retirement->set_at(office.context.job_time());
   retirement->set_is_wanted_back(member != nullptr && member->has_deadline());
   office.needs_review = true;
@@ -69,8 +74,11 @@ bool retire(Office& office, NodeId node, const std::string& evidence, wire::Reti
 
 bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault) {
   const bool is_known = retirement_of(office.draft(), node.id()) != nullptr;
-  auto* retirement = is_known ? &edit_retirement(office, node.id()) : add_retirement(office, node);
+  const bool has_failed = fault.running_s() == 0;
+  auto* retirement =
+      is_known ? &edit_retirement(office, node.id()) : add_retirement(office, node, has_failed);
   if (retirement == nullptr) return false;
+  retirement->set_has_failed(has_failed);
   retirement->set_evidence(fault.running_s() > 0
                                ? fmt::format("{} after {:.0f} s", fault.what(), fault.running_s())
                                : fault.what());
@@ -87,6 +95,7 @@ void convict(Office& office, NodeId node) {
   retirement.clear_on_trial();
   retirement.set_at(office.context.job_time());
   retirement.set_evidence(retirement.evidence() + ", which did not happen on another node");
+  if (retirement.is_past_bound()) return;
   office.changes.announce("sick", retirement.name(), retirement.evidence());
   if (was_set_aside) office.changes.announce("lost", retirement.name(), retirement.evidence());
 }
@@ -101,26 +110,33 @@ bool is_set_aside(const wire::Record& record, NodeId node) {
          !retirement->is_wanted_back();
 }
 
-int retirements_left(const Office& office) {
+Toll toll_of(const Office& office, bool only_failures) {
   const auto& record = office.draft();
-  int used = 0;
-  int came_since = 0;
+  Toll toll;
   Seconds first_at = kNever;
+  int largest = 0;
   for (const auto& one : record.retirements()) {
-    if (!one.was_working() || !is_remembered(office, one)) continue;
-    ++used;
+    const bool counts = only_failures ? one.has_failed() : !one.is_past_bound();
+    if (!counts || !one.was_working() || !is_remembered(office, one)) continue;
+    ++toll.retired;
     first_at = std::min(first_at, one.at());
+    largest = std::max(largest, static_cast<int>(one.members_before()));
   }
-  int well = 0;
+  int came_since = 0;
   for (const auto& member : record.members()) {
     if (retirement_of(record, member.info().id()) != nullptr) continue;
-    ++well;
+    ++toll.well;
     if (member.joined_at() > first_at) ++came_since;
   }
-  // Those that were replaced have not made the job any smaller.
-  const int gone = std::max(0, used - came_since);
-  const int most = std::max(tuning::kHandful, (well + used) / tuning::kNodesPerRetirement);
-  return std::max(0, std::min(most - used, (well + gone + 1) / 2 - gone));
+  // The first overlooks newcomers that were replaced in their turn, and the second, releases.
+  toll.gone = std::max(0, std::min(toll.retired - came_since, largest - toll.well));
+  toll.most = std::max(tuning::kHandful, (toll.well + toll.retired) / tuning::kNodesPerRetirement);
+  return toll;
+}
+
+int retirements_left(const Office& office) {
+  const auto [retired, gone, well, most] = toll_of(office, false);
+  return std::max(0, std::min(most - retired, (well + gone + 1) / 2 - gone));
 }
 
 std::vector<wire::Retirement> overdue_retirements(const Office& office) {

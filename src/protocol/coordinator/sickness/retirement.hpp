@@ -19,7 +19,8 @@ namespace bellows::protocol {
 bool retire(Office& office, NodeId node, const std::string& evidence, wire::Retirement::How how);
 
 /// Takes a node out of the job without blaming it yet, so that another tries what it failed at. The
-/// node may have died already. Returns false as retire() does.
+/// node may have died already. Returns false as retire() does, but one whose call has failed is
+/// gone either way. Past the bound it is tried all the same, and is never named as sick.
 bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault);
 /// The other node got through, so this one is named as sick.
 void convict(Office& office, NodeId node);
@@ -28,6 +29,16 @@ void acquit(Office& office, NodeId node);
 
 /// Whether it is out only because a call was slow to return. It has not been counted as lost.
 bool is_set_aside(const wire::Record& record, NodeId node);
+
+/// What sickness has cost the job of late.
+struct Toll {
+  int retired = 0;  ///< Working members.
+  int gone = 0;     ///< Of those, the ones that no newcomer has made up for.
+  int well = 0;     ///< Members.
+  int most = 0;     ///< More than so many suggest a fault of the site or the program.
+};
+/// Of the nodes whose calls have failed, or else of all that count against the bound.
+Toll toll_of(const Office& office, bool only_failures);
 
 /// How many more may be retired now.
 int retirements_left(const Office& office);

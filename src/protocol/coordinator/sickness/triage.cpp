@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/office/succession.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/tuning.hpp"
 
@@ -63,6 +64,9 @@ void Triage::review_chores() {
 void Triage::review_disk() {
   auto& context = office_.context;
   if (const auto verdict = trial_.review()) {
+    office_.changes.set_cannot_write(verdict->witness, false);
+    office_.changes.set_cannot_write(verdict->accused,
+                                     verdict->finding == DiskTrial::Finding::kNodeIsSick);
     if (verdict->finding == DiskTrial::Finding::kNodeIsSick)
       retire_writer(verdict->accused, verdict->evidence);
     // If it fails for all, none of them need be tried.
@@ -82,6 +86,7 @@ void Triage::review_disk() {
     if (node == context.self() &&
         context.has_passed(history_was_well_at_ + context.failure_timeout() / 2))
       trouble = "it cannot write the job's history";
+    if (trouble.empty() && member.cannot_write()) trouble = "it could not write to the shared disk";
     if (!trouble.empty() && is_to_be_tried(node)) return trial_.open({}, node, std::move(trouble));
   }
 }
@@ -90,11 +95,13 @@ void Triage::review_disk() {
 /// can be in its way.
 bool Triage::is_to_be_tried(NodeId node) const {
   const auto& record = office_.draft();
-  const auto is_failing = [](const auto& part) { return !part.trouble().empty(); };
-  const bool matters = !(office_.is_ending() || record.restore().packed()) ||
-                       (node == office_.context.self() &&
-                        std::ranges::none_of(office_.context.report().parts(), is_failing));
-  return matters && record.members_size() > 1 && retirement_of(record, node) == nullptr &&
+  const bool matters =
+      node == office_.context.self() || !(office_.is_ending() || record.restore().packed());
+  // A coordinator that is retired for something else may still have to publish a checkpoint.
+  const bool is_undecided =
+      retirement_of(record, node) == nullptr ||
+      (node == office_.context.self() && !find_member(record, node)->cannot_write());
+  return matters && record.members_size() > 1 && is_undecided &&
          (!next_trial_.contains(node) || office_.context.has_passed(next_trial_.at(node)));
 }
 
@@ -102,12 +109,13 @@ bool Triage::doubts_own_disk() const {
   const NodeId self = office_.context.self();
   const bool has_trouble =
       office_.chronicle.is_in_trouble() || !office_.context.shared_disk().trouble().empty();
-  return retirement_of(office_.draft(), self) != nullptr || (has_trouble && is_to_be_tried(self));
+  return retirement_of(office_.draft(), self) != nullptr || must_yield(office_) ||
+         (has_trouble && is_to_be_tried(self));
 }
 
 void Triage::retire_writer(NodeId node, const std::string& evidence) {
-  const bool must_go = node == office_.context.self() &&
-                       (office_.is_ending() || office_.draft().state() != wire::RUNNING);
+  // Until every tile is restored, a coordinator cannot hand over.
+  const bool must_go = node == office_.context.self() && !office_.is_running();
   if (!retire(office_, node, evidence, must_go ? wire::Retirement::LOSE : wire::Retirement::DRAIN))
     keep(node, evidence);
 }

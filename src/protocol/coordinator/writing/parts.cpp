@@ -72,6 +72,7 @@ bool Parts::depend_on(NodeId node) const {
 Headway Parts::review() {
   for (const NodeId part : std::set(unwritten_)) {
     follow_fetch(part);
+    take_back_if_dropped(part);
     note_if_written(part);
     if (order().wants_standbys()) review_standby(part);
   }
@@ -99,10 +100,22 @@ void Parts::follow_fetch(NodeId part) {
   const auto& report = report_of(node, part);
   if (report.holds()) {
     edit_order().mutable_deputies(index)->set_stage(Deputy::HOLDS);
-  } else if (report.state() != Report::BUSY || find_member(office_.draft(), node) == nullptr) {
+  } else if (report.state() != Report::BUSY || find_member(office_.draft(), node) == nullptr ||
+             office_.report_of(node).cannot_be_drained()) {
     unfit_.insert(node);
     edit_order().mutable_deputies()->DeleteSubrange(index, 1);
   }
+}
+
+/// A deputy may have been lost, or asked back, while the node before it still has the tiles.
+void Parts::take_back_if_dropped(NodeId part) {
+  const auto nodes = carriers(part);
+  if (nodes.size() == 1 || find_member(office_.draft(), nodes.back()) != nullptr) return;
+  const NodeId before = nodes[nodes.size() - 2];
+  if (find_member(office_.draft(), before) == nullptr || !report_of(before, part).holds()) return;
+  erase_if(*edit_order().mutable_deputies(), [&](const Deputy& deputy) {
+    return deputy.part() == part && (deputy.to() == nodes.back() || deputy.from() == nodes.back());
+  });
 }
 
 void Parts::note_if_written(NodeId part) {
@@ -112,6 +125,7 @@ void Parts::note_if_written(NodeId part) {
   };
   if (std::ranges::none_of(nodes, has_written)) return;
   unwritten_.erase(part);
+  last_written_at_ = office_.context.job_time();
   for (const NodeId node : nodes) {
     const auto& trouble = report_of(node, part).trouble();
     if (trouble.empty() || find_member(office_.draft(), node) == nullptr) continue;
@@ -151,7 +165,10 @@ Headway Parts::review(NodeId part) {
     };
     if (std::ranges::count_if(nodes, has_failed) > 1 || !appoint_deputy(part, nodes.back()))
       return failure;
-  } else if (carrier->has_deadline() || (nodes.size() == 1 && is_far_behind())) {
+  } else if (!trouble.empty() && report_of(part, part).state() == Report::FAILED) {
+    return failure;  // Its deputy hangs, and by now the disk may take it from its own node.
+  } else if (carrier->has_deadline() || (nodes.size() == 1 && is_far_behind()) ||
+             (!trouble.empty() && have_all_stopped())) {
     appoint_deputy(part, nodes.back());
   }
   return {Headway::kUnderWay, report.state() == Report::SLOW ? trouble : ""};
@@ -164,6 +181,12 @@ bool Parts::is_far_behind() const {
   return count_ == 1 || office_.context.job_time() - began > 2 * (half_written_at_ - began);
 }
 
+/// Some were written, and then none for long. The mounts of most nodes may hang, or a deputy's too.
+bool Parts::have_all_stopped() const {
+  const Seconds patience = std::max(tuning::kDiskPatience, last_written_at_ - order().began_at());
+  return office_.context.job_time() > last_written_at_ + patience;
+}
+
 /// A deputy holds one part besides its own. Returns false if there is nobody to wait for.
 bool Parts::appoint_deputy(NodeId part, NodeId from) {
   BELLOWS_CHECK(unwritten_.contains(part) && fetching(part) < 0);
@@ -174,14 +197,16 @@ bool Parts::appoint_deputy(NodeId part, NodeId from) {
   // One that has written its own part has shown that it can. But a leaver cannot wait for that.
   const bool is_leaving = find_member(office_.draft(), from)->has_deadline();
   const auto rank = [&](NodeId node) {
-    return std::pair(unwritten_.contains(node), report_of(node, node).state() == Report::SLOW);
+    return std::tuple(unwritten_.contains(node), !office_.report_of(node).disk_trouble().empty(),
+                      report_of(node, node).state() == Report::SLOW);
   };
   bool may_come = false;
   NodeId best = 0;
   for (const auto& member : office_.draft().members()) {
     const NodeId node = member.info().id();
     if (node == from || node == part || !is_fit(member)) continue;
-    may_come = true;
+    // One whose own part hangs may be waiting for this node in turn.
+    may_come = may_come || report_of(node, node).trouble().empty();
     if (engaged.contains(node) || (unwritten_.contains(node) && !is_leaving)) continue;
     if (best == 0 || rank(node) < rank(best)) best = node;
   }
@@ -211,7 +236,8 @@ bool Parts::is_fit(const wire::Member& member) const {
   const bool stays = office_.is_ending() || office_.draft().restore().packed()
                          ? member.working() || !member.has_deadline()
                          : member.working() && !is_draining(member);
-  return stays && !unfit_.contains(node) &&
+  const bool is_sick = member.cannot_write() || office_.report_of(node).cannot_be_drained();
+  return stays && !is_sick && !unfit_.contains(node) &&
          std::ranges::none_of(office_.report_of(node).parts(), has_failed);
 }
 

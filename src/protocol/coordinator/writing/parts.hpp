@@ -56,8 +56,10 @@ class Parts {
   int fetching(NodeId part) const;
   void note_if_written(NodeId part);
   void follow_fetch(NodeId part);
+  void take_back_if_dropped(NodeId part);
   Headway review(NodeId part);
   bool is_far_behind() const;
+  bool have_all_stopped() const;
   bool appoint_deputy(NodeId part, NodeId from);
   Deputy errand(NodeId part, NodeId from, NodeId to) const;
   bool holds(NodeId node, NodeId part) const;
@@ -73,6 +75,7 @@ class Parts {
   std::set<NodeId> unwritten_;
   std::set<NodeId> unfit_;            ///< To be deputies.
   Seconds half_written_at_ = kNever;  ///< Job time.
+  Seconds last_written_at_ = kNever;
 };
 
 }  // namespace bellows::protocol

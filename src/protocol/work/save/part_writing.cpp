@@ -168,11 +168,12 @@ void PartWriting::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loade
   auto spoil = tasks_.guard([this](const std::string& error) {
     for (auto& [owner, part] : parts_) set_state(part, Report::SPOILT, error);
   });
-  clearing_up_->run(Pool::kCopy, "fetch", pull.tile(), work,
-                    [spoil, loaded](Result<Cargo> cargo) mutable {
-                      if (!cargo.value) spoil(cargo.error);
-                      loaded(std::move(cargo.value));
-                    });
+  // This may be the only way out for the last copy, on a node that is going because a thread hangs.
+  const Pool pool = context_.has_hung(Pool::kCopy) ? Pool::kPin : Pool::kCopy;
+  clearing_up_->run(pool, "fetch", pull.tile(), work, [spoil, loaded](Result<Cargo> cargo) mutable {
+    if (!cargo.value) spoil(cargo.error);
+    loaded(std::move(cargo.value));
+  });
 }
 
 // ---- To the disk.

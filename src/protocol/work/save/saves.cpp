@@ -124,7 +124,8 @@ void Saves::limit_waiting() {
   const auto bytes = receiver_.meter().bytes();
   const bool is_waiting = std::exchange(bytes_received_, bytes) == bytes &&
                           copies_.has_cursor(duty.order.step()) &&
-                          context_.record().resizes().empty();
+                          context_.record().resizes().empty() &&
+                          context_.config().carrier->senders_in_mid_chunk().empty();
   if (!is_waiting) duty.progressed_at = context_.now();
   // Long enough for a source that has died, or a link that has broken, to be dealt with as such,
   // and for the copies to cross. It doubles each time that it runs out, in case the wait is only

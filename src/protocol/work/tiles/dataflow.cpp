@@ -245,7 +245,7 @@ void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
   --running_;
   if (tile.is_border()) --stage.borders;
   if (item.error) {
-    news_.failures.push_back({tile.replica.step + 1, std::move(*item.error)});
+    news_.failures.push_back({tile.replica.id, tile.replica.step + 1, std::move(*item.error)});
     alarm_ = true;
     return;
   }

@@ -46,6 +46,7 @@ class Dataflow final : public KernelSource {
   };
 
   struct Failure {
+    TileId tile = 0;
     Step step = 0;  ///< The superstep.
     std::string what;
   };

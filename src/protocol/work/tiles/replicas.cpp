@@ -250,7 +250,7 @@ void Replicas::hear(Dataflow::News news) {
     reconsider(slot);
   }
   for (auto& returned : news.returned) take_back(std::move(returned));
-  for (const auto& [step, error] : news.failures) rules_.failed(step, error);
+  for (const auto& [tile, step, error] : news.failures) rules_.failed(tile, step, error);
   for (const auto& [step, sums] : news.sums) rules_.summed(step, sums);
   if (loan_->is_recalled() && to_take_back_ == 0) loan_.reset();
 }
@@ -274,7 +274,7 @@ void Replicas::take_back(Dataflow::Returned returned) {
   ++running_;
   tasks_.run(Pool::kCompute, "faces", slot.replica.id, work, [this, &slot](auto faces) {
     --running_;
-    if (!faces.value) return rules_.failed(slot.replica.step + 1, faces.error);
+    if (!faces.value) return rules_.failed(slot.replica.id, slot.replica.step + 1, faces.error);
     slot.loan_index.reset();
     rules_.gave(*faces.value);
     reconsider(slot);

@@ -60,7 +60,7 @@ class Replicas {
     virtual void reached_horizon(const Replica& replica) = 0;
     virtual void gave(std::vector<grid::Face> faces) = 0;
     virtual void summed(Step step, const Sums& sums) = 0;
-    virtual void failed(Step step, const std::string& error) = 0;
+    virtual void failed(TileId tile, Step step, const std::string& error) = 0;
   };
 
   /// A read of a tile's cells, off the protocol's thread.
