@@ -5,7 +5,7 @@
 **Cause.** A node waited without a limit for its first reads of JOB. It took a failed allocation for a ledger that is away, and rightly waits for a ledger.
 The job has never heard of the node, so nobody else can name it.
 
-**Fix.** The node judges itself. It exits with an error, and says why, if it spends 120 s in one system call as it starts, or if every look
+**Fix.** The node judges itself. It exits with an error, and says why, if for 120 s of its start it reads nothing and hardly computes, or if every look
 at JOB has failed or hung for that long. That is the job's `--release-within`, or ten failure timeouts if that is more. A missing ledger is still waited for.
 A program's own `main()` may have good reason to wait, so there the node only says what it is waiting for.
 

@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <ctime>
@@ -27,7 +29,10 @@ constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
 constexpr Seconds kLookGap = 0.1;
 constexpr Seconds kPatienceAfterSignal = 5;  // For the main thread to leave in good order.
 
-/// Tells a thread that hangs from one that has much to do, by the processor time that it uses.
+std::atomic<long> signs_of_life{0};
+
+/// Tells a thread that hangs from one that has much to do, which computes, or reads and fills
+/// memory. A little processor time is no sign: a call to a dead server wakes to try again.
 class Stillness {
  public:
   /// Of the calling thread.
@@ -39,18 +44,34 @@ class Stillness {
 
   /// To be called once in each kLookGap.
   bool has_lasted() {
-    timespec used{};
-    clock_gettime(clock_, &used);
-    const bool has_run = used.tv_sec != used_.tv_sec || used.tv_nsec != used_.tv_nsec;
-    used_ = used;
-    still_for_ = has_run ? 0 : still_for_ + kLookGap;
-    return patience_ > 0 && still_for_ >= patience_;
+    constexpr double kBusyShare = 0.05;
+    const Seconds used = processor_time();
+    const long signs = count_signs();
+    if (std::exchange(signs_, signs) != signs || used > used_before_ + kBusyShare * patience_) {
+      used_before_ = used;
+      still_for_ = 0;
+    }
+    still_for_ += kLookGap;
+    return patience_ > 0 && still_for_ > patience_;
   }
 
  private:
+  Seconds processor_time() const {
+    timespec used{};
+    clock_gettime(clock_, &used);
+    return static_cast<Seconds>(used.tv_sec) + 1e-9 * static_cast<Seconds>(used.tv_nsec);
+  }
+
+  static long count_signs() {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_minflt + usage.ru_majflt + usage.ru_inblock + signs_of_life;
+  }
+
   Seconds patience_;
   clockid_t clock_{};
-  timespec used_{};
+  long signs_ = 0;
+  Seconds used_before_ = 0;
   Seconds still_for_ = 0;
 };
 
@@ -180,6 +201,10 @@ void must_move_on(Seconds patience, int exit_code, const std::string& why) {
 
 void must_not_hang(Seconds patience) {
   the_watchdog().watch_this_thread(patience);
+}
+
+void note_sign_of_life() {
+  ++signs_of_life;
 }
 
 }  // namespace bellows::node::watchdog

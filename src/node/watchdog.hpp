@@ -21,7 +21,10 @@ void may_be_needed();
 void must_move_on(Seconds patience, int exit_code, const std::string& why);
 
 /// Until the next of the calls above, the process also ends, with an error, if the calling thread
-/// spends that long in one system call. Zero means never.
+/// gets nowhere for that long. Zero means never.
 void must_not_hang(Seconds patience);
+
+/// For a wait that has a limit of its own. It does no harm in a process that is not to be a node.
+void note_sign_of_life();
 
 }  // namespace bellows::node::watchdog

@@ -65,8 +65,8 @@ def test_a_node_whose_mount_hangs_before_it_has_joined_gives_up(job, tmp_path):
 
 
 def test_a_main_that_waits_is_told_of_and_left_alone(job, tmp_path):
+    """It wakes a hundred times a second to look for a file, which is no sign of progress."""
     job.create(1, program("dawdler"), failure_timeout=0.5, release_within=5)
-    os.mkfifo(tmp_path / "loading")
     (tmp_path / "slow to load").touch()
     node = job.node("slow", env={"DAWDLER": str(tmp_path)})
     wait_until(lambda: "main() has been waiting" in node.stderr, "it to say so")

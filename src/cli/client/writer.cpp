@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "node/watchdog.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
@@ -19,6 +20,7 @@ void wait_for(const Lookout::Other& writer, const Job& job, Seconds since) {
     throw Error("{} is being changed by another command ({}); let that end, and try again",
                 job.name, writer.who);
   }
+  node::watchdog::note_sign_of_life();
   sleep_for(kPollGap);
 }
 
