@@ -107,7 +107,7 @@ bool InputWatch::is_worth_a_twin(const std::string& name, bool exists) try {
 void InputWatch::fail_for_presence(const std::string& name) {
   const std::lock_guard lock(mutex_);
   is_at_ease_ = false;
-  fail(input_named(name), kChangedSinceUse);
+  fail(input_named(name), "has changed: it has come or gone, and the results differ with that");
 }
 
 void InputWatch::take_libraries() {
