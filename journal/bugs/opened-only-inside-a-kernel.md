@@ -22,4 +22,4 @@ Until that run it cannot be told from a cue, short of running the whole job twic
 
 **Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
 open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must a changing file that one of the program's threads keeps reading.
-Each split costs a `fork`, and if the copy sticks, 2 s or more.
+Each split costs a `fork`, and if the copy spins, 5 s or more.

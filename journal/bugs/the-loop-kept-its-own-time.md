@@ -7,11 +7,13 @@
 **Fix.** Once a process has taken over or rolled back, it runs each iteration of the loop's own code a second time, which catches a private counter when it first matters.
 It also runs the first iteration that it saw again: after 1, 2, 4, 8... iterations, and always before the job may end. By then the variable has moved on, the course differs, and the job stops.
 A process that makes every decision once replays nothing: its answer is right, and a replay would itself move the variable.
+Last, before the job may end, it makes up for the iterations that other processes ran: it repeats that first one so many more times, which takes a counter through every value that it should have had.
+That is done in a confined copy of the process, so that what the loop prints by itself is not repeated.
 
-**Still open.** A counter is missed if the job ends before the new process has counted far enough for it to matter: nothing in that process differs from a pure loop, and only running every past iteration again would show it.
-Emitted lines are not compared, as that would stop loops that report timings. Check mode finds both. `CountingLoop.IsStillMissed...` expects both to fail.
+**Still open.** That copy gets one second, which is some 60,000 short iterations, and proves nothing if the loop uses a file. It repeats one iteration, since the others' reductions are not kept, so a counter that matters only along with those is missed.
+Emitted lines are not compared: a count in one cannot be told from a timing, which correct loops report. Check mode finds all these. `CountingLoop.IsStillMissed...`, which runs with no such copy, is expected to fail.
 
 **Test.** `TimeLoop.ABodyThatKeepsItsOwnTime...` and `CountingLoop.IsCaught...`; `own-count` and `own-rare-count` in `tests/e2e/test_slips.py`.
 
-**Cost.** After a resume, a rollback or a change of coordinator, the loop's own code takes twice its time, and about 16 µs more for each iteration. What it prints or logs by itself then appears twice; what it emits does not.
+**Cost.** After a resume, a rollback or a change of coordinator, the loop's own code takes twice its time, and about 16 µs more for each iteration. What it prints or logs by itself then appears twice; what it emits does not. Such a job ends up to a second of processor time later, after a `fork`.
 A loop that ends by a clock or a stop file, which was never allowed, then stops the job in doubt.

@@ -14,10 +14,12 @@
 #include "base/fiber.hpp"
 #include "grid/call.hpp"
 #include "grid/float_mode.hpp"
+#include "grid/loop/time_loop.hpp"
 #include "grid/program.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/probe.hpp"
+#include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
@@ -44,6 +46,16 @@ void give_threads_large_stacks() {
   pthread_attr_setstacksize(&defaults, stack_bytes());
   pthread_setattr_default_np(&defaults);
   pthread_attr_destroy(&defaults);
+}
+
+/// The job's end waits for this.
+bool try_in_sandbox(const std::function<bool()>& trial) {
+  constexpr Seconds kComputing = 1;
+  constexpr Seconds kPatience = 8;  // On a busy machine.
+  const Inside inside;
+  Sandbox sandbox(kComputing, Sandbox::Rules::kAsInANode);
+  if (sandbox.is_inside()) sandbox.leave(Words(trial() ? 1 : 0));
+  return !sandbox.wait(kPatience).value_or(Words()).empty();
 }
 
 // The variable is removed, so that a program which this one starts does not take it for its own.
@@ -99,6 +111,7 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   if (const auto job = take_variable(kVerifyVariable))
     return verify_self(std::move(definition), *job);
   if (const auto options = take_variable(kNodeVariable)) {
+    grid::let_loops_try_apart(try_in_sandbox);
     return run_node(std::move(definition), decode_options(*options));
   }
   run_solo(std::move(definition));

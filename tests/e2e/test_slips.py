@@ -120,3 +120,12 @@ def test_a_private_count_that_seldom_matters_stops_a_job_that_is_resumed(job, re
         assert "in doubt" in end["why"]
     elif end["digest"] != reference(command, tile="32,32"):
         pytest.fail("it finished with another digest than the same program alone")
+
+
+def test_a_private_count_stops_a_resumed_job_that_ends_before_it_has_counted_far(job):
+    job.run(1, program("slipper", "own-rare-count", 190), tile="32,32")
+    assert job.runner.wait() == 0
+    job.command("amend", "--", *program("slipper", "own-rare-count", 210))
+    job.run(1)
+    assert job.runner.wait() == 1
+    assert "a variable of its own" in job.events.wait("failed")["why"]

@@ -12,6 +12,8 @@
 namespace bellows::grid {
 namespace {
 
+std::atomic<Apart> try_apart = nullptr;
+
 wire::Trail parse(std::string_view bytes) {
   wire::Trail trail;
   if (!trail.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
@@ -25,6 +27,10 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
 }
 
 }  // namespace
+
+void let_loops_try_apart(Apart apart) {
+  try_apart = apart;
+}
 
 bool is_same_course(const Decision& one, const Decision& other) {
   return std::tie(one.phase, one.globals, one.trail) ==
@@ -91,7 +97,10 @@ Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globa
     }
     run->advance(total, [&](std::uint64_t course) { check_iteration(question, course); });
     Decision decision = keep(std::move(run));
-    if (!decision.phase && is_interrupted_) check_precedent();
+    if (!decision.phase && is_interrupted_) {
+      check_precedent();
+      make_up_for_missed_iterations();
+    }
     return decision;
   });
 }
@@ -122,6 +131,24 @@ void TimeLoop::remember(const Question& question, std::uint64_t course) const {
 void TimeLoop::check_precedent() const {
   if (const Precedent* const first = precedent_)
     expect({first->step, first->phase, first->globals, first->trail, first->total}, first->course);
+}
+
+/// A private counter is behind by the iterations that other processes ran. So many more take it
+/// through every value that it should have had, and if one of those matters, that shows.
+void TimeLoop::make_up_for_missed_iterations() const {
+  const Precedent* const first = precedent_;
+  const Apart apart = try_apart;
+  const std::uint64_t missed = first != nullptr ? parse(first->trail).iteration() : 0;
+  if (apart == nullptr || missed == 0) return;
+  const auto contradicts_itself = [&] {
+    try {
+      for (std::uint64_t made_up = 0; made_up < missed; ++made_up) check_precedent();
+      return false;
+    } catch (const Error&) {
+      return has_contradicted_itself_.load();
+    }
+  };
+  if (apart(contradicts_itself)) give_up();
 }
 
 void TimeLoop::expect(const Question& question, std::uint64_t course) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -14,6 +15,13 @@ class LoopRun;
 
 /// Whatever they emitted.
 bool is_same_course(const Decision& one, const Decision& other);
+
+/// Runs `trial` where it leaves no trace, and gives true only if it did.
+using Apart = bool (*)(const std::function<bool()>& trial);
+
+/// For all loops of this process. Without it, they make no check that would repeat the body's own
+/// prints many times.
+void let_loops_try_apart(Apart apart);
 
 /// A program's loop as a pure function, from one decision and a superstep's totals to the next
 /// decision. Asked in order, it goes on with the run that it has kept; otherwise it replays. See
@@ -44,6 +52,7 @@ class TimeLoop {
   void check_iteration(const Question& question, std::uint64_t course) const;
   void remember(const Question& question, std::uint64_t course) const;
   void check_precedent() const;
+  void make_up_for_missed_iterations() const;
   void expect(const Question& question, std::uint64_t course) const;
   [[noreturn]] void give_up() const;
   Decision keep(std::unique_ptr<LoopRun> run) const;

@@ -1,6 +1,7 @@
 #include "node/computation/sandbox.hpp"
 
 #include <linux/filter.h>
+#include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -32,12 +33,13 @@ namespace {
 constexpr double kPatience = 8;
 
 constexpr std::array kHarmlessCalls{
-    SYS_brk,     SYS_mmap,       SYS_munmap, SYS_mremap, SYS_mprotect,      SYS_futex,
-    SYS_madvise, SYS_exit_group, SYS_gettid, SYS_getpid, SYS_clock_gettime, SYS_sched_getaffinity};
+    SYS_brk,        SYS_mmap,   SYS_munmap, SYS_mremap,        SYS_mprotect,         SYS_madvise,
+    SYS_exit_group, SYS_gettid, SYS_getpid, SYS_clock_gettime, SYS_sched_getaffinity};
 /// These fail, and the code goes on. So it may print, but cannot shut out the timers.
 constexpr std::array kDeniedCalls{SYS_write, SYS_writev, SYS_rt_sigprocmask};
 
-constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2, SYS_getcwd,
+constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2,
+                                  SYS_getcwd,     SYS_prlimit64,
 #ifdef SYS_access
                                   SYS_access
 #endif
@@ -90,11 +92,17 @@ bool forbid_system_calls(Sandbox::Rules given) {
     rules.push_back(BPF_STMT(BPF_RET | BPF_K, verdict));
   };
   for (const int call : kHarmlessCalls) answer(call, SECCOMP_RET_ALLOW);
-  for (const int call : kDeniedCalls) answer(call, SECCOMP_RET_ERRNO | EPERM);
-  if (given == Sandbox::Rules::kMayAskForFiles) {
+  if (given == Sandbox::Rules::kAsInANode) {
     for (const int call : kAskingCalls) answer(call, SECCOMP_RET_ALLOW);
-    answer(SYS_clock_nanosleep, SECCOMP_RET_ERRNO);  // Of zero, so it seems to have worked.
+    // An error of zero, so they seem to have worked. Fibers need the second.
+    for (const int call : {SYS_clock_nanosleep, SYS_rt_sigprocmask})
+      answer(call, SECCOMP_RET_ERRNO);
   }
+  for (const int call : kDeniedCalls) answer(call, SECCOMP_RET_ERRNO | EPERM);
+  // The copy has no other thread, so to wait for one is to be stuck.
+  rules.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_futex, 0, 3));
+  rules.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])));
+  answer(FUTEX_WAKE_PRIVATE, SECCOMP_RET_ALLOW);
   rules.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP));
   const sock_fprog filter{static_cast<std::uint16_t>(rules.size()), rules.data()};
   return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&

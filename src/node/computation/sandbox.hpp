@@ -18,8 +18,8 @@ inline constexpr std::size_t kMaxWords = 4096;
 /// no trace. It ends when it has computed for `limit`, and with this object on either side.
 class Sandbox {
  public:
-  /// With the second it may also ask whether a file exists, and sleeps end at once.
-  enum class Rules : std::uint8_t { kComputesOnly, kMayAskForFiles };
+  /// With the second it may also ask whether a file exists and run fibers, and sleeps end at once.
+  enum class Rules : std::uint8_t { kComputesOnly, kAsInANode };
 
   Sandbox(Seconds limit, Rules rules);
   Sandbox(const Sandbox&) = delete;

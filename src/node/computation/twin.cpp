@@ -14,9 +14,9 @@ namespace {
 /// A kernel that waits for the file must hear the truth in the end.
 constexpr int kMostLies = 1000;
 constexpr Seconds kLongestKernel = 3600;
-/// The copy may be stuck on a lock that another thread held. It has this long, and some multiple of
+/// The copy may spin for ever on what it was told. It has this long, and some multiple of
 /// what the real kernel took.
-constexpr Seconds kPatience = 2;
+constexpr Seconds kPatience = 5;
 
 thread_local Twin* own_twin = nullptr;
 
@@ -69,7 +69,7 @@ bool Twin::answer(const std::string& name, bool exists) {
     name_ = name;
     existed_ = !exists;
     split_at_ = steady_seconds();
-    copy_.emplace(kLongestKernel, Sandbox::Rules::kMayAskForFiles);
+    copy_.emplace(kLongestKernel, Sandbox::Rules::kAsInANode);
   }
   const bool lies = copy_ && copy_->is_inside() && name == name_ && ++lies_ <= kMostLies;
   return lies ? existed_ : exists;
