@@ -8,9 +8,9 @@ that a colleague left at the path of the job's copy of `bellows` was run as the 
 **Cause.** Folders were used by name, and no look at a name says where the next call will go.
 
 **Fix.** A folder that another user could swap is opened once, checked, and from then on reached by its descriptor (`store::Folder`). Scratch always is. Only what Bellows puts in a scratch folder is deleted.
-`report` writes a new file and renames it. A batch script checks the very file that it then runs.
+`report` writes a new file and renames it. A batch script checks the very file that it then runs, and opens its own log.
 
 **Test.** `test_a_colleague_who_swaps_the_scratch_folder_gets_no_tile` and the five after it, in `tests/e2e/test_strangers.py`;
 `test_a_batch_script_runs_no_program_that_a_colleague_left_in_the_jobs_place` in `tests/e2e/test_slurm.py`.
 
-**Cost.** It needs `/proc`, and a few messages name a path there. `report` needs the right to write in its output's folder.
+**Cost.** It needs `/proc`, and a few messages name a path there. `report` needs the right to write in its output's folder. In such a folder the batch logs lack the lines that Slurm itself writes.

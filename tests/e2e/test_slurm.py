@@ -473,13 +473,16 @@ def test_a_batch_script_runs_no_program_that_a_colleague_left_in_the_jobs_place(
             (job.path / part).mkdir(parents=True)
         (job.path / "slurm/bellows").write_text(f"#!/bin/sh\ntouch {proof}\n")
         (job.path / "slurm/bellows").chmod(0o755)  # Theirs would have to be open to the owner.
+        (job.path / "logs").chmod(0o777)
+        (job.path / f"logs/slurm-{slurm.queue()[0]}.out").symlink_to(proof)
         slurm.run("scontrol", "release", *slurm.queue())
         wait_until(lambda: not slurm.queue(), "the script to end")
-        assert not proof.exists() and "another user" in story_of(job)
+        assert not proof.exists()
         shutil.rmtree(job.path)
         (project / "aside").rename(job.path)
         job.command("submit", nodes=1)
         job.digest()
+        wait_until(lambda: "finished" in story_of(job), "the script's own log")
 
 
 @pytest.mark.parametrize("leader", ["stays", "is lost"])

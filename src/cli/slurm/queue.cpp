@@ -35,6 +35,12 @@ constexpr const char* kRunIfOurs =
     R"sh(exec 9<"$0"; [ "$(stat -Lc %u:%a /proc/self/fd/9)" = "$(id -u):700" ] && )sh"
     R"sh(exec /proc/self/fd/9 "$@"; echo "bellows: another user may have replaced $0" >&2; exit 1)sh";
 
+// Slurm would follow a link that a colleague left in place of its log. So the script opens that
+// itself, and only in a working folder that is the user's alone.
+constexpr const char* kLogIfOurs =
+    R"sh(case $(stat -c %u:%A .) in "$(id -u)":?????-??-?) )sh"
+    R"sh(exec >>"slurm-${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}.out" 2>&1;; esac; )sh";
+
 std::string shell_line(const Words& words) {
   std::string line;
   for (const std::string& word : words) {
@@ -146,8 +152,12 @@ Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
 /// Later options win, so the user's come after our defaults and before what must hold.
 Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& chosen,
              const Words& required) {
+  const auto is_output = [](const std::string& option) {
+    return option.starts_with("-o") || option.starts_with("--ou");
+  };
+  const bool opens_log = store::can_be_swapped(job.path) && std::ranges::none_of(chosen, is_output);
   Words command{"sbatch", "--parsable", "--job-name=" + job.path.filename().string(),
-                "--output=slurm-%A.out", "--open-mode=append"};
+                opens_log ? "--output=/dev/null" : "--output=slurm-%A.out", "--open-mode=append"};
   const bool shares_node = std::ranges::any_of(chosen, [](const std::string& option) {
     return option.starts_with("-c") || option.starts_with("--cpus-per-task");
   });
@@ -157,7 +167,7 @@ Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& c
   }
   command.emplace_back("--ntasks-per-node=1");
   command.push_back("--chdir=" + working_directory(job, is_core));
-  command.push_back("--wrap=exec" +
+  command.push_back(fmt::format("--wrap={}exec", opens_log ? kLogIfOurs : "") +
                     shell_line(command_for(job, {"slurm", job.path, is_core ? "core" : "extra"})));
   return command;
 }
