@@ -5,9 +5,9 @@ Under a cgroup, they would have been killed.
 
 **Cause.** A node keeps a specimen of its own, and fetches and runs another's. None of that was counted against `--memory`.
 
-**Fix.** Room for specimens is set aside, and saved copies spill to make it. A node that has none even so says that in its log, and takes part in an audit only where a dispute
-is to be settled. The same job now peaks at 218 MiB.
+**Fix.** Room for specimens is set aside, and saved copies spill to make it. A node that has none even so keeps no specimen in memory.
+The same job now peaks at 218 MiB.
 
 **Test.** `test_audits_do_not_take_a_node_with_large_tiles_over_its_memory`.
 
-**Cost.** A node with no room for four more tiles is [not audited](wrong-node-that-no-audit-meets.md). That takes tiles of over 4 MiB, and under about 30 of them on a node that is full.
+**Cost.** A node with no room for four more tiles is audited only [by way of the disk](last-audit-could-be-left-out.md). That takes tiles of over 4 MiB, and under about 30 of them on a node that is full.

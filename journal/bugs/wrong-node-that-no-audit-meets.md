@@ -4,14 +4,16 @@
 
 **Cause.** Audits are samples: one superstep of one tile of each node, now and then.
 
-**Still open.** The first three have no fix short of [computing everything twice](passing-fault-that-nothing-is-compared-with.md). The others have, at a price.
+**Still open.** A kernel is any function, so only another machine's run of the same kernel can show it wrong. Whoever repeats a share p of all kernels misses a fault that strikes k of them
+with probability (1 - p)^k. So the first three have no fix short of [computing everything twice](passing-fault-that-nothing-is-compared-with.md).
 
-- The job runs on one node throughout, so there is nothing to compare with.
-- The node is wrong only on some tiles, or in some phases, and no audit chooses those.
-- The node turns wrong after one audit, and is lost before the next, with its results in a save. If kernels take over 0.2 s a tile, the next is the last.
-- The last audit is left out because a deadline is near, or it times out, which gives only a warning. The job could suspend instead of finishing. That has not been tried.
-- A suspension does not wait for its audit, so a kernel that outlasts the checkpoint is not compared. Waiting has not been tried.
-- The node has no memory for specimens, or a tile has over 128 MiB of faces. Specimens would have to go by way of the disk. That has not been tried.
+- The job runs on one node throughout. There is no other machine, and this one errs in the same way each time.
+- The node is wrong only on some tiles, or in some phases. Audits go round every tile in every phase, but a job may end first. One sweep of all tiles would cost a superstep and a save, and
+  would not close this either: a processor knows no tiles, so such a fault goes by the values, and need not show in that superstep.
+- The node turns wrong after one audit, and is lost before the next, with its results in a save. [The replay is compared](replay-was-not-compared.md), but that needs a reduction since the save, and a node
+  that remembers it. A node that errs only just before the save that it dies after leaves nothing to compare.
+- An audit that is [owed](last-audit-could-be-left-out.md) is dropped by `bellows amend`, since another program cannot repeat the superstep. None is owed by a node that has no memory for one more tile,
+  that can reach neither its judge nor the disk, or whose job a fault has stopped.
 
-**Test.** These are expected to fail, and only with a wrong digest: the five of `AuditsExpectedToFail` in `tests/scripted/disputes_test.cpp`,
-`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer` and `test_a_wrong_node_whose_tiles_fill_its_memory_gives_no_wrong_answer`. Large faces have none.
+**Test.** These are expected to fail, and only with a wrong digest: the two of `AuditsExpectedToFail` in `tests/scripted/disputes_test.cpp`, and
+`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer`.

@@ -10,6 +10,7 @@
 #include "protocol/member/broadcast.hpp"
 #include "protocol/member/election.hpp"
 #include "protocol/member/exit.hpp"
+#include "protocol/member/findings.hpp"
 #include "protocol/member/gather.hpp"
 #include "protocol/member/relay.hpp"
 #include "protocol/member/speed_test.hpp"
@@ -49,7 +50,9 @@ class Node::Parts {
   Relay relay_{context_};
   Watch watch_{context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }};
   SpeedTest speed_test_{context_, contacts_};
+  Findings findings_{context_};
   Copies copies_;
+  Specimens::Kept specimen_;
   DiskWork::Checkpoint checkpoint_;
   Exit exit_{context_, contacts_};
   std::optional<Work> work_;
@@ -152,7 +155,8 @@ void Node::Parts::follow_view() {
     return exit_.leave(record);
   }
   if (!previous || previous->record().term() != record.term()) election_.reset();
-  if (!work_ || work_->era() != record.era()) work_.emplace(context_, copies_, checkpoint_);
+  if (!work_ || work_->era() != record.era())
+    work_.emplace(context_, copies_, checkpoint_, specimen_);
   contacts_.forget_strangers();
   gather_.view_changed();
   watch_.view_changed();
@@ -192,6 +196,7 @@ void Node::Parts::advance_parts() {
     if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));
     gather_.advance();
     relay_.advance();
+    findings_.advance();
     watch_.advance();
     speed_test_.advance();
     broadcast_.advance();

@@ -39,6 +39,22 @@ def test_audits_do_not_take_a_node_with_large_tiles_over_its_memory(job):
     job.digest()
 
 
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_nodes_whose_tiles_fill_their_memory_are_audited_by_way_of_the_disk(
+    job, reference, is_wrong
+):
+    command = program("ballast", "--size", 128, "--steps", 4)
+    job.create(2, command, tile="128,64", no_balancing=True)
+    job.ledger()
+    job.node("a", memory="60M", scratch=job.folder)
+    job.node("b", memory="60M", scratch=job.folder, env={"BALLAST_ODD": "1"} if is_wrong else {})
+    if is_wrong:
+        assert "computed different results" in job.events.wait("failed")["why"]
+    else:
+        assert job.digest() == reference(command, tile="128,64")
+        assert not list(job.path.glob("audits/*"))
+
+
 @pytest.mark.parametrize("meanwhile", ["amended", "ledger was lost"])
 def test_a_job_that_was_suspended_with_a_dispute_does_not_finish_in_silence(job, meanwhile):
     job.create(1, program("fickle", "--steps", 10**6), tile="16,16", failure_timeout=2)
@@ -71,15 +87,4 @@ def test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer(job, reference):
     for name in "ab":  # Each errs in its own way, so they would differ on that tile.
         job.node(name, env={"FICKLE": "odd_here"})
     if job.digest() != reference(command, tile="16,16"):
-        raise WrongAnswer
-
-
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="there is no room for a specimen")
-def test_a_wrong_node_whose_tiles_fill_its_memory_gives_no_wrong_answer(job, reference):
-    command = program("ballast", "--size", 128, "--steps", 4)
-    job.create(2, command, tile="128,64", no_balancing=True)
-    job.ledger()
-    job.node("a", memory="60M", scratch=job.folder)
-    job.node("b", memory="60M", scratch=job.folder, env={"BALLAST_ODD": "1"})
-    if job.digest() != reference(command, tile="128,64"):
         raise WrongAnswer

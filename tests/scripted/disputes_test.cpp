@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/check.hpp"
+#include "grid/slip.hpp"
 #include "script.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/history.hpp"
@@ -41,6 +42,24 @@ class Dispute : public Script {
     run_until([&] { return !cluster().record().disputes().empty(); });
   }
 
+  /// The seeds take so long that it stands still for the last.
+  void drain_until_the_job_stands_still(int tiles) {
+    adjust_ = [=](Scenario& scenario) {
+      scenario.workload = Workload(tiles);
+      *scenario.settings.mutable_schema() = scenario.workload.schema();
+      scenario.kernel_s.assign(tiles, 4.0 / tiles);
+      scenario.fabric.chunk_scale *= 96.0 / tiles / 0.05;
+    };
+    begin_with(1, 1, 1);
+    start(1);
+    run_until_event("joined");
+    node(0).demand_release(120);
+    const auto is_the_stop = [](const std::string& why) {
+      return why.find("stands still") != std::string::npos;
+    };
+    run_until([&] { return std::ranges::any_of(warnings(), is_the_stop); });
+  }
+
   void run_until_settled() {
     run_until([&] { return !warnings().empty() && warnings().back().starts_with("settled"); });
   }
@@ -63,6 +82,45 @@ class Dispute : public Script {
     wire::Request request;
     request.mutable_suspend();
     client().ask(request);
+  }
+
+  /// At the last boundary, where the only kernels left are theirs.
+  void keep_judges_waiting(Seconds delay) {
+    for (Process* process : cluster().alive()) process->machine().next_kernel_delay = delay;
+  }
+
+  void run_to_the_last_boundary() {
+    const Step last = node(0).gauges().step + 4;
+    cluster().scenario().workload.end_at(last);
+    run_until([&] { return node(0).gauges().step == last; });
+  }
+
+  /// Gives how long it took until all were gone.
+  Seconds release_all(Seconds within) {
+    const Seconds asked_at = cluster().now();
+    for (Process* process : cluster().alive()) process->demand_release(within);
+    run_until_stopped();
+    return cluster().now() - asked_at;
+  }
+
+  Names deposits() { return cluster().job_disk().list("audits"); }
+
+  /// In its next kernel, and nobody hears from it again.
+  void let_node_1_see_and_die(const std::function<bool()>& see) {
+    see_ = see;
+    run_until([&] { return !see_; });
+    run_for(1);
+    node(1).crash();
+  }
+
+  void begin_with_a_witness() {
+    prepare_ = [this] {
+      machine(1).errs = [this] {
+        if (see_) cut({1}, {0, 2}, 2);
+        return see_ && std::exchange(see_, nullptr)();
+      };
+    };
+    begin(3);
   }
 
   void checkpoint() {
@@ -122,6 +180,7 @@ class Dispute : public Script {
 
   static constexpr int kAlways = 1'000'000'000;
   int errors_ = 0;
+  std::function<bool()> see_;
   bool should_finish_ = true;
 };
 
@@ -146,6 +205,165 @@ TEST_P(Dispute, TheEndWaitsForAnAuditThatOutlastsTheLastCheckpoint) {
   begin_with(1, 3, 0);
   cluster().scenario().workload.end_soon();
   run_until_in_doubt();
+}
+
+TEST_P(Dispute, AWrongNodeIsCaughtThoughADeadlineIsNearAtTheEnd) {
+  make_kernels_long();
+  errors_ = kAlways;
+  begin_with(1, 3, 0);
+  cluster().scenario().workload.end_soon();
+  run_until_event("step");
+  node(2).demand_release(60);
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, AWrongNodeWithLongKernelsIsCaughtByASuspension) {
+  make_kernels_long(4);
+  errors_ = kAlways;
+  begin_with(1, 3, 0);
+  ask_to_suspend();
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, AWrongNodeIsCaughtThoughTheLastAuditTimesOut) {
+  make_kernels_long();
+  errors_ = kAlways;
+  begin_with(1, 2, 0);
+  run_to_the_last_boundary();
+  keep_judges_waiting(80);
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, ANodeThatHasJustTurnedWrongIsCaughtAsAllAreReleased) {
+  begin_with(1, 5, 0);
+  run_for(20);
+  errors_ = kAlways;
+  release_all(60);
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, AnAuditThatADeadlineCutsShortIsOwedToTheResume) {
+  make_kernels_long();
+  errors_ = kAlways;
+  begin_with(1, 3, 0);
+  run_to_the_last_boundary();
+  keep_judges_waiting(80);
+  EXPECT_LT(release_all(20), 20);
+  EXPECT_THAT(events("released"), SizeIs(3));
+  if (GetParam() % 2 == 0) cluster().ledger().wipe();
+  for (const int number : {0, 2}) start(number);
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, ASoundJobThatOwesItsLastAuditFinishesOnceResumed) {
+  begin_with(1, 3, 0);
+  run_to_the_last_boundary();
+  keep_judges_waiting(80);
+  EXPECT_LT(release_all(20), 20);
+  EXPECT_THAT(cluster().record().outcome(), HasSubstr("still owed"));
+  EXPECT_THAT(deposits(), SizeIs(3));
+  start(GetParam() % 3);
+  run_until_event("finished");
+  EXPECT_THAT(deposits(), IsEmpty());
+}
+
+TEST_P(Dispute, ASpecimenThatCannotBeReadKeepsTheJobFromFinishingUntilItIsDeleted) {
+  make_kernels_long();
+  begin_with(1, 3, 0);
+  const auto path = "audits/0-1-2";
+  store::replace_file(cluster().job_disk(), path, "new", "nothing that can be computed");
+  cluster().scenario().workload.end_soon();
+  EXPECT_THAT(run_until_stopped(), HasSubstr(path));
+  cluster().job_disk().remove(path);
+  start(0);
+}
+
+TEST_P(Dispute, AWrongNodeWithLongKernelsIsCaughtAfterItsDeath) {
+  make_kernels_long();
+  errors_ = kAlways;
+  begin_with(1, 3, 0, 2);
+  run_until_event("saved");
+  node(1).crash();
+  run_until_event("rollback");
+  cluster().scenario().workload.end_soon();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, AWrongNodeThatIsLostBetweenTwoAuditsIsCaught) {
+  begin_with(1, 3, 0, 2);
+  run_for(20);
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  node(1).crash();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("went back"));
+}
+
+TEST_P(Dispute, AWrongCoordinatorThatIsLostBetweenTwoAuditsIsCaught) {
+  begin_with(0, 3, 0, 2);
+  run_for(20);
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  node(0).crash();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("went back"));
+}
+
+TEST_P(Dispute, DepositsDoNotPileUp) {
+  make_kernels_long();
+  begin_with(1, 3, 0, 2);
+  EXPECT_THAT(deposits(), SizeIs(3));
+  node(2).demand_release(120);
+  run_until_event("released");
+  EXPECT_THAT(deposits(), SizeIs(2));
+  checkpoint();
+  for (Process* process : cluster().alive()) process->crash();
+  for (const int number : {0, 1}) start(number);
+  run_until_event("rollback");
+  run_for(40);
+  EXPECT_THAT(deposits(), SizeIs(4));
+  ask_to_suspend();
+  run_until_stopped();
+  EXPECT_THAT(deposits(), IsEmpty());
+  start(0);
+}
+
+TEST_P(Dispute, DepositsTakeNoMoreRoomThanACheckpointThoughTheJobIsOftenKilled) {
+  make_kernels_long();
+  begin_with(1, 8, 0);
+  for (int kills = 0; kills < 12; ++kills) {
+    for (Process* process : cluster().alive()) process->crash();
+    for (int number = 0; number < 8; ++number) start(number);
+    run_until_event("rollback");
+    run_for(15);
+  }
+  EXPECT_LE(deposits().size(), 64 + 8);
+}
+
+TEST_P(Dispute, TheLastAuditOutlivesARollbackToTheLastSuperstep) {
+  begin_with(1, 3, 0, 1);
+  run_to_the_last_boundary();
+  keep_judges_waiting(20);
+  run_for(10);
+  node(2).crash();
+  run_until_event("rollback");
+  errors_ = kAlways;
+  run_until_in_doubt();
+}
+
+TEST_P(Dispute, ASlipIsHeardOfThoughItsWitnessDiesUnheard) {
+  begin_with_a_witness();
+  let_node_1_see_and_die([]() -> bool { throw grid::slip("it reads beyond its halo"); });
+  cluster().scenario().workload.end_at(100);
+  EXPECT_THAT(run_until_stopped(), HasSubstr("beyond its halo"));
+  should_finish_ = false;
+}
+
+TEST_P(Dispute, ADifferenceIsHeardOfThoughItsWitnessDiesUnheard) {
+  begin_with_a_witness();
+  run_to_the_last_boundary();
+  let_node_1_see_and_die([] { return true; });
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
 }
 
 TEST_P(Dispute, ANodeThatHasWorkedIsNoHarmlessNewcomerWhenItComesBack) {
@@ -356,26 +574,28 @@ TEST_P(Dispute, NewcomersWhoseShadowsThrowAreRetiredAndHoldUpNoRelease) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
-// The seeds take so long that the job stands still for the last, which has nothing to replay.
 TEST_P(Dispute, NoSeedIsCommittedUnchecked) {
-  adjust_ = [](Scenario& scenario) {
-    scenario.workload = Workload(2);
-    *scenario.settings.mutable_schema() = scenario.workload.schema();
-    scenario.kernel_s.assign(2, 2);
-    scenario.fabric.chunk_scale *= 48 / 0.05;
-  };
-  begin_with(1, 1, 1);
-  start(1);
-  run_until_event("joined");
-  node(0).demand_release(120);
-  const auto is_the_stop = [](const std::string& why) {
-    return why.find("stands still") != std::string::npos;
-  };
-  run_until([&] { return std::ranges::any_of(warnings(), is_the_stop); });
+  drain_until_the_job_stands_still(2);
   run_for(10);  // The shadow that it has is level by then, and has matched.
   errors_ = kAlways;
   run_until_stopped();
   EXPECT_THAT(events("resize_commit"), IsEmpty());
+  should_finish_ = false;
+}
+
+// The only seed is lost on its way, and taken again while the job stands. So it has nothing to
+// replay, and only the superstep that is let through can check it.
+TEST_P(Dispute, ASeedWithNothingToReplayIsCheckedAllTheSame) {
+  drain_until_the_job_stands_still(1);
+  cluster().network().set_chunk_scale(1);
+  for (int resets = 0; resets < 4; ++resets) cluster().network().reset_one(node(0).id());
+  run_until([&, step = node(0).gauges().step] {
+    return node(0).gauges().step > step || !events("resize_commit").empty();
+  });
+  errors_ = kAlways;
+  run_until_stopped();
+  EXPECT_THAT(events("resize_commit"), IsEmpty());
+  EXPECT_THAT(warnings(), Contains(HasSubstr("different results")));
   should_finish_ = false;
 }
 
@@ -399,42 +619,14 @@ TEST_P(AuditsExpectedToFail, AWrongNodeThatWorksAloneIsCaught) {
   begin_with(0, 1, 0);
 }
 
-TEST_P(AuditsExpectedToFail, AWrongNodeThatIsLostBetweenTwoAuditsIsCaught) {
+TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits) {
   begin_with(1, 3, 0, 2);
   run_for(20);
   errors_ = kAlways;
-  run_until_event("saved");
-  run_until_event("saved");
-  node(1).crash();
+  checkpoint();
+  lose_all_nodes_and_the_ledger();
+  for (const int number : {0, 2}) start(number);
   run_until_event("rollback");
-}
-
-TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughADeadlineIsNearAtTheEnd) {
-  make_kernels_long();
-  errors_ = kAlways;
-  begin_with(1, 3, 0);
-  cluster().scenario().workload.end_soon();
-  run_until_event("step");
-  node(2).demand_release(60);
-}
-
-TEST_P(AuditsExpectedToFail, AWrongNodeWithLongKernelsIsCaughtByASuspension) {
-  make_kernels_long(4);
-  errors_ = kAlways;
-  begin_with(1, 3, 0);
-  ask_to_suspend();
-  run_until([&] { return cluster().alive().empty(); });
-  start(0);
-  start(2);
-}
-
-TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughTheLastAuditTimesOut) {
-  make_kernels_long();
-  errors_ = kAlways;
-  begin_with(1, 2, 0);
-  cluster().scenario().workload.end_soon();
-  run_until_event("step");
-  for (const int number : {0, 1}) machine(number).next_kernel_delay = 80;
 }
 
 }  // namespace

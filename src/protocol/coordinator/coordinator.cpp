@@ -24,6 +24,7 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_snapshot_amendments(order.snapshot_amendments());
   next.set_saved_step(order.saved_step());
   if (order.has_exposed_after()) next.set_exposed_after(order.exposed_after());
+  *next.mutable_first_run() = first_run_of(order);
   next.set_checkpoint_step(order.checkpoint_step());
   next.set_checkpoint_was_lost(order.checkpoint_was_lost());
   if (order.has_checkpoint()) {
@@ -47,7 +48,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       survey_(office_),
       stepper_(office_),
       saver_(office_, checkpointer_),
-      ending_(office_, checkpointer_, saver_),
+      ending_(office_, checkpointer_, saver_, disputes_),
       resizer_(office_, survey_),
       deadline_(office_, survey_),
       demands_(office_, survey_, resizer_, deadline_),
@@ -246,6 +247,7 @@ void Coordinator::step() {
       if (!office_.next_cursor->finished() && recovery_.holds_the_job()) stepper_.hold();
       stepper_.start_step(checkpointer_.needs_every_boundary() || recovery_.is_wary());
       snapshotter_.begin();
+      if (may_change_record()) disputes_.compare_with_first_run();
       if (!is_restoring && may_change_record()) checkpointer_.overtake_save();
     }
   }

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "protocol/core/differences.hpp"
-
 namespace bellows::protocol {
 
 void Ending::review() {
   const bool has_finished = office_.order().cursor().finished();
   if (waiting_ || (!has_finished && !office_.context.record().suspending())) return;
+  if (written_at_ == place()) return end_if_audited();
   if (!office_.context.due(next_try_)) return;
   office_.changes.abort_resizes(has_finished ? "the job has finished"
                                              : "the job is being suspended");
@@ -29,9 +28,22 @@ void Ending::review() {
 
 void Ending::finished(const std::string& error) {
   if (!error.empty()) return try_again(error);
-  if (!saver_.final_digest() || has_open_dispute(office_.draft())) return;
-  office_.end_job(wire::FINISHED,
-                  grid::digest_text(*saver_.final_digest(), office_.order().cursor().globals()));
+  if (saver_.final_digest()) end_if_audited();
+}
+
+Ending::Place Ending::place() const {
+  return {office_.draft().era(), office_.order().cursor().step()};
+}
+
+void Ending::end_if_audited() {
+  written_at_ = place();
+  const auto [is_given, owed] = disputes_.ask_leave_to_end();
+  if (!is_given) return;
+  if (!office_.order().cursor().finished())
+    return office_.end_job(wire::SUSPENDED, office_.draft().outcome());
+  if (!owed.empty()) return office_.end_job(wire::SUSPENDED, owed);
+  office_.end_job(wire::FINISHED, grid::digest_text(saver_.final_digest().value(),
+                                                    office_.order().cursor().globals()));
 }
 
 /// The nodes have the only copies of the result, so this has no time limit.
@@ -44,7 +56,7 @@ void Ending::try_again(const std::string& error) {
 }
 
 void Ending::suspended(const std::string& error) {
-  if (error.empty()) return office_.end_job(wire::SUSPENDED, office_.draft().outcome());
+  if (error.empty()) return end_if_audited();
   next_try_ = office_.context.after(0.5);
   if (++failures_ < tuning::kTrials) return;
   failures_ = 0;

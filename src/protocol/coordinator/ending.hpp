@@ -1,5 +1,9 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
+#include "protocol/coordinator/failure/disputes.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/saver.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
@@ -9,12 +13,16 @@ namespace bellows::protocol {
 /// Sees a job that has finished, or is to be suspended, through its last checkpoint.
 class Ending {
  public:
-  Ending(Office& office, Checkpointer& checkpointer, const Saver& saver)
-      : office_(office), checkpointer_(checkpointer), saver_(saver) {}
+  Ending(Office& office, Checkpointer& checkpointer, const Saver& saver, Disputes& disputes)
+      : office_(office), checkpointer_(checkpointer), saver_(saver), disputes_(disputes) {}
 
   void review();
 
  private:
+  using Place = std::pair<std::uint64_t, Step>;  ///< An era, and the last cursor issued in it.
+
+  Place place() const;
+  void end_if_audited();
   void finished(const std::string& error);
   void try_again(const std::string& error);
   void suspended(const std::string& error);
@@ -22,8 +30,10 @@ class Ending {
   Office& office_;
   Checkpointer& checkpointer_;
   const Saver& saver_;
+  Disputes& disputes_;
   bool waiting_ = false;
-  int failures_ = 0;  ///< Of a suspension.
+  std::optional<Place> written_at_;  ///< While only the audits hold the end.
+  int failures_ = 0;                 ///< Of a suspension.
   Seconds failing_since_ = kNever;
   Seconds next_try_ = 0;
 };

@@ -221,9 +221,17 @@ inline constexpr double kTilesAheadOfSpecimen = 16;
 inline constexpr double kLongestUnfeltAudit = 0.1;
 /// Copying a larger tile would be felt too, so its owner keeps to its first specimen.
 inline constexpr std::uint64_t kLargestUnfeltSpecimenBytes = 64 << 20;
-/// A specimen's faces must fit in one message.
-inline constexpr std::size_t kMostSpecimenFaceBytes = 128 << 20;
-/// Of the time that a release may take: with less left, nothing waits for an audit.
+/// In bytes. A larger face of a specimen goes in chunks, as its cells do.
+inline constexpr std::size_t kLargestFaceInOffer = 64 << 10;
+/// A specimen is read back from the disk in blocks of this size.
+inline constexpr std::uint64_t kSpecimenBlockBytes = 1 << 20;
+/// So many specimens may wait on disk for the end of the job, however few tiles it has.
+inline constexpr std::size_t kFewDebts = 32;
+/// A suspension waits so long for its audit, and then leaves that to the resume.
+inline constexpr Seconds kSuspensionAwaitsAudit = 10;
+/// The end of a job waits for no audit this close to a deadline: just before the last resort.
+inline constexpr Seconds kLastCallForAudits = 3 * kExitMargin;
+/// Of the time that a release may take: with less left, no save or checkpoint waits for an audit.
 inline constexpr double kTimeLeftForAudits = 0.75;
 
 // ---- Bounds on what is kept.

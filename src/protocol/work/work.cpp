@@ -9,7 +9,8 @@
 
 namespace bellows::protocol {
 
-Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint)
+Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
+           Specimens::Kept& specimen)
     : context_(context),
       copies_(copies),
       era_(context.record().era()),
@@ -25,6 +26,7 @@ Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint)
                }),
       saves_(context, copies, checkpoint, replicas_, receiver_),
       scrubber_(context, copies),
+      specimens_(context, specimen),
       sender_(context, feeds_, saves_, specimens_),
       share_(context),
       tasks_(context.world()) {}
@@ -42,6 +44,9 @@ std::optional<wire::Tally> Work::advance() {
   scrubber_.advance();
   witness_.advance();
   restore_.advance();
+  specimens_.advance();
+  if (specimens_.shed()) make_room();
+  make_room_to_judge();
   judge_.advance();
   sender_.advance();
   receiver_.advance();
@@ -185,9 +190,8 @@ void Work::reserve_memory() {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
   const auto for_audits = specimens_.claim_memory(live);
-  judge_.set_has_room(for_audits.has_value());
   const auto needed =
-      std::max(memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits.value_or(0));
+      std::max(memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits);
   context_.config().shelf->reserve(needed);
   if (needed != std::exchange(reserved_bytes_, needed) && context_.is_stepping()) make_room();
 }
@@ -218,6 +222,15 @@ void Work::make_room_for_seeds() {
   const std::string lack = waits ? spill_error_ : "";
   if (lack.empty() != context_.report().lacks_memory().empty())
     context_.edit_report().set_lacks_memory(lack);
+}
+
+void Work::make_room_to_judge() {
+  const bool may_free = context_.is_stepping() && context_.order().audit().frees_tiles();
+  const auto tiles = replicas_.size();
+  const bool has_freed = may_free && !specimens_.has_room() && shadows_.size() == 0 &&
+                         feeds_.empty() && replicas_.remove_all();
+  if (replicas_.size() < tiles) make_room();
+  judge_.set_has_room(specimens_.has_room() || has_freed);
 }
 
 // ---- Computing.

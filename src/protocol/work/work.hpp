@@ -24,10 +24,11 @@
 
 namespace bellows::protocol {
 
-/// All that a node does with tiles in one era. A recovery keeps only the copies.
+/// All that a node does with tiles in one era. A recovery keeps only the copies and the specimen.
 class Work : private Replicas::Rules {
  public:
-  Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint);
+  Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
+       Specimens::Kept& specimen);
 
   std::uint64_t era() const { return era_; }
 
@@ -65,6 +66,7 @@ class Work : private Replicas::Rules {
   void reserve_memory();
   void make_room(const std::function<void()>& then = nullptr);
   void make_room_for_seeds();
+  void make_room_to_judge();
 
   void count(TileId tile, const Computed& computed);
   void receive(NodeId from, wire::Inputs& inputs);
@@ -89,7 +91,7 @@ class Work : private Replicas::Rules {
   Scrubber scrubber_;
   DiskWitness witness_{context_};
   Restore restore_{context_, copies_};
-  Specimens specimens_{context_};
+  Specimens specimens_;
   Judge judge_{context_, receiver_};
   Sender sender_;
   Share share_;

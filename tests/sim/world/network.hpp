@@ -102,6 +102,8 @@ class Network {
   /// So many of the next chunks arrive with a bit flipped.
   void corrupt_chunks(int count) { chunks_to_corrupt_ = count; }
 
+  void set_chunk_scale(double scale) { fabric_.chunk_scale = scale; }
+
  private:
   /// One direction of a cable. Everything that crosses it queues up, in order.
   struct Link {

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/failure/auditor.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -18,6 +20,7 @@ std::uint32_t choose_offset(std::uint32_t nodes, std::uint32_t round) {
 
 void Auditor::review() {
   longest_s_ = std::max(longest_s_, office_.tempo.busiest_s());
+  if (last_ && (!office_.is_ending() || last_->era != office_.draft().era())) last_.reset();
   office_.is_ending() ? review_last() : review_routine();
 }
 
@@ -29,6 +32,8 @@ void Auditor::review_routine() {
   const bool is_at_rest = record.resizes().empty() && office_.has_switched() &&
                           std::ranges::none_of(record.members(), &wire::Member::has_deadline);
   const Step step = office_.order().cursor().step();
+  // Long kernels hold up a superstep, so debts wait for the end unless they take too much room.
+  if (is_at_rest && (is_open(Kind::kDebts) || debts_.are_too_many()) && pay_debts(1, false)) return;
   if (!is_at_rest || !is_open(Kind::kRoutine)) withdraw();
   if (!is_at_rest || record.layout().nodes_size() == 1) return;
   if (!office_.order().has_audit()) {
@@ -41,20 +46,138 @@ void Auditor::review_routine() {
   }
 }
 
-/// A suspension does not wait for it, but is the last chance to audit these nodes, once they stand.
+// ---- The end of a job, and a suspension.
+
+/// A suspension is the last chance to audit these nodes, once they stand.
 void Auditor::review_last() {
-  const auto layout = office_.context.layout(office_.order().cursor().layout());
-  const bool is_possible = layout && layout->nodes_size() > 1 && office_.has_time_for_audits();
-  if (!office_.order().cursor().finished()) {
-    if (is_possible && office_.next_cursor && !is_open(Kind::kLast)) open(Kind::kLast, {});
-    return;
-  }
-  if (has_passed_the_end()) return;
-  if (is_possible && !is_open(Kind::kLast)) open(Kind::kLast, {});
-  if (is_possible && !collect()) return;
-  withdraw();
-  passed_in_ = office_.draft().era();
+  if (!last_ && (office_.order().cursor().finished() || office_.next_cursor)) begin_last();
+  if (last_ && !is_last_over()) follow_last();
 }
+
+void Auditor::begin_last() {
+  withdraw();
+  debts_.forget_judged_members();
+  debts_.look_again();
+  last_ = {office_.draft().era(), office_.context.now()};
+  const auto layout = office_.context.layout(office_.order().cursor().layout());
+  if (layout && layout->nodes_size() > 1)
+    last_->awaited = {layout->nodes().begin(), layout->nodes().end()};
+}
+
+void Auditor::follow_last() {
+  if (!is_open(Kind::kLast)) open(Kind::kLast, {});
+  bool have_all_answered = true;
+  for (const NodeId node : round_.judges) {
+    const auto& report = office_.report_of(node);
+    if (report.deposited_for() == round_.id) last_->awaited.erase(node);
+    have_all_answered = have_all_answered && report.opinion().audit() == round_.id;
+    if (report.opinion().audit() != round_.id || !report.opinion().has_comparison()) continue;
+    last_->awaited.erase(report.opinion().comparison().owner());
+    debts_.note_judged(report.opinion().comparison().owner());
+  }
+  if (is_last_over()) {
+    if (last_->wants_deposits) debts_.look_again();
+    office_.needs_review = true;
+    return withdraw();
+  }
+  const auto is_soon_due = [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() &&
+           member.deadline() < office_.context.job_time() + office_.last_moments();
+  };
+  last_->wants_deposits = last_->wants_deposits || have_all_answered || has_suspension_waited() ||
+                          office_.context.has_passed(last_->began_at + patience(Kind::kLast)) ||
+                          std::ranges::any_of(office_.draft().members(), is_soon_due);
+  if (last_->wants_deposits && !office_.order().audit().wants_deposits())
+    office_.edit_order().mutable_audit()->set_wants_deposits(true);
+}
+
+bool Auditor::holds_the_last_checkpoint() const {
+  const bool is_awaited = !last_ || (!is_last_over() && !last_->wants_deposits);
+  return office_.order().cursor().finished() && is_awaited && office_.has_time_for_audits();
+}
+
+bool Auditor::has_suspension_waited() const {
+  return office_.draft().suspending() && last_ &&
+         office_.context.has_passed(last_->began_at + tuning::kSuspensionAwaitsAudit);
+}
+
+/// Some node can neither be judged nor write to the disk, and the job has waited all that it may.
+bool Auditor::is_last_in_vain() const {
+  return is_last_call(true) ||
+         (last_ && office_.context.has_passed(last_->began_at + 2 * patience(Kind::kLast)));
+}
+
+Auditor::Leave Auditor::give_up_last() {
+  if (!is_last_in_vain()) return {};
+  return {true, "some nodes could neither be audited in time, nor leave their specimens on disk"};
+}
+
+bool Auditor::ask_leave_to_suspend() {
+  if (is_last_over()) {
+    // An amendment may follow, so older debts are paid now if that is quick.
+    const bool is_paying = pay_debts(1, false);
+    return (!is_paying && debts_.has_looked()) || is_last_call(false) || has_suspension_waited();
+  }
+  const Leave leave = give_up_last();
+  if (leave.is_given) office_.chronicle.warn(leave.owed);
+  return leave.is_given;
+}
+
+Auditor::Leave Auditor::ask_leave_to_finish() {
+  if (!is_last_over()) return give_up_last();
+  const bool is_owing = !debts_.specimens().empty();
+  if (debts_.is_current() && !is_owing) return {true};
+  const bool is_wanted_now = is_last_call(!is_owing) || has_suspension_waited();
+  if (is_wanted_now) return {true, "its last audit is still owed; resume it, and it will finish"};
+  if (office_.context.has_passed(last_->began_at + 2 * patience(Kind::kLast))) {
+    office_.chronicle.remind("debts",
+                             fmt::format("the job cannot finish before its last audit{}{}",
+                                         debts_.error().empty() ? "" : ": ", debts_.error()));
+  }
+  if (!std::exchange(last_->has_freed_tiles, true)) debts_.forget_tries();
+  if (pay_debts(tuning::kTrials, true) || !is_owing || !debts_.is_current()) return {};
+  return {true, fmt::format("no node can compute {} again, as their logs tell; mend that, or "
+                            "delete the file to finish without that audit",
+                            debts_.specimens().front().path)};
+}
+
+/// Once the checkpoint is on disk, a leaver with no tiles is released in any case, and one that is
+/// late already goes by itself. So neither is a reason to suspend a job that could finish.
+bool Auditor::is_last_call(bool by_last_deadline) const {
+  // Nor could a suspension release anybody without the ledger.
+  if (office_.order().cursor().finished() && office_.scribe.is_ledger_away()) return false;
+  const Seconds now = office_.context.job_time();
+  return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
+    if (!member.working() || !is_wanted_back(office_.draft(), member)) return false;
+    const Seconds last = std::max(member.deadline(), member.last_deadline());
+    const auto& cursor = office_.order().cursor();
+    if (cursor.finished() &&
+        (last < now || !office_.may_be_in(cursor.layout(), member.info().id())))
+      return false;
+    return (by_last_deadline ? last : member.deadline()) < now + tuning::kLastCallForAudits;
+  });
+}
+
+/// Has deposited specimens judged, each so many times at most. Returns whether that is under way.
+bool Auditor::pay_debts(int tries, bool frees_tiles) {
+  if (is_open(Kind::kDebts)) {
+    const auto opinions = collect();
+    if (!opinions) return true;
+    for (const auto& [judge, comparison] : *opinions) debts_.note_judged(comparison.owner());
+    if (opinions->size() < round_.judges.size())
+      next_debts_at_ = office_.context.after(tuning::kRetry);
+  }
+  const auto layout = office_.context.layout(office_.order().cursor().layout());
+  if (!layout || !debts_.has_any_to_try(tries)) return false;
+  if (!office_.context.has_passed(next_debts_at_)) return true;
+  wire::Audit audit;
+  audit.set_frees_tiles(frees_tiles);
+  debts_.assign(*layout, tries, audit);
+  if (!audit.debts().empty()) open(Kind::kDebts, std::move(audit));
+  return true;
+}
+
+// ---- One audit.
 
 std::optional<Auditor::Opinions> Auditor::inquire(const wire::Comparison& disputed,
                                                   const std::vector<NodeId>& judges) {
@@ -88,7 +211,8 @@ void Auditor::open(Kind kind, wire::Audit audit) {
   audit.set_is_thorough(kind != Kind::kRoutine);
   round_ = {kind, audit.id(), layout->number(), office_.context.now()};
   round_.judges.assign(audit.judges().begin(), audit.judges().end());
-  if (layout->nodes_size() > 1)
+  for (const auto& debt : audit.debts()) round_.judges.push_back(debt.judge());
+  if (layout->nodes_size() > 1 && kind != Kind::kDebts)
     round_.judges.insert(round_.judges.end(), layout->nodes().begin(), layout->nodes().end());
   *office_.edit_order().mutable_audit() = std::move(audit);
 }
@@ -105,19 +229,20 @@ std::optional<Auditor::Opinions> Auditor::collect() {
       opinions[judge] = opinion.comparison();
     }
   }
-  if (!is_whole && !office_.context.has_passed(round_.began_at + patience())) return std::nullopt;
-  if (!is_whole && round_.kind == Kind::kLast)
-    office_.chronicle.warn("some nodes were not audited at the end, as no answer came in time");
+  if (!is_whole && !office_.context.has_passed(round_.began_at + patience(round_.kind)))
+    return std::nullopt;
   withdraw();
   return opinions;
 }
 
-Seconds Auditor::patience() const {
+Seconds Auditor::patience(Kind kind) const {
+  // Nothing tells how long that kernel takes, and one that hangs is found as any other is.
+  if (kind == Kind::kDebts) return kNever;
   const Seconds step_s = std::max({office_.order().step_s(), office_.tempo.usual_s(), longest_s_});
   const auto bytes = static_cast<double>(office_.context.engine().packed_bytes(0));
   const Seconds crossing_s = bytes / survey_.pulse().link_bytes_per_s;
   // At the end no phase is awaited, and the links are idle.
-  if (round_.kind == Kind::kLast) return tuning::kAuditPatience + 2 * (step_s + crossing_s);
+  if (kind == Kind::kLast) return tuning::kAuditPatience + 2 * (step_s + crossing_s);
   return tuning::kAuditPatience + 2 * tuning::kStepsToAwaitPhase * step_s +
          tuning::kTilesAheadOfSpecimen * crossing_s;
 }

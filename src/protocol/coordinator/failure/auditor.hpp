@@ -2,8 +2,11 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/debts.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 
@@ -16,12 +19,22 @@ class Auditor {
   /// By judge. Those that had nothing to compare, or did not answer in time, are left out.
   using Opinions = std::map<NodeId, wire::Comparison>;
 
-  Auditor(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
+  /// What the audits have to say to a job whose last checkpoint is on disk.
+  struct Leave {
+    bool is_given = false;
+    std::string owed;  ///< If set, the job must not finish, but is suspended for this reason.
+  };
+
+  Auditor(Office& office, const Survey& survey, Debts& debts)
+      : office_(office), survey_(survey), debts_(debts) {}
 
   /// While no dispute is open: audits now and then, and when the job is about to end.
   void review();
-  /// Whether the job has done its last superstep, and been audited since.
-  bool has_passed_the_end() const { return passed_in_ == office_.draft().era(); }
+  /// Publishing it deletes older ones, so the last audit goes first if there is time.
+  bool holds_the_last_checkpoint() const;
+  /// To be called until it is given.
+  Leave ask_leave_to_finish();
+  bool ask_leave_to_suspend();
 
   /// To be called until it gives the opinions. The tile's owner is also judged by `judges`.
   std::optional<Opinions> inquire(const wire::Comparison& disputed,
@@ -29,7 +42,7 @@ class Auditor {
   void withdraw();
 
  private:
-  enum class Kind : std::uint8_t { kRoutine, kLast, kInquiry };
+  enum class Kind : std::uint8_t { kRoutine, kLast, kInquiry, kDebts };
   struct Round {
     Kind kind = Kind::kRoutine;
     std::uint64_t id = 0;
@@ -38,22 +51,41 @@ class Auditor {
     std::vector<NodeId> judges;
   };
 
+  /// The last audit is over once each owner has been judged, or has deposited its specimen.
+  struct Last {
+    std::uint64_t era = 0;
+    Seconds began_at = 0;
+    std::set<NodeId> awaited;  ///< Owners.
+    bool wants_deposits = false;
+    bool has_freed_tiles = false;
+  };
+
   void review_routine();
   void review_last();
+  void begin_last();
+  void follow_last();
+  bool is_last_over() const { return last_ && last_->awaited.empty(); }
+  bool has_suspension_waited() const;
+  bool is_last_in_vain() const;
+  Leave give_up_last();
+  bool pay_debts(int tries, bool frees_tiles);
+  bool is_last_call(bool by_last_deadline) const;
   bool is_open(Kind kind) const;
   void open(Kind kind, wire::Audit audit);
   std::optional<Opinions> collect();
-  Seconds patience() const;
+  Seconds patience(Kind kind) const;
 
   Office& office_;
   const Survey& survey_;
+  Debts& debts_;
   Round round_;
   std::uint32_t rounds_ = 0;
   Seconds gap_ = tuning::kFirstAuditGap;
   Seconds next_at_ = office_.context.now() + gap_;
   Step next_step_ = 0;
   Seconds longest_s_ = 0;  ///< A specimen may be of a far longer superstep than the last.
-  std::optional<std::uint64_t> passed_in_;  ///< An era.
+  std::optional<Last> last_;
+  Seconds next_debts_at_ = 0;
 };
 
 }  // namespace bellows::protocol

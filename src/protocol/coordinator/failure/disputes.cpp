@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
 #include "store/history/history_reader.hpp"
@@ -51,15 +52,50 @@ bool is_confirmed(const wire::Comparison& comparison, const Auditor::Opinions& o
 
 }  // namespace
 
+wire::FirstRun first_run_of(const wire::Order& order) {
+  wire::FirstRun run = order.first_run();
+  if (!order.has_cursor()) return run;
+  for_each_cursor(order, [&](const wire::Cursor& cursor) {
+    if (cursor.step() < run.step()) return;
+    run.set_from(order.kept().step());
+    run.set_step(cursor.step());
+    run.set_globals_hash(hash_bytes(cursor.globals()));
+  });
+  return run;
+}
+
+void Disputes::compare_with_first_run() {
+  const auto& run = office_.order().first_run();
+  bool differs = false;
+  for_each_cursor(office_.order(), [&](const wire::Cursor& cursor) {
+    if (cursor.step() == run.step()) differs = hash_bytes(cursor.globals()) != run.globals_hash();
+  });
+  // A newcomer that differed just after its switch is the very reason for such a rollback.
+  const auto explains_it = [&](const wire::Dispute& dispute) {
+    return dispute.comparison().step() >= run.from();
+  };
+  if (!differs || run.step() == 0 || std::ranges::any_of(office_.draft().disputes(), explains_it))
+    return;
+  stop_in_doubt(fmt::format(
+      "its globals after superstep {} were different when it went back and computed them again, so "
+      "the program is impure or a node is faulty, perhaps one that was lost",
+      run.step()));
+}
+
 void Disputes::note(NodeId challenger, wire::Comparison difference) {
+  note(challenger, name_of(office_.draft(), challenger), std::move(difference));
+}
+
+void Disputes::note(NodeId challenger, const std::string& name, wire::Comparison difference) {
   const auto& record = office_.draft();
   if (is_recorded(record, challenger, difference) ||
       difference.tile() >= office_.context.tile_count())
     return;
   wire::Dispute dispute;
-  dispute.set_challenger(name_of(record, challenger));
+  dispute.set_challenger(name);
   dispute.set_challenger_id(challenger);
-  dispute.set_owner(name_of(record, difference.owner()));
+  dispute.set_owner(difference.owner_name().empty() ? name_of(record, difference.owner())
+                                                    : difference.owner_name());
   dispute.set_amendments(record.amendments());
   const auto* member = find_member(record, challenger);
   const bool is_working = member != nullptr && member->working();
@@ -84,11 +120,31 @@ void Disputes::note(NodeId challenger, wire::Comparison difference) {
 
 bool Disputes::holds_the_end() const {
   return office_.order().cursor().finished() &&
-         (has_open_dispute(office_.draft()) || !auditor_.has_passed_the_end());
+         (has_open_dispute(office_.draft()) || auditor_.holds_the_last_checkpoint());
+}
+
+/// A dispute that is open outlives a suspension.
+Auditor::Leave Disputes::ask_leave_to_end() {
+  const bool is_open = has_open_dispute(office_.draft());
+  if (!office_.order().cursor().finished()) return {is_open || auditor_.ask_leave_to_suspend()};
+  return is_open ? Auditor::Leave{} : auditor_.ask_leave_to_finish();
+}
+
+/// From the job's folder. Its node may have died, even before a resume.
+void Disputes::hear(const wire::Finding& finding) {
+  const auto& record = office_.draft();
+  if (has_ended(record) || record.has_halt() || is_recorded(record, finding)) return;
+  if (!finding.has_slip()) return note(finding.node(), finding.name(), finding.difference());
+  const auto& slip = finding.slip();
+  office_.changes.announce("fault", finding.name(), slip.what()).set_step(slip.step());
+  recovery_.stop(wire::FAILED, slip.what());
 }
 
 void Disputes::review() {
   if (office_.draft().restore().packed()) return;
+  for (const auto& finding : debts_.take_findings()) hear(finding);
+  if (!office_.is_running()) return;
+  debts_.review();
   if (!has_open_dispute(office_.draft())) {
     open_since_ = kNever;
     return auditor_.review();

@@ -9,6 +9,9 @@
 
 namespace bellows::protocol {
 
+/// What the next era's replay is to be compared with, should this order be its era's last.
+wire::FirstRun first_run_of(const wire::Order& order);
+
 /// Sees to it that a difference which has been seen is settled before the job may finish.
 ///
 /// Two results that differ show that one of two nodes computes wrongly, or that the kernel is
@@ -19,16 +22,22 @@ namespace bellows::protocol {
 class Disputes {
  public:
   Disputes(Office& office, const Survey& survey, Recovery& recovery)
-      : office_(office), recovery_(recovery), auditor_(office, survey) {}
+      : office_(office), recovery_(recovery), debts_(office), auditor_(office, survey, debts_) {}
 
   /// Puts a difference that a member has reported into the record, unless it is there.
   void note(NodeId challenger, wire::Comparison difference);
+  /// As cursors are issued. A replay is a second opinion on a node that has been lost, and is free.
+  void compare_with_first_run();
   /// While the job runs.
   void review();
   /// The job has done its last superstep, but is not yet known to be right.
   bool holds_the_end() const;
+  /// Once its last checkpoint is on disk. To be called until it is given.
+  Auditor::Leave ask_leave_to_end();
 
  private:
+  void note(NodeId challenger, const std::string& name, wire::Comparison difference);
+  void hear(const wire::Finding& finding);
   void pursue(const wire::Dispute& dispute);
   void stop_for_suspension(const wire::Dispute& dispute);
   std::vector<NodeId> judges_without_tiles() const;
@@ -41,6 +50,7 @@ class Disputes {
 
   Office& office_;
   Recovery& recovery_;
+  Debts debts_;
   Auditor auditor_;
   Seconds open_since_ = kNever;
   int times_gone_back_ = 0;  ///< Since a dispute was last settled.

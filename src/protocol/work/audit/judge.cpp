@@ -4,32 +4,13 @@
 #include <utility>
 
 #include "grid/slip.hpp"
-#include "protocol/work/move/seed.hpp"
+#include "protocol/work/audit/specimen.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 
 namespace bellows::protocol {
 namespace {
 
-struct Unpacked {
-  wire::Specimen specimen;
-  std::shared_ptr<grid::Tile> tile;
-};
-
-Unpacked unpack(const grid::Engine& engine, Cargo cargo) {
-  Unpacked unpacked;
-  auto& specimen = unpacked.specimen;
-  if (cargo.pieces.size() != engine.field_count() + 1 ||
-      !specimen.ParseFromString(cargo.specimen) || specimen.tile() >= engine.tiling().tile_count())
-    throw Error("its specimen cannot be read");
-  unpacked.tile = unpack_seed(engine, specimen.tile(), std::move(cargo));
-  for (auto& face : *specimen.mutable_faces()) {
-    unpacked.tile->absorb({specimen.tile(), face.side(), unpacked.tile->step(),
-                           share(std::move(*face.mutable_cells()))});
-  }
-  return unpacked;
-}
-
-wire::Comparison compute_again(const Unpacked& unpacked) {
+wire::Comparison compute_again(const UnpackedSpecimen& unpacked) {
   const auto& [specimen, tile] = unpacked;
   const auto& cursor = specimen.cursor();
   const auto partial = tile->compute(cursor.phase(), cursor.globals(), cursor.is_debut());
@@ -37,6 +18,8 @@ wire::Comparison compute_again(const Unpacked& unpacked) {
   comparison.set_tile(specimen.tile());
   comparison.set_step(tile->step());
   comparison.set_phase(specimen.cursor().phase());
+  comparison.set_owner(specimen.owner());
+  comparison.set_owner_name(specimen.owner_name());
   comparison.set_owners_hash(specimen.hash());
   comparison.set_hash(hash_of_result(*tile, partial));
   return comparison;
@@ -49,7 +32,11 @@ void Judge::advance() {
   if (std::exchange(audit_, audit) == audit) return;
   receiver_.cancel_if([](const wire::Pull& pull) { return pull.audit() != 0; });
   if (context_.report().has_opinion()) context_.edit_report().clear_opinion();
-  if (const NodeId owner = audit != 0 ? whom_to_judge() : 0; owner != 0) fetch(owner);
+  if (audit == 0) return;
+  for (const auto& debt : context_.order().audit().debts()) {
+    if (debt.judge() == context_.self()) read(debt.path());
+  }
+  if (const NodeId owner = whom_to_judge(); owner != 0) fetch(owner);
 }
 
 /// Zero for nobody.
@@ -57,7 +44,7 @@ NodeId Judge::whom_to_judge() const {
   const auto& audit = context_.order().audit();
   if (std::ranges::count(audit.judges(), context_.self()) > 0) return audit.disputed().owner();
   const auto layout = context_.layout_in_force();
-  if (!layout) return 0;
+  if (!layout || !audit.debts().empty()) return 0;
   const auto& ring = layout->nodes();
   const auto self = std::ranges::find(ring, context_.self());
   if (self == ring.end()) return 0;
@@ -74,29 +61,42 @@ void Judge::fetch(NodeId owner) {
   errand.pull.set_audit(audit_);
   errand.sources = {owner};
   errand.prepare = [](wire::Pull&) {};
-  errand.deliver = [this, owner](Cargo cargo, const auto& done) {
+  errand.deliver = [this](Cargo cargo, const auto& done) {
     done();
-    cargo.pieces.empty() ? report(std::nullopt) : compute(owner, std::move(cargo));
+    cargo.pieces.empty() ? report(std::nullopt) : compute(std::move(cargo));
   };
   receiver_.add(std::move(errand));
 }
 
+void Judge::read(const std::string& path) {
+  if (!has_room_) return report(std::nullopt);
+  const auto work = [disk = context_.config().job_disk, path] {
+    return read_specimen(*disk, path);
+  };
+  const auto done = [this, audit = audit_](Result<Cargo> cargo) {
+    if (audit != audit_) return;
+    if (cargo.value) return compute(std::move(*cargo.value));
+    context_.world().log("cannot judge in an audit: " + cargo.error);
+    report(std::nullopt);
+  };
+  tasks_.run(Pool::kCheckpoint, "read specimen", {}, work, done);
+}
+
 /// On a compute thread, since a program that is given one thread may count on that.
-void Judge::compute(NodeId owner, Cargo cargo) {
-  const auto computed = [this, owner, audit = audit_](Result<wire::Comparison> result) {
+void Judge::compute(Cargo cargo) {
+  const auto computed = [this, audit = audit_](Result<wire::Comparison> result) {
     if (!result.value) context_.world().log("cannot judge in an audit: " + result.error);
     const bool is_proved = !grid::is_impurity(result.error) || context_.works_from() != kNoStep;
     if (grid::is_slip(result.error) && is_proved)
       context_.report_fault(result.error, context_.order().cursor().step());
     if (result.value) {
-      result.value->set_owner(owner);
       result.value->set_has_worked(context_.works_from() != kNoStep);
       if (result.value->hash() != result.value->owners_hash())
         context_.report_difference(*result.value);
     }
     if (audit == audit_) report(std::move(result.value));
   };
-  const auto unpacked = [this, computed, audit = audit_](Result<Unpacked> result) {
+  const auto unpacked = [this, computed, audit = audit_](Result<UnpackedSpecimen> result) {
     if (audit != audit_) return;
     if (!result.value) return computed({.error = result.error});
     const TileId tile = result.value->specimen.tile();
@@ -104,7 +104,7 @@ void Judge::compute(NodeId owner, Cargo cargo) {
     tasks_.run(Pool::kCompute, "compute", tile, std::move(work), computed);
   };
   auto work = [engine = context_.config().engine, cargo = std::move(cargo)]() mutable {
-    return unpack(*engine, std::move(cargo));
+    return unpack_specimen(*engine, std::move(cargo));
   };
   tasks_.run(Pool::kCopy, "unpack specimen", {}, std::move(work), unpacked);
 }

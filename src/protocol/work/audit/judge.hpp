@@ -5,8 +5,8 @@
 
 namespace bellows::protocol {
 
-/// The other half of an audit. It fetches an owner's specimen, computes that superstep again, and
-/// reports both results.
+/// The other half of an audit. It fetches an owner's specimen, or reads one that was deposited,
+/// computes that superstep again, and reports both results.
 class Judge {
  public:
   Judge(Context& context, Receiver& receiver)
@@ -19,7 +19,8 @@ class Judge {
  private:
   NodeId whom_to_judge() const;
   void fetch(NodeId owner);
-  void compute(NodeId owner, Cargo cargo);
+  void read(const std::string& path);
+  void compute(Cargo cargo);
   void report(std::optional<wire::Comparison> comparison);
 
   Context& context_;

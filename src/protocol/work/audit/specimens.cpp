@@ -5,43 +5,27 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/core/deposits.hpp"
 #include "protocol/core/differences.hpp"
+#include "protocol/work/audit/specimen.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-Cargo pack(PinnedSeed seed, const std::vector<grid::Face>& faces, wire::Specimen specimen) {
-  for (const grid::Face& face : faces) {
-    auto& listed = *specimen.add_faces();
-    listed.set_side(face.side);
-    listed.set_cells(*face.cells);
-  }
-  Cargo cargo = pack_seed(std::move(seed));
-  cargo.specimen = specimen.SerializeAsString();
-  if (cargo.specimen.size() > tuning::kMostSpecimenFaceBytes)
-    throw Error("its faces are too large");
-  return cargo;
-}
-
-}  // namespace
 
 /// Beside its tiles and their faces: its own specimen, and another's as it comes, as it runs, and
 /// as a spot check copies it. Small ones fit in what the process has set aside for itself.
-std::optional<std::uint64_t> Specimens::claim_memory(std::uint64_t live_bytes) {
+std::uint64_t Specimens::claim_memory(std::uint64_t live_bytes) {
   const auto& engine = context_.engine();
   const std::uint64_t specimens = 2 * (engine.packed_bytes(0) + engine.live_bytes(0));
   if (specimens <= tuning::kFewFacesBytes) return 0;
-  const std::uint64_t needed = live_bytes + live_bytes / 10 + specimens;
+  const std::uint64_t tiles = live_bytes + live_bytes / 10;
   const std::uint64_t memory = context_.config().info.memory_bytes();
-  const bool had_room = std::exchange(has_room_, memory == 0 || needed <= memory);
-  if (has_room_) return needed;
-  if (had_room)
+  has_room_ = memory == 0 || tiles + specimens <= memory;
+  const std::uint64_t to_take = live_bytes + engine.packed_bytes(0);
+  const bool could_take =
+      std::exchange(has_room_to_take_, has_room_ || to_take <= memory + tuning::kFewFacesBytes);
+  if (could_take && !has_room_to_take_)
     context_.world().log("no memory is left for audits; smaller tiles would leave some");
-  if (had_room && !keeps_disputed()) {
-    kept_.reset();
-    taken_for_.reset();
-  }
-  return std::nullopt;
+  return has_room_ ? tiles + specimens : has_room_to_take_ ? std::min(to_take, memory) : 0;
 }
 
 // ---- Choosing.
@@ -57,7 +41,7 @@ void Specimens::choose() {
   const auto cursor = choose_superstep();
   if (!cursor) return;
   taken_for_ = order.audit().id();
-  if (const auto tile = choose_tile(*layout))
+  if (const auto tile = choose_tile(*layout, cursor->phase()))
     taking_ = std::make_shared<Taking>(Taking{*tile, cursor->step()});
 }
 
@@ -79,7 +63,9 @@ bool Specimens::keeps_disputed() const {
 
 bool Specimens::is_fresh_one_wanted() const {
   const auto& audit = context_.order().audit();
-  if (keeps_disputed() || (!has_room_ && !audit.has_disputed())) return false;
+  if (keeps_disputed()) return false;
+  if (!has_room_ && !audit.has_disputed())
+    return has_room_to_take_ && kept_.number == 0 && !taken_for_;
   if (!taken_for_) return true;
   const bool is_felt = context_.engine().packed_bytes(0) > tuning::kLargestUnfeltSpecimenBytes;
   return audit.id() != 0 && audit.id() != taken_for_ && (!is_felt || audit.has_disputed());
@@ -103,7 +89,7 @@ std::optional<wire::Cursor> Specimens::choose_superstep() {
   return chosen;
 }
 
-std::optional<TileId> Specimens::choose_tile(const wire::Layout& layout) const {
+std::optional<TileId> Specimens::choose_tile(const wire::Layout& layout, std::uint32_t phase) {
   std::vector<TileId> owned;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
     if (owner_of(layout, tile) == context_.self()) owned.push_back(tile);
@@ -112,7 +98,7 @@ std::optional<TileId> Specimens::choose_tile(const wire::Layout& layout) const {
   const auto& audit = context_.order().audit();
   if (audit.has_disputed() && std::ranges::binary_search(owned, audit.disputed().tile()))
     return audit.disputed().tile();
-  return owned[(owned.size() / 2 + taken_) % owned.size()];
+  return rota_.next(owned, phase, context_.record().restore().cursor().step());
 }
 
 // ---- Taking.
@@ -138,16 +124,18 @@ void Specimens::computed(const Computed& computed) {
   packing_ = ++taken_;
   wire::Specimen specimen;
   specimen.set_tile(taking->tile);
+  specimen.set_owner(context_.self());
+  specimen.set_owner_name(context_.config().info.name());
   specimen.set_hash(computed.hash);
   *specimen.mutable_cursor() = *computed.run.cursor;
   specimen.mutable_cursor()->clear_trail();
   const auto work = [taking, specimen] {
-    return pack(std::move(*taking->seed), taking->faces, specimen);
+    return pack_specimen(std::move(*taking->seed), std::move(taking->faces), specimen);
   };
   const auto done = [this, nth = taken_, took = computed.took](Result<Cargo> cargo) {
     if (nth != packing_) return;
     packing_ = 0;
-    if (cargo.value) kept_ = {took, std::move(*cargo.value)};
+    if (cargo.value) kept_ = {std::move(cargo.value), took, kept_.number + 1, kept_.deposited};
   };
   tasks_.run(Pool::kCopy, "specimen", taking->tile, work, done);
 }
@@ -162,11 +150,56 @@ Supply::Stock Specimens::stock(NodeId /*receiver*/, const wire::Pull& pull) cons
                                                                         : Stock::kHere;
 }
 
+bool Specimens::is_too_long_for_routine() const {
+  return kept_.took > tuning::kLongestUnfeltAudit * stall_budget(context_.settings());
+}
+
 void Specimens::load(NodeId /*receiver*/, const wire::Pull& /*pull*/, Loaded loaded) {
-  const Seconds longest = tuning::kLongestUnfeltAudit * stall_budget(context_.settings());
-  const bool is_judged =
-      kept_ && (context_.order().audit().is_thorough() || kept_->took <= longest);
-  loaded(is_judged ? kept_->cargo : Cargo{});
+  const bool is_judged = context_.order().audit().is_thorough() || !is_too_long_for_routine();
+  loaded(is_judged ? kept_.cargo.value_or(Cargo{}) : Cargo{});
+}
+
+// ---- Depositing.
+
+void Specimens::advance() {
+  if (!context_.is_stepping()) return;
+  const auto& audit = context_.order().audit();
+  const bool is_on_disk = !kept_.cargo || kept_.deposited == kept_.number;
+  const auto answered = is_on_disk && packing_ == 0 && audit.wants_deposits() ? audit.id() : 0;
+  if (context_.report().deposited_for() != answered)
+    context_.edit_report().set_deposited_for(answered);
+
+  const bool owns = takes_part(context_.record().layout(), context_.self());
+  has_owned_ = has_owned_ || owns;
+  if (audit.wants_deposits() || owns) {
+    if (!is_on_disk && (audit.wants_deposits() || !has_room_ || is_too_long_for_routine()))
+      deposit(false);
+  } else if (has_owned_ && kept_.deposited != 0) {
+    deposit(true);  // Each of its tiles has been compared in a move.
+  }
+}
+
+bool Specimens::shed() {
+  if (has_room_ || kept_.deposited != kept_.number || has_open_dispute(context_.record()))
+    return false;
+  return std::exchange(kept_.cargo, std::nullopt).has_value();
+}
+
+void Specimens::deposit(bool takes_back) {
+  if (!context_.due(next_disk_call_)) return;
+  next_disk_call_ = kNever;
+  const auto work = [disk = context_.config().job_disk, path = specimen_path(context_.config()),
+                     cargo = takes_back ? std::nullopt : kept_.cargo] {
+    cargo ? write_specimen(*disk, path, *cargo) : disk->remove(path);
+  };
+  const auto done = [this, number = takes_back ? 0 : kept_.number](auto result) {
+    if (result.value) kept_.deposited = number;
+    const bool is_awaited = context_.order().audit().wants_deposits();
+    next_disk_call_ = context_.after(result.value ? 0
+                                     : is_awaited ? tuning::kRetry
+                                                  : tuning::kLongestRetry);
+  };
+  tasks_.run(Pool::kCheckpoint, "deposit specimen", {}, work, done);
 }
 
 }  // namespace bellows::protocol

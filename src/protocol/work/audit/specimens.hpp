@@ -5,21 +5,36 @@
 #include <optional>
 
 #include "protocol/bulk/sender.hpp"
+#include "protocol/work/audit/rota.hpp"
 #include "protocol/work/move/seed.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 
 namespace bellows::protocol {
 
-/// The owner's half of an audit. It keeps one *specimen*: all that went into one superstep of one
-/// of its tiles, and a hash of what came out. That is a seed, and a wire::Specimen.
-/// A fresh one is taken for each audit, but the last audit comes when no superstep is left.
+/// The owner's half of an audit. It keeps one specimen. A fresh one is taken for each audit, but
+/// the last audit comes when no superstep is left. One that may not be judged while this node lives
+/// is deposited.
 class Specimens : public Supply {
  public:
-  explicit Specimens(Context& context) : context_(context), tasks_(context.world()) {}
+  /// It outlasts the era, since the next may have no superstep to take another from.
+  struct Kept {
+    std::optional<Cargo> cargo;
+    Seconds took = 0;
+    std::uint64_t number = 0;     ///< Counts specimens.
+    std::uint64_t deposited = 0;  ///< The number of the one on disk, or zero.
+  };
 
-  /// What this node needs in all, with so many bytes of live tiles, to take part in audits. Nothing
-  /// if it has not that much, and it then takes part only where a dispute is to be settled.
-  std::optional<std::uint64_t> claim_memory(std::uint64_t live_bytes);
+  Specimens(Context& context, Kept& kept)
+      : context_(context), kept_(kept), tasks_(context.world()) {}
+
+  /// What this node needs in all, with so many bytes of live tiles, for its part in audits.
+  std::uint64_t claim_memory(std::uint64_t live_bytes);
+  /// To keep a specimen, and to judge another. Otherwise its own goes by way of the disk.
+  bool has_room() const { return has_room_; }
+
+  void advance();
+  /// Lets go of a specimen that is on disk, if there is no room for it. Returns whether it did.
+  bool shed();
 
   /// As the order's supersteps begin: whether to take a specimen in one of them.
   void choose();
@@ -40,24 +55,26 @@ class Specimens : public Supply {
     std::optional<PinnedSeed> seed;
     std::vector<grid::Face> faces;
   };
-  struct Kept {
-    Seconds took = 0;
-    Cargo cargo;
-  };
 
   bool choose_disputed(const wire::Layout& layout);
   bool keeps_disputed() const;
   bool is_fresh_one_wanted() const;
   std::optional<wire::Cursor> choose_superstep();
-  std::optional<TileId> choose_tile(const wire::Layout& layout) const;
+  std::optional<TileId> choose_tile(const wire::Layout& layout, std::uint32_t phase);
+  bool is_too_long_for_routine() const;
+  void deposit(bool takes_back);
 
   Context& context_;
+  Kept& kept_;
   Tasks tasks_;
   bool has_room_ = true;
+  bool has_room_to_take_ = true;
+  bool has_owned_ = false;      ///< In this era.
+  Seconds next_disk_call_ = 0;  ///< Never, while one is under way.
   std::shared_ptr<Taking> taking_;
   std::uint64_t packing_ = 0;  ///< The newest that is being packed, by count.
-  std::optional<Kept> kept_;
   std::uint64_t taken_ = 0;
+  Rota rota_;
   std::pair<TileId, Step> last_;                 ///< The superstep that was taken last.
   std::optional<std::uint64_t> taken_for_;       ///< An audit, or zero for the first.
   std::map<std::uint32_t, int> taken_of_phase_;  ///< For each that has run.

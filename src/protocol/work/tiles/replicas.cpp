@@ -39,6 +39,15 @@ void Replicas::remove(TileId id) {
   for (const auto& visitor : removed.mapped().visitors) visitor(nullptr);
 }
 
+bool Replicas::remove_all() {
+  if (running_ > 0 || (loan_ && !are_all_lent())) return false;
+  loan_.reset();
+  on_loan_.clear();
+  for (auto& [id, slot] : slots_) slot.loan_index.reset();
+  while (!slots_.empty()) remove(slots_.begin()->first);
+  return true;
+}
+
 const Replica* Replicas::find(TileId id) const {
   const auto found = slots_.find(id);
   return found == slots_.end() ? nullptr : &found->second.replica;

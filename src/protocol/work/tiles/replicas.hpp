@@ -79,6 +79,8 @@ class Replicas {
   const Replica& add(TileId id, std::shared_ptr<grid::Tile> tile, Seconds cost = 0,
                      std::uint32_t samples = 0);
   void remove(TileId id);
+  /// Once no superstep is left. False if it cannot be done just now.
+  bool remove_all();
   const Replica* find(TileId id) const;
   bool is_computing(TileId id) const;
   bool is_being_visited(TileId id) const;

@@ -1,0 +1,86 @@
+#include "protocol/work/audit/specimen.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "protocol/core/tuning.hpp"
+#include "store/disk/files.hpp"
+
+namespace bellows::protocol {
+
+Cargo pack_specimen(PinnedSeed seed, std::vector<grid::Face> faces, wire::Specimen specimen) {
+  Cargo cargo = pack_seed(std::move(seed));
+  for (grid::Face& face : faces) {
+    const SharedBytes cells = std::move(face.cells);
+    if (cells->size() > tuning::kLargestFaceInOffer) {
+      specimen.add_sides_in_pieces(face.side);
+      cargo.pieces.push_back({cargo.step, hash_bytes(*cells), Buffer::copy_of(*cells)});
+    } else {
+      auto& listed = *specimen.add_faces();
+      listed.set_side(face.side);
+      listed.set_cells(*cells);
+    }
+  }
+  cargo.specimen = specimen.SerializeAsString();
+  return cargo;
+}
+
+UnpackedSpecimen unpack_specimen(const grid::Engine& engine, Cargo cargo) {
+  UnpackedSpecimen unpacked;
+  auto& specimen = unpacked.specimen;
+  const std::size_t of_seed = engine.field_count() + 1;
+  if (!specimen.ParseFromString(cargo.specimen) ||
+      cargo.pieces.size() != of_seed + specimen.sides_in_pieces().size() ||
+      specimen.tile() >= engine.tiling().tile_count())
+    throw Error("its specimen cannot be read");
+  const std::vector faces(cargo.pieces.end() - specimen.sides_in_pieces_size(), cargo.pieces.end());
+  cargo.pieces.resize(of_seed);
+  unpacked.tile = unpack_seed(engine, specimen.tile(), std::move(cargo));
+  const auto absorb = [&](grid::Side side, Bytes cells) {
+    unpacked.tile->absorb({specimen.tile(), side, unpacked.tile->step(), share(std::move(cells))});
+  };
+  for (auto& face : *specimen.mutable_faces())
+    absorb(face.side(), std::move(*face.mutable_cells()));
+  for (int nth = 0; nth < specimen.sides_in_pieces_size(); ++nth)
+    absorb(specimen.sides_in_pieces(nth), Bytes(faces[nth].bytes.text()));
+  return unpacked;
+}
+
+void write_specimen(store::Disk& disk, const std::string& path, const Cargo& cargo) {
+  const Bytes head = store::with_checksum(offer_of(0, cargo).SerializeAsString(), path);
+  const std::uint64_t length = head.size();
+  store::replace_file(disk, path, "new", [&](store::Disk::Writer& file) {
+    file.append(Bytes(reinterpret_cast<const char*>(&length), sizeof length) + head);
+    for (const auto& piece : cargo.pieces) file.append(piece.bytes.text());
+  });
+}
+
+Cargo read_specimen(store::Disk& disk, const std::string& path) {
+  const std::uint64_t end = disk.size(path).value_or(0);
+  std::uint64_t offset = 0;
+  const auto take = [&](std::uint64_t size) {
+    Bytes bytes = size <= end - offset ? disk.read(path, offset, size) : Bytes();
+    if (bytes.size() != size) throw Error("{} is missing, or cut short", path);
+    offset += size;
+    return bytes;
+  };
+  std::uint64_t length = 0;
+  std::memcpy(&length, take(sizeof length).data(), sizeof length);
+  wire::Offer offer;
+  if (!offer.ParseFromString(store::without_checksum(take(length), path)))
+    throw Error("{} is damaged", path);
+  Cargo cargo = room_for(offer);
+  for (const auto& piece : cargo.pieces) {
+    for (std::uint64_t at = 0; at < piece.bytes.size(); at += tuning::kSpecimenBlockBytes) {
+      const Bytes block = take(std::min(tuning::kSpecimenBlockBytes, piece.bytes.size() - at));
+      std::ranges::copy(block, piece.bytes.chars() + at);
+    }
+  }
+  check(cargo);
+  return cargo;
+}
+
+}  // namespace bellows::protocol

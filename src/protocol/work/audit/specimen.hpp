@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/work/move/seed.hpp"
+#include "store/disk/disk.hpp"
+
+// A *specimen* is all that went into one superstep of one tile, and a hash of what came out. As
+// cargo it is a seed, and then any large faces. None of this is for the protocol's thread.
+namespace bellows::protocol {
+
+Cargo pack_specimen(PinnedSeed seed, std::vector<grid::Face> faces, wire::Specimen specimen);
+
+struct UnpackedSpecimen {
+  wire::Specimen specimen;
+  std::shared_ptr<grid::Tile> tile;  ///< Ready for the superstep.
+};
+UnpackedSpecimen unpack_specimen(const grid::Engine& engine, Cargo cargo);
+
+/// The file is the length of an offer, that offer with a checksum, and then the pieces.
+void write_specimen(store::Disk& disk, const std::string& path, const Cargo& cargo);
+Cargo read_specimen(store::Disk& disk, const std::string& path);
+
+}  // namespace bellows::protocol
