@@ -120,6 +120,10 @@ void Parts::take_back_if_dropped(NodeId part) {
 
 void Parts::note_if_written(NodeId part) {
   const auto nodes = carriers(part);
+  for (const NodeId node : nodes) {
+    if (const auto* member = find_member(office_.draft(), node))
+      troubles_[{part, node}] = {member->info().name(), report_of(node, part).trouble()};
+  }
   const auto has_written = [&](NodeId node) {
     return report_of(node, part).state() == Report::WRITTEN;
   };
@@ -127,13 +131,13 @@ void Parts::note_if_written(NodeId part) {
   unwritten_.erase(part);
   last_written_at_ = office_.context.job_time();
   for (const NodeId node : nodes) {
-    const auto& trouble = report_of(node, part).trouble();
-    if (trouble.empty() || find_member(office_.draft(), node) == nullptr) continue;
+    const auto& [name, trouble] = troubles_[{part, node}];
+    if (trouble.empty()) continue;
     unfit_.insert(node);
     office_.chronicle.remind(
         fmt::format("{} was outdone", node),
         fmt::format("another node has written node {}'s part of a checkpoint or a snapshot: {}",
-                    office_.name_of(node), trouble));
+                    name, trouble));
   }
   if (nodes.size() == 1 && fetching(part) < 0) return;
   for (auto& deputy : *edit_order().mutable_deputies()) {

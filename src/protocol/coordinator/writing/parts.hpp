@@ -71,6 +71,9 @@ class Parts {
 
   Office& office_;
   std::string name_;
+  /// A carrier's name and what it last said, by part and carrier. It may go before the part is
+  /// done.
+  std::map<std::pair<NodeId, NodeId>, std::pair<std::string, std::string>> troubles_;
   std::size_t count_ = 0;
   std::set<NodeId> unwritten_;
   std::set<NodeId> unfit_;            ///< To be deputies.
