@@ -239,13 +239,23 @@ class Job:
         So no test races the job to its end, however slow the machine.
         """
         # Another program could not settle one, and the job would rightly stop in doubt.
-        self.client.wait_until(lambda: not self._open_disputes(), "disputes to be settled")
-        self.suspend()
+        self._suspend_with_no_dispute()
         steps = max(event["step"] for event in self.client.events("step")) + 5
         amend = [BIN / "bellows", "amend", self.path, "--", *self.program.command(steps)]
         subprocess.run(amend, check=True, stdout=subprocess.DEVNULL)
         self.run(2)
         self.await_the_end()
+
+    def _suspend_with_no_dispute(self):
+        """One may open at the last moment, and then it takes a resume to settle it."""
+        while True:
+            self.client.wait_until(lambda: not self._open_disputes(), "disputes to be settled")
+            self.suspend()
+            if not self._open_disputes():
+                return
+            now = time.time()
+            self.run(2)
+            self.resumed_from(now)
 
     def _open_disputes(self):
         """The nodes that have differed from a tile's owner, with no verdict yet."""
