@@ -85,7 +85,7 @@ void forget_sick_machines(const Job& job) {
 }
 
 std::optional<store::HistoryReader::Bookmark> read_bookmark(const Job& job) {
-  std::ifstream file(job.path / kBookmark);
+  std::ifstream file(job.folder.way() / kBookmark);
   store::HistoryReader::Bookmark bookmark;
   if (!(file >> bookmark.offset) || !file.ignore() || !std::getline(file, bookmark.segment) ||
       file.eof())
@@ -95,8 +95,8 @@ std::optional<store::HistoryReader::Bookmark> read_bookmark(const Job& job) {
 
 void write_bookmark(const Job& job, const store::HistoryReader::Bookmark& bookmark) {
   // Over the old one, so that a leader which stops at any moment leaves one or the other.
-  std::fstream file(job.path / kBookmark);
-  if (!file.is_open()) file.open(job.path / kBookmark, std::ios::out);
+  std::fstream file(job.folder.way() / kBookmark);
+  if (!file.is_open()) file.open(job.folder.way() / kBookmark, std::ios::out);
   file << bookmark.offset << ' ' << bookmark.segment << '\n';
 }
 
