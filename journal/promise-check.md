@@ -444,7 +444,7 @@ The full test suite ran beside all but the first row, so **no stall here is a cl
 | D49 | `small` 930109, `stops` 930168, `deadlines` 940032 | A leaver exited with 1: lost in a partition, or unreleased at its deadline. In 930109 a firewall refused it, and the history says "it has stopped" of a living node |
 
 At `e0574b9` there were also gaps in the history (D45 in 7 rounds, D46 in 3), a healthy node blamed on a slow store (D40, `store` 920015), late leavers that were cut off or had
-a hung mount (B8, `stuck` 920018, `sickjoin` 920038), and [a lost node that undid a suspension](bugs/lost-node-undoes-suspend.md) (D50, `stops` 920041). None came back, but the last is not mended.
+a hung mount (B8, `stuck` 920018, `sickjoin` 920038), and [a lost node that undid a suspension](bugs/lost-node-undoes-suspend.md) (D50, `stops` 920041). None came back, and the last has been mended since.
 
 ### The check's own mistakes
 
