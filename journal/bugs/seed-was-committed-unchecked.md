@@ -8,7 +8,7 @@ which had nothing to replay, and committed. The job finished with a wrong digest
 **Fix.** No resize commits until each shadow has matched its owner. A job that stands still lets one superstep through for that, unless [that would make a leaver late](slow-drain-ends-in-a-rollback.md). A node in dispute gets no tiles:
 if they fit nowhere else, the job suspends.
 
-**Test.** `Controller.AJobThatStandsStillTakesOneStepToCheckItsSeeds`. `Dispute.NoSeedIsCommittedUnchecked` shows only that a difference during a standstill stops the commit:
-its last seed has something to replay, so it passes without the extra superstep too.
+**Test.** `Controller.AJobThatStandsStillTakesOneStepToCheckItsSeeds`. `Dispute.ASeedWithNothingToReplayIsCheckedAllTheSame` fails without the extra superstep,
+and `Dispute.NoSeedIsCommittedUnchecked` shows that a difference during a standstill stops the commit.
 
 **Cost.** A drain for which the job stands still takes one superstep more. The job stops that much sooner, to make up for it.

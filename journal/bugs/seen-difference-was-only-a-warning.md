@@ -13,7 +13,7 @@ long it has been wrong: the job writes its save, and stops in doubt. [The protoc
 
 **Test.** `tests/scripted/disputes_test.cpp`, and `bellows-sim --wrong-node`, which makes one machine err for good or for a while. The simulator also found that a machine
 which had worked wrongly could come back as a newcomer, be retired as harmless, and leave its results behind. So the record now remembers who has worked.
-And a newcomer that had been retired could be put to work unchecked by a resume. Its name now gets no tiles while there are other nodes.
+And a newcomer that had been retired could be put to work unchecked by a resume. Its name now gets no tiles, [even if it is alone](wrong-node-resumed-the-job-alone.md).
 
 **Cost.** Availability: one difference between two working nodes stops the job until `bellows amend` reopens it, and so does a faulty newcomer with the name of an earlier worker.
 A newcomer that errs only once costs a rollback. If a save has overtaken the difference by then, it costs a suspension, and the work since an older checkpoint.

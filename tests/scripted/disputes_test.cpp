@@ -391,6 +391,19 @@ TEST_P(Dispute, ANewcomerThatWasFoundWrongGetsNoTilesAfterAResume) {
   EXPECT_THAT(events("failed"), IsEmpty());
 }
 
+TEST_P(Dispute, ANewcomerThatWasFoundWrongDoesNotResumeTheJobAlone) {
+  errors_ = kAlways;
+  begin_with(3, 3, 1, 2);
+  start(3);
+  run_until_event("sick");
+  ask_to_suspend();
+  run_until_stopped();
+  cluster().scenario().workload.end_at(100);
+  start(3);
+  EXPECT_THAT(run_until_stopped(), HasSubstr("its only nodes have computed differently"));
+  start(0);
+}
+
 TEST_P(Dispute, NoSaveIsKeptBeyondADifferenceThatIsOpen) {
   errors_ = kAlways;
   begin_with(3, 3, 1, 2);

@@ -28,8 +28,7 @@ inline bool is_challenger(const wire::Record& record, const wire::Member& member
 }
 
 /// A node of this name is a challenger, or was found wrong, perhaps before a resume. A fault may
-/// show in one phase only, so no move can clear it, and it is given no tiles while there are
-/// others.
+/// show in one phase only, so no move can clear it, and it is given no tiles.
 bool is_distrusted(const wire::Record& record, const wire::Member& member);
 
 bool is_recorded(const wire::Record& record, NodeId challenger, const wire::Comparison& difference);

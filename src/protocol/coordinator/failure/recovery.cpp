@@ -244,6 +244,15 @@ void Recovery::start_when_enough_have_joined() {
   }
   if (staying == 0) return office_.end_job(wire::SUSPENDED, "all its nodes were released");
   if (record.suspending()) return office_.end_job(wire::SUSPENDED, std::string(record.outcome()));
+  const auto may_work = [&](const wire::Member& member) {
+    return !member.has_deadline() && !is_distrusted(record, member);
+  };
+  if (std::ranges::none_of(record.members(), may_work)) {
+    if (office_.context.job_time() < last_arrival + office_.context.failure_timeout()) return;
+    return office_.end_job(wire::SUSPENDED,
+                           "its only nodes have computed differently from others; resume it on "
+                           "another machine, or once they are mended, under other names");
+  }
   // A job that has run before resumes on any number of nodes that can hold it. So does one for
   // which all have come, if some of them were refused.
   const bool have_all_come = staying + office_.unfit.size() >= office_.context.settings().nodes();
@@ -271,14 +280,10 @@ void Recovery::say_that_it_waits(std::uint32_t nodes, bool has_run) {
 /// Returns whether there was anyone to enlist.
 bool Recovery::enlist_everyone() {
   // Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
-  const bool has_others = std::ranges::any_of(office_.draft().members(), [&](const auto& member) {
-    return !is_distrusted(office_.draft(), member) && !member.has_deadline();
-  });
   const auto is_wanted = [&](const wire::Member& member) {
-    if (has_others && is_distrusted(office_.draft(), member)) return false;
     return !member.working() && !member.has_deadline() &&
            retirement_of(office_.draft(), member.info().id()) == nullptr &&
-           !is_challenger(office_.draft(), member);
+           !is_distrusted(office_.draft(), member);
   };
   if (std::ranges::none_of(office_.draft().members(), is_wanted) ||
       enlisted_in_ == office_.draft().era()) {
