@@ -370,6 +370,17 @@ TEST_P(HungMounts, OnMostNodesDoNotKeepTheJobFromEnding) {
   expect_to_finish();
 }
 
+TEST_P(HungMounts, AreFoundThoughAFullDiskHasKeptEveryPartFromBeingWritten) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(10); };
+  begin(5);
+  hang_mount(0);
+  hang_mount(1);
+  fill_disk(40);
+  for (int minute = 0; minute < 7; ++minute) run_for(60);
+  EXPECT_THAT(events("sick"), Contains("n0"));
+  expect_to_finish();
+}
+
 TEST_P(HungMounts, KeepNoPartThatOnlyFoundTheDiskFull) {
   begin(2);
   hang_mount(1);

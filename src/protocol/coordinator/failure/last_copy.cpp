@@ -16,15 +16,22 @@ bool LastCopy::is_at_stake() const {
   if (record.has_restore() && !office_.is_running() &&
       record.restore().source() != wire::Restore::MEMORY)
     return false;
-  if (office_.saved_step > 0) return !office_.is_save_on_disk() || recovery_.has_read_failed();
-  // A full disk keeps saves out of the history, so a successor may know of one only by its copies.
-  // No sick node goes before it has seen those.
+  const bool knows_of_one = office_.saved_step > 0;
+  if (knows_of_one && (!office_.is_save_on_disk() || recovery_.has_read_failed())) return true;
+  // Unless the job has gone back to a later one.
+  const bool is_restored = record.restore().packed() || office_.order().kept().repair();
+  if (knows_of_one && record.has_restore() && !is_restored) return false;
+  // A full disk keeps saves out of the history, so a successor may know of the last only from an
+  // order, or by its copies. No sick node goes before it has seen those.
   const auto is_sick = [&](const auto& member) {
     return is_to_be_lost(record, member.info().id());
   };
+  const auto& order = office_.order();
   const bool takes_stock = !record.has_restore() && office_.stock.era != record.era();
+  if (takes_stock && order.saved_step() > order.checkpoint_step()) return true;
+  if (takes_stock && knows_of_one) return false;
   if (takes_stock && std::ranges::any_of(record.members(), is_sick)) return true;
-  return office_.step_in_memory() > office_.order().checkpoint_step();
+  return office_.step_in_memory() > order.checkpoint_step();
 }
 
 const std::set<LastCopy::Holders>& LastCopy::holders() const {

@@ -55,6 +55,7 @@ bool DiskTrial::has_failed_alone(const Round& round) const {
   const Seconds silent = round.accused->took_s();
   // On a disk that is slow for all, some are just in time and some just too late.
   if (round.took >= hang_time / 4 || silent <= 2 * round.slowest_call) return false;
+  if (silent > tuning::kLongestWriting) return true;
   // And one that has no part to write finds it quick. That is no evidence against several who have.
   const auto hangs_too = [&](const wire::Member& member) {
     return member.info().id() != accused_ &&
