@@ -118,7 +118,12 @@ void Releaser::stop_without_a_boundary() {
   const bool is_on_disk = order.kept().step() <= order.checkpoint_step();
   const Seconds needed_s =
       is_on_disk ? office_.last_moments() : time_for_last_resort() + order.checkpoint_s();
-  if (office_.context.job_time() + needed_s < working_leavers().last_deadline) return;
+  const Seconds now = office_.context.job_time();
+  if (now + needed_s < working_leavers().last_deadline) return;
+  // A suspension that the disk has refused is tried again, and then finds a superstep just begun.
+  const Seconds usual_end = order.cursor().issued_at() + 2 * order.step_s();
+  if (now < usual_end && usual_end < now + office_.last_moments() / 2) return;
+  if (!is_on_disk && checkpointer_.has_just_failed()) return;
   office_.changes.announce("warning").set_why(
       "a deadline is near and the superstep has not ended, so the job is suspended as of its last "
       "save");

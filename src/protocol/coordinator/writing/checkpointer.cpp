@@ -212,7 +212,8 @@ void Checkpointer::fail(const std::string& error) {
   const auto waiting = std::exchange(attempt_->waiting, {});
   abandon();
   room_ = Room::kAsItIs;
-  next_kept_at_ = office_.context.now() + tuning::kLongestRetry;
+  failed_at_ = office_.context.now();
+  next_kept_at_ = failed_at_ + tuning::kLongestRetry;
   office_.chronicle.warn("a checkpoint failed: " + error);
   const Seconds every = office_.context.settings().checkpoint_every_s();
   if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every / 4);

@@ -56,6 +56,9 @@ class Checkpointer {
   /// Gives up the one under way. Whoever waits for it waits for the next.
   void abandon();
   void fail(const std::string& error);
+  bool has_just_failed() const {
+    return office_.context.now() < failed_at_ + tuning::kLongestRetry;
+  }
   bool is_written_by(NodeId node) const;
 
   void review();
@@ -101,6 +104,7 @@ class Checkpointer {
   std::vector<Done> waiting_;
   std::vector<Done> exports_;    ///< Wait for one between iterations.
   bool has_iterations_ = false;  ///< Of more than one superstep.
+  Seconds failed_at_ = -kNever;
   Seconds due_since_ = kNever;
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
   std::optional<Attempt> attempt_;
