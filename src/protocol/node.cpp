@@ -171,7 +171,7 @@ void Node::Parts::take_office(wire::Record record, const wire::Succession* succe
 
 void Node::Parts::seek_coordinator() {
   const bool is_in_doubt = !context_.has_view() || watch_.sees_trouble() ||
-                           watch_.misses_coordinator() ||
+                           watch_.misses_coordinator() || speed_test_.has_coordinator_confessed() ||
                            context_.record().coordinator() == context_.self();
   // One that is claiming the role must hear whether it has it.
   if (coordinator_ || (!is_in_doubt && !(election_ && election_->is_claiming()))) {

@@ -78,6 +78,16 @@ TEST_P(Crawls, TheCoordinatorIsNamedThoughEachWriteToTheLedgerTimesOut) {
   machine(0).swaps_time_out.reset();
 }
 
+TEST_P(Crawls, TheCoordinatorStaysIfAnotherHolderHasJustDied) {
+  checks_last_copy_ = true;
+  begin_with_heavy_faces(4);
+  crawl(0, kCrawl);
+  run_for(kTimeout + 1 + 0.25 * GetParam());
+  node(2 + GetParam() % 2).cut_power();
+  run_for(10 * kTimeout);
+  crawl(0, 0);
+}
+
 TEST_P(Crawls, OneThatPassesSoonCostsNothing) {
   begin_with_heavy_faces(5);
   crawl(GetParam() % 2, kCrawl);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/member/speed_test.hpp"
 #include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
 
@@ -144,6 +145,8 @@ void Election::decide(const Files& files) {
   } else if (head.term == 0 || head.coordinator.id == context_.self() ||
              (files.final_status && files.final_status->term() == head.term)) {
     claim();  // A new job, a claim of ours whose answer was lost, or a suspended job.
+  } else if (!is_joining() && head.term == record.term() && does_coordinator_crawl(record)) {
+    claim();
   } else {
     ask();
   }

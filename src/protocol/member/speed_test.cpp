@@ -9,7 +9,19 @@
 
 #include "base/check.hpp"
 
+#include "wire/record_codec.hpp"
+
 namespace bellows::protocol {
+namespace {
+
+constexpr std::string_view kCrawls = "its link crawls";
+
+}  // namespace
+
+bool does_coordinator_crawl(const wire::Record& record) {
+  return is_to_be_lost(record, record.coordinator()) &&
+         evidence_against(record, record.coordinator()).starts_with(kCrawls);
+}
 
 // ---- Answering.
 
@@ -41,6 +53,8 @@ void SpeedTest::receive(const wire::Peer& from, wire::Echo echo) {
 void SpeedTest::receive(NodeId from, const wire::Timing& timing) {
   if (!context_.has_view()) return;
   if (!timing.has_seconds()) {
+    if (from == context_.record().coordinator())
+      witnesses_until_ = context_.now() + tuning::kLongestSpeedTest * context_.failure_timeout();
     if (timing.other() != context_.self() && timing.bytes() <= tuning::kMostSampleBytes)
       send_echo(timing.other(), timing.bytes(), from);
   } else if (test_ && from == test_->witnesses[0].id && timing.other() == test_->witnesses[1].id &&
@@ -62,7 +76,22 @@ Seconds SpeedTest::send_echo(NodeId to, std::uint64_t bytes, NodeId timed_for) {
 
 // ---- Testing.
 
+bool SpeedTest::has_coordinator_confessed() const {
+  return context_.has_view() && confessed_in_ == context_.record().term();
+}
+
+void SpeedTest::watch_ledger() {
+  if (context_.now() > witnesses_until_ || !context_.due(next_ledger_look_)) return;
+  next_ledger_look_ = kNever;
+  context_.world().read_ledger(tasks_.guard([this](const std::optional<LedgerEntry>& entry) {
+    next_ledger_look_ = context_.after(tuning::kElectionRound);
+    const auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
+    if (record && does_coordinator_crawl(*record)) confessed_in_ = record->term();
+  }));
+}
+
 void SpeedTest::advance() {
+  watch_ledger();
   if (!test_) return watch_faces();
   const auto has_left = [&](const Witness& witness) {
     return context_.view().member(witness.id) == nullptr;
@@ -205,10 +234,11 @@ void SpeedTest::confess() {
     names.push_back(member->info().name());
     fastest = std::min(fastest, std::max(witness.last.seconds, lap_so_far(witness).seconds));
   }
-  context_.edit_report().set_crawl(fmt::format(
-      "its link crawls: {} KiB take it at least {:.1f} s to {} or {} and back, and {:.3f} s "
-      "between those two",
-      test_->sample_bytes >> 10, fastest, names[0], names[1], test_->reference_s.value_or(0)));
+  context_.edit_report().set_crawl(
+      fmt::format("{}: {} KiB take it at least {:.1f} s to {} or {} and back, and {:.3f} s "
+                  "between those two",
+                  kCrawls, test_->sample_bytes >> 10, fastest, names[0], names[1],
+                  test_->reference_s.value_or(0)));
 }
 
 }  // namespace bellows::protocol

@@ -6,6 +6,7 @@
 
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
+#include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
 
@@ -17,7 +18,9 @@ namespace bellows::protocol {
 /// has them time the same sample between themselves. It blames itself only if both its samples
 /// take far longer than all its traffic would have taken at the witnesses' rate.
 ///
-/// Every node answers others' tests, and needs no state for that.
+/// Every node answers others' tests. A coordinator that blames itself can neither tell the others
+/// in good time, nor ask who has the copies of its tiles. So its witness watches the ledger, and
+/// takes the role from it.
 class SpeedTest {
  public:
   SpeedTest(Context& context, const Contacts& contacts) : context_(context), contacts_(contacts) {}
@@ -25,6 +28,9 @@ class SpeedTest {
   void receive(const wire::Peer& from, wire::Echo echo);
   void receive(NodeId from, const wire::Timing& timing);
   void advance();
+
+  /// The ledger says that the coordinator, whose witness this node is, has retired for its link.
+  bool has_coordinator_confessed() const;
 
  private:
   /// How long a sample has taken, and the bytes that this node's link had to carry meanwhile.
@@ -49,6 +55,7 @@ class SpeedTest {
     Seconds slow_since = kNever;  ///< By every timing, and leaving out silences.
   };
 
+  void watch_ledger();
   void watch_faces();
   void begin();
   void end();
@@ -68,6 +75,13 @@ class SpeedTest {
   Seconds echo_sent_at_ = kNever;  ///< Of an empty one that follows the faces, until it is back.
   std::optional<Test> test_;
   std::size_t tests_ = 0;
+  Seconds witnesses_until_ = -kNever;  ///< For the coordinator.
+  Seconds next_ledger_look_ = 0;
+  std::uint64_t confessed_in_ = 0;  ///< A term.
+  Tasks tasks_{context_.world()};
 };
+
+/// Whether the record's coordinator has retired itself because its link crawls.
+bool does_coordinator_crawl(const wire::Record& record);
 
 }  // namespace bellows::protocol

@@ -86,9 +86,10 @@ LastCopy::Verdict LastCopy::judge(const std::vector<NodeId>& going) {
   if (workers.empty()) return Verdict::kMayGo;
   const auto stays = [&](NodeId node) { return !workers.contains(node); };
   if (!is_safe_with(stays)) return Verdict::kMustStay;
-  // Over a link that crawls, nobody can be asked.
-  if (!stays(context.self()) && !context.report().crawl().empty()) return Verdict::kMayGo;
-  const Seconds since = context.now() - tuning::kProbePatience;
+  // Over a link that crawls, answers come late and far apart.
+  const bool crawls = !context.report().crawl().empty();
+  const Seconds since =
+      context.now() - (crawls ? context.failure_timeout() : tuning::kProbePatience);
   // What made a node sick may have struck another holder too, so that one must be asked afresh.
   Seconds retired_at = -kNever;
   for (const auto& retirement : office_.draft().retirements()) {
