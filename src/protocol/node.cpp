@@ -7,6 +7,7 @@
 #include "protocol/coordinator/coordinator.hpp"
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
+#include "protocol/member/arrears.hpp"
 #include "protocol/member/broadcast.hpp"
 #include "protocol/member/election.hpp"
 #include "protocol/member/exit.hpp"
@@ -46,6 +47,7 @@ class Node::Parts {
   Context context_;
   Contacts contacts_{context_};
   Broadcast broadcast_{context_};
+  Arrears arrears_{context_};
   Gather gather_{context_};
   Relay relay_{context_};
   Watch watch_{context_, contacts_, [this](const auto& suspicion) { accuse(suspicion); }};
@@ -80,6 +82,13 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
       return follow_view();
     case Kind::kOrder:
       return broadcast_.receive(std::move(*message.mutable_order()));
+    case Kind::kArrears:
+      arrears_.receive(std::move(*message.mutable_arrears()));
+      if (coordinator_) coordinator_->look_again();
+      return;
+    case Kind::kArrearsWanted:
+      if (context_.has_view() && context_.view().member(from.id) != nullptr) arrears_.send_to(from);
+      return;
     case Kind::kSignature:
       return broadcast_.signed_by(from.id);
     case Kind::kBehind:
@@ -200,6 +209,7 @@ void Node::Parts::advance_parts() {
     watch_.advance();
     speed_test_.advance();
     broadcast_.advance();
+    arrears_.advance();
   }
   if (coordinator_) {
     const auto is_deposed = [&] {

@@ -34,6 +34,14 @@ wire::Order carried_over(const wire::Order& order) {
   return next;
 }
 
+/// A node that does no work is sent none, so any that it has are out of date. And a predecessor
+/// that hands over puts all its events in the record.
+const wire::Arrears& arrears_to_begin_with(const Context& context, const wire::Record& record,
+                                           bool is_handed_over) {
+  const bool are_of_use = !is_handed_over && find_member(record, context.self())->working();
+  return are_of_use ? context.arrears() : wire::Arrears::default_instance();
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
@@ -43,6 +51,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       inherits_order_(succession != nullptr),
       office_(context, record,
               succession != nullptr ? inherited_order(*succession) : carried_over(context.order()),
+              arrears_to_begin_with(context, record, inherits_order_),
               {[this](const auto& written) { committed(written); },
                [this](auto written) { publish(std::move(written)); }}),
       survey_(office_),
@@ -64,6 +73,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
   auto event = office_.chronicle.event("coordinator");
   event.set_node(context.config().info.name());
   office_.chronicle.log(std::move(event));
+  saver_.inherit();
   // Supersteps do not wait for the history.
   if (inherits_order_) publish(std::move(record));
 }
@@ -208,6 +218,7 @@ void Coordinator::advance() {
     if (office_.draft().era() == record.era() && !has_ended(office_.draft())) step();
     if (stage_ == Stage::kInOffice && may_change_record()) review();
     if (awaits_handover()) review_while_handing_over();
+    office_.safekeeping.advance();
     if (auto order = office_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
     office_.total = nullptr;
   }

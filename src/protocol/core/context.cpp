@@ -96,6 +96,12 @@ void Context::set_order(wire::Order order) {
   again();
 }
 
+void Context::set_arrears(wire::Arrears arrears) {
+  if (arrears.edition() <= arrears_.edition()) return;
+  arrears_ = std::move(arrears);
+  again();
+}
+
 void Context::forget_old_layouts() {
   std::erase_if(layouts_, [&](const auto& entry) {
     const auto names_it = [&](const wire::SaveOrder& save) {

@@ -67,6 +67,9 @@ class Context {
   const Places& places() const { return places_; }
   void set_view(std::shared_ptr<const View> view);
   void set_order(wire::Order order);
+  /// The newest edition that this node has been sent, or has issued.
+  const wire::Arrears& arrears() const { return arrears_; }
+  void set_arrears(wire::Arrears arrears);
 
   /// Whether the order has a cursor for the record's era. The two travel apart.
   bool is_stepping() const;
@@ -129,6 +132,7 @@ class Context {
   Seconds alarm_ = kNever;
   std::shared_ptr<const View> view_;
   wire::Order order_;
+  wire::Arrears arrears_;
   Places places_{self()};
   std::map<std::uint64_t, std::shared_ptr<const wire::Layout>> layouts_;
   wire::Report report_;

@@ -73,6 +73,7 @@ wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
   wire::Tally sum = *parts.front();
   for (const auto* part : std::span(parts).subspan(1)) {
     sum.set_layout_known(std::min(sum.layout_known(), part->layout_known()));
+    sum.set_arrears(std::min(sum.arrears(), part->arrears()));
     combine(*sum.mutable_save(), part->save());
     sum.set_lacks_room(sum.lacks_room() || part->lacks_room());
     if (part->flaw().save() > sum.flaw().save()) *sum.mutable_flaw() = part->flaw();
@@ -89,7 +90,7 @@ wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
 bool differs(const wire::Tally& a, const wire::Tally& b) {
   const auto key = [](const wire::Tally& t) {
     return std::tuple(t.era(), t.shape(), t.layout_known(), t.save().id(), t.save().level(),
-                      t.save().error().empty(), t.flaw().save(), t.lacks_room());
+                      t.save().error().empty(), t.flaw().save(), t.lacks_room(), t.arrears());
   };
   const bool new_step = a.has_step() && (!b.has_step() || a.step().step() != b.step().step());
   return new_step || key(a) != key(b);

@@ -23,6 +23,7 @@ void Gather::set_own(wire::Tally own) {
   own_ = std::move(own);
   own_.set_era(context_.record().era());
   own_.set_layout_known(context_.record().last_number());
+  own_.set_arrears(context_.arrears().edition());
   for (auto& [shape, count] : counts_) count.is_stale = true;
 }
 
@@ -49,6 +50,7 @@ std::optional<wire::Tally> Gather::combine(const Place& place, const Count& coun
 }
 
 void Gather::advance() {
+  if (own_.arrears() != context_.arrears().edition()) set_own(own_);
   for (const Place& place : context_.places().all()) advance(place, counts_[place.shape]);
 }
 

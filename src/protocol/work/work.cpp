@@ -127,7 +127,8 @@ void Work::take_stock() {
   const NodeId self = context_.self();
   const bool counts = context_.view().is_working(self) || context_.record().coordinator() == self;
   if (!counts || context_.report().has_inventory()) return;
-  *context_.edit_report().mutable_inventory() = copies_.inventory();
+  auto& inventory = *context_.edit_report().mutable_inventory() = copies_.inventory();
+  inventory.set_arrears(context_.arrears().edition());
 }
 
 void Work::restore() {

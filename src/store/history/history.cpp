@@ -20,25 +20,6 @@ namespace {
 /// A writer syncs before it adds a batch to more than this.
 constexpr std::uint64_t kMostUnsyncedBytes = 1 << 20;
 
-void include(Summary& summary, const wire::Event& event) {
-  summary.version = std::max(summary.version, event.version());
-  summary.layout = std::max(summary.layout, event.layout());
-  summary.resize = std::max(summary.resize, event.resize());
-  summary.microseconds = std::max(summary.microseconds, microseconds_of(event));
-  const std::string& kind = event.event();
-  if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
-  // What lies beyond the checkpoint will be computed by another program, which has its own output.
-  if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
-  summary.reached = reached_after(summary.reached, event);
-  summary.saved = saved_after(summary.saved, event);
-  summary.snapshot = snapshot_after(summary.snapshot, event);
-  // Any checkpoint beyond the one that the job goes on from was of no use.
-  const bool goes_on_from_disk =
-      kind == "amended" ||
-      (kind == "rollback" && (event.source() == "checkpoint" || event.source() == "start"));
-  if (kind == "checkpoint" || goes_on_from_disk) summary.checkpoint = event.step();
-}
-
 class SegmentWriter final : public HistoryWriter {
  public:
   SegmentWriter(std::shared_ptr<Disk> job, const Segment& segment,
@@ -246,6 +227,25 @@ std::optional<wire::JobStatus> end_in_history(Disk& job) {
 }
 
 }  // namespace
+
+void include(Summary& summary, const wire::Event& event) {
+  summary.version = std::max(summary.version, event.version());
+  summary.layout = std::max(summary.layout, event.layout());
+  summary.resize = std::max(summary.resize, event.resize());
+  summary.microseconds = std::max(summary.microseconds, microseconds_of(event));
+  const std::string& kind = event.event();
+  if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
+  // What lies beyond the checkpoint will be computed by another program, which has its own output.
+  if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
+  summary.reached = reached_after(summary.reached, event);
+  summary.saved = saved_after(summary.saved, event);
+  summary.snapshot = snapshot_after(summary.snapshot, event);
+  // Any checkpoint beyond the one that the job goes on from was of no use.
+  const bool goes_on_from_disk =
+      kind == "amended" ||
+      (kind == "rollback" && (event.source() == "checkpoint" || event.source() == "start"));
+  if (kind == "checkpoint" || goes_on_from_disk) summary.checkpoint = event.step();
+}
 
 std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
                                            const wire::Event& event) {

@@ -45,6 +45,7 @@ std::uint64_t microseconds_of(const wire::Event& event);
 std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
                                            const wire::Event& event);
 std::optional<Step> saved_after(std::optional<Step> before, const wire::Event& event);
+void include(Summary& summary, const wire::Event& event);
 std::optional<Step> reached_after(std::optional<Step> before, const wire::Event& event);
 
 /// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.

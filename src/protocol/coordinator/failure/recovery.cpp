@@ -42,12 +42,6 @@ bool fits(const plan::Problem& problem, const plan::Assignment& owners,
 void Recovery::learn_saved_step(bool inherits_order) {
   const auto& history = office_.chronicle.inherited();
   const Step logged = history.saved.value_or(0);
-  // Clients may have been shown a save whose event died with its coordinator.
-  const bool is_current = office_.context.order().era() == office_.draft().era();
-  if (!inherits_order && is_current && office_.chronicle.has_been_read() &&
-      office_.saved_step > logged) {
-    office_.chronicle.admit_gap("saved", logged + 1, office_.saved_step);
-  }
   office_.saved_step = inherits_order
                            ? std::max(office_.saved_step, logged)
                            : history.saved.value_or(history.last_step ? 0 : office_.saved_step);
@@ -204,7 +198,7 @@ void Recovery::review() {
   if (record.has_restore()) return check_restore();
   if (busy_ || !office_.scribe.is_settled() || is_about_to_hand_over()) return;
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
-  if (!has_stock() || !knows_the_last_save()) return;
+  if (!has_stock() || !office_.safekeeping.collect() || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
   office_.recovered_copies.clear();
   auto save = find_save(situation);

@@ -59,7 +59,8 @@ bool extend(wire::Event& abridged, const wire::Event& next) {
 std::vector<wire::Event> unabridge(const wire::Event& abridged, const store::Summary& history) {
   const auto& abridgement = abridged.abridgement();
   const Step first = abridgement.first_step();
-  if (store::microseconds_of(abridged) <= history.microseconds) return {};
+  const bool is_old = store::microseconds_of(abridged) <= history.microseconds;
+  if (is_old && abridged.step() <= history.last_step) return {};
   if (first > abridged.step() || abridged.step() - first >= tuning::kMostStepsAbridged) return {};
   // Nothing else was logged among them, so if the history has some, it ends with those.
   wire::Event beginning;

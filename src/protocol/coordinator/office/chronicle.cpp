@@ -25,9 +25,13 @@ bool is_note(const wire::Event& event) {
 /// Those that a predecessor left, less those that the history has.
 std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeathed,
                                         const store::Summary& history) {
+  // Times will do only for the rest: the history may have a later decision, and yet lack these.
+  bool is_ahead = false;
   const auto is_new = [&](const wire::Event& event) {
     if (event.has_version()) return event.version() > history.version;
-    if (is_for_output(event) && event.step() > history.last_step) return true;
+    if (event.event() == "snapshot") return store::snapshot_after({}, event) > history.snapshot;
+    if (is_for_output(event) && event.step() > history.last_step) return is_ahead = true;
+    if (is_progress(event) && is_ahead) return true;
     return event.event() != "output" && store::microseconds_of(event) > history.microseconds;
   };
   std::vector<wire::Event> events;
@@ -58,18 +62,30 @@ std::pair<std::vector<Chronicle::Extra>, std::string> try_each(
 
 }  // namespace
 
-Chronicle::Chronicle(Context& context, const wire::Record& record)
+Chronicle::Chronicle(Context& context, const wire::Record& record, const wire::Arrears& arrears)
     : context_(context),
       term_(record.term()),
       last_decided_(record.version() - record.claims()),
-      tasks_(context.world()),
-      bequeathed_(record.events().begin(), record.events().end()),
-      unsynced_(bequeathed_),
-      wants_sync_(!bequeathed_.empty()),
-      in_doubt_(wants_sync_) {
-  for (const auto& event : unsynced_) {
+      tasks_(context.world()) {
+  inherit(arrears.events());
+  inherit(record.events());
+}
+
+void Chronicle::inherit(const Events& left) {
+  std::vector<wire::Event> events(left.begin(), left.end());
+  auto added = not_yet_logged(events, bequest_);
+  if (added.empty()) return;
+  for (const auto& event : added) store::include(bequest_, event);
+  // The first stay abridged.
+  if (logged_++ > 0) events = std::move(added);
+  for (const auto& event : events) {
     if (event.event() == "output") unsynced_output_bytes_ += event.ByteSizeLong();
+    unsynced_.push_back(event);
+    bequeathed_.push_back(event);
   }
+  wants_sync_ = in_doubt_ = true;
+  if (writer_) return log_bequest(pending_.end());
+  if (read_) count_in_bequest();
 }
 
 wire::Event Chronicle::event(const char* name) const {
@@ -87,9 +103,11 @@ Seconds Chronicle::backdate(Seconds at) const {
 void Chronicle::log(wire::Event event) {
   latest_t_ = std::max(latest_t_, event.t());
   // Output is bounded by holding the job instead. It counts only after its `step` event.
-  // Decisions are few, and clients wait for them.
+  // So are saves and snapshots. Decisions are few, and clients wait for them.
   const bool is_output = event.event() == "output";
-  if (!is_output && !event.has_version() && failing_ &&
+  const bool is_owed =
+      is_output || event.has_version() || event.event() == "saved" || event.event() == "snapshot";
+  if (!is_owed && failing_ &&
       pending_.size() >= (is_note(event) ? 2 : 1) * tuning::kMaxPendingEvents) {
     if (event.event() == "step") skipped_step_ = std::move(event);
     return;
@@ -100,6 +118,7 @@ void Chronicle::log(wire::Event event) {
 }
 
 void Chronicle::enqueue(wire::Event event) {
+  ++logged_;
   remember(event);
   pending_.push_back(std::move(event));
 }
@@ -158,20 +177,14 @@ void Chronicle::entrust(wire::Record& record, std::size_t room_for_output) const
   record.mutable_events()->MergeFrom(newest);
 }
 
-bool Chronicle::can_secure_output(Step step) {
-  std::size_t bytes = 0;
-  for (const auto& event : unsynced_) {
-    if (!is_for_output(event)) continue;
-    if (event.step() > step) break;
-    bytes += event.ByteSizeLong();
-    if (bytes > tuning::kOutputInLedgerBytes) break;
-  }
-  wants_sync_ = wants_sync_ || bytes > tuning::kOutputInLedgerBytes;
-  return bytes <= tuning::kOutputInLedgerBytes;
+Chronicle::Events Chronicle::arrears() {
+  remember_silent_step();
+  return {unsynced_.begin(), unsynced_.end()};
 }
 
 bool Chronicle::is_full() const {
-  return unsynced_output_bytes_ > tuning::kMaxUnsyncedOutputBytes;
+  return unsynced_output_bytes_ > tuning::kMaxUnsyncedOutputBytes ||
+         (failing_ && pending_.size() >= 2 * tuning::kMaxPendingEvents);
 }
 
 bool Chronicle::is_output_at_risk() const {
@@ -283,8 +296,12 @@ void Chronicle::opened() {
   inherited_ = writer_->inherited();
   last_step_ = inherited_.last_step;
   reached_ = inherited_.reached;
+  log_bequest(pending_.begin());
+}
+
+void Chronicle::log_bequest(std::vector<wire::Event>::const_iterator at) {
   const auto events = not_yet_logged(bequeathed_, inherited_);
-  pending_.insert(pending_.begin(), events.begin(), events.end());
+  pending_.insert(at, events.begin(), events.end());
   count_in_bequest();
   bequeathed_.clear();
 }
@@ -297,9 +314,18 @@ void Chronicle::count_in_bequest() {
   }
 }
 
+/// A coordinator that cannot read the history makes again any snapshot that it is not sure of.
+bool Chronicle::repeats_snapshot(const wire::Event& event) {
+  const auto mark = store::snapshot_after({}, event);
+  if (!mark) return false;
+  if (mark <= writer_->inherited().snapshot || mark < last_snapshot_) return true;
+  if (std::exchange(last_snapshot_, mark) != mark) last_snapshot_files_.clear();
+  return !last_snapshot_files_.insert(event.file()).second;
+}
+
 /// A replay gives the same output again. Output follows its `step` event, in the same batch.
 /// Supersteps that had none may be missing, if their coordinator died with disk and ledger away.
-void Chronicle::drop_repeated_output() {
+void Chronicle::drop_repeats() {
   bool is_replay = false;
   std::optional<std::pair<Step, Step>> missing;
   const auto is_repeated = [&](const wire::Event& event) {
@@ -311,21 +337,18 @@ void Chronicle::drop_repeated_output() {
       last_step_ = std::max(last_step_.value_or(0), event.step());
     }
     reached_ = store::reached_after(reached_, event);
-    return is_replay && event.event() == "output";
+    return (is_replay && event.event() == "output") || repeats_snapshot(event);
   };
   std::size_t kept = vetted_;
   for (std::size_t i = vetted_; i < pending_.size(); ++i) {
     if (!is_repeated(pending_[i])) std::swap(pending_[kept++], pending_[i]);
   }
   pending_.resize(kept);
-  if (missing) admit_gap("step", missing->first, missing->second);
-}
-
-void Chronicle::admit_gap(const char* kind, Step first, Step last) {
+  if (!missing) return;
   warn(
-      fmt::format("the history lacks `{}` events from superstep {} to {}, as they could not be "
+      fmt::format("the history lacks `step` events from superstep {} to {}, as they could not be "
                   "written in time",
-                  kind, first, last));
+                  missing->first, missing->second));
 }
 
 void Chronicle::write() {
@@ -334,7 +357,7 @@ void Chronicle::write() {
   written_at_ = context_.now();
   busy_since_ = context_.now();
   ++batches_begun_;
-  drop_repeated_output();
+  drop_repeats();
   const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));
   vetted_ = 0;
   const bool sync = std::exchange(wants_sync_, false);
@@ -348,6 +371,7 @@ void Chronicle::write() {
   };
   const auto synced = syncing_ = sync ? std::ssize(unsynced_) : 0;
   const auto synced_bytes = sync ? unsynced_output_bytes_ : 0;
+  const auto mark = sync ? logged_ : synced_;
   tasks_.run(Pool::kHistory, "history", {}, work, [=, this](auto written) {
     busy_ = false;
     syncing_ = 0;
@@ -356,6 +380,7 @@ void Chronicle::write() {
     if (written.value) {
       deposed_ = *written.value;
       failing_ = false;
+      if (!deposed_) synced_ = mark;
       in_doubt_ = in_doubt_ && !sync;
       BELLOWS_CHECK(synced <= std::ssize(unsynced_) && synced_bytes <= unsynced_output_bytes_);
       unsynced_.erase(unsynced_.begin(), unsynced_.begin() + synced);

@@ -21,8 +21,13 @@ class Chronicle {
  public:
   using Extra = std::function<void(store::HistoryWriter&)>;
 
-  /// `record` is the first of this term. Whatever the history lacks of its events is logged first.
-  Chronicle(Context& context, const wire::Record& record);
+  using Events = google::protobuf::RepeatedPtrField<wire::Event>;
+
+  /// `record` is the first of this term. Whatever the history lacks of `arrears`, and then of the
+  /// record's events, is logged first.
+  Chronicle(Context& context, const wire::Record& record, const wire::Arrears& arrears);
+  /// Takes on more that a predecessor left. Only before this term has logged a superstep.
+  void inherit(const Events& left);
 
   wire::Event event(const char* name) const;
   /// The time for an event that is heard of late. It is never before that of the last one logged.
@@ -32,8 +37,6 @@ class Chronicle {
   /// For a trouble that lasts, and so may be found at every review. Each topic is warned of at
   /// once, and then only now and then.
   void remind(const std::string& topic, std::string why);
-  /// Warns that events of this kind were lost with an earlier coordinator.
-  void admit_gap(const char* kind, Step first, Step last);
 
   /// Has something else written, just ahead of the events that are waiting. If that fails it is
   /// tried again, and the events do not wait for it.
@@ -57,10 +60,12 @@ class Chronicle {
   /// many supersteps' output as fit in `room_for_output` bytes. While the disk is in trouble, the
   /// latest events of other kinds go too, and `step` and `saved` events in an abridged form.
   void entrust(wire::Record& record, std::size_t room_for_output) const;
-  /// Whether the output up to this step is on disk, or would fit in the ledger if the disk refused
-  /// it. If not, a sync is begun. Until then only a replay could bring it back after a crash.
-  bool can_secure_output(Step step);
-  /// So much output is waiting for the disk that the job must wait too, since none may be dropped.
+  /// All that may not be on disk, with `step` and `saved` events abridged.
+  Events arrears();
+  /// Stands for all that has been logged so far.
+  std::uint64_t mark() const { return logged_; }
+  bool is_synced(std::uint64_t mark) const { return mark <= synced_; }
+  /// So much that may not be dropped is waiting for the disk that the job must wait too.
   bool is_full() const;
   /// There is output that the disk has refused, or has not taken in time.
   bool is_output_at_risk() const;
@@ -89,6 +94,7 @@ class Chronicle {
 
   void open();
   void opened();
+  void log_bequest(std::vector<wire::Event>::const_iterator at);
   void count_in_bequest();
   void write();
   void keep_extras(std::vector<Extra> failed, const std::string& error);
@@ -98,7 +104,8 @@ class Chronicle {
   void enqueue(wire::Event event);
   void remember(const wire::Event& event);
   void failed(const std::string& error);
-  void drop_repeated_output();
+  bool repeats_snapshot(const wire::Event& event);
+  void drop_repeats();
 
   Context& context_;
   const std::uint64_t term_;
@@ -109,7 +116,10 @@ class Chronicle {
   store::LooseEnds loose_ends_;
   std::optional<Step> last_step_;
   std::optional<Step> reached_;  ///< Less than `last_step_` during a replay.
-  std::vector<wire::Event> bequeathed_;
+  std::optional<store::SnapshotMark> last_snapshot_;
+  std::set<std::string> last_snapshot_files_;
+  store::Summary bequest_;               ///< Of all that predecessors have left.
+  std::vector<wire::Event> bequeathed_;  ///< Of that, what waits for the history to open.
   std::vector<wire::Event> pending_;
   std::vector<wire::Event> unsynced_;       ///< With `saved` and silent `step` events abridged.
   std::ptrdiff_t syncing_ = 0;              ///< So many of them are in the write under way.
@@ -121,6 +131,8 @@ class Chronicle {
   std::map<std::string, Seconds> silent_until_;  ///< By topic.
   std::vector<Extra> extras_;
   std::deque<Waiter> waiters_;
+  std::uint64_t logged_ = 0;
+  std::uint64_t synced_ = 0;
   std::uint64_t batches_begun_ = 0;
   std::uint64_t batches_ended_ = 0;
   std::uint64_t failures_ = 0;

@@ -30,11 +30,13 @@ void check(const wire::Order& order, const wire::Record& record) {
 
 }  // namespace
 
-Office::Office(Context& context, wire::Record record, wire::Order order, Scribe::Hooks hooks)
+Office::Office(Context& context, wire::Record record, wire::Order order,
+               const wire::Arrears& arrears, Scribe::Hooks hooks)
     : context(context),
-      chronicle(context, record),
+      chronicle(context, record, arrears),
       changes(context, record),
       scribe(context, chronicle, changes, std::move(record), std::move(hooks)),
+      safekeeping(*this, arrears.edition()),
       order_(std::move(order)) {
   order_.set_term(draft().term());
   saved_step = order_.saved_step();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/coordinator/office/safekeeping.hpp"
 #include "protocol/coordinator/office/scribe.hpp"
 #include "protocol/coordinator/office/tempo.hpp"
 #include "protocol/core/context.hpp"
@@ -19,12 +20,14 @@ namespace bellows::protocol {
 /// the draft.
 class Office {
  public:
-  Office(Context& context, wire::Record record, wire::Order order, Scribe::Hooks hooks);
+  Office(Context& context, wire::Record record, wire::Order order, const wire::Arrears& arrears,
+         Scribe::Hooks hooks);
 
   Context& context;
   Chronicle chronicle;
   Draft changes;  ///< To the record.
   Scribe scribe;
+  Safekeeping safekeeping;
 
   const wire::Record& draft() const { return changes.record(); }
 

@@ -37,16 +37,6 @@ void Scribe::when_published(std::function<void()> callback) {
                         std::move(callback));
 }
 
-void Scribe::when_output_is_safe(std::function<void()> callback) {
-  chronicle_.after_writing(true, [this, callback = std::move(callback)] {
-    // The ledger gets the `step` and `saved` events too, but no save waits for their sake.
-    if (chronicle_.is_in_trouble() && !away_) draft_.touch_aside();
-    if (!chronicle_.is_output_at_risk()) return callback();
-    draft_.touch();
-    when_published(callback);
-  });
-}
-
 void Scribe::reconcile(const store::Summary& history) {
   if (!chronicle_.is_ahead_of_ledger()) return;
   // A job that is over deletes its ledger, so an empty one is no surprise if no node was at work.

@@ -31,10 +31,6 @@ class Scribe {
 
   void when_published(std::function<void()> callback);
 
-  /// Calls back once the program's output so far would outlive this node: on disk, or failing that
-  /// in the ledger.
-  void when_output_is_safe(std::function<void()> callback);
-
   /// Steps over numbers that a ledger restored from an old copy has forgotten.
   void reconcile(const store::Summary& history);
 

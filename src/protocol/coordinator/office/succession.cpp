@@ -1,7 +1,6 @@
 #include "protocol/coordinator/office/succession.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -10,12 +9,9 @@ namespace bellows::protocol {
 namespace {
 
 /// A save is reported a moment before it is kept, and a successor drops any that is not.
-void keep_reported_save(const Office& office, wire::Order& order) {
-  const auto& save = order.save();
-  if (office.saved_step <= order.saved_step() || save.step() != office.saved_step) return;
-  *order.mutable_kept() = save;
-  order.mutable_kept()->set_level(wire::SAVE_SAFE);
-  order.set_saved_step(office.saved_step);
+void mark_reported_save(const Office& office, wire::Order& order) {
+  if (office.saved_step <= order.saved_step() || order.save().step() != office.saved_step) return;
+  if (order.save().id() != order.kept().id()) order.mutable_save()->set_level(wire::SAVE_SAFE);
 }
 
 }  // namespace
@@ -69,11 +65,13 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   const auto& unwritten = office.draft().events();
   if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
     succession.mutable_order()->clear_exposed_after();
-  keep_reported_save(office, *succession.mutable_order());
+  mark_reported_save(office, *succession.mutable_order());
   const auto& kept = succession.order().kept();
   if (office.next_cursor) *succession.mutable_next_cursor() = *office.next_cursor;
   std::set needed{kept.layout(), kept.source_layout(), office.order().checkpoint().layout(),
                   office.order().cursor().layout()};
+  if (const auto& save = succession.order().save(); save.level() >= wire::SAVE_SAFE)
+    needed.insert({save.layout(), save.source_layout()});
   for (const auto& snapshot : office.order().snapshots()) needed.insert(snapshot.layout());
   for (const auto number : needed) {
     if (const auto layout = office.context.layout(number)) *succession.add_layouts() = *layout;
@@ -82,21 +80,23 @@ wire::Succession bequeath(Office& office, wire::Record record) {
     if (kept.repair())
       succession.add_recovered()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
   }
-  record.clear_events();
-  office.chronicle.entrust(record, std::numeric_limits<std::size_t>::max());
+  *record.mutable_events() = office.chronicle.arrears();
   *succession.mutable_record() = std::move(record);
   return succession;
 }
 
-/// A predecessor's save cannot be finished without knowing whether it had been reported.
+/// A predecessor's save is finished only if it has been reported.
 wire::Order inherited_order(const wire::Succession& succession) {
   auto order = succession.order();
   order.clear_trial();
-  if (order.save().id() != order.kept().id()) order.clear_save();
+  if (order.save().id() != order.kept().id() && order.save().level() < wire::SAVE_SAFE)
+    order.clear_save();
   return order;
 }
 
 void inherit(Office& office, const wire::Succession& succession) {
+  if (office.order().save().level() >= wire::SAVE_SAFE)
+    office.saved_step = office.order().save().step();
   for (const auto& layout : succession.layouts()) office.context.remember(layout);
   if (succession.has_next_cursor()) office.next_cursor = succession.next_cursor();
   for (const auto& holders : succession.recovered())

@@ -15,6 +15,10 @@ void Saver::reset() {
   is_held_up_ = false;
 }
 
+void Saver::inherit() {
+  if (office_.order().save().level() >= wire::SAVE_SAFE) keep(wire::SAVE_SAFE);
+}
+
 void Saver::repair(const wire::Cursor& cursor) {
   wire::SaveOrder save;
   save.set_id(office_.next_id());
@@ -104,8 +108,7 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
     const bool is_disputed = save.step() >= first_step_to_repeat(office_.draft());
-    is_held_up_ = !office_.chronicle.can_secure_output(save.step()) ||
-                  save.step() > office_.first_unsafe_snapshot ||
+    is_held_up_ = save.step() > office_.first_unsafe_snapshot ||
                   (is_disputed && office_.has_time_for_audits());
     if (is_held_up_) return;
     pinned_ = save.id();
@@ -123,14 +126,14 @@ void Saver::progressed(const wire::SaveTally& tally) {
 /// one copy so far.
 void Saver::vouch_for(const wire::SaveOrder& save) {
   if (std::exchange(vouched_for_, save.id()) == save.id()) return;
-  office_.scribe.when_output_is_safe([this, id = save.id(), step = save.step()] {
+  office_.safekeeping.when_safe([this, id = save.id(), step = save.step()] {
     if (office_.order().save().id() == id && office_.is_running())
       office_.changes.vouch_for_save(step);
   });
 }
 
 /// Nodes drop the old save when they hear of this, so a successor must be able to find it out, and
-/// the output up to it must be on disk, as no replay will give it again.
+/// the output up to it must outlive this node, as no replay will give it again.
 void Saver::keep(wire::SaveLevel level) {
   auto save = office_.order().save();
   save.set_level(level);
@@ -145,9 +148,7 @@ void Saver::keep(wire::SaveLevel level) {
     office_.edit_order().set_saved_step(office_.saved_step);
     office_.needs_review = true;
   };
-  const auto secure_output = [this, replace_kept] {
-    office_.scribe.when_output_is_safe(replace_kept);
-  };
+  const auto secure_output = [this, replace_kept] { office_.safekeeping.when_safe(replace_kept); };
   const bool exposes = office_.saved_step > 0 && report_if_exposed(save);
   exposes ? office_.scribe.when_published(secure_output) : secure_output();
 }
@@ -203,7 +204,11 @@ void Saver::became_safe(const wire::SaveOrder& save) {
   auto event = office_.chronicle.event("saved");
   event.set_step(save.step());
   office_.chronicle.log(std::move(event));
-  if (is_kept(save)) office_.edit_order().set_saved_step(save.step());
+  if (!is_kept(save)) return;
+  office_.safekeeping.when_safe([this, step = save.step()] {
+    if (office_.saved_step == step && office_.order().kept().step() == step)
+      office_.edit_order().set_saved_step(step);
+  });
 }
 
 bool Saver::accept_one_copy() {

@@ -17,6 +17,9 @@ class Saver {
   /// After a recovery from memory: restores the second copies of the save that was rolled back to.
   void repair(const wire::Cursor& cursor);
 
+  /// Goes on to keep a save that a predecessor has reported.
+  void inherit();
+
   /// Follows the save under way. Cheap, and to be called before each order goes out.
   void follow();
 
@@ -84,9 +87,9 @@ class Saver {
 
   Office& office_;
   Checkpointer& checkpointer_;
-  bool keeping_ = false;  ///< The history is being synced, so that the save can be kept.
+  bool keeping_ = false;      ///< Its events are being made safe, so that the save can be kept.
+  bool is_held_up_ = false;   ///< The save under way waits for a snapshot, or for an audit.
   bool is_held_back_ = false;
-  bool is_held_up_ = false;   ///< The save under way waits for output or a snapshot to be written.
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
   std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;

@@ -8,6 +8,14 @@
 #include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+std::optional<store::SnapshotMark> mark_of(const wire::Order& order) {
+  if (!order.has_snapshot_step()) return std::nullopt;
+  return store::SnapshotMark{order.snapshot_amendments(), order.snapshot_step()};
+}
+
+}  // namespace
 
 void Snapshotter::inherit() {
   for (const auto& snapshot : office_.order().snapshots())
@@ -28,10 +36,7 @@ void Snapshotter::new_era() {
 // ---- Beginning.
 
 std::optional<store::SnapshotMark> Snapshotter::last_done() const {
-  const auto& order = office_.order();
-  std::optional<store::SnapshotMark> own;
-  if (order.has_snapshot_step()) own = {order.snapshot_amendments(), order.snapshot_step()};
-  return std::max(own, office_.chronicle.inherited().snapshot);
+  return std::max({mark_of(office_.order()), published_, office_.chronicle.inherited().snapshot});
 }
 
 bool Snapshotter::is_done_already(const wire::Snapshot& snapshot, Step step) const {
@@ -282,8 +287,10 @@ void Snapshotter::publish(Step step) {
 void Snapshotter::published(Step step) {
   const store::Snapshots snapshots(office_.context.config().job_disk);
   auto done = last_done();
-  while (!makings_.empty() && makings_.front().order().step() == step) {
-    const auto& order = makings_.front().order();
+  std::vector<std::string> names;
+  for (const auto& making : makings_) {
+    const auto& order = making.order();
+    if (order.step() != step) break;
     auto event = office_.chronicle.event("snapshot");
     event.set_step(step);
     event.set_file(snapshots.path(order.snapshot(), step));
@@ -292,12 +299,12 @@ void Snapshotter::published(Step step) {
     done = store::snapshot_after(done, event);
     // The history may have been unreadable when this one was begun.
     if (!is_done_already(order.snapshot(), step)) office_.chronicle.log(std::move(event));
-    remove(std::string(order.name()));
+    names.push_back(order.name());
   }
+  published_ = done;
+  for (const auto& name : names) remove(name);
   while (!spares_.empty() && spares_.begin()->first <= step)
     remove(spares_.extract(spares_.begin()).mapped());
-  office_.edit_order().set_snapshot_step(done.value().step);
-  office_.edit_order().set_snapshot_amendments(done->amendments);
   lost_in_a_row_ = 0;
   failing_since_ = kNever;
 }
@@ -313,18 +320,19 @@ void Snapshotter::give_up(const wire::Snapshot& snapshot, Step step, const std::
   office_.chronicle.log(std::move(event));
 }
 
-/// Its folder stays until the history has the event, as a successor would take it up from there.
-/// If the disk refuses that, the event goes to the ledger, and the folder makes room all the same.
+/// Until its event is safe, its folder stays and the nodes do not hear that it is done. So a
+/// successor that lacks the event makes the snapshot again, and reports it.
 void Snapshotter::remove(const std::string& name) {
   makings_.remove_if([&](const auto& making) { return making.order().name() == name; });
   auto& orders = *office_.edit_order().mutable_snapshots();
   const auto found = std::ranges::find(std::as_const(orders), name, &wire::Writing::name);
   if (found != orders.cend()) orders.erase(found);
   ++clearing_up_;
-  office_.chronicle.after_writing(false, [this, name] {
-    if (office_.chronicle.is_in_trouble() && !office_.scribe.is_ledger_away() &&
-        !has_ended(office_.draft()))
-      office_.changes.touch_aside();
+  office_.safekeeping.when_safe([this, name, done = last_done()] {
+    if (done > mark_of(office_.order())) {
+      office_.edit_order().set_snapshot_step(done->step);
+      office_.edit_order().set_snapshot_amendments(done->amendments);
+    }
     const auto work = [snapshots = store::Snapshots(office_.context.config().job_disk), name] {
       snapshots.clean_up(name);
     };

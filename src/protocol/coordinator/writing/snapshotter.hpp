@@ -66,6 +66,7 @@ class Snapshotter {
   std::list<SnapshotMaking> makings_;                     ///< As in the order.
   bool has_looked_ = false;                  ///< For those that an earlier era left on the disk.
   std::multimap<Step, std::string> spares_;  ///< Of those, the ones being made afresh.
+  std::optional<store::SnapshotMark> published_;  ///< The order follows, once that is safe.
   Tasks clean_ups_{office_.context.world()};
   int lost_in_a_row_ = 0;
   int clearing_up_ = 0;

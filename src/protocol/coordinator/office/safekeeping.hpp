@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+
+#include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/core/context.hpp"
+
+namespace bellows::protocol {
+
+class Office;
+
+/// Sees to it that events outlive this node before anything rests on them. They are on disk, or
+/// else every working member holds them, as the *arrears*, and a successor logs them from there.
+class Safekeeping {
+ public:
+  /// `arrears` is the edition that the chronicle has begun with.
+  Safekeeping(Office& office, std::uint64_t arrears) : office_(office), covered_(arrears) {}
+
+  /// Calls back once that is so of all that has been logged. It needs neither disk nor ledger.
+  void when_safe(std::function<void()> callback);
+
+  /// For a recovery that has taken stock: gets the newest arrears that any working member holds.
+  /// Returns whether the chronicle has them.
+  bool collect();
+
+  void advance();
+
+ private:
+  struct Waiter {
+    std::uint64_t mark = 0;
+    std::function<void()> callback;
+  };
+
+  void issue(bool with_events);
+
+  Office& office_;
+  std::deque<Waiter> waiters_;
+  std::uint64_t covered_;          ///< The chronicle lacks nothing of this edition, or earlier.
+  std::uint64_t issued_mark_ = 0;  ///< How far this term's last edition goes.
+  std::uint64_t held_mark_ = 0;    ///< The same, of the last that all have been heard to hold.
+  NodeId asked_ = 0;
+};
+
+}  // namespace bellows::protocol
