@@ -7,11 +7,10 @@ was ever finished. At full size, 6 TB take an hour, and 256 preemptible nodes lo
 
 **Fix.** A checkpoint now goes on through a rollback to a save that is no older than itself, also when the coordinator is the one that died. Once a checkpoint has had to
 begin again, the next has a *standby* for each part: a second node, which holds the tiles, and writes them if the first is lost. It then gets a standby in turn.
+The same goes for the last checkpoint of a job that finishes, is suspended or is stopped for a fault. After one loss it rides on a save with two copies, so that the job comes back to that very superstep.
+Losses at such a time are no longer held against a kernel. A checkpoint still begins again if both holders of a part die before a third has the tiles, as no node then has them.
 
-**Test.** `Checkpoints.TheyEndWhateverNodesAreLost`, and the simulator's `--slow-store`.
+**Test.** `Checkpoints.TheyEndWhateverNodesAreLost`, `LastCheckpoint` in the same file, and the simulator's `--slow-store`.
 
 **Cost.** A checkpoint with standbys sends the state over the links once more, and each node holds up to two more parts in memory or scratch until they are written.
 Its orders carry a copy of the layout. `Writing` and `Order` have new fields.
-
-**Still open.** It begins again if a part's two holders die before a third has the tiles. The last checkpoint of a job that is finishing or stopping still begins again after each loss.
-There was no time to carry that one over too. `OpenBugs.TheLastCheckpointEndsWhateverNodesAreLost` is expected to fail.

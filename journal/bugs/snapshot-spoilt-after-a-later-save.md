@@ -1,10 +1,14 @@
-# A snapshot whose parts are spoilt after a later save is given up
+# A snapshot whose parts were spoilt after a later save was given up
 
-**How it showed.** If the hidden folder of a half-made snapshot is deleted, or its parts rot, the job goes on without that snapshot. It says so, with a `snapshot_lost` event and a warning.
+**How it showed.** If the hidden folder of a half-made snapshot was deleted, or its parts rotted, the job went on without that snapshot. If a node was lost just then, it did not even say so.
 
-**Cause.** Saves may go ahead once a snapshot's parts are on disk. From then until the file is put together, usually seconds, the parts are the only copy of those cells.
+**Cause.** Saves may go ahead once a snapshot's parts are on disk. From then until the file was put together, usually seconds, the parts were the only copy of those cells.
 
-**Still open.** A replay now takes the snapshot again if no later save has counted. After one has, the job would have to go back behind a confirmed save, to a checkpoint that may be gone.
-Holding saves until the file is published would close the gap, but would leave the job without saves whenever the disk is slow. Neither was tried.
+**Fix.** Owners keep their cells until the file is published, and write the parts again if those are spoilt. A snapshot that was under way at a rollback, and has vanished, is named by a `snapshot_lost` event.
 
-**Test.** `SnapshotsExpectedToFail.OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten`, which is expected to fail.
+**Still open.** It takes two faults now: the parts are spoilt, and before they are written again an owner leaves or the job rolls back. Nobody then has the cells.
+To hold saves until the file is published would close that, but would leave the job without saves for as long as the disk refuses the file, and one lost save costs more than one lost picture.
+
+**Test.** `Snapshots.OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten` and `SoIsOneWhosePartRots`. `SnapshotsExpectedToFail.OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten` shows what stands.
+
+**Cost.** The cells are held for longer, within the same bound, so a job whose snapshots are large waits for the file and not only for the parts. `Writing`, `PartReport` and `Order` have new fields.

@@ -222,6 +222,66 @@ TEST_P(Checkpoints, OneThatIsLateIsWarnedOf) {
 }
 
 /// Nodes are lost more often than the store can write one. The parameter picks who is struck.
+struct LastCheckpoint : Checkpoints {
+  void begin_on_a_slow_store() {
+    adjust_ = [](Scenario& scenario) {
+      scenario.settings.set_failure_timeout_s(15);
+      scenario.part_s = 12;
+    };
+    begin(loses_coordinators() ? 9 : 16);
+  }
+
+  static bool loses_coordinators() { return GetParam() % 2 == 1; }
+
+  void lose_nodes_until(wire::JobState state) {
+    const auto has_ended = [&] { return cluster().record().state() == state; };
+    const int losses = loses_coordinators() ? 6 : 10;
+    for (int loss = 0; loss < losses && !has_ended(); ++loss) {
+      run_for(9);
+      if (has_ended() || !cluster().failure().empty()) break;
+      Process* victim = loses_coordinators() && loss % 2 == 0
+                            ? &cluster().process(cluster().record().coordinator())
+                            : cluster().alive().back();
+      victim->crash();
+    }
+    require(has_ended(), "it has not ended, with a loss every 9 s, where a checkpoint takes 12");
+  }
+
+  void resume() {
+    run_until([&] { return cluster().alive().empty(); });
+    for (int number = 0; number < 4; ++number) start(number);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LastCheckpoint, ::testing::Range(0, 4));
+
+TEST_P(LastCheckpoint, ItEndsWhateverNodesAreLost) {
+  begin_on_a_slow_store();
+  cluster().scenario().workload.end_soon();
+  lose_nodes_until(wire::FINISHED);
+  EXPECT_TRUE(cluster().finished());
+}
+
+TEST_P(LastCheckpoint, SoDoesThatOfASuspension) {
+  begin_on_a_slow_store();
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  lose_nodes_until(wire::SUSPENDED);
+  resume();
+}
+
+TEST_P(LastCheckpoint, SoDoesThatOfAJobThatIsStoppedForAFault) {
+  begin_on_a_slow_store();
+  for (Machine& machine : cluster().machines())
+    machine.poison = [step = node(0).gauges().step + 3](TileId tile, Step at) {
+      return at == step && tile == 20 ? std::optional(Ailment::kCrash) : std::nullopt;
+    };
+  run_until([&] { return cluster().record().restore().packed(); });
+  lose_nodes_until(wire::FAILED);
+  for (Machine& machine : cluster().machines()) machine.poison = nullptr;
+  resume();
+}
+
 TEST_P(Checkpoints, TheyEndWhateverNodesAreLost) {
   constexpr Seconds kEvery = 60;
   adjust_ = [](Scenario& scenario) {

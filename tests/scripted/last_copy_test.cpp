@@ -289,9 +289,6 @@ TEST_P(LastCopy, ALeaverGoesOnTimeThoughOutputHoldsSavesUp) {
 
 // ---- Saves go on.
 
-struct LastCopyExpectedToFail : LastCopy {};
-INSTANTIATE_TEST_SUITE_P(Seeds, LastCopyExpectedToFail, ::testing::Values(0));
-
 TEST_P(LastCopy, OneOfTwoNodesWritesTheSaveBeforeItIsPutOut) {
   begin(2);
   run_for(3);
@@ -332,8 +329,7 @@ TEST_P(LastCopy, OneOfTwoNodesIsNotKeptForGoodByADiskThatFails) {
   EXPECT_GT(node(0).gauges().step, step);
 }
 
-TEST_P(LastCopyExpectedToFail, SavesGoOnWhileOutputWaitsForAFullDisk) {
-  expect_to_fail("output-on-a-full-disk-stops-saves.md", "made no save");
+TEST_P(LastCopy, SavesGoOnWhileOutputWaitsForAFullDisk) {
   adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(64 << 10); };
   begin(4);
   fill_disk(40);

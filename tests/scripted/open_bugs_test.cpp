@@ -19,23 +19,6 @@ class OpenBugs : public TimedScript {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
 
-// ---- Stops and hangs.
-
-TEST_P(OpenBugs, TheLastCheckpointEndsWhateverNodesAreLost) {
-  expect_to_fail("rollbacks-restarted-the-checkpoint.md", "not finished");
-  adjust_ = [](Scenario& scenario) {
-    scenario.settings.set_failure_timeout_s(15);
-    scenario.part_s = 12;
-  };
-  begin(16);
-  cluster().scenario().workload.end_soon();
-  for (int victim = 15; victim > 5 && !cluster().finished(); --victim) {
-    run_for(9);
-    if (!is_gone(victim)) node(victim).crash();
-  }
-  require(cluster().finished(), "not finished in 90 s, where a checkpoint takes 12");
-}
-
 // ---- Releases.
 
 // The nodes are running ahead of the barrier when supersteps go from milliseconds to 40 s.

@@ -39,6 +39,11 @@ struct MuchOutput : Script {
     }
   }
 
+  void expect_save_in_history(Step step) {
+    const auto is_it = [&](const auto& it) { return it.event() == "saved" && it.step() == step; };
+    EXPECT_EQ(std::ranges::count_if(cluster().whole_history(), is_it), 1) << step;
+  }
+
   Step step() { return node(1).gauges().step; }
 
   Step held_at = 0;
@@ -82,7 +87,7 @@ TEST_P(MuchOutput, ACoordinatorThatDiesLeavesThemInTheLedger) {
   expect_every_step_and_save();
 }
 
-TEST_P(MuchOutput, SuperstepsThatNeitherDiskNorLedgerTookAreNamed) {
+TEST_P(MuchOutput, SuperstepsThatNeitherDiskNorLedgerTookAreLogged) {
   begin(4);
   take_ledger_away(12);
   cluster().job_volume()->set_full(true);
@@ -91,20 +96,107 @@ TEST_P(MuchOutput, SuperstepsThatNeitherDiskNorLedgerTookAreNamed) {
   cluster().job_volume()->set_full(false);
   run_until_event("rollback");
   run_for(5);
+  expect_every_step_and_save();
+}
+
+// A checkpoint takes the job past them, and nobody is left to tell.
+TEST_P(MuchOutput, SuperstepsThatAreLostWithAllNodesAreNamed) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(3); };
+  begin(4);
+  take_ledger_away(12);
+  cluster().job_volume()->set_failing("events");
+  run_for(10);
+  for (Process* process : cluster().alive()) process->crash();
+  cluster().job_volume()->set_failing(std::nullopt);
+  for (const int number : {0, 1, 2, 3}) start(number);
+  run_until_event("rollback");
+  run_for(5);
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `step` events from")));
 }
 
-TEST_P(MuchOutput, ASaveThatNeitherDiskNorLedgerTookIsNamed) {
+TEST_P(MuchOutput, ASaveThatNeitherDiskNorLedgerTookIsLogged) {
   begin(4);
   take_ledger_away(32);
   cluster().job_volume()->set_full(true);
   const auto logged = node(1).gauges().step;
   run_until([&] { return node(1).gauges().saved_step > logged + 1; });
+  const Step shown = node(1).gauges().saved_step;
   node(0).crash();
   cluster().job_volume()->set_full(false);
   run_until_event("rollback");
   run_for(5);
-  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `saved` events from")));
+  expect_save_in_history(shown);
+  expect_every_step_and_save();
+}
+
+/// Far more is printed than the ledger could hold, and the disk stays full throughout.
+struct Arrears : MuchOutput {
+  void begin_in_arrears(int nodes, int spare_machines = 0) {
+    checks_last_copy_ = true;
+    adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(64 << 10); };
+    begin(nodes, spare_machines);
+    before = step();
+    cluster().job_volume()->set_full(true);
+    run_for(12 + 0.27 * GetParam());
+  }
+
+  Process& coordinator() { return cluster().process(cluster().record().coordinator()); }
+
+  void lose_coordinator() {
+    shown.push_back(coordinator().gauges().saved_step);
+    EXPECT_GT(shown.back(), before + 16);
+    coordinator().crash();
+  }
+
+  void run_until_it_steps_again() {
+    run_until([&, term = cluster().record().term()] {
+      return cluster().record().term() > term && cluster().record().state() == wire::RUNNING;
+    });
+  }
+
+  void expect_nothing_lost() {
+    cluster().job_volume()->set_full(false);
+    run_for(10);
+    for (const Step save : shown) expect_save_in_history(save);
+    expect_every_step_and_save();
+  }
+
+  Step before = 0;
+  std::vector<Step> shown;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Arrears, ::testing::Range(1, 3));
+
+TEST_P(Arrears, TheyOutliveOneCoordinatorAfterAnother) {
+  begin_in_arrears(5);
+  for (int loss = 0; loss < 2; ++loss) {
+    lose_coordinator();
+    run_for(6);
+  }
+  expect_nothing_lost();
+}
+
+TEST_P(Arrears, TheyOutliveASuccessorThatDiesAsItTakesOver) {
+  begin_in_arrears(4);
+  node(0).demand_release(120);
+  run_until([&, first = node(0).id()] { return cluster().record().coordinator() != first; });
+  run_until([&] { return coordinator().gauges().coordinating; });
+  lose_coordinator();
+  run_until_it_steps_again();
+  expect_nothing_lost();
+}
+
+TEST_P(Arrears, ASuccessorThatHasNeverWorkedCollectsThem) {
+  begin_in_arrears(3, 1);
+  start(3);
+  run_until([&] { return cluster().record().members_size() == 4; });
+  run_for(0.1);
+  for (const int number : {1, 2}) ++machine(number).ledger_cuts;
+  lose_coordinator();
+  if (GetParam() == 1) cluster().job_volume()->set_full(false);
+  run_until_it_steps_again();
+  EXPECT_EQ(cluster().record().coordinator(), node(3).id());
+  for (const int number : {1, 2}) --machine(number).ledger_cuts;
+  expect_nothing_lost();
 }
 
 using ManyEvents = Script;

@@ -37,6 +37,14 @@ struct Snapshots : Script {
     return std::ranges::count(cluster().whole_history(), file, &wire::Event::file);
   }
 
+  void hold_one_up_until_a_later_save() {
+    adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
+    begin(3);
+    set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});
+    run_until([&] { return is_one_unfinished(); });
+    run_for(5);
+  }
+
   bool is_one_unfinished() {
     return std::ranges::any_of(cluster().job_disk().list("snapshots"), [&](const auto& name) {
       return name.starts_with('.') && cluster().job_disk().size("snapshots/" + name + "/manifest");
@@ -181,24 +189,44 @@ TEST_P(Snapshots, OneIsReportedThoughItsCoordinatorDiesWhileTheHistoryFails) {
   EXPECT_EQ(reports_after_death(0.3 * GetParam()), 1);
 }
 
-struct SnapshotsExpectedToFail : Snapshots {};
-INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
-
-TEST_P(SnapshotsExpectedToFail, OneIsReportedThoughTheLedgerIsAwayToo) {
-  expect_to_fail("snapshot-was-never-reported.md", "was not reported");
-  require(reports_after_death(1, true) == 1, "the snapshot was not reported once");
+TEST_P(Snapshots, OneIsReportedThoughTheLedgerIsAwayToo) {
+  EXPECT_EQ(reports_after_death(1, true), 1);
 }
 
-TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten) {
-  expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");
-  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
-  begin(3);
-  set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});
-  run_until([&] { return is_one_unfinished(); });
-  run_for(5);
+TEST_P(Snapshots, OneIsReportedThoughItsCoordinatorDiesAsItIsPublished) {
+  EXPECT_EQ(reports_after_death(0.008 * (GetParam() - 1), GetParam() % 2 == 0), 1);
+}
+
+TEST_P(Snapshots, OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten) {
+  hold_one_up_until_a_later_save();
   cluster().job_disk().remove("snapshots/" + unfinished().at(0));
   set_mounts({});
   run_for(10);
+}
+
+TEST_P(Snapshots, SoIsOneWhosePartRots) {
+  hold_one_up_until_a_later_save();
+  const std::string folder = "snapshots/" + unfinished().at(0);
+  cluster()
+      .job_disk()
+      .patch(folder + '/' + cluster().job_disk().list(folder).back())
+      ->write_at(0, "rot");
+  set_mounts({});
+  run_for(10);
+  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("are being written again")));
+}
+
+struct SnapshotsExpectedToFail : Snapshots {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
+
+// That it is named is required already.
+TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten) {
+  expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");
+  hold_one_up_until_a_later_save();
+  cluster().job_disk().remove("snapshots/" + unfinished().at(0));
+  node(2).crash();
+  set_mounts({});
+  run_for(20);
 }
 
 }  // namespace

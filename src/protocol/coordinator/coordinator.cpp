@@ -22,6 +22,8 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_checkpoint_s(order.checkpoint_s());
   if (order.has_snapshot_step()) next.set_snapshot_step(order.snapshot_step());
   next.set_snapshot_amendments(order.snapshot_amendments());
+  *next.mutable_owed_snapshots() = order.owed_snapshots();
+  next.mutable_owed_snapshots()->MergeFrom(order.snapshots());
   next.set_saved_step(order.saved_step());
   if (order.has_exposed_after()) next.set_exposed_after(order.exposed_after());
   *next.mutable_first_run() = first_run_of(order);

@@ -6,22 +6,24 @@ namespace bellows::protocol {
 
 void Ending::review() {
   const bool has_finished = office_.order().cursor().finished();
-  if (waiting_ || (!has_finished && !office_.context.record().suspending())) return;
+  const auto era = office_.draft().era();
+  if (waiting_in_ == era || (!has_finished && !office_.context.record().suspending())) return;
   if (written_at_ == place()) return end_if_audited();
   if (!office_.context.due(next_try_)) return;
   office_.changes.abort_resizes(has_finished ? "the job has finished"
                                              : "the job is being suspended");
-  waiting_ = true;
-  checkpointer_.abandon();
-  checkpointer_.request([this, era = office_.draft().era()](Step step, const std::string& error) {
-    waiting_ = false;
+  waiting_in_ = era;
+  const auto& order = office_.order();
+  const Step least = has_finished ? order.cursor().step() : order.kept().step();
+  checkpointer_.request_last(least, [this, era](Step step, const std::string& error) {
+    if (waiting_in_ == era) waiting_in_.reset();
     office_.needs_review = true;
     if (era != office_.draft().era() || !office_.is_running()) return;
     const auto& cursor = office_.order().cursor();
     if (cursor.finished() && (!error.empty() || step == cursor.step())) {
       finished(error);
     } else if (!cursor.finished() && office_.draft().suspending()) {
-      suspended(error);
+      if (!error.empty() || step >= office_.order().kept().step()) suspended(error);
     }
   });
 }

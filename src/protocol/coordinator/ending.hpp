@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <utility>
 
@@ -31,9 +32,9 @@ class Ending {
   Checkpointer& checkpointer_;
   const Saver& saver_;
   Disputes& disputes_;
-  bool waiting_ = false;
-  std::optional<Place> written_at_;  ///< While only the audits hold the end.
-  int failures_ = 0;                 ///< Of a suspension.
+  std::optional<std::uint64_t> waiting_in_;  ///< The era in which the checkpoint was asked for.
+  std::optional<Place> written_at_;          ///< While only the audits hold the end.
+  int failures_ = 0;                         ///< Of a suspension.
   Seconds failing_since_ = kNever;
   Seconds next_try_ = 0;
 };

@@ -72,7 +72,8 @@ void Recovery::begin(const std::string& why) {
 void Recovery::count_setback() {
   const auto& order = office_.context.order();
   const auto& draft = office_.draft();
-  const bool was_stepping = order.has_cursor() && order.era() == draft.era();
+  const bool was_stepping = order.has_cursor() && order.era() == draft.era() &&
+                            !order.cursor().finished() && !order.checkpoint().is_last();
   if (!was_stepping || has_ended(draft) || draft.restore().packed() || draft.has_halt()) return;
   // Nodes may have run ahead, or have heard an order of the last coordinator's that this one has
   // not.

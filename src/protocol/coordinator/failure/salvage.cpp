@@ -9,7 +9,8 @@ bool Salvage::review() {
   const auto era = office_.draft().era();
   if (std::exchange(asked_in_, era) == era) return office_.context.due(over_at_);
   over_at_ = kNever;
-  checkpointer_.request([this, era](Step /*step*/, const std::string& error) {
+  const Step save = office_.draft().restore().cursor().step();
+  checkpointer_.request_last(save, [this, era](Step /*step*/, const std::string& error) {
     if (era != asked_in_) return;
     if (!error.empty() && office_.draft().has_halt())
       office_.warn_of_unwritten("its last save", error);

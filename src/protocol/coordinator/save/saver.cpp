@@ -30,7 +30,9 @@ void Saver::repair(const wire::Cursor& cursor) {
   save.set_level(wire::SAVE_PINNED);
   *save.mutable_cursor() = cursor;
   *office_.edit_order().mutable_kept() = save;
-  if (!is_packed()) *office_.edit_order().mutable_save() = save;
+  // Otherwise the save that its checkpoint rides on is about to take the place of this.
+  if (!is_packed() || office_.order().checkpoint().is_last())
+    *office_.edit_order().mutable_save() = save;
 }
 
 /// The next save mends it, since the node builds on none of its copies any more.
@@ -341,7 +343,9 @@ void Saver::order_if_called_for(bool may_wait) {
   const auto in_force = current.cursor().layout();
 
   if (current.cursor().finished() || office_.context.record().suspending() || is_packed()) {
-    if (checkpointer_.is_wanted()) order(in_force, false);
+    const bool can_replicate = office_.are_saves_on() && failures_ < tuning::kSavesToRetire;
+    if (checkpointer_.is_wanted())
+      order(in_force, can_replicate && checkpointer_.needs_real_save());
     return;
   }
   if (is_held_back_ && !budget_.is_overdue()) {

@@ -32,6 +32,20 @@ void Checkpointer::request(Done done, bool between_iterations) {
   office_.context.again();
 }
 
+void Checkpointer::request_last(Step least, Done done) {
+  const auto& order = office_.order().checkpoint();
+  if (std::exchange(reported_last_in_, std::nullopt) == office_.draft().era() &&
+      last_published() >= least) {
+    office_.chronicle.after_writing(false, [step = last_published(), done] { done(step, ""); });
+  } else if (attempt_ && order.is_last() && order.is_carried_over() && order.step() >= least &&
+             !is_left_behind()) {
+    attempt_->waiting.push_back(std::move(done));
+  } else {
+    attempt_&& is_left_behind() ? lose() : abandon();
+    request(std::move(done));
+  }
+}
+
 bool Checkpointer::is_due() const {
   if (attempt_) return false;
   const Seconds due = office_.order().checkpoint_due();
@@ -107,6 +121,7 @@ void Checkpointer::ride_on(wire::SaveOrder& save) {
   BELLOWS_CHECK(!attempt_ && save.layout() == save.source_layout());
   auto order = writing_of(save, time_allowed());
   order.set_wants_standbys(office_.order().checkpoint_was_lost());
+  order.set_is_last(is_stopping());
   if (order.wants_standbys()) enclose_layout(office_.context, order);
   *office_.edit_order().mutable_checkpoint() = order;
   auto& waiting = attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
@@ -172,13 +187,14 @@ void Checkpointer::new_era() {
 }
 
 /// What lies beyond the save that the job has gone back to may be the very reason for that. And a
-/// packed era has a checkpoint of its own to write.
+/// packed era has that very save to write.
 bool Checkpointer::is_left_behind() const {
   const auto& restore = office_.draft().restore();
   const auto& order = office_.order().checkpoint();
   return order.is_carried_over() &&
-         (!order.has_owners() || restore.source() != wire::Restore::MEMORY || restore.packed() ||
-          restore.cursor().step() < order.step());
+         (!order.has_owners() || restore.source() != wire::Restore::MEMORY ||
+          restore.cursor().step() < order.step() ||
+          (restore.packed() && (!order.is_last() || restore.cursor().step() != order.step())));
 }
 
 void Checkpointer::lose() {
@@ -276,8 +292,7 @@ void Checkpointer::follow_parts() {
   if (kind == Headway::kUnderWay) return;
   // A job that goes on from here will not come by the earlier snapshots again.
   if (attempt_->manifest.cursor().step() > office_.first_unsafe_snapshot) return;
-  const bool is_last = office_.is_ending() || office_.draft().restore().packed();
-  if (is_last && office_.has_snapshots_to_finish) return;
+  if (is_stopping() && office_.has_snapshots_to_finish) return;
   attempt_->is_publishing = true;
   // A job that resumes from it will not emit the output up to its step again. The ledger will not
   // do for that, as a checkpoint is to outlast it.
@@ -322,6 +337,10 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   const Seconds began = attempt_->began_at;
   const Seconds now = office_.context.job_time();
   const auto waiting = std::move(attempt_->waiting);
+  const auto& written = office_.order().checkpoint();
+  reported_last_in_.reset();
+  if (written.is_last() && written.is_carried_over() && office_.is_running() && !is_left_behind())
+    reported_last_in_ = office_.draft().era();
   office_.edit_order().clear_checkpoint_was_lost();
   clear_attempt();
   const Step last_reported = reported_.value_or(office_.chronicle.inherited().checkpoint);

@@ -24,6 +24,9 @@ class Checkpointer {
 
   /// `done` hears of a checkpoint that begins after this call.
   void request(Done done, bool between_iterations = false);
+  /// For a job that has stopped. One that it stopped for before a loss will do, if it is of `least`
+  /// or later. Any other that is under way is given up.
+  void request_last(Step least, Done done);
   bool is_wanted() const;
 
   /// Only a checkpoint between two of the program's iterations can be exported. So one that is due
@@ -83,6 +86,7 @@ class Checkpointer {
     Seconds retry_at = 0;
   };
 
+  bool is_stopping() const { return office_.is_ending() || office_.draft().restore().packed(); }
   bool is_due() const;
   bool is_between_iterations() const;
   bool is_publishing() const { return attempt_ && attempt_->is_publishing; }
@@ -109,6 +113,8 @@ class Checkpointer {
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
+  /// The era in which it was, if it had been carried over for a job that has stopped.
+  std::optional<std::uint64_t> reported_last_in_;
 
   /// The older of two checkpoints goes once a third is durable. Only if that third has just found
   /// no room does it go first.

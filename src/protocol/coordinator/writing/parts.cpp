@@ -33,7 +33,9 @@ Parts::Parts(Office& office, std::string name) : office_(office), name_(std::mov
 
 const Report& Parts::report_of(NodeId node, NodeId part) const {
   for (const auto& report : office_.report_of(node).parts()) {
-    if (report.part() == part && report.checkpoint() == name_) return report;
+    if (report.part() == part && report.checkpoint() == name_ &&
+        report.rewrites() == order().rewrites())
+      return report;
   }
   return Report::default_instance();
 }

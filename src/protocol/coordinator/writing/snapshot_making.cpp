@@ -48,6 +48,17 @@ void SnapshotMaking::drop_draft() {
   office_.needs_review = true;
 }
 
+bool SnapshotMaking::can_rewrite_parts() const {
+  return order().has_manifest() && layout_of(office_.context, order()) != nullptr &&
+         std::cmp_less(order().rewrites(), tuning::kTrials);
+}
+
+void SnapshotMaking::rewrite_parts() {
+  drop_draft();
+  edit_order().set_has_manifest(false);
+  edit_order().set_rewrites(order().rewrites() + 1);
+}
+
 Headway SnapshotMaking::follow_parts() {
   if (parts_) {
     if (auto parts = parts_->review(); parts.kind != Headway::kWritten) return parts;
@@ -59,8 +70,6 @@ Headway SnapshotMaking::follow_parts() {
   task_.run("snapshot's manifest", write, [this](auto) {
     edit_order().set_has_manifest(true);
     Parts::dismiss_deputies(edit_order());
-    edit_order().clear_layout();
-    edit_order().mutable_cursor()->clear_globals();
   });
   return headway();
 }

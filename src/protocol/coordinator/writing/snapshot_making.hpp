@@ -22,6 +22,10 @@ class SnapshotMaking {
   Headway review();
   /// Has the file laid out and filled again, under a new name.
   void drop_draft();
+  /// The owners keep their cells until it is published, unless it is from an earlier era.
+  bool can_rewrite_parts() const;
+  /// For parts that the disk has spoilt. A new SnapshotMaking must then take this one's place.
+  void rewrite_parts();
 
   const wire::Writing& order() const { return writing_named(office_.order(), name_); }
 

@@ -58,7 +58,7 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
   };
   double held = 0;
   for (const auto& making : makings_) {
-    if (!making.order().has_manifest()) held += bytes_of(making.order().snapshot());
+    if (making.order().layout() != 0) held += bytes_of(making.order().snapshot());
   }
   // A coordinator that leaves, perhaps as what holds them up, hands over only within a superstep.
   const bool is_leaving = retirement_of(office_.draft(), context.self()) != nullptr ||
@@ -114,11 +114,19 @@ Snapshotter::Needs Snapshotter::review() {
   std::string failure = trouble_ = task_->error();
   Step first_unassembled = kNoStep;
   for (auto next = makings_.begin(); next != makings_.end();) {
-    auto& making = *next++;
+    const auto place = next++;
+    auto& making = *place;
     const Headway headway = making.review();
     const auto& [kind, trouble] = headway;
     const auto& order = making.order();
     const bool is_gone = headway.is_gone() || kind == Headway::kDamaged;
+    if (is_gone && !can_replay(order.step()) && making.can_rewrite_parts()) {
+      office_.chronicle.warn("a snapshot's parts are being written again: " + trouble);
+      making.rewrite_parts();
+      next = makings_.emplace(next, office_, order.name());
+      makings_.erase(place);
+      continue;
+    }
     if (is_gone && !can_replay(order.step())) {
       give_up(order.snapshot(), order.step(), trouble);
       remove(std::string(order.name()));
@@ -186,7 +194,8 @@ void Snapshotter::look_for_unfinished() {
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
   const bool believes_damage = task_->times_damaged() >= tuning::kTrials;
   const auto work = [disk = office_.context.config().job_disk, own, until, next, believes_damage,
-                     amendments = office_.context.settings().amendments()] {
+                     amendments = office_.context.settings().amendments(),
+                     owed = office_.order().owed_snapshots()] {
     const store::Snapshots snapshots(disk);
     snapshots.set_aside_superseded(amendments);
     const auto checkpoints = store::Checkpoints(disk).list();
@@ -206,10 +215,27 @@ void Snapshotter::look_for_unfinished() {
         found.back().mutable_cursor()->set_step(std::stoull(name));
       }
     }
-    return found;
+    auto vanished = owed;
+    erase_if(vanished, [&](const wire::Writing& one) {
+      return one.step() >= until || std::ranges::count(found, one.name(), &wire::Manifest::name) ||
+             disk->size(snapshots.path(one.snapshot(), one.step()));
+    });
+    return std::pair(found, vanished);
   };
-  task_->run("find snapshots", work,
-             [this, until](const auto& manifests) { take_up(manifests, until); });
+  task_->run("find snapshots", work, [this, until](const auto& left) {
+    take_up(left.first, until);
+    for (const auto& vanished : left.second) give_up_unless_made(vanished);
+    office_.edit_order().clear_owed_snapshots();
+  });
+}
+
+void Snapshotter::give_up_unless_made(const wire::Writing& owed) {
+  const auto is_the_same = [&](const wire::Writing& other) {
+    return other.step() == owed.step() && other.snapshot().series() == owed.snapshot().series();
+  };
+  if (!is_done_already(owed.snapshot(), owed.step()) &&
+      std::ranges::none_of(office_.order().snapshots(), is_the_same))
+    give_up(owed.snapshot(), owed.step(), "its parts have vanished");
 }
 
 /// An earlier program's, from a superstep that the present one computes or decides on again. This

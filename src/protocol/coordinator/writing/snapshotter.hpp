@@ -17,8 +17,9 @@ namespace bellows::protocol {
 /// None is lost in a crash: until its parts are on disk, no later save or checkpoint counts, so a
 /// rollback comes by its superstep again. If the disk is slow the job waits, once a few are under
 /// way. If it keeps failing the job is suspended. Nothing comes before a snapshot, not even a
-/// leaver's deadline. One is lost only if the disk spoils its parts after a later save has counted,
-/// and a `snapshot_lost` event then names the file.
+/// leaver's deadline. If the disk spoils its parts after a later save has counted, the owners write
+/// them again. Only if they have rolled back or left since is it lost, and a `snapshot_lost` event
+/// then names the file.
 class Snapshotter {
  public:
   /// What only a recovery can do. Each has a reason, if it is called for.
@@ -54,6 +55,7 @@ class Snapshotter {
   bool is_superseded(const wire::Manifest& manifest) const;
   void look_for_unfinished();
   void take_up(const std::vector<wire::Manifest>& manifests, Step until);
+  void give_up_unless_made(const wire::Writing& owed);
   void publish(Step step);
   void published(Step step);
   void give_up(const wire::Snapshot& snapshot, Step step, const std::string& why);

@@ -23,7 +23,15 @@ void PartWriting::begin(Result<std::vector<store::Copy>> copies) {
   auto& part = parts_.try_emplace(context_.self(), context_.world(), context_.self()).first->second;
   if (!copies.value) return set_state(part, Report::SPOILT, copies.error);
   part.copies = std::move(*copies.value);
+  if (order().has_snapshot()) taken_ = part.copies;
   start_writing(part);
+}
+
+/// The disk has spoilt the snapshot's parts.
+void PartWriting::begin_again() {
+  rewrites_ = order().rewrites();
+  for (auto part = parts_.begin(); part != parts_.end();) part = drop(part);
+  if (!taken_.empty()) begin({taken_});
 }
 
 void PartWriting::new_era(Receiver& receiver, Tasks& tasks) {
@@ -35,6 +43,7 @@ void PartWriting::new_era(Receiver& receiver, Tasks& tasks) {
 
 void PartWriting::order_changed() {
   const auto& order = this->order();
+  if (order.rewrites() > rewrites_) begin_again();
   std::set<NodeId> wanted;
   if (!order.name().empty() && !order.has_manifest()) wanted.insert(context_.self());
   std::map<NodeId, const Deputy*> to_fetch;
@@ -314,7 +323,11 @@ void PartWriting::set_state(Part& part, Report::State state, const std::string& 
 void PartWriting::report() {
   auto& reports = *context_.edit_report().mutable_parts();
   erase_if(reports, [&](const Report& other) { return other.checkpoint() == name_; });
-  for (const auto& [owner, part] : parts_) (*reports.Add() = part.report).set_checkpoint(name_);
+  for (const auto& [owner, part] : parts_) {
+    auto& added = *reports.Add() = part.report;
+    added.set_checkpoint(name_);
+    added.set_rewrites(rewrites_);
+  }
 }
 
 }  // namespace bellows::protocol

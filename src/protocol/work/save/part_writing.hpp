@@ -80,6 +80,7 @@ class PartWriting : public Supply {
   using Parts = std::map<NodeId, Part>;
 
   const wire::Writing& order() const { return writing_named(context_.order(), name_); }
+  void begin_again();
   void fetch(const wire::Writing::Deputy& deputy);
   void fetched(NodeId owner, Result<store::Copy> copy);
   bool is_to_write(NodeId part) const;
@@ -103,6 +104,8 @@ class PartWriting : public Supply {
   Tasks tasks_;
   const std::string name_;
   bool has_begun_ = false;
+  std::vector<store::Copy> taken_;  ///< This node's cells of a snapshot, until that is published.
+  std::uint32_t rewrites_ = 0;
   Parts parts_;  ///< By owner, or by share_id().
 };
 

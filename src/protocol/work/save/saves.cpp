@@ -76,7 +76,7 @@ void Saves::begin(const wire::SaveOrder& order) {
     ++duty.missing_count[*level];
     if (const auto* copy = copies_.find(order.step(), tile)) {
       count_as_held(*copy);
-    } else if (context_.record().restore().packed()) {
+    } else if (is_owner && context_.record().restore().packed()) {
       duty.error = fmt::format("its copy of tile {} was damaged, and no tile is live", tile);
     } else if (is_owner || computes_it) {
       duty.to_pin.insert(tile);
