@@ -239,9 +239,10 @@ struct LastCheckpoint : Checkpoints {
     for (int loss = 0; loss < losses && !has_ended(); ++loss) {
       run_for(9);
       if (has_ended() || !cluster().failure().empty()) break;
-      Process* victim = loses_coordinators() && loss % 2 == 0
-                            ? &cluster().process(cluster().record().coordinator())
-                            : cluster().alive().back();
+      const auto alive = cluster().alive();
+      Process* victim = !loses_coordinators() ? alive.back()
+                        : loss < 2            ? &cluster().process(cluster().record().coordinator())
+                                              : alive[alive.size() / 2];
       victim->crash();
     }
     require(has_ended(), "it has not ended, with a loss every 9 s, where a checkpoint takes 12");
