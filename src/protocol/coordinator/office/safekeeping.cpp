@@ -1,11 +1,31 @@
 #include "protocol/coordinator/office/safekeeping.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "protocol/coordinator/office/office.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+Step last_save_in(const Chronicle::Events& events) {
+  Step last = 0;
+  for (const auto& event : events) {
+    if (event.event() == "saved") last = event.step();
+    for (const Step step : event.abridgement().saves()) last = step;
+  }
+  return last;
+}
+
+void strike_out_saves(Chronicle::Events& events) {
+  erase_if(events, [](const wire::Event& event) { return event.event() == "saved"; });
+  for (auto& event : events) {
+    if (event.has_abridgement()) event.mutable_abridgement()->clear_saves();
+  }
+}
+
+}  // namespace
 
 void Safekeeping::when_safe(std::function<void()> callback) {
   Waiter waiter{office_.chronicle.mark(), std::move(callback)};
@@ -29,7 +49,10 @@ bool Safekeeping::collect() {
   if (newest.first <= covered_) return true;
   if (newest.first <= context.arrears().edition()) {
     covered_ = context.arrears().edition();
-    office_.chronicle.inherit(context.arrears().events());
+    auto events = context.arrears().events();
+    // They would follow the losses that have taken that save, and so seem to promise it anew.
+    if (!is_whole(last_save_in(events))) strike_out_saves(events);
+    office_.chronicle.inherit(events);
     return true;
   }
   if (std::exchange(asked_, newest.second) == newest.second) return false;
@@ -37,6 +60,16 @@ bool Safekeeping::collect() {
   message.mutable_arrears_wanted();
   context.send(asked_, wire::Lane::kControl, std::move(message));
   return false;
+}
+
+bool Safekeeping::is_whole(Step save) const {
+  std::set<TileId> tiles;
+  for (const auto& member : office_.draft().members()) {
+    for (const auto& listed : office_.report_of(member.info().id()).inventory().saves()) {
+      if (listed.step() == save) tiles.insert(listed.tiles().begin(), listed.tiles().end());
+    }
+  }
+  return tiles.size() == office_.context.tile_count();
 }
 
 /// An edition replaces all earlier ones. So none is issued before a recovery has collected those.

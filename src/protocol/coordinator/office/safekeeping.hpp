@@ -33,6 +33,7 @@ class Safekeeping {
     std::function<void()> callback;
   };
 
+  bool is_whole(Step save) const;
   void issue(bool with_events);
 
   Office& office_;
