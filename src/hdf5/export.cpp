@@ -26,6 +26,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Seconds kBetweenLooks = 0.02;
+
 std::uint64_t random_number() {
   std::random_device source;
   return std::uniform_int_distribution<std::uint64_t>()(source);
@@ -60,6 +62,7 @@ class Leader {
   std::optional<double> fill() {
     repeat_on_threads(options_.threads, [this] { return write_free_share(); });
     if (!wait_for_writers()) return std::nullopt;
+    check();
     return 1 - static_cast<double>(own_.size()) / folder_.plan().shares();
   }
 
@@ -78,7 +81,6 @@ class Leader {
   /// Says whether all shares are done. Their writers may be dead, or only slow, so the wait goes on
   /// for as long as it would take to write them all here, and begins anew when one comes to an end.
   bool wait_for_writers() {
-    constexpr Seconds kBetweenLooks = 0.02;
     const std::uint32_t shares = folder_.plan().shares();
     const Seconds patience =
         std::max({1.0, 2 * longest_s_, longest_s_ * shares / options_.threads});
@@ -93,6 +95,23 @@ class Leader {
       sleep_for(kBetweenLooks);
     }
     return false;
+  }
+
+  /// A check changes nothing, so those that others have begun are not waited for, but repeated.
+  void check() {
+    repeat_on_threads(options_.threads, [this] {
+      throw_if_interrupted();
+      return folder_.check_any(checkpoint_, random_number());
+    });
+    const std::set<std::uint32_t> checked = folder_.checked();
+    std::atomic<std::uint32_t> next = 0;
+    repeat_on_threads(options_.threads, [&] {
+      throw_if_interrupted();
+      const std::uint32_t share = next++;
+      if (share >= folder_.plan().shares()) return false;
+      if (!checked.contains(share)) folder_.check(checkpoint_, share);
+      return true;
+    });
   }
 
   void throw_if_interrupted() const {
@@ -123,7 +142,10 @@ std::optional<double> write_draft(store::CheckpointReader& checkpoint,
                                                   options.share_bytes);
   const bool needs_others = options.invite && folder.plan().shares() > 1;
   const std::shared_ptr<void> writers = needs_others ? options.invite(path) : nullptr;
-  return Leader(checkpoint, folder, options).fill();
+  const auto by_others = Leader(checkpoint, folder, options).fill();
+  if (by_others)
+    store::check_skeleton(*store::posix_disk(path), store::ExportFolder::kDraft, skeleton);
+  return by_others;
 }
 
 /// A writer that renames a mark just then can spoil one try.
@@ -193,8 +215,17 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
 void join_export(const std::shared_ptr<store::Disk>& job, const fs::path& path, unsigned threads) {
   const auto folder = store::ExportFolder::open(store::own_folder(path));
   const auto checkpoint = store::Checkpoints(job).open(folder.plan().checkpoint());
+  const Seconds began = steady_seconds();
   repeat_on_threads(threads,
                     [&] { return folder.write_any(*checkpoint, random_number()).has_value(); });
+  // The checks can begin only once the others have done, who may be dead.
+  const Seconds until = steady_seconds() + (steady_seconds() - began);
+  while (folder.is_being_written() && steady_seconds() < until) sleep_for(kBetweenLooks);
+  try {
+    repeat_on_threads(threads, [&] { return folder.check_any(*checkpoint, random_number()); });
+  } catch (const Error&) {
+    return;  // The export may be over. If not, its leader repeats that check, and tells.
+  }
 }
 
 }  // namespace bellows::hdf5

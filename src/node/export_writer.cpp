@@ -29,7 +29,9 @@ void ExportWriter::write_share_of(Export& one) try {
     one.folder = store::ExportFolder::open(store::own_folder(one.path));
     one.checkpoint = store::Checkpoints(job_).open(one.folder->plan().checkpoint());
   }
-  one.is_over = !one.folder->write_any(*one.checkpoint, std::random_device()());
+  const auto random = std::random_device()();
+  one.is_over = !one.folder->write_any(*one.checkpoint, random) &&
+                !one.folder->check_any(*one.checkpoint, random);
 } catch (const std::exception& error) {
   log_.info("no more shares of {}: {}", one.path, error.what());
   one.is_over = true;

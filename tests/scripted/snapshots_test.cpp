@@ -1,6 +1,7 @@
 // Snapshots that a loss interrupts. The script's own check compares each with a serial run's.
 
 #include "script.hpp"
+#include "store/disk/files.hpp"
 #include "store/history/history_reader.hpp"
 
 namespace bellows::sim {
@@ -214,6 +215,24 @@ TEST_P(Snapshots, SoIsOneWhosePartRots) {
   set_mounts({});
   run_for(10);
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("are being written again")));
+}
+
+TEST_P(Snapshots, ADraftThatIsSpoiltAfterItsSharesWereWrittenIsNotPublished) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
+  begin(3);
+  std::string draft;
+  run_until([&] {
+    if (!is_one_unfinished()) return false;
+    const std::string folder = "snapshots/" + unfinished().at(0);
+    draft = folder + '/' + cluster().job_disk().list(folder).at(0);
+    if (draft.find("draft") == std::string::npos) return false;
+    const Bytes bytes = store::read_file(cluster().job_disk(), draft).value();
+    return bytes == cluster().scenario().workload.run_serially().snapshots.begin()->second;
+  });
+  const auto size = cluster().job_disk().size(draft).value();
+  cluster().job_disk().patch(draft)->write_at(GetParam() % 2 == 0 ? 0 : size - 3, "rot");
+  run_until_event("snapshot");
+  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("does not read back")));
 }
 
 struct SnapshotsExpectedToFail : Snapshots {};

@@ -30,7 +30,9 @@ std::set<NodeId> owners_of_parts(const Context& context, const wire::Writing& wr
 
 /// What a node calls a share of an assembly in its report, in place of the owner of a part.
 inline std::uint64_t share_id(const wire::Writing& writing, int index) {
-  return ~std::uint64_t{writing.drafts_dropped()} << 32 | static_cast<std::uint32_t>(index);
+  const std::uint64_t round =
+      2ULL * writing.drafts_dropped() + (writing.assembly().is_written() ? 1 : 0);
+  return ~round << 32 | static_cast<std::uint32_t>(index);
 }
 
 wire::Manifest manifest_of(const Context& context, const wire::Writing& writing);

@@ -38,6 +38,11 @@ void write_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleto
   file->extend(skeleton.size);
   for (const auto& [offset, bytes] : skeleton.pieces) file->write_at(offset, bytes);
   file->sync();
+  check_skeleton(disk, path, skeleton);
+}
+
+void check_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleton) {
+  if (disk.size(path) != skeleton.size) throw Error("{} has not the size that it was given", path);
   read_back(disk, path, {skeleton.pieces.begin(), skeleton.pieces.end()});
 }
 
@@ -47,6 +52,7 @@ Assembler::Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selecti
       path_(std::move(path)),
       selection_(std::move(selection)),
       offsets_(std::move(offsets)),
+      only_compares_(share.is_written),
       next_(first_tile(selection_.tiling(), share.index, share.count)),
       end_(first_tile(selection_.tiling(), share.index + 1, share.count)) {
   BELLOWS_CHECK(std::ssize(offsets_) == selection_.field_count());
@@ -56,7 +62,7 @@ void Assembler::write(const Cells& cells) {
   // Another process has named the file, and must not have us write over a job's program.
   if (!path_.substr(path_.rfind('/') + 1).starts_with("draft"))
     throw Error("{} is no draft", path_);
-  if (!file_) file_ = disk_->patch(path_);
+  if (!file_ && !only_compares_) file_ = disk_->patch(path_);
   for (std::uint64_t written = 0; next_ < end_ && written < kPieceBytes;) {
     const TileId end = end_of_run();
     for (int nth = 0; nth < selection_.field_count(); ++nth) {
@@ -69,7 +75,7 @@ void Assembler::write(const Cells& cells) {
     next_ = end;
   }
   if (next_ < end_) return;
-  file_->sync();
+  if (file_) file_->sync();
   file_.reset();
   done_ = true;
 }
@@ -117,7 +123,9 @@ void Assembler::write_run(int nth, const Box& run) {
     pieces.emplace_back(offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
                         std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));
   }
-  for (const auto& [offset, bytes] : pieces) file_->write_at(offset, bytes);
+  if (file_) {
+    for (const auto& [offset, bytes] : pieces) file_->write_at(offset, bytes);
+  }
   read_back(*disk_, path_, pieces);
 }
 

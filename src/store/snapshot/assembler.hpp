@@ -14,7 +14,8 @@
 // where the arrays lie, any number of writers can fill them in, with no library and no lock.
 //
 // The file has no checksums, and nothing can take a descriptor away from a writer that has stalled.
-// So a draft is published only if every writer that was given a share of it has been heard to end.
+// So a draft is published only if every writer that was given a share of it has been heard to end,
+// and all of it has then been compared with the checksummed cells that it was made from.
 namespace bellows::store {
 
 /// Gives what a snapshot takes of its nth field from a tile.
@@ -33,6 +34,9 @@ using Format = std::function<Skeleton(const wire::Manifest&, const Cells&)>;
 /// Begins the file afresh.
 void write_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleton);
 
+/// Throws Error unless the file still has that skeleton.
+void check_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleton);
+
 /// Copies one share of the tiles into the file. Tiles that lie side by side go together, so that a
 /// write is whole rows of the grid and not a tile's short one. For one thread at a time.
 class Assembler {
@@ -40,6 +44,7 @@ class Assembler {
   struct Share {
     std::uint64_t index = 0;
     std::uint64_t count = 1;
+    bool is_written = false;  ///< Then it is only compared with the file.
   };
 
   /// Touches no disk.
@@ -59,6 +64,7 @@ class Assembler {
   std::string path_;
   grid::Selection selection_;
   std::vector<std::uint64_t> offsets_;
+  bool only_compares_;
   std::unique_ptr<Disk::Patcher> file_;
   TileId next_;
   TileId end_;

@@ -13,6 +13,8 @@ constexpr const char* kPlan = "plan";
 constexpr std::string_view kFree = ".free";
 constexpr std::string_view kTaken = ".taken";
 constexpr std::string_view kDone = ".done";
+constexpr std::string_view kChecking = ".checking";
+constexpr std::string_view kChecked = ".checked";
 
 /// Each writer lists the folder once for each share that it takes.
 constexpr std::uint64_t kMostShares = 4096;
@@ -67,13 +69,13 @@ ExportFolder ExportFolder::open(std::shared_ptr<Disk> disk) {
 
 std::optional<std::uint32_t> ExportFolder::write_any(CheckpointReader& checkpoint,
                                                      std::uint64_t random) const {
-  const std::set<std::uint32_t> listed = marked(kFree);
+  const std::set<std::uint32_t> listed = marked({kFree});
   const std::vector<std::uint32_t> free(listed.begin(), listed.end());
   for (std::size_t tried = 0; tried < free.size(); ++tried) {
     const std::uint32_t share = free[(random + tried) % free.size()];
     if (!try_mark(share, kFree, kTaken)) continue;
     try {
-      write(checkpoint, share);
+      assemble(checkpoint, {share, plan_.shares()});
     } catch (const Error&) {
       try_mark(share, kTaken, kFree);
       throw;
@@ -84,24 +86,50 @@ std::optional<std::uint32_t> ExportFolder::write_any(CheckpointReader& checkpoin
   return std::nullopt;
 }
 
-void ExportFolder::write(CheckpointReader& checkpoint, std::uint32_t share) const {
+bool ExportFolder::check_any(CheckpointReader& checkpoint, std::uint64_t random) const {
+  if (done().size() < plan_.shares()) return false;
+  const std::set<std::uint32_t> listed = marked({kDone});
+  const std::vector<std::uint32_t> unchecked(listed.begin(), listed.end());
+  for (std::size_t tried = 0; tried < unchecked.size(); ++tried) {
+    const std::uint32_t share = unchecked[(random + tried) % unchecked.size()];
+    if (!try_mark(share, kDone, kChecking)) continue;
+    check(checkpoint, share);
+    try_mark(share, kChecking, kChecked);
+    return true;
+  }
+  return false;
+}
+
+void ExportFolder::check(CheckpointReader& checkpoint, std::uint32_t share) const {
+  assemble(checkpoint, {share, plan_.shares(), true});
+}
+
+void ExportFolder::assemble(CheckpointReader& checkpoint, Assembler::Share share) const {
   const wire::Manifest& manifest = checkpoint.manifest();
   if (manifest.job_id() != plan_.job_id()) throw Error("the export is of another job");
   const Cells cells = cells_of(checkpoint, plan_.snapshot());
   Assembler assembler(disk_, kDraft, {manifest.schema(), plan_.snapshot()},
-                      {plan_.offsets().begin(), plan_.offsets().end()}, {share, plan_.shares()});
+                      {plan_.offsets().begin(), plan_.offsets().end()}, share);
   while (!assembler.is_done()) assembler.write(cells);
 }
 
 std::set<std::uint32_t> ExportFolder::done() const {
-  return marked(kDone);
+  return marked({kDone, kChecking, kChecked});
 }
 
-std::set<std::uint32_t> ExportFolder::marked(std::string_view mark) const {
+std::set<std::uint32_t> ExportFolder::checked() const {
+  return marked({kChecked});
+}
+
+bool ExportFolder::is_being_written() const {
+  return !marked({kTaken}).empty();
+}
+
+std::set<std::uint32_t> ExportFolder::marked(std::initializer_list<std::string_view> marks) const {
   std::set<std::uint32_t> shares;
   for (const std::string& name : disk_->list("")) {
-    if (!name.ends_with(mark)) continue;
-    const auto numbers = numbers_in(name.substr(0, name.size() - mark.size()));
+    if (std::ranges::none_of(marks, [&](auto mark) { return name.ends_with(mark); })) continue;
+    const auto numbers = numbers_in(name.substr(0, name.rfind('.')));
     if (numbers.size() == 1 && numbers[0] < plan_.shares()) shares.insert(numbers[0]);
   }
   return shares;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <memory>
 #include <optional>
 #include <set>
@@ -14,7 +15,8 @@ namespace bellows::store {
 
 /// An export in the making, which any number of processes on any machines can fill in. The folder
 /// has a plan, the draft of the file, and an empty file for each share of the tiles. A writer
-/// renames that from N.free to N.taken, and to N.done once the share is durable.
+/// renames that from N.free to N.taken, and to N.done once the share is durable. When all are, each
+/// goes on to N.checking and N.checked, as it is compared with the checkpoint.
 ///
 /// A share has one writer at a time. If one is never done, whoever began the export removes the
 /// folder, which stops the others, and begins again in a new one. Calls may block, throw Error if
@@ -34,14 +36,21 @@ class ExportFolder {
   /// the writers over the shares.
   std::optional<std::uint32_t> write_any(CheckpointReader& checkpoint, std::uint64_t random) const;
 
+  /// The same, for a share that is yet to be checked. There is none until all are written.
+  bool check_any(CheckpointReader& checkpoint, std::uint64_t random) const;
+  /// Throws Error if the draft differs from the checkpoint in that share.
+  void check(CheckpointReader& checkpoint, std::uint32_t share) const;
+
   std::set<std::uint32_t> done() const;
+  std::set<std::uint32_t> checked() const;
+  bool is_being_written() const;
 
  private:
   ExportFolder(std::shared_ptr<Disk> disk, wire::ExportPlan plan)
       : disk_(std::move(disk)), plan_(std::move(plan)) {}
 
-  void write(CheckpointReader& checkpoint, std::uint32_t share) const;
-  std::set<std::uint32_t> marked(std::string_view mark) const;
+  void assemble(CheckpointReader& checkpoint, Assembler::Share share) const;
+  std::set<std::uint32_t> marked(std::initializer_list<std::string_view> marks) const;
   bool try_mark(std::uint32_t share, std::string_view from, std::string_view to) const;
 
   std::shared_ptr<Disk> disk_;

@@ -88,6 +88,12 @@ Snapshots::LaidOut Snapshots::lay_out(const std::string& name, const Format& for
   return {file, skeleton.offsets};
 }
 
+void Snapshots::check_lay_out(const std::string& name, const Format& format,
+                              const std::string& draft) const {
+  const std::shared_ptr reader = parts(name).open();
+  check_skeleton(*disk_, draft, format(reader->manifest(), cells_in(reader)));
+}
+
 bool Snapshots::publish(const wire::Manifest& manifest, const std::string& draft,
                         NodeId publisher) const {
   const Step step = manifest.cursor().step();
@@ -162,9 +168,12 @@ void Snapshots::write(const wire::Manifest& manifest, const Format& format,
   try {
     const Skeleton skeleton = format(manifest, cells);
     write_skeleton(*disk_, file, skeleton);
-    Assembler assembler(disk_, file, {manifest.schema(), manifest.snapshot()}, skeleton.offsets,
-                        {});
-    while (!assembler.is_done()) assembler.write(cells);
+    for (const bool is_written : {false, true}) {
+      Assembler assembler(disk_, file, {manifest.schema(), manifest.snapshot()}, skeleton.offsets,
+                          {.is_written = is_written});
+      while (!assembler.is_done()) assembler.write(cells);
+    }
+    check_skeleton(*disk_, file, skeleton);
     // A movie that is there may be an earlier run's.
     edit_movie(*disk_, folder_of(manifest.snapshot()), 0, [&](std::string_view movie) {
       return xdmf_before(movie, manifest.cursor().step());

@@ -30,6 +30,9 @@ class Snapshots {
   LaidOut lay_out(const std::string& name, const Format& format, std::uint64_t term,
                   std::uint64_t number) const;
 
+  /// Throws Error unless all of the draft but the cells is still as it was laid out.
+  void check_lay_out(const std::string& name, const Format& format, const std::string& draft) const;
+
   /// Gives the finished draft its name, durably, and adds it to its series' movie. It can be called
   /// again after a failure, and by one who has been deposed. Says whether the file is there: if
   /// not, the draft has vanished.

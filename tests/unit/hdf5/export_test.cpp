@@ -206,6 +206,26 @@ TEST_F(Export, IsNotSpoiltByAWriterThatDiesOrWakesAfterwards) {
   EXPECT_THAT(disk_->list(""), ElementsAre("out.h5", "out.xdmf"));
 }
 
+TEST_F(Export, LeavesTheOldFileIfTheDraftIsSpoiltAfterAShareWasWritten) {
+  Numbered older({9});
+  export_checkpoint(older, path_);
+  for (const bool is_in_cells : {true, false}) {
+    Numbered checkpoint({7, 4, 3});
+    const auto invite = [&](const std::filesystem::path& path) {
+      const auto disk = store::posix_disk(path);
+      const auto folder = store::ExportFolder::open(disk);
+      EXPECT_EQ(folder.write_any(checkpoint, 0), 0);
+      disk->patch(store::ExportFolder::kDraft)
+          ->write_at(is_in_cells ? folder.plan().offsets(0) : 0, "rot");
+      return nullptr;
+    };
+    const ExportOptions options{.share_bytes = 1, .invite = invite};
+    EXPECT_THAT([&] { export_checkpoint(checkpoint, path_, options); },
+                ThrowsMessage<Error>(HasSubstr("does not read back")));
+    EXPECT_EQ(read("index").values, up_to(9));
+  }
+}
+
 TEST_F(Export, LeavesTheOldFileIfTheIndexCannotBeWritten) {
   Numbered older({9});
   export_checkpoint(older, path_);

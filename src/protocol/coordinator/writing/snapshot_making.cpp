@@ -121,8 +121,21 @@ Headway SnapshotMaking::follow_shares() {
     if (all.trouble.empty()) all = std::move(one);
   }
   if (is_given_up) drop_draft();
-  if (all.kind == Headway::kWritten) error_.clear();
+  if (all.kind != Headway::kWritten) return all;
+  if (!order().assembly().is_written()) return begin_check();
+  error_.clear();
   return all;
+}
+
+/// Each writer has read its share back, but the file has no checksums, and others wrote on.
+Headway SnapshotMaking::begin_check() {
+  auto assembly = order().assembly();
+  assembly.clear_shares();
+  assembly.set_is_written(true);
+  edit_order().clear_assembly();
+  share_out(std::move(assembly));
+  shared_at_ = kNever;
+  return headway();
 }
 
 const Report& SnapshotMaking::report_of_share(int index) const {

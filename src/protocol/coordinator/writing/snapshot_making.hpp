@@ -37,6 +37,7 @@ class SnapshotMaking {
   void share_out(wire::Assembly assembly);
   std::vector<NodeId> assemblers() const;
   Headway follow_shares();
+  Headway begin_check();
   const wire::PartReport& report_of_share(int index) const;
   Headway follow_share(int index);
   bool gives_up_on(int index);

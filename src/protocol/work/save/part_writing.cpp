@@ -208,12 +208,20 @@ void PartWriting::start_assembling(int share) {
       grid::Selection(context_.settings().schema(), order().snapshot()),
       std::vector<std::uint64_t>(assembly.offsets().begin(), assembly.offsets().end()),
       store::Assembler::Share{static_cast<std::uint64_t>(share),
-                              static_cast<std::uint64_t>(assembly.shares_size())});
+                              static_cast<std::uint64_t>(assembly.shares_size()),
+                              assembly.is_written()});
+  const auto check_the_rest = [snapshots = store::Snapshots(context_.config().job_disk),
+                               name = name_, format = context_.config().snapshot_format,
+                               file = assembly.file(),
+                               is_due = assembly.is_written() && share == 0] {
+    if (is_due) snapshots.check_lay_out(name, format, file);
+  };
   parts_.try_emplace(id, context_.world(), id).first->second.write =
-      [assembler, parts = parts_of(context_, order()),
+      [assembler, check_the_rest, parts = parts_of(context_, order()),
        cells = std::make_shared<store::Cells>()](auto) {
         if (!*cells) *cells = store::cells_in(parts.open());
         assembler->write(*cells);
+        if (assembler->is_done()) check_the_rest();
         return assembler->is_done();
       };
 }
