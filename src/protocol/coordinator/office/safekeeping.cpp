@@ -1,6 +1,7 @@
 #include "protocol/coordinator/office/safekeeping.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -49,10 +50,7 @@ bool Safekeeping::collect() {
   if (newest.first <= covered_) return true;
   if (newest.first <= context.arrears().edition()) {
     covered_ = context.arrears().edition();
-    auto events = context.arrears().events();
-    // They would follow the losses that have taken that save, and so seem to promise it anew.
-    if (!is_whole(last_save_in(events))) strike_out_saves(events);
-    office_.chronicle.inherit(events);
+    office_.chronicle.inherit(what_stands_of(context.arrears().events()));
     return true;
   }
   if (std::exchange(asked_, newest.second) == newest.second) return false;
@@ -62,14 +60,20 @@ bool Safekeeping::collect() {
   return false;
 }
 
-bool Safekeeping::is_whole(Step save) const {
-  std::set<TileId> tiles;
+/// They will be logged after the losses since. So a save that those have taken must not seem to be
+/// promised anew, and with no save left the supersteps are all run again.
+Chronicle::Events Safekeeping::what_stands_of(Chronicle::Events events) const {
+  std::map<Step, std::set<TileId>> saves;
   for (const auto& member : office_.draft().members()) {
-    for (const auto& listed : office_.report_of(member.info().id()).inventory().saves()) {
-      if (listed.step() == save) tiles.insert(listed.tiles().begin(), listed.tiles().end());
-    }
+    for (const auto& listed : office_.report_of(member.info().id()).inventory().saves())
+      saves[listed.step()].insert(listed.tiles().begin(), listed.tiles().end());
   }
-  return tiles.size() == office_.context.tile_count();
+  std::erase_if(
+      saves, [&](const auto& save) { return save.second.size() < office_.context.tile_count(); });
+  if (saves.empty())
+    erase_if(events, [](const wire::Event& event) { return event.event() != "snapshot"; });
+  if (!saves.contains(last_save_in(events))) strike_out_saves(events);
+  return events;
 }
 
 /// An edition replaces all earlier ones. So none is issued before a recovery has collected those.

@@ -33,7 +33,7 @@ class Safekeeping {
     std::function<void()> callback;
   };
 
-  bool is_whole(Step save) const;
+  Chronicle::Events what_stands_of(Chronicle::Events events) const;
   void issue(bool with_events);
 
   Office& office_;

@@ -87,8 +87,8 @@ class Saver {
 
   Office& office_;
   Checkpointer& checkpointer_;
-  bool keeping_ = false;      ///< Its events are being made safe, so that the save can be kept.
-  bool is_held_up_ = false;   ///< The save under way waits for a snapshot, or for an audit.
+  bool keeping_ = false;     ///< Its events are being made safe, so that the save can be kept.
+  bool is_held_up_ = false;  ///< The save under way waits for a snapshot, or for an audit.
   bool is_held_back_ = false;
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
   std::uint64_t vouched_for_ = 0;
