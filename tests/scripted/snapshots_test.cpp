@@ -221,13 +221,15 @@ TEST_P(Snapshots, ADraftThatIsSpoiltAfterItsSharesWereWrittenIsNotPublished) {
   adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
   begin(3);
   std::string draft;
+  Bytes laid_out;
   run_until([&] {
     if (!is_one_unfinished()) return false;
     const std::string folder = "snapshots/" + unfinished().at(0);
     draft = folder + '/' + cluster().job_disk().list(folder).at(0);
     if (draft.find("draft") == std::string::npos) return false;
     const Bytes bytes = store::read_file(cluster().job_disk(), draft).value();
-    return bytes == cluster().scenario().workload.run_serially().snapshots.begin()->second;
+    if (laid_out.empty()) laid_out = bytes;
+    return bytes != laid_out;
   });
   const auto size = cluster().job_disk().size(draft).value();
   cluster().job_disk().patch(draft)->write_at(GetParam() % 2 == 0 ? 0 : size - 3, "rot");
