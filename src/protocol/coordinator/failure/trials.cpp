@@ -139,7 +139,9 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
       --toll.well;
     if (furthest_ >= fault.step()) continue;
     for (const auto& first : record.retirements()) {
-      if (!first.has_on_trial() || !is_same_call(first.on_trial(), fault)) continue;
+      // One that was only slow to return has not failed.
+      if (!first.has_on_trial() || first.on_trial().running_s() > 0) continue;
+      if (!is_same_call(first.on_trial(), fault)) continue;
       return fmt::format("{} (on {} and on {}, so the program is at fault)", fault.what(),
                          first.name(), node.name());
     }
