@@ -104,6 +104,78 @@ TEST_P(Stalls, CostlyShadowsShareTheThreadsWithANodesOwnTiles) {
   EXPECT_THAT(events("warning"), IsEmpty());
 }
 
+TEST_P(Stalls, ALightPhaseIsNotHeldForAsLongAsAHeavyOne) {
+  begin_at({.kernel_s = 0.19, .crossing_s = 0.001, .tiles = 216, .heavy_every = 2}, 8, 0);
+  run_for(12 + 0.4 * GetParam());
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 60);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Stalls, NorWhileSeedsTakeSeveralSupersteps) {
+  begin_at({.kernel_s = 0.06, .crossing_s = 0.2, .tiles = 216, .heavy_every = 3}, 8, 0);
+  run_for(12);
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 100);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Stalls, NorWithLongKernelsOnSeveralThreads) {
+  begin_at({.kernel_s = 0.5, .crossing_s = 0.03, .threads = 4, .tiles = 216, .heavy_every = 2}, 8,
+           0);
+  run_for(12);
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 80);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Stalls, NorInAGrow) {
+  begin_at({.kernel_s = 0.4, .crossing_s = 0.3, .heavy_every = 2}, 4, 4);
+  run_for(12);
+  for (int number = 4; number < 8; ++number) start(number);
+  run_until([&] { return works(4) && works(5) && works(6) && works(7); });
+}
+
+// Each survivor has memory for 2.2 times its new share, and a disk that takes 24 s for one.
+TEST_P(Stalls, NoSuperstepWaitsForADrainsSaveToSpill) {
+  const auto more = [](Scenario& scenario) {
+    const grid::Engine& engine = scenario.workload.engine();
+    const auto share = static_cast<double>(32 * engine.packed_bytes(0));
+    scenario.memory_bytes = scenario.shelf_bytes =
+        48 * engine.live_bytes(0) + static_cast<std::uint64_t>(0.5 * share);
+    scenario.scratch_s_per_byte = 24 / share;
+    scenario.settings.set_save_every(40);
+  };
+  begin_at({.kernel_s = 0.125, .crossing_s = 0.005, .more = more}, 8, 0);
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 80);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+/// Each time that a tile is packed, checked, unpacked or shelved, kernels lose so long.
+std::function<void(Scenario&)> with_full_cores(Seconds copy_s) {
+  return [=](Scenario& scenario) {
+    scenario.are_cores_full = true;
+    scenario.copy_s = copy_s;
+    scenario.settings.set_save_every(0);
+  };
+}
+
+TEST_P(Stalls, AGrowLeavesTheKernelsTheirCore) {
+  begin_at({.kernel_s = 0.03, .crossing_s = 0.01, .tiles = 216, .more = with_full_cores(0.025)}, 1,
+           3);
+  for (int number = 1; number < 4; ++number) start(number);
+  run_until([&] { return works(1) && works(2) && works(3); });
+}
+
+TEST_P(Stalls, AShrinkLeavesTheKernelsTheirCore) {
+  begin_at({.kernel_s = 0.08, .crossing_s = 0.05, .tiles = 216, .more = with_full_cores(0.04)}, 4,
+           0);
+  reclaim(2, 4);
+  EXPECT_LT(time_until_gone(2, 4), 80);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
 TEST_P(Stalls, ABurstOfDemandsChangesTheCoordinatorOnce) {
   begin_at({}, 8, 0);
   for (int number = 0; number < 6; ++number) {
