@@ -38,7 +38,8 @@ class Sender {
   void receive(NodeId from, const wire::Grant& grant);
   void chunks_lost(NodeId receiver);
   void view_changed();
-  void advance();
+  /// Transfers that are no more urgent than `held_back` neither start nor send.
+  void advance(std::optional<wire::Purpose> held_back);
 
   std::size_t transfers() const { return transfers_.size(); }
 
