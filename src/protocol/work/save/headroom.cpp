@@ -25,7 +25,7 @@ void Headroom::advance(bool awaits_copies) {
   const bool may_delay = spent_ < threads * share * stall_budget(context_.settings());
   for (; running_ < threads; ++running_) {
     tasks_.run(
-        may_delay ? Pool::kPin : Pool::kIdle, "make room", {}, [shelf] { shelf->make_some_room(); },
+        may_delay ? Pool::kPin : Pool::kIdle, "headroom", {}, [shelf] { shelf->make_some_room(); },
         [this, may_delay](auto result) {
           --running_;
           if (may_delay) spent_ += result.took;
