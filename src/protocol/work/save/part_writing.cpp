@@ -80,7 +80,10 @@ PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
     });
   }
   const auto writer = part->second.writer;
-  if (writer && part->second.report.state() != Report::WRITTEN) {
+  // One that has failed has cleared up already, and tries in quick succession must not pile up.
+  const auto state = part->second.report.state();
+  const bool is_over = part->second.has_ended && state != Report::SPOILT;
+  if (writer && !is_over) {
     clearing_up_->run(
         Pool::kCheckpoint, "discard part", {}, [writer] { writer->discard(); }, [](auto) {});
   }
