@@ -332,6 +332,19 @@ TEST_P(Checkpoints, NobodyIsBlamedForFindingNoRoom) {
   EXPECT_THAT(events("sick"), IsEmpty());
 }
 
+TEST_P(Checkpoints, ACleanUpThatHangsDoesNotStopThem) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(4); };
+  begin(4);
+  run_until_event("checkpoint");
+  node(0).hang_tasks(protocol::Pool::kCleanUp);
+  fill_disk(10);
+  run_for(10);
+  const auto before = events("checkpoint").size();
+  run_for(90);
+  EXPECT_GT(events("checkpoint").size(), before);
+  if (machine(0).process != nullptr) node(0).hang_tasks(std::nullopt);
+}
+
 /// A newcomer is started and an old node is asked for, over and over.
 TEST_P(Checkpoints, TheyEndWhateverNodesComeAndGo) {
   constexpr Seconds kEvery = 15;

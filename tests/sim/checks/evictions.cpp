@@ -117,7 +117,7 @@ class EvictionCheck : public Watcher {
              event.version() == written.version();
     };
     if (std::ranges::any_of(written.events(), is_loss)) return;
-    if (is_last_resort(before, written)) return;
+    if (is_last_resort(before, written) || is_suspension_cut_short(before, written)) return;
     // A node that could have been evicted at once first hands over the save.
     const auto is_put_off = [&](const wire::Event& event) {
       if (event.event() != "last_copy" || event.version() != written.version()) return false;
@@ -139,6 +139,17 @@ class EvictionCheck : public Watcher {
     // The only copy of a tile for a snapshot was spoilt, so its superstep has to be run again.
     if (spoilt_copies_ > 0) return void(--spoilt_copies_);
     cluster_.fail("evictions: the job rolled back, and nobody was lost");
+  }
+
+  /// A superstep is given up, so that the save is on disk before leavers are killed with it.
+  static bool is_suspension_cut_short(const wire::Record& before, const wire::Record& written) {
+    constexpr Seconds kTimeToWrite = 60;
+    const auto is_nearly_due = [&](const wire::Member& member) {
+      return member.working() && member.has_deadline() &&
+             member.last_deadline() < written.written_at() + kTimeToWrite;
+    };
+    return before.suspending() && !before.has_halt() && written.has_halt() &&
+           std::ranges::any_of(written.members(), is_nearly_due);
   }
 
   bool can_nobody_write(const wire::Record& record) {

@@ -246,6 +246,7 @@ void Checkpointer::run_out_of_room(const std::string& error) {
   }
   abandon();
   room_ = Room::kBeingMade;
+  room_awaited_until_ = office_.context.now() + tuning::kDiskPatience;
   const auto next =
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
   const auto work = [disk = office_.context.config().job_disk, next] {
@@ -268,6 +269,8 @@ void Checkpointer::review() {
     office_.edit_order().set_checkpointed_at(office_.context.job_time());
     if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every);
   }
+  // The call that is to make room may hang, while the disk gets room in some other way.
+  if (room_ == Room::kBeingMade && office_.context.due(room_awaited_until_)) room_ = Room::kMade;
   due_since_ = is_due() ? std::min(due_since_, office_.context.now()) : kNever;
   if (is_publishing()) {
     attempt_->trouble =

@@ -120,6 +120,7 @@ class Checkpointer {
   /// no room does it go first.
   enum class Room : std::uint8_t { kAsItIs, kBeingMade, kMade };
   Room room_ = Room::kAsItIs;
+  Seconds room_awaited_until_ = 0;
   bool was_short_of_room_ = false;
 };
 
