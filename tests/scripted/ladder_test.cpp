@@ -143,6 +143,20 @@ TEST_P(Ladder, AllNodesGoOnTimeIfTheLedgerLeavesJustAfterTheyAreAskedFor) {
   start(0);
 }
 
+TEST_P(Ladder, SuspensionsThatFailOneAfterAnotherDoNotStopSaves) {
+  begin_with_supersteps(1, 3, 1, 0.15 * GetParam());
+  fill_disk(420);
+  reclaim(0, 3);
+  for (int turn = 0; turn < 2; ++turn) {
+    const Step saved = node(0).gauges().saved_step;
+    run_for(200);
+    EXPECT_GT(node(0).gauges().saved_step, saved);
+  }
+  run_for(20);
+  EXPECT_LT(time_until_gone(0, 3), 30);
+  start(0);
+}
+
 TEST_P(Ladder, AShortNoticeIsNotSpentOnMargins) {
   adjust_ = [](Scenario& scenario) {
     for (Seconds& each : scenario.kernel_s) each /= 5;

@@ -224,8 +224,11 @@ void Planning::note_spares(std::set<NodeId> newcomers, Standing made_for) {
 void Planning::planned(Aim aim, std::optional<Proposal> proposal) {
   if (aim == Aim::kDrain && !proposal) {
     pause(tuning::kPause);
+    // If the last suspension came to nothing, this one may too, and would drop the save under way.
+    if (std::exchange(has_tried_to_suspend_, true) && office_.order().save().urgent()) return;
     return office_.suspend("it does not fit on the nodes that remain");
   }
+  has_tried_to_suspend_ = false;
   if (aim == Aim::kDrain || flaw_) {
     office_.changes.abort_resizes(flaw_.value_or("a reclaim overrides it"));
     flaw_.reset();

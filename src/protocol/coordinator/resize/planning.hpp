@@ -82,6 +82,7 @@ class Planning {
   Seconds first_change_ = kNever;
   Seconds last_change_ = -kNever;
   Seconds not_before_ = 0;
+  bool has_tried_to_suspend_ = false;
   Seconds no_drain_before_ = 0;
   std::uint64_t judged_ = 0;  ///< The last such drain that was looked at.
   std::set<NodeId> spares_;   ///< Newcomers for whom there were no tiles, as things stood.

@@ -16,7 +16,8 @@ Resizer::Resizer(Office& office, Survey& survey)
 
 void Resizer::review() {
   pace_.review();
-  if (office_.is_ending()) return;
+  // A suspension that the disk refuses is given up, and the next is not to follow at once.
+  if (office_.is_ending()) return planning_.pause(tuning::kPause);
   uplinks_.review();
   review_memory();
   // From here on the view can stand for the draft.
