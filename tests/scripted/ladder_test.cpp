@@ -154,6 +154,7 @@ TEST_P(Ladder, SuspensionsThatFailOneAfterAnotherDoNotStopSaves) {
   }
   run_for(20);
   EXPECT_LT(time_until_gone(0, 3), 30);
+  scale_kernels(0.1);  // The replay is a long one.
   start(0);
 }
 

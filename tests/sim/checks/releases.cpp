@@ -208,12 +208,19 @@ class ReleaseCheck : public Watcher {
   void expect_gone_in_any_weather(NodeId id, Seconds by) {
     cluster_.timeline().at(by, [this, id] {
       const Process& process = cluster_.process(id);
-      if (!process.alive()) return;
+      if (!process.alive() || has_nothing_to_go_back_to()) return;
       const Seconds excused_until = faults_end_at_ + kTimeToRecover;
       if (excused_until > cluster_.now()) return expect_gone_in_any_weather(id, excused_until);
       cluster_.fail("releases: {} missed its deadline, with no fault to excuse it",
                     process.machine().name);
     });
+  }
+
+  /// With no saves and no boundary, a leaver's tiles are their only copy, so it may not go.
+  bool has_nothing_to_go_back_to() {
+    const wire::Settings& settings = cluster_.scenario().settings;
+    return settings.has_save_every() && settings.save_every() == 0 &&
+           std::ranges::any_of(cluster_.alive(), &Process::is_sick);
   }
 
   Cluster& cluster_;

@@ -164,8 +164,10 @@ bool Auditor::pay_debts(int tries, bool frees_tiles) {
     const auto opinions = collect();
     if (!opinions) return true;
     for (const auto& [judge, comparison] : *opinions) debts_.note_judged(comparison.owner());
-    if (opinions->size() < round_.judges.size())
+    if (opinions->size() < round_.judges.size()) {
+      debts_.look_again();  // Its owner may have replaced it since it was listed.
       next_debts_at_ = office_.context.after(tuning::kRetry);
+    }
   }
   const auto layout = office_.context.layout(office_.order().cursor().layout());
   if (!layout || !debts_.has_any_to_try(tries)) return false;
