@@ -50,6 +50,16 @@ Buffer Buffer::dirty(std::size_t size) {
   return buffer;
 }
 
+Buffer Buffer::in_turn(std::size_t size) {
+  if (std::ranges::count(spares, size, &Buffer::size) > 0) return dirty(size);
+  auto block = std::make_unique<Block>();
+  block->data = buffer_pool().take_in_turn(size);
+  block->size = size;
+  Buffer buffer;
+  buffer.block_ = block.release();
+  return buffer;
+}
+
 Buffer Buffer::zeroed(std::size_t size) {
   Buffer buffer = dirty(size);
   std::memset(buffer.data(), 0, size);

@@ -25,6 +25,8 @@ class Buffer {
   /// Holds anything. It is the last buffer of this size that the thread recycled, if there is one:
   /// that is the previous tile's old values, so it is likely still in the cache.
   static Buffer dirty(std::size_t size);
+  /// The same, for a copy that is soon dropped. It may block: see BufferPool::take_in_turn.
+  static Buffer in_turn(std::size_t size);
   static Buffer zeroed(std::size_t size);
   static Buffer copy_of(std::string_view bytes);
 

@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t kCacheLine = 64;
 constexpr std::size_t kHugePage = 2 << 20;
 constexpr std::size_t kLargestSlab = 64 << 20;
+// A few such fit in what a process sets aside for itself.
+constexpr std::size_t kLargestOutOfTurn = 8 << 20;
+constexpr int kPatiencesOfRest = 12;
 
 /// Malloc does well enough with less. AddressSanitizer sees only what malloc gives.
 #ifdef __SANITIZE_ADDRESS__
@@ -75,6 +78,28 @@ std::byte* BufferPool::take(std::size_t size) {
     return static_cast<std::byte*>(::operator new(size, std::align_val_t{kCacheLine}));
   }
   const std::lock_guard lock(mutex_);
+  return take_pooled(size);
+}
+
+std::byte* BufferPool::take_in_turn(std::size_t size) {
+  using Clock = std::chrono::steady_clock;
+  if (size <= std::max(kLargestOutOfTurn, kLeastPooled)) return take(size);
+  std::unique_lock lock(mutex_);
+  while (used_bytes_ + size > ceiling_bytes_ && !in_turn_.empty() &&
+         Clock::now() >= waits_again_at_) {
+    if (came_back_.wait_for(lock, patience_) == std::cv_status::timeout)
+      waits_again_at_ = Clock::now() + kPatiencesOfRest * patience_;
+  }
+  return *in_turn_.insert(take_pooled(size)).first;
+}
+
+void BufferPool::set_ceiling(std::uint64_t bytes, std::chrono::milliseconds patience) {
+  const std::lock_guard lock(mutex_);
+  ceiling_bytes_ = bytes;
+  patience_ = patience;
+}
+
+std::byte* BufferPool::take_pooled(std::size_t size) {
   auto& spares = bins_[size].spares;
   if (spares.empty()) return take_unbacked(size);
   std::byte* block = spares.back().block;
@@ -96,7 +121,7 @@ std::byte* BufferPool::take_unbacked(std::size_t size) {
 }
 
 std::size_t BufferPool::missing(std::size_t size, std::size_t wanted) const {
-  if (size < kLeastPooled) return 0;
+  if (size < kLeastPooled || used_bytes_ + spare_bytes_ + size > ceiling_bytes_) return 0;
   const auto bin = bins_.find(size);
   return wanted - (bin == bins_.end() ? 0 : std::min(wanted, bin->second.spares.size()));
 }
@@ -150,6 +175,10 @@ void BufferPool::give_back(std::byte* block, std::size_t size) noexcept {
   if (size < kLeastPooled) return ::operator delete(block, std::align_val_t{kCacheLine});
   const std::lock_guard lock(mutex_);
   used_bytes_ -= size;
+  if (size > kLargestOutOfTurn) {
+    in_turn_.erase(block);
+    came_back_.notify_all();
+  }
   try {
     bins_.at(size).spares.push_back({block, calls_});
     spare_bytes_ += size;

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <chrono>
+#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 namespace bellows {
@@ -25,7 +28,13 @@ class BufferPool {
 
   /// Aligned to a cache line. It touches no page, so it is quick. Throws std::bad_alloc.
   std::byte* take(std::size_t size);
-  /// Makes no system call, so a whole save may be dropped on any thread.
+  /// For a copy that is soon given back. A large one that would pass the ceiling waits until it
+  /// fits, or is the only such copy. Those may be kept, or be waiting for this one: so if none
+  /// comes back within the patience, nobody waits for a good while.
+  std::byte* take_in_turn(std::size_t size);
+  /// There is none at first, so a program of one thread never waits.
+  void set_ceiling(std::uint64_t bytes, std::chrono::milliseconds patience);
+  /// Never blocks, so a whole save may be dropped on any thread.
   void give_back(std::byte* block, std::size_t size) noexcept;
 
   /// The bytes by which the spares fall short of these.
@@ -66,6 +75,7 @@ class BufferPool {
   };
 
   std::size_t missing(std::size_t size, std::size_t wanted) const;
+  std::byte* take_pooled(std::size_t size);
   std::byte* take_unbacked(std::size_t size);
   void add_slab(Bin& bin, std::size_t size);
   template <class Wanted>
@@ -79,6 +89,11 @@ class BufferPool {
   std::uint64_t used_bytes_ = 0;
   std::uint64_t spare_bytes_ = 0;
   std::uint64_t calls_ = 0;
+  std::uint64_t ceiling_bytes_ = UINT64_MAX;
+  std::chrono::milliseconds patience_{};
+  std::set<std::byte*> in_turn_;  ///< The large blocks that were taken so.
+  std::condition_variable came_back_;
+  std::chrono::steady_clock::time_point waits_again_at_;
 };
 
 /// The one that Buffers use.

@@ -3,8 +3,10 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
+#include "base/buffer_pool.hpp"
 #include "base/clock.hpp"
 #include "node/machine.hpp"
 
@@ -24,6 +26,9 @@ constexpr Seconds kRoomyTrimEvery = 30;
 // Each arena strands some free memory. But with four, the protocol's thread shared one with tiles
 // and faces, and spent a seventh of its time searching the holes that they left.
 constexpr int kArenas = 8;
+
+// For a copy of a tile to be sent or spilled, and so make room for the next.
+constexpr std::chrono::seconds kPatienceForRoom{5};
 
 // A large node must not map each chunk and each batch of faces, however tight it is.
 void tune_malloc(bool tight, std::uint64_t memory_bytes) {
@@ -45,6 +50,7 @@ std::uint64_t memory_for_budget(std::uint64_t budget_bytes) {
 
 MemoryGovernor::MemoryGovernor(std::uint64_t memory_bytes)
     : memory_bytes_(memory_bytes), tight_(is_tight()) {
+  buffer_pool().set_ceiling(tile_budget(memory_bytes), kPatienceForRoom);
   mallopt(M_ARENA_MAX, kArenas);
   tune_malloc(tight_, memory_bytes_);
 }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/reduce/column.hpp"
 #include "grid/slip.hpp"
@@ -268,8 +269,8 @@ void Rehearsal::check_writes(std::uint32_t field, Copy& copy) const {
       fmt::format("it wrote to '{}' outside the tile's own cells, or through read()", spec.name));
 }
 
-/// What the kernel made of a field.
-Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) {
+/// What the kernel made of a field. Only its hash is kept, since tiles can be large.
+Bytes Rehearsal::result_of(std::uint32_t field, Copy& copy) {
   const FieldSpec& spec = definition_.fields[field];
   Bytes result;
   if (access_[field] > Access::kRead && spec.per_tile) {
@@ -278,13 +279,11 @@ Bytes Rehearsal::take_result(std::uint32_t field, Copy& copy) {
     result.resize(copy.shape.bytes(copy.shape.own()));
     copy.shape.gather(destination(field, copy).data(), copy.shape.own(), result.data());
   }
-  if (stage_.forbids != Stage::Forbids::kNoWrites) check_writes(field, copy);
-  copy = {};
   if (spec.clear_padding != nullptr) {
     spec.clear_padding(reinterpret_cast<std::byte*>(result.data()),
                        result.size() / spec.value_bytes());
   }
-  return result;
+  return std::to_string(hash_bytes(result));
 }
 
 Rehearsal::Outcome Rehearsal::run() {
@@ -293,7 +292,9 @@ Rehearsal::Outcome Rehearsal::run() {
   phase_.kernel(*this);
   Outcome outcome{{"its output", output_}};
   for (auto& [field, copy] : copies_) {
-    outcome[fmt::format("'{}'", definition_.fields[field].name)] = take_result(field, copy);
+    outcome[fmt::format("'{}'", definition_.fields[field].name)] = result_of(field, copy);
+    if (stage_.forbids != Stage::Forbids::kNoWrites) check_writes(field, copy);
+    copy = {};
   }
   Bytes& reductions = outcome["its reductions"];
   for (const auto& [reduction, values] : partials_) {

@@ -57,7 +57,7 @@ struct Stage {
 /// A run of a kernel on private copies of a tile, which leaves the tile as it was.
 class Rehearsal final : public KernelContext {
  public:
-  /// Everything that the kernel produced, by a name fit for a message.
+  /// Everything that the kernel produced, or its hash, by a name fit for a message.
   using Outcome = std::map<std::string, Bytes>;
 
   Rehearsal(const Definition& definition, const PhaseSpec& phase, KernelContext& real,
@@ -109,7 +109,7 @@ class Rehearsal final : public KernelContext {
   bool has_spoilt_input(std::uint32_t field, const Copy& copy) const;
   bool has_spoilt_output(std::uint32_t field, Copy& copy) const;
   void check_writes(std::uint32_t field, Copy& copy) const;
-  Bytes take_result(std::uint32_t field, Copy& copy);
+  Bytes result_of(std::uint32_t field, Copy& copy);
 
   const Definition& definition_;
   const PhaseSpec& phase_;

@@ -9,9 +9,12 @@ std::shared_ptr<const LazyBuffer> Pins::add(std::uint32_t field, const ArrayShap
                                             Buffer cells) {
   // The margins may go on being written meanwhile. They are not read.
   auto gather = [shape, source = std::move(cells)] {
-    if (!shape.has_margin()) return Buffer::copy_of(source.text());
-    Buffer packed = Buffer::dirty(shape.bytes(shape.own()));
-    shape.gather(source.data(), shape.own(), packed.chars());
+    Buffer packed = Buffer::in_turn(shape.has_margin() ? shape.bytes(shape.own()) : source.size());
+    if (shape.has_margin()) {
+      shape.gather(source.data(), shape.own(), packed.chars());
+    } else {
+      source.text().copy(packed.chars(), packed.size());
+    }
     return packed;
   };
   auto copy = std::make_shared<const LazyBuffer>(std::move(gather));

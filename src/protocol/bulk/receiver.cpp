@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {
 
@@ -141,6 +142,7 @@ bool Receiver::has_room_at(const Queued& next) const {
   const auto purpose = next.errand.pull.purpose();
   if (context_.view().member(source) == nullptr) return false;
   if (!next.errand.pull.has_step()) return true;  // A seed has been admitted already.
+  if (!has_memory_for_copy(purpose)) return false;
   const auto count = std::ranges::count_if(transfers_, [&](const auto& entry) {
     const auto& queued = entry.second.queued;
     return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
@@ -149,6 +151,16 @@ bool Receiver::has_room_at(const Queued& next) const {
   // What is on the wire cannot give way to a seed, so a save keeps less there while tiles move.
   const bool yields = purpose == wire::SAVE && !context_.record().resizes().empty();
   return std::cmp_less(count, (yields ? 1 : tuning::kFromOneSource) + more_for_speed());
+}
+
+/// Those that are less urgent do not count, since their senders may be holding them back.
+bool Receiver::has_memory_for_copy(wire::Purpose purpose) const {
+  const auto coming = std::ranges::count_if(transfers_, [&](const auto& entry) {
+    const auto& pull = entry.second.queued.errand.pull;
+    return pull.has_step() && pull.purpose() <= purpose;
+  });
+  return coming + delivering_ <
+         most_copies_coming(context_.config().info.memory_bytes(), tile_bytes_);
 }
 
 std::size_t Receiver::more_for_speed() const {

@@ -77,6 +77,7 @@ class Receiver {
   bool is_uplink_taken(const Queued& queued) const;
   bool has_room_to_free_sources() const;
   bool has_room_at(const Queued& next) const;
+  bool has_memory_for_copy(wire::Purpose purpose) const;
   std::size_t more_for_speed() const;
 
   void pull(Queued queued);

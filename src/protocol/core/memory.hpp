@@ -14,6 +14,17 @@ inline std::uint64_t memory_for(std::uint64_t live_bytes, bool are_tiles_moving 
   return live_bytes + live_bytes / (are_tiles_moving ? 2 : 4);
 }
 
+/// With a few large tiles, that share would not hold one copy on its way in and one on its way out.
+inline std::uint64_t memory_to_pass_copies(std::uint64_t live_bytes, std::uint64_t tile_bytes) {
+  return tile_bytes > tuning::kFewFacesBytes ? live_bytes + 2 * tile_bytes : 0;
+}
+
+/// How many saved copies may be on their way to a node at once.
+inline std::uint64_t most_copies_coming(std::uint64_t memory_bytes, std::uint64_t tile_bytes) {
+  if (memory_bytes == 0 || tile_bytes <= tuning::kFewFacesBytes) return UINT64_MAX;
+  return std::max<std::uint64_t>(1, memory_bytes / 8 / tile_bytes);
+}
+
 /// How many bytes of live tiles a node can own. Saved copies do not count, as they can spill.
 inline std::uint64_t capacity_of(std::uint64_t memory_bytes) {
   return memory_bytes == 0 ? UINT64_MAX : memory_bytes / 5 * 4;

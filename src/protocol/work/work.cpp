@@ -203,7 +203,8 @@ void Work::reserve_memory() {
   }
   const auto for_audits = specimens_.claim_memory(live);
   const auto needed =
-      std::max(memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits);
+      std::max({memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits,
+                memory_to_pass_copies(live, context_.engine().packed_bytes(0))});
   context_.config().shelf->reserve(needed);
   if (needed != std::exchange(reserved_bytes_, needed) && context_.is_stepping()) make_room();
 }

@@ -51,8 +51,12 @@ Draft::Draft(Disk& disk, std::string path, std::string_view tag)
 }
 
 void Draft::read_back(std::uint64_t offset, std::string_view bytes) const {
-  if (disk_->read(draft_, offset, bytes.size()) != bytes)
-    throw Error("{} does not read back as it was written", path_);
+  constexpr std::size_t kBlockBytes = 2 << 20;  // The node may have no memory for a second copy.
+  for (std::size_t at = 0; at < bytes.size(); at += kBlockBytes) {
+    const std::string_view block = bytes.substr(at, kBlockBytes);
+    if (disk_->read(draft_, offset + at, block.size()) != block)
+      throw Error("{} does not read back as it was written", path_);
+  }
 }
 
 void Draft::commit() {

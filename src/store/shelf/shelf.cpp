@@ -43,21 +43,15 @@ class Shelf::Store {
     }
     const File file = spilled_.at(key);
     lock.unlock();
-    const auto read = std::make_shared<Buffer>();
+    Buffer bytes = Buffer::in_turn(file.size);
     try {
-      use_disk([read, file, disk = scratch_] {
-        if (!disk->size(file.path)) throw Damage("the scratch file {} is gone", file.path);
-        *read = Buffer::copy_of(disk->read(file.path, 0, file.size));
-      });
+      use_disk([bytes, file, disk = scratch_] { read(*disk, file.path, bytes); });
     } catch (const Damage&) {
       throw;
     } catch (const Error& error) {
       throw Unreadable("{}", error.what());
     }
-    Buffer bytes = *read;
-    if (bytes.size() != file.size || hash_bytes(bytes.text()) != hash) {
-      throw Damage("the scratch file {} is truncated or damaged", file.path);
-    }
+    if (hash_bytes(bytes.text()) != hash) throw spoilt(file.path);
     return bytes;
   }
 
@@ -176,6 +170,20 @@ class Shelf::Store {
     std::string path;
     std::uint64_t size = 0;
   };
+
+  static Damage spoilt(const std::string& path) {
+    return Damage("the scratch file {} is truncated or damaged", path);
+  }
+
+  /// In blocks, so that it is never in memory twice.
+  static void read(Disk& disk, const std::string& path, const Buffer& bytes) {
+    constexpr std::uint64_t kBlockBytes = 2 << 20;
+    if (!disk.size(path)) throw Damage("the scratch file {} is gone", path);
+    for (std::uint64_t at = 0; at < bytes.size(); at += kBlockBytes) {
+      const std::uint64_t size = std::min(kBlockBytes, bytes.size() - at);
+      if (disk.read(path, at, size).copy(bytes.chars() + at, size) != size) throw spoilt(path);
+    }
+  }
 
   void use_disk(std::function<void()> call) const {
     ++disk_calls_;

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <chrono>
 #include <cstring>
+#include <future>
 #include <set>
 
 #include "base/buffer.hpp"
@@ -22,6 +24,24 @@ class Pool : public ::testing::Test {
 
   BufferPool pool_;
 };
+
+constexpr std::size_t kLarge = 9 << 20;
+
+TEST_F(Pool, ALargeCopyThatWouldPassTheCeilingWaitsForAnotherToComeBack) {
+  pool_.set_ceiling(kLarge / 2, std::chrono::minutes(10));
+  std::byte* first = pool_.take_in_turn(kLarge);
+  auto second = std::async(std::launch::async, [&] { return pool_.take_in_turn(kLarge); });
+  EXPECT_EQ(second.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  pool_.give_back(first, kLarge);
+  EXPECT_EQ(second.get(), first);
+  EXPECT_EQ(pool_.add_spare({{kLarge, 1}}), 0U);
+}
+
+TEST_F(Pool, CopiesThatAreKeptHoldNobodyUpForGood) {
+  pool_.set_ceiling(kLarge, std::chrono::milliseconds(10));
+  for (int copy = 0; copy < 3; ++copy) pool_.take_in_turn(kLarge);
+  EXPECT_EQ(pool_.used_bytes(), 3 * kLarge);
+}
 
 TEST_F(Pool, ReusesASpareUntilItHasLainIdle) {
   std::byte* block = pool_.take(kBlock);
