@@ -25,7 +25,9 @@ std::filesystem::path own_file(const std::filesystem::path& path, const std::str
 
 std::string encode_options(const Options& options) {
   try {
-    return nlohmann::json(options).dump();
+    nlohmann::json json = options;
+    json["may_resume"] = options.resumes_term > 0;  // For a job's copy of an older program.
+    return json.dump();
   } catch (const nlohmann::json::exception&) {
     throw Error("a node's names and paths must be valid UTF-8");
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
@@ -41,6 +42,20 @@ wire::Settings parse_strictly(const std::string& text) try {
   return settings;
 } catch (const Error& error) {
   throw Error("the job's {} is not valid: {}", kSettingsFile, error.what());
+}
+
+/// A resume writes the file again, for a copy of the program that may be older than this code, and
+/// refuses a key that it does not know. The probe has only what that program gave.
+std::string without_empty_lists_in_probe(const std::string& text) {
+  using Json = nlohmann::ordered_json;
+  Json settings = Json::parse(text);
+  const Json::json_pointer probe("/computation/probe");
+  if (!settings.contains(probe)) return text;
+  const Json printed = settings[probe];
+  for (const auto& [key, value] : printed.items()) {
+    if (value.empty()) settings[probe].erase(key);
+  }
+  return settings.dump(1) + '\n';
 }
 
 }  // namespace
@@ -87,6 +102,7 @@ void write_settings(Disk& job, const wire::Settings& settings) {
   require(json::MessageToJsonString(settings, &text, options).ok() &&
               std::ranges::equal(parse_settings(text).command(), settings.command()),
           "the program's path and arguments must be valid UTF-8");
+  text = without_empty_lists_in_probe(text);
   // A writer that was taken for dead must not meet its successor's draft.
   write_verified(job, kSettingsFile, std::to_string(hash_bytes(text)), text);
 }

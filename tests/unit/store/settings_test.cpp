@@ -37,6 +37,15 @@ TEST(Settings, SurviveAPowerCutAndTellZeroFromUnset) {
   EXPECT_THAT(disk.contents("settings.json"), HasSubstr("\n \"failure_timeout_s\": 10,\n"));
 }
 
+TEST(Settings, AProbeGainsNoKeyThatTheJobsOwnProgramMayNotKnow) {
+  FakeDisk disk;
+  auto settings = example();
+  settings.mutable_computation()->mutable_probe()->set_machine(1);
+  write_settings(disk, settings);
+  EXPECT_THAT(disk.contents("settings.json"), ::testing::Not(HasSubstr("reduced")));
+  EXPECT_EQ(read_settings(disk).value().DebugString(), settings.DebugString());
+}
+
 TEST(Settings, NonsenseIsRefusedAndNothingIsWritten) {
   const std::function<void(wire::Settings&)> mistakes[] = {
       [](auto& s) { s.set_nodes(0); },
