@@ -130,7 +130,11 @@ std::optional<Entry> Etcd::read() {
 }
 
 std::optional<Entry> Etcd::swap(const std::string& expected_stamp, const Entry& next) {
-  if (!tenancy_) return unless_replaced(write(stamp_is(prefix_ + "stamp", expected_stamp), next));
+  if (!tenancy_) {
+    auto stored = write(stamp_is(prefix_ + "stamp", expected_stamp), next);
+    if (gateway_->is_full()) gateway_->make_room();  // For the caller's next try.
+    return unless_replaced(std::move(stored));
+  }
   if (!tenancy_->hold_lease()) {
     error_ = gateway_->error();
     return std::nullopt;

@@ -22,6 +22,7 @@ constexpr long kProbeMilliseconds = 500;
 constexpr int kPollMilliseconds = 50;
 constexpr Seconds kNoNewAttemptAfter = 2 * kPatience + 1;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{32} << 20;
+constexpr const char* kAlarms = "/v3/maintenance/alarm";
 
 std::size_t collect(char* data, std::size_t, std::size_t size, void* target) {
   std::string& answer = *static_cast<std::string*>(target);
@@ -125,15 +126,34 @@ std::optional<nlohmann::json> Gateway::call(const std::string& path,
   if (endpoints_.empty()) endpoints_ = access_.endpoints();
   if (endpoints_.empty()) error_ = "the job has no ledger; start one with `bellows ledger`";
 
+  is_full_ = false;
   const std::string body = request.dump();
   const Seconds give_up = steady_seconds() + kNoNewAttemptAfter - (is_hurried_ ? kPatience : 0);
   for (std::size_t tried = 0; tried < endpoints_.size(); ++tried) {
     if (auto answer = post(endpoints_[current_ % endpoints_.size()], path, body)) return answer;
+    is_full_ = is_full_ || error_.ends_with("database space exceeded");
     ++current_;
     if (steady_seconds() > give_up) break;
   }
   endpoints_.clear();
   return std::nullopt;
+}
+
+void Gateway::make_room() try {
+  const auto now = call("/v3/kv/range", {{"key", to_base64("/")}});
+  if (!now) return;
+  call("/v3/kv/compaction", {{"revision", now->at("header").at("revision")}, {"physical", true}});
+  // The quota is for each member's file, which only this makes smaller.
+  for (const std::string& member : access_.endpoints())
+    post(member, "/v3/maintenance/defragment", "{}");
+  const auto raised = call(kAlarms, {{"action", "GET"}});
+  if (!raised) return;
+  for (nlohmann::json alarm : raised->value("alarms", nlohmann::json::array())) {
+    alarm["action"] = "DEACTIVATE";
+    if (alarm.at("alarm") == "NOSPACE") call(kAlarms, alarm);
+  }
+} catch (const nlohmann::json::exception&) {
+  return;
 }
 
 std::string Gateway::endpoint() const {
@@ -162,8 +182,8 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
   nlohmann::json answer = nlohmann::json::parse(text, nullptr, false);
   if (answer.contains("result")) answer = nlohmann::json(answer["result"]);  // From a stream.
   raft_term_ = raft_term(answer);
-  // Every answer of etcd's has a header. Without one, silence about a key must not be believed.
-  if (status == 200 && answer.contains("header")) return answer;
+  // Every answer about keys has a header. Without one, silence about a key must not be believed.
+  if (status == 200 && (answer.contains("header") || path == kAlarms)) return answer;
   const bool explained = answer.contains("error") && answer["error"].is_string();
   error_ = fmt::format("etcd at {}: {}", endpoint,
                        explained ? answer["error"].get<std::string>()

@@ -43,6 +43,13 @@ class Gateway {
   /// From now on a call waits for no more than two members. The next call tries the others first.
   void hurry() { is_hurried_ = true; }
 
+  /// Whether the last call was refused because etcd has outgrown its quota.
+  bool is_full() const { return is_full_; }
+
+  /// Drops all old revisions, and lifts the alarm that etcd would keep for ever, also over a
+  /// restart. Only for an etcd of one's own. If it falls short, the next write raises that again.
+  void make_room();
+
   /// Of the member that answered the last call.
   std::string endpoint() const;
 
@@ -67,6 +74,7 @@ class Gateway {
   std::vector<std::string> endpoints_;
   std::size_t current_ = 0;
   bool is_hurried_ = false;
+  bool is_full_ = false;
   std::string error_;
 };
 

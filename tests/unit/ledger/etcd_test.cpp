@@ -88,6 +88,16 @@ TEST_F(EtcdTest, SwapsOnlyFromTheExpectedStamp) {
   EXPECT_THROW(prepare_member({job_.path(), "a"}), Error);
 }
 
+TEST_F(EtcdTest, APrivateLedgerThatOutgrewItsQuotaTakesWritesAgain) {
+  const RunningMember member({job_.path(), "a"}, {"--quota-backend-bytes=4000000"});
+  std::string stamp;
+  for (int version = 1; version <= 12; ++version) {
+    const Entry next{std::to_string(version), Bytes(1'000'000, 'x')};
+    stamp = swap(etcd_, stamp, next).stamp;
+    ASSERT_EQ(stamp, next.stamp);
+  }
+}
+
 TEST_F(EtcdTest, AValueTooLongForOneRequestIsSwappedWholeAndLeavesNothingBehind) {
   const auto member = start("a");
   const auto counting = [](int from, std::size_t size) {

@@ -15,7 +15,9 @@ namespace bellows::ledger {
 /// A real etcd, which is killed when this goes.
 class RunningMember {
  public:
-  explicit RunningMember(const MemberOptions& options) : launch_(prepare_member(options)) {
+  explicit RunningMember(const MemberOptions& options, const std::vector<std::string>& flags = {})
+      : launch_(prepare_member(options)) {
+    launch_.command.insert(launch_.command.end(), flags.begin(), flags.end());
     const std::vector<char*> command = c_strings(launch_.command);
     const std::vector<char*> environment{nullptr};
     pid_ = fork();
