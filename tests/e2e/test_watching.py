@@ -3,10 +3,12 @@
 import contextlib
 import fcntl
 import os
+import signal
 import subprocess
+import time
 
 import pytest
-from harness import GAUNTLET, FlakyDisk, program, wait_until
+from harness import GAUNTLET, FlakyDisk, is_alive, program, wait_until
 
 
 @contextlib.contextmanager
@@ -71,3 +73,28 @@ def test_a_command_whose_result_cannot_be_printed_fails(running):
             command = program("bellows", verb, job.path, *options)
             result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
         assert result.returncode == 1 and len(result.stderr.splitlines()) == 1, verb
+
+
+def test_run_does_not_miss_an_end_that_comes_during_a_slow_look(job):
+    disk = FlakyDisk(job.folder)
+    run = job.spawn("run", "--", *program("recipe", 10**9), nodes=1, threads=1, env=disk.env)
+    wait_until(lambda: run.stdout, "the job to be created")
+    job.events.wait("step")
+    node = job.pid_of("n1")
+    disk.spoil("open", "hang", "/events/")
+    disk.wait_until_met()
+    job.command("suspend")
+    wait_until(lambda: not is_alive(node), "the node to exit")
+    time.sleep(3)  # For so long `run` waits for a node to be added.
+    disk.mend()
+    assert run.wait() == 0, run.stderr
+
+
+def test_a_job_that_finished_as_all_its_processes_died_is_said_to_be_at_its_last_step(job):
+    job.create(1, program("recipe", 10))
+    ledger = job.ledger()
+    ledger.signal(signal.SIGSTOP)  # Its etcd serves on, and is not cleared away.
+    assert job.node("a").wait() == 0
+    ledger.kill()
+    next(job.path.glob("final-status/*")).unlink()
+    assert "finished at step 10 " in job.command("run", nodes=1, threads=1)

@@ -151,10 +151,11 @@ void Supervisor::replace(const Crew::Exit& exit, const node::Options& node) {
 void Supervisor::give_up_if_deserted() {
   if (last_ || !crew_.empty() || (is_blind_ && has_other_nodes_)) alive_at_ = steady_seconds();
   const Seconds patience = has_other_nodes_ ? coordinator_.recovery_patience() : kDesertedPatience;
-  if (steady_seconds() > alive_at_ + patience) {
-    throw Error("no node is left{}; resume from the last checkpoint with {}", last_complaint_,
-                job_.resume_command());
-  }
+  if (steady_seconds() <= alive_at_ + patience) return;
+  watch();  // The last look may have been so slow that the job has ended since it began.
+  if (last_ || steady_seconds() <= alive_at_ + patience) return;
+  throw Error("no node is left{}; resume from the last checkpoint with {}", last_complaint_,
+              job_.resume_command());
 }
 
 // `suspend` returns a moment before the `run` that it ends has exited.

@@ -66,6 +66,15 @@ bool has_lost_a_holder(const Office& office) {
          (kept.level() < wire::SAVE_WHOLE && has_lost_one(kept.source_layout()));
 }
 
+/// For a coordinator that only winds up a job which has finished. The history may lack its end.
+Step final_step(const wire::Record& record, const wire::Order& order) {
+  Step step = order.checkpoint_step();
+  for (const auto& event : record.events()) {
+    if (event.event() == "finished") step = event.step();
+  }
+  return step;
+}
+
 void describe_holders(const Office& office, const View& view, wire::JobStatus& status) {
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     auto& holders = *status.add_holders();
@@ -93,6 +102,8 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_now(office.context.job_time());
   status.set_step(order.has_cursor() ? order.cursor().step() : order.saved_step());
   if (record.state() == wire::SUSPENDED) status.set_step(order.checkpoint_step());
+  if (record.state() == wire::FINISHED && !order.has_cursor())
+    status.set_step(final_step(record, order));
   const bool gives_up_save = !order.has_cursor() && record.has_restore() &&
                              record.restore().source() != wire::Restore::MEMORY;
   status.set_saved_step(gives_up_save || !office.counts_as_saved() ? 0 : order.saved_step());
