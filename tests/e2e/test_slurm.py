@@ -485,6 +485,23 @@ def test_a_batch_script_runs_no_program_that_a_colleague_left_in_the_jobs_place(
         wait_until(lambda: "finished" in story_of(job), "the script's own log")
 
 
+def test_a_colleagues_link_in_place_of_the_lease_moves_no_file(slurm, tmp_path):
+    project, thesis = tmp_path / "project", tmp_path / "thesis"
+    for folder in project, project / "theirs", project / "theirs/slurm", thesis:
+        folder.mkdir()
+    project.chmod(0o2770)
+    (project / "theirs/slurm/leader").symlink_to(thesis)
+    (thesis / "nobody").touch()  # One of any other name was taken too, some seconds later.
+    with Job(tmp_path / "output", project / "job") as job:
+        submit(job, extras=0)
+        job.wait_steady(2)
+        job.path.rename(project / "aside")
+        (project / "theirs").rename(job.path)
+        with contextlib.suppress(AssertionError, TimeoutError):
+            wait_until(lambda: not (thesis / "nobody").exists(), "several looks at the lease", 3)
+        assert os.listdir(thesis) == ["nobody"]
+
+
 @pytest.mark.parametrize("leader", ["stays", "is lost"])
 def test_a_core_on_which_no_node_can_start_is_given_back(job, slurm, tmp_path, monkeypatch, leader):
     monkeypatch.setenv("LD_PRELOAD", program("libwrong_clock.so")[0])

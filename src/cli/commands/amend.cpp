@@ -132,7 +132,7 @@ bool may_be_amended(const Job& job) try {
 /// The nodes of format 0 leave no sign in JOB, so only the user can tell that they are dead.
 void refuse_if_nodes_may_hide(const Job& job) {
   if (job.settings.format() > 0 || job.final_status() || job.last_term() == 0) return;
-  if (std::filesystem::exists(job.path / node::kRunnersFolder)) return;
+  if (std::filesystem::exists(job.folder.way() / node::kRunnersFolder)) return;
   throw Error(
       "{0} was started by an older Bellows, and may still be running; suspend it with that one, or "
       "if none of its nodes is alive, say so with `mkdir {0}/{1}`",

@@ -59,10 +59,14 @@ pid_t start(const Launch& launch, const Capture& complaints, const Capture& answ
   posix_spawn_file_actions_adddup2(&actions, answer.descriptor(), node::kDescriptionDescriptor);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  if (launch.hides_file) {
+    posix_spawn_file_actions_addopen(&actions, kScriptFolder, launch.file.parent_path().c_str(),
+                                     O_PATH | O_DIRECTORY, 0);
+  }
   if (!launch.directory.empty())
     posix_spawn_file_actions_addchdir_np(&actions, launch.directory.c_str());
   pid_t child = 0;
-  const int error = posix_spawn(&child, program.c_str(), &actions, nullptr,
+  const int error = posix_spawn(&child, launch.way_to_program().c_str(), &actions, nullptr,
                                 as_argv(launch.command).data(), as_argv(launch.environment).data());
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw Error("cannot run {}: {}", program, std::strerror(error));

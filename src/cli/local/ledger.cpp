@@ -35,19 +35,20 @@ bool has_room(const Job& job) try {
   return false;
 }
 
+/// Within JOB.
 fs::path log_of(const ledger::MemberOptions& member) {
-  return member.job / kLogFolder / fmt::format("ledger-{}.log", member.name);
+  return fs::path(kLogFolder) / fmt::format("ledger-{}.log", member.name);
 }
 
 /// After a panic, the log ends in a backtrace.
-std::string why_it_stopped(const Child& etcd, const fs::path& log) {
+std::string why_it_stopped(const Child& etcd, const Job& job, const fs::path& log) {
   std::string why = etcd.last_words();
   if (!why.starts_with('\t')) return why;
-  std::ifstream lines(log);
+  std::ifstream lines(job.folder.way() / log);
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with("panic: ") || line.starts_with("fatal error: ")) why = line;
   }
-  return fmt::format("{}; see {}, and check `ulimit -v`", why, log.string());
+  return fmt::format("{}; see {}, and check `ulimit -v`", why, (job.path / log).string());
 }
 
 // Another process can take a port between our choosing it and etcd's listening on it.
@@ -67,7 +68,7 @@ LocalLedger::LocalLedger(const Job& job, ledger::MemberOptions options, std::str
   constexpr int kAttempts = 4;
   for (int attempt = 1; !start_and_wait(); ++attempt) {
     if (attempt == kAttempts)
-      throw Error("etcd did not start: {}", why_it_stopped(*process_, log_of(options_)));
+      throw Error("etcd did not start: {}", why_it_stopped(*process_, job_, log_of(options_)));
     retreat();
   }
 }
@@ -103,7 +104,7 @@ bool LocalLedger::start_and_wait() {
 
 std::optional<std::string> LocalLedger::revive() {
   if (is_running() || steady_seconds() < started_at_ + kRestartGap) return std::nullopt;
-  const std::string why = why_it_stopped(*process_, log_of(options_));
+  const std::string why = why_it_stopped(*process_, job_, log_of(options_));
   started_at_ = steady_seconds();
   try {
     retreat();
@@ -143,7 +144,7 @@ void LocalLedger::start() {
   if (!scratch_ && !has_room(job_)) move_to_scratch();
   const ledger::MemberLaunch member = ledger::prepare_member(options_);
   endpoint_ = member.endpoint;
-  const fs::path log = log_of(options_);
+  const fs::path log = job_.folder.way() / log_of(options_);
   if (!options_.listens_on_files) {
     process_.emplace(Launch{member.command}, log);
     usher_.emplace(process_->pid());

@@ -60,6 +60,11 @@ fs::path binary_in(const wire::Settings& settings) {
          fs::path(settings.command(0)).filename();
 }
 
+bool is_script(const fs::path& program) {
+  std::ifstream file(program, std::ios::binary);
+  return file.get() == '#' && file.get() == '!';
+}
+
 /// The loader has no way to quote these, and a part of the path may name a stranger's folder.
 void check_fit_for_loader(const fs::path& libraries) {
   const std::size_t at = libraries.native().find_first_of(":;$");
@@ -232,6 +237,9 @@ Launch program_launch(const fs::path& job, const wire::Settings& settings, const
   }
   check_fit_for_loader(folder / "lib");
   launch.file = job / binary_in(settings);
+  // A colleague who knew the folder's name could lay libraries and inputs there, in a JOB of
+  // theirs.
+  launch.hides_file = store::can_be_swapped(job) && is_script(launch.file);
   if (fs::exists(folder / "lib")) {
     const std::string others = variable(kLibraryPath);
     launch.set(kLibraryPath, (folder / "lib").string() + (others.empty() ? "" : ":" + others));

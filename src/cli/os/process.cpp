@@ -39,7 +39,11 @@ std::function<void()> die_with(pid_t parent) {
 }
 
 [[noreturn]] void execute(const Launch& launch) {
-  execve(launch.program().c_str(), as_argv(launch.command).data(),
+  if (launch.hides_file) {
+    const int folder = open(launch.file.parent_path().c_str(), O_PATH | O_DIRECTORY);
+    if (folder != kScriptFolder && dup2(folder, kScriptFolder) >= 0) close(folder);
+  }
+  execve(launch.way_to_program().c_str(), as_argv(launch.command).data(),
          as_argv(launch.environment).data());
   throw Error("cannot run {}: {}; every node needs it at that path", launch.program(),
               std::strerror(errno));
@@ -96,6 +100,11 @@ std::vector<char*> as_argv(const std::vector<std::string>& words) {
 void Launch::set(const std::string& name, const std::string& value) {
   std::erase_if(environment, [&](const auto& entry) { return entry.starts_with(name + "="); });
   environment.push_back(name + "=" + value);
+}
+
+std::string Launch::way_to_program() const {
+  if (!hides_file) return program();
+  return fmt::format("/proc/self/fd/{}/{}", kScriptFolder, file.filename().string());
 }
 
 std::vector<std::string> environment_with(const std::string& name, const std::string& value) {

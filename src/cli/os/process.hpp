@@ -10,6 +10,9 @@
 
 namespace bellows::cli {
 
+/// A descriptor, above those that scripts use by number.
+inline constexpr int kScriptFolder = 47;
+
 struct Launch {
   std::vector<std::string> command;      ///< The first word is an absolute path.
   std::vector<std::string> environment;  ///< NAME=VALUE.
@@ -17,9 +20,13 @@ struct Launch {
   std::vector<int> blocked_signals;      ///< They wait until the program is ready for them.
   std::filesystem::path file;            ///< What to run, if not the command's first word.
   bool is_wrapped = false;  ///< The command starts a node as its child: see node/relay.hpp.
+  /// `ps` shows everyone the path that a script was started by, and this one's must stay secret.
+  /// So its folder is to be open as kScriptFolder, and the script is started through that.
+  bool hides_file = false;
 
   void set(const std::string& name, const std::string& value);
   std::string program() const { return file.empty() ? command.front() : file.string(); }
+  std::string way_to_program() const;
 };
 
 /// For exec. It points into `words`.

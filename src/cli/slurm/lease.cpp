@@ -37,7 +37,7 @@ void Lease::offer(const Job& job) {
 }
 
 Lease::Lease(const Job& job, std::string holder, int patience)
-    : folder_(job.path / kFolder), holder_(std::move(holder)), patience_(patience) {}
+    : folder_(job.folder.way() / kFolder), holder_(std::move(holder)), patience_(patience) {}
 
 bool Lease::hold() {
   if (is_held_ || !try_to_take()) return is_held_;

@@ -19,7 +19,7 @@ constexpr std::chrono::hours kQuarantine{24};
 
 void move_mark(const Job& job, const char* from, const char* to) {
   std::error_code error;
-  fs::rename(job.path / from, job.path / to, error);
+  fs::rename(job.folder.way() / from, job.folder.way() / to, error);
   if (error && error != std::errc::no_such_file_or_directory)
     throw Error("cannot rename {}: {}", (job.path / from).string(), error.message());
 }
@@ -74,7 +74,7 @@ std::vector<std::string> sick_machines(const Job& job) {
   std::vector<std::string> machines = job.disk->list(kSickFolder);
   std::erase_if(machines, [&](const std::string& machine) {
     std::error_code gone;
-    const auto marked = fs::last_write_time(job.path / kSickFolder / machine, gone);
+    const auto marked = fs::last_write_time(job.folder.way() / kSickFolder / machine, gone);
     return marked < fs::file_time_type::clock::now() - kQuarantine;
   });
   return machines;
