@@ -7,6 +7,6 @@ A later failure made it exit with 1 as if the output were untouched. `report` le
 
 **Fix.** `export` passes over only a checkpoint that is damaged or gone, reads JOB before it replaces anything, and says so if it fails after that. `report` replaces its file whole. `create` keeps the folder only once it has opened the job.
 
-**Test.** `test_a_read_that_fails_does_not_export_an_older_checkpoint`, `test_a_report_that_cannot_be_written_leaves_the_older_one` and `test_an_amendment_that_is_told_again_is_in_the_history_once`, in `tests/e2e/test_one_writer.py`.
+**Test.** `test_a_read_that_fails_does_not_export_an_older_checkpoint`, `test_a_report_that_cannot_be_written_leaves_the_older_one`, `test_a_create_that_fails_at_its_last_step_leaves_no_job` and `test_an_amendment_that_is_told_again_is_in_the_history_once`, in `tests/e2e/test_one_writer.py`.
 
 **Cost.** To export past a checkpoint on a bad sector, move its folder aside.

@@ -213,8 +213,7 @@ def test_export_names_a_damaged_checkpoint_and_uses_the_older(running):
     damaged[len(damaged) // 2] ^= 1
     part.write_bytes(damaged)
 
-    result = job.attempt("export", job.folder / "out.h5")
-    assert result.returncode == 0 and part.name in result.stderr
+    assert part.name in job.refused("export", job.folder / "out.h5")
     with h5py.File(job.folder / "out.h5") as exported:
         assert exported.attrs["step"] == older
 

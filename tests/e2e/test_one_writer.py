@@ -224,6 +224,39 @@ def test_a_read_that_fails_does_not_export_an_older_checkpoint(job, file):
     assert out.read_text() == "precious"
 
 
+@pytest.mark.parametrize("which, step, code", [(max, 10, 1), (min, 20, 0)])
+def test_export_fails_only_for_damage_that_it_had_to_pass_over(job, which, step, code):
+    finished(job, program("recipe", 10))
+    job.command("amend", "--", *program("recipe", 20))
+    go_on(job, 1)
+    manifest = which(job.path.glob("checkpoints/*/manifest"))
+    manifest.write_text("rotten")
+    export = job.attempt("export", job.folder / "out.h5")
+    assert export.returncode == code and f"wrote step {step} " in export.stdout
+    (complaint,) = export.stderr.splitlines()
+    assert f"{manifest.parent.name}/manifest" in complaint
+
+
+def test_a_report_that_lacks_a_layout_is_written_and_fails(job):
+    finished(job, program("recipe", 10))
+    layout, out = min(job.path.glob("layouts/*")), job.folder / "out.html"
+    layout.write_text("rotten")
+    assert f"layouts/{layout.name}" in job.refused("report", out)
+    assert "<html" in out.read_text()
+
+
+def test_a_create_that_fails_at_its_last_step_leaves_no_job(job):
+    disk = FlakyDisk(job.folder)
+    disk.spoil("open", "hang", "/settings.json")  # Its draft.
+    create = job.spawn("create", "--", *program("recipe", 5), nodes=1, env=disk.env)
+    disk.wait_until_met()
+    job.path.chmod(0o770)  # Only the opening of the whole job finds fault with that.
+    disk.mend()
+    assert create.wait() == 1 and "others can write" in create.stderr
+    assert not job.path.exists()
+    job.create(1, program("recipe", 5))
+
+
 def test_a_report_that_cannot_be_written_leaves_the_older_one(job):
     finished(job, program("recipe", 10))
     out = job.folder / "out.html"

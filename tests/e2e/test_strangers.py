@@ -14,7 +14,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import BIN, GAUNTLET, HEAT, Job, Process, is_alive, program, wait_until
+from harness import BIN, GAUNTLET, HEAT, Job, Process, children_of, is_alive, program, wait_until
 
 STRANGER = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -213,6 +213,49 @@ def test_a_report_follows_no_link_that_a_colleague_could_have_laid(job, public):
     job.command("report", link)
     assert victim.read_text() == "precious" and "<html" in link.read_text()
     assert "<html" in job.command("report", "/dev/stdout")
+
+
+@needs_root
+def test_a_report_follows_no_colleagues_link_in_a_sticky_folder(job, public):
+    """The kernel itself guards only sticky folders in which everyone may write."""
+    job.create(1, HEAT.command(5))
+    link, victim = public("project", 0o3770) / "report.html", job.folder / "thesis"
+    victim.write_text("precious")
+    link.symlink_to(victim)
+    os.lchown(link, STRANGER, -1)
+    job.attempt("report", link)
+    assert victim.read_text() == "precious"
+
+
+def test_a_report_follows_the_users_own_link_into_a_projects_folder(job, public):
+    """So does one to /dev/stdout, when that is sent there."""
+    job.create(1, HEAT.command(5))
+    link, page = job.folder / "latest.html", public("project", 0o2770) / "report.html"
+    page.write_text("old")
+    link.symlink_to(page)
+    job.command("report", link)
+    assert link.is_symlink() and "<html" in page.read_text()
+
+
+def test_a_colleague_learns_from_ps_no_place_to_lay_a_library(public, tmp_path):
+    """The kernel shows everyone the path that a script was started by."""
+    project, script = public("project", 0o2770), tmp_path / "start.sh"
+    script.write_text('#!/bin/sh\n"$@" && /bin/echo tidied up\n')
+    script.chmod(0o700)
+    with Job(tmp_path, project / "job") as job:
+        job.start(["a"], (str(script), *program("recipe", 10**9)))
+        job.events.wait("step")
+        assert list(job.path.glob("program/*/bin/start.sh")), "it runs in place"
+        (wrapper,) = children_of(job.nodes["a"].pid)
+        seen = Path(Path(f"/proc/{wrapper}/cmdline").read_text().split("\0")[1])
+        libraries = project / "theirs/program" / seen.parent.parent.name / "lib"
+        libraries.mkdir(parents=True)
+        shutil.copy(BIN / "libsalt.so", libraries / "libc.so.6")  # The loader gives up on it.
+        os.kill(wrapper, signal.SIGSTOP)
+        job.command("suspend")
+        swap(project / "theirs", job.path)
+        os.kill(wrapper, signal.SIGCONT)
+        assert job.nodes["a"].wait() == 0 and "tidied up" in job.nodes["a"].stdout
 
 
 def abstract_names_of(pid):

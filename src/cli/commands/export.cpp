@@ -112,6 +112,32 @@ void checkpoint_if_running(const Job& job, bool anywhere) {
   }
 }
 
+void add_doubts(const std::optional<wire::JobStatus>& end, const wire::Manifest& exported,
+                std::vector<std::string>& warnings) {
+  if (!end) return;
+  if (end->state() == wire::FINISHED && !exported.cursor().finished())
+    warnings.emplace_back("this is not the final state, which is not on disk");
+  if (wire::is_in_doubt(end->outcome())) warnings.push_back(end->outcome());
+  if (!end->disputes().empty())
+    warnings.emplace_back("two nodes have computed different results, and that is not settled");
+}
+
+/// A script must not take an older step for the newest, so that is an error. Damage to a still
+/// older one takes nothing from the export.
+void tell_of_trouble(const wire::Manifest& exported, const std::vector<std::string>& damage,
+                     bool has_met_damage, std::vector<std::string> warnings) {
+  // Of a manifest, it begins with the path, and checkpoints' names sort by step.
+  const auto is_newer = [&](const std::string& line) {
+    return line > "checkpoints/" + exported.name();
+  };
+  warnings.insert(warnings.begin(), damage.begin(), damage.end());
+  if (has_met_damage || std::ranges::any_of(damage, is_newer)) {
+    throw Error("the export is of step {}, since a newer checkpoint is damaged: {}",
+                exported.cursor().step(), fmt::join(warnings, "; "));
+  }
+  for (const std::string& line : warnings) fmt::print(stderr, "bellows: warning: {}\n", line);
+}
+
 }  // namespace
 
 void export_job(const Job& job, const std::string& out, const ExportOptions& options) {
@@ -128,6 +154,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
   auto [manifests, damage, failures] = checkpoints.list();
   std::erase_if(manifests, [&](const auto& manifest) { return job.has_disowned(manifest); });
   const Step newest = manifests.empty() ? 0 : manifests.front().cursor().step();
+  std::vector<std::string> warnings;
   if (!anywhere && std::erase_if(manifests, is_inside_iteration) > 0) {
     if (manifests.empty()) {
       throw Error(
@@ -136,32 +163,23 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
           job.name, newest);
     }
     if (manifests.front().cursor().step() < newest)
-      fmt::print(stderr, "bellows: warning: passed over step {}, which is inside an iteration\n",
-                 newest);
+      warnings.push_back(fmt::format("passed over step {}, which is inside an iteration", newest));
   }
+  bool has_met_damage = false;
   for (const wire::Manifest& manifest : manifests) {
     if (const auto newer = failures.upper_bound(manifest.name()); newer != failures.end())
       throw unreadable(newer->first, newer->second);
     const auto outcome = try_export(checkpoints, manifest.name(), out, how);
     if (const auto* found = std::get_if<Damage>(&outcome)) {
       damage.emplace_back(found->what());
+      has_met_damage = true;
       continue;
     }
-    for (const std::string& line : damage) {
-      fmt::print(stderr, "bellows: warning: passed over a damaged checkpoint: {}\n", line);
-    }
-    if (end && end->state() == wire::FINISHED && !manifest.cursor().finished())
-      fmt::print(stderr, "bellows: warning: this is not the final state, which is not on disk\n");
-    if (end && wire::is_in_doubt(end->outcome()))
-      fmt::print(stderr, "bellows: warning: {}\n", end->outcome());
-    if (end && !end->disputes().empty())
-      fmt::print(
-          stderr,
-          "bellows: warning: two nodes have computed different results, and that is not settled\n");
     print_line(fmt::format("wrote step {} to {}", manifest.cursor().step(), out));
     if (const double by_others = std::get<double>(outcome); by_others > 0)
       print_line(fmt::format("other processes wrote {:.0f}% of it", 100 * by_others));
-    return;
+    add_doubts(end, manifest, warnings);
+    return tell_of_trouble(manifest, damage, has_met_damage, warnings);
   }
   if (!failures.empty()) throw Error("{}", failures.rbegin()->second);
   if (damage.empty()) throw Error("{} has no checkpoint to export, and is not running", job.name);

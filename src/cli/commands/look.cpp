@@ -1,5 +1,8 @@
 // The commands that only look: status, layout, events and report.
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <cstring>
 #include <limits>
 #include <map>
@@ -22,6 +25,8 @@
 
 namespace bellows::cli {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr Seconds kWatchGap = 1;
 constexpr Seconds kPollGap = 0.05;
@@ -96,21 +101,38 @@ void check_printed() {
     throw Error("cannot write to standard output; is its disk full?");
 }
 
+/// Whether there is a link, a pipe or the like, which no other user can have put there.
+bool is_own_special_file(const fs::path& path) {
+  struct stat found{};
+  return lstat(path.c_str(), &found) == 0 && !S_ISREG(found.st_mode) &&
+         (found.st_uid == geteuid() || found.st_uid == 0) &&
+         !store::can_be_swapped(path.parent_path() / ".");
+}
+
+/// As far as no other user has a say. A link in /proc leads to an open file, and not to a name.
+fs::path follow_own_links(fs::path path) {
+  constexpr int kMaxLinks = 40;  // As in the kernel.
+  for (int links = 0; links < kMaxLinks && is_own_special_file(path); ++links) {
+    const fs::path folder = fs::canonical(path.parent_path());
+    if (!fs::is_symlink(path) || folder.native().starts_with("/proc/")) break;
+    path = folder / fs::read_symlink(path);
+  }
+  return path;
+}
+
 /// A file is replaced whole, and so is a link that another user could have laid. Any other link,
 /// such as /dev/stdout, is followed.
 void write_output(const std::string& out, std::string_view text) {
-  namespace fs = std::filesystem;
   store::check_safe_path(out);
-  const fs::path path = fs::absolute(out);
-  std::error_code absent;
-  const fs::file_status found = fs::symlink_status(path, absent);
-  if (!fs::exists(found) || fs::is_regular_file(found) || store::can_be_swapped(path)) {
+  const fs::path path = follow_own_links(fs::absolute(out));
+  if (!is_own_special_file(path)) {
+    std::error_code absent;
     if (!fs::is_directory(path.parent_path(), absent))
       throw Error("cannot write {}: there is no such folder", out);
     return store::replace_file(*store::posix_disk(path.parent_path()), path.filename(),
                                unique_name(), text);
   }
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(out.c_str(), "we"), std::fclose);
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "we"), std::fclose);
   if (!file || std::fwrite(text.data(), 1, text.size(), file.get()) != text.size() ||
       std::fflush(file.get()) != 0) {
     throw Error("cannot write {}: {}", out, std::strerror(errno));
@@ -149,10 +171,13 @@ void show_events(const Job& job, bool follow) {
 }
 
 void write_report(const Job& job, const std::string& out) {
-  const std::string page = report::page(job);
+  std::vector<std::string> unread;
+  const std::string page = report::page(job, unread);
   write_output(out, page);
   print_line(fmt::format("wrote {} ({})", out, bytes_text(page.size())));
   check_history(job);
+  if (!unread.empty())
+    throw Error("the report lacks {}: {}", counted(unread.size(), "layout"), unread.front());
 }
 
 }  // namespace bellows::cli

@@ -1,7 +1,5 @@
 #include "cli/report/layouts.hpp"
 
-#include <fmt/core.h>
-
 #include <map>
 
 #include "base/check.hpp"
@@ -47,7 +45,7 @@ std::vector<std::size_t> runs_of(const wire::Record& record, Names& names) {
 
 }  // namespace
 
-Json layouts_json(store::Disk& job) {
+Json layouts_json(store::Disk& job, std::vector<std::string>& unread) {
   const std::vector<std::uint64_t> numbers = store::list_layouts(job);
   Names names;
   Json shown = Json::array();
@@ -60,7 +58,7 @@ Json layouts_json(store::Disk& job) {
       if (shown.empty()) stride = 1 + runs.size() * numbers.size() / kMaxNumbers;
       shown.push_back({{"number", number}, {"runs", runs}});
     } catch (const Error& error) {
-      fmt::print(stderr, "bellows: warning: passed over a layout: {}\n", error.what());
+      unread.emplace_back(error.what());
     }
   }
   std::reverse(shown.begin(), shown.end());

@@ -58,7 +58,7 @@ Json job_json(const Job& job) {
           {"outcome", sighting.note.empty() ? sighting.status.outcome() : sighting.note}};
 }
 
-Json gather(const Job& job) {
+Json gather(const Job& job, std::vector<std::string>& unread) {
   Json described = job_json(job);
   Accounts accounts;
   Timeline timeline;
@@ -74,7 +74,7 @@ Json gather(const Job& job) {
           {"marks", events_json(timeline.marks())},
           {"marksDropped", timeline.marks_dropped()},
           {"output", events_json(timeline.output())},
-          {"layouts", layouts_json(*job.disk)}};
+          {"layouts", layouts_json(*job.disk, unread)}};
 }
 
 /// Only a '<' can end a script element, and JSON has one only inside a string.
@@ -88,9 +88,10 @@ std::string fit_for_script(const Json& json) {
 
 }  // namespace
 
-std::string page(const Job& job) {
+std::string page(const Job& job, std::vector<std::string>& unread) {
   std::string html(kPage);
-  return html.replace(html.find(kDataPlace), kDataPlace.size(), fit_for_script(gather(job)));
+  return html.replace(html.find(kDataPlace), kDataPlace.size(),
+                      fit_for_script(gather(job, unread)));
 }
 
 }  // namespace bellows::cli::report

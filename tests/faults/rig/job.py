@@ -169,7 +169,9 @@ class Job:
         """Returns the step whose fields were noted, if the program has an oracle to judge them."""
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
             done = self.client.command("export", f"{folder}/out.h5")
-            if done["code"] != 0 or not self.program.fields_to_judge():
+            # One that passed over damage fails, but has written a step all the same.
+            is_written = done["code"] == 0 or "wrote step" in done["out"]
+            if not is_written or not self.program.fields_to_judge():
                 return None
             step = int(re.search(r"step (\d+)", done["out"])[1])
             with h5py.File(f"{folder}/out.h5") as file:
