@@ -209,11 +209,13 @@ class Job:
     def settle(self, resume=None):
         """Waits until every live node works, every leaver has gone and every tile is safe.
 
-        `resume` is called if the job has suspended itself for want of room.
+        `resume` is called if the job has suspended itself for want of room, or waits for more.
         """
 
         def steady(status):
             if resume and "does not fit" in (status["outcome"] or "") and not self.alive():
+                resume()
+            elif resume and "waits for nodes" in str(status["late"]) and len(self.alive()) < 6:
                 resume()
             working = {(n["name"], n["pid"]) for n in status["nodes"] if n["state"] == "active"}
             alive = {(name, self.nodes[name].process.pid) for name in self.alive()}

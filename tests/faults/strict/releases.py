@@ -1,5 +1,6 @@
 """A node goes in time, and is not missed."""
 
+import re
 from itertools import pairwise
 from math import inf
 
@@ -55,13 +56,19 @@ def leavers_go_in_time(r):
         judged.add((life, within))
         took = min(life.ended, r.end) - asked
         span = {"after": asked - SLACK, "before": asked + within + SLACK}
-        warned = warned or r.events("warning", node=node, **span)
+        warned = warned or any(_names(warning, node) for warning in r.events("warning", **span))
         text = f"{node} was still there {took:.0f} s after it was asked for,"
         text += " with a warning," if warned else " WITHOUT a warning,"
         if took > max(_LONGEST_S, within) + SLACK:
             yield "B8", f"{text} {r.at(asked + took, asked)}"
         elif took > within + SLACK and not warned:
             yield "D22", f"{text} within {within:.0f} s, {r.at(asked + within, asked)}"
+
+
+def _names(warning, node):
+    """One warning may be of several leavers, and has a field for only the first."""
+    is_in_text = "deadline" in warning and node in re.findall(r"[\w-]+", warning["why"])
+    return warning.get("node") == node or is_in_text
 
 
 RULES = (released_node_is_not_needed, release_costs_no_rollback, leavers_go_in_time)
