@@ -214,10 +214,10 @@ def poison(story):
     return story
 
 
-def admit_a_gap(story, span):
+def admit_a_gap(story):
     story.history = [event for event in story.history if event not in story.last_steps[3:5]]
-    story.event(43, "warning", why=f"the history lacks `step` events from superstep {span}")
-    return story.fault(38, "full_disk")
+    story.event(43, "warning", why="the history lacks `step` events from superstep 34 to 35")
+    story.fault(38, "full_disk")
 
 
 def amend(story):
@@ -282,8 +282,7 @@ BREACHES = {
     "supersteps_run_in_order": [
         lambda s: s.history.remove(s.last_steps[3]),
         lambda s: s.history.remove(s.rollback),
-        lambda s: admit_a_gap(s, "35 to 36"),
-        lambda s: s.entries.remove(admit_a_gap(s, "34 to 35")),
+        admit_a_gap,
     ],
     "history_is_never_rewritten": [
         lambda s: s.note(1, "event", index=0, event={"t": 0.1, "event": "saved", "step": 9}),
@@ -299,10 +298,12 @@ BREACHES = {
     "job_computes_without_its_ledger": [stop_in_the_outage],
     "save_is_on_two_hosts": [
         lambda s: s.saved["holders"][2].pop(),
+        lambda s: (s.event(17.6, "exposed", step=16), s.saved["holders"][2].pop()),
         lambda s: s.note(0.1, "node_start", node="b", host="a"),
     ],
     "rollback_keeps_the_save": [
         lambda s: s.rollback.update(step=12),
+        lambda s: (s.event(20.7, "exposed"), s.rollback.update(source="checkpoint", step=2)),
         lambda s: overflow(s, step=15),
         lambda s: overflow(s, options=()),
         lambda s: s.rollback.update(source="checkpoint", step=18),
@@ -333,7 +334,10 @@ BREACHES = {
         ),
         lambda s: s.event(39.5, "rollback", step=31, source="memory", layout=4),
     ],
-    "a_stop_keeps_the_save": [lambda s: poison(s).salvage.update(step=20)],
+    "a_stop_keeps_the_save": [
+        lambda s: poison(s).salvage.update(step=20),
+        lambda s: (poison(s).salvage.update(step=20), s.event(40, "exposed", step=31)),
+    ],
     "a_late_save_is_warned_of": [
         lambda s: stop_saving(s, 330),
         lambda s: (s.entries[0].update(save_every=2), stop_saving(s, 150)),
@@ -407,6 +411,10 @@ BREACHES = {
     "fallback_needs_two_faults": [
         lambda s: (s.event(20.7, "exposed", step=16), s.rollback.update(source="checkpoint")),
         lambda s: retire(s).rollback.update(source="checkpoint"),
+        lambda s: (
+            s.note(-101, "sigterm", node="e"),
+            s.rollback.update(source="checkpoint", step=2),
+        ),
     ],
     "one_kill_excuses_one_loss": [
         lose_again_before_a_kill,
@@ -472,6 +480,7 @@ BREACHES = {
     "status_claims_only_what_happened": [
         lambda s: s.status["answer"].update(saved_step=20),
         lambda s: s.status["answer"].update(checkpoint_step=20),
+        lambda s: s.status["answer"].update(checkpoint_step=20, note="no coordinator answers"),
     ],
     "a_term_has_one_coordinator": [
         lambda s: s.poll(34, "status", **s.status["answer"] | {"coordinator": "e"})
@@ -525,9 +534,7 @@ def test_a_good_record_keeps_every_promise():
     assert judge(Story().record(), EVERY_PROMISE) == []
 
 
-@pytest.mark.parametrize(
-    "twist", [retire, poison, amend, overflow, lambda s: admit_a_gap(s, "34 to 35")]
-)
+@pytest.mark.parametrize("twist", [retire, poison, amend, overflow])
 def test_a_good_record_may_have_other_twists(twist):
     story = Story()
     twist(story)
@@ -537,10 +544,6 @@ def test_a_good_record_may_have_other_twists(twist):
 def lose_long_after_a_cure(story):
     sicken(story, "e", "failing_writes", since=40, until=41)
     story.event(200, "lost", node="e")
-
-
-def blame_a_gap_on_a_kernel(story):
-    story.entries.remove(admit_a_gap(retire(story), "34 to 35"))
 
 
 def crash_after_failing(story):
@@ -559,7 +562,6 @@ def stand_still_for_the_sick(story):
     "breach, promise",
     [
         (lose_long_after_a_cure, "only_the_faulty_are_lost"),
-        (blame_a_gap_on_a_kernel, "supersteps_run_in_order"),
         (crash_after_failing, "a_poison_tile_stops_the_job"),
         (stand_still_for_the_sick, "the_sick_are_named"),
     ],

@@ -46,12 +46,9 @@ def supersteps_use_committed_layouts(record):
 
 
 def status_claims_only_what_happened(record):
-    """A save or a checkpoint that `status` reports is in the history, but for admitted gaps."""
-    gaps = record.admitted_gaps()
-    for poll in _coordinators_answers(record):
-        since, now = poll["answer"]["saved_step"], poll["answer"]["step"]
-        is_in_gap = any(first - 1 <= now and since <= last for first, last in gaps)
-        for kind in ("checkpoint",) if is_in_gap else ("saved", "checkpoint"):
+    """A save or a checkpoint that `status` reports is in the history."""
+    for poll in record.answers("status"):
+        for kind in ("saved", "checkpoint"):
             step = poll["answer"][f"{kind}_step"]
             # A job that goes on from a superstep holds it as its save.
             told = record.events(kind, "rollback", "started", step=step, before=poll["t"] + SLACK_S)

@@ -51,16 +51,10 @@ def export_is_exact(record):
 
 
 def supersteps_run_in_order(record):
-    """No superstep is skipped, and none is run again but after a rollback.
-
-    A full disk may cost the history some `step` events, if a warning says which.
-    """
-    done, gaps = 0, record.admitted_gaps()
+    """No superstep is skipped, and none is run again but after a rollback."""
+    done = 0
     for event in record.history:
-        is_step = event["event"] == "step"
-        if is_step and any(first <= done + 1 < event["step"] <= last + 1 for first, last in gaps):
-            done = event["step"] - 1
-        if is_step and event["step"] != done + 1:
+        if event["event"] == "step" and event["step"] != done + 1:
             yield f"superstep {event['step']} follows {done} {record.when(event['t'])}"
         if event["event"] in ("step", "rollback", "started"):
             done = event["step"]

@@ -40,8 +40,10 @@ def fallback_needs_two_faults(record):
             continue  # That one gave up the save, and has been judged.
         if record.went_by_way_of_the_disk(rollback, saved["step"]):
             continue
+        # A deadline may move a save from memory to the disk, but may not cost it.
         if any(saved["t"] <= demand.deadline <= t for demand in demands(record)):
-            continue
+            if rollback["step"] >= saved["step"]:
+                continue
         lost = {e["node"] for e in record.events("lost", "set_aside", after=saved["t"], before=t)}
         hit = _killed(record, saved["t"], t) | (lost & _silenced(record, saved["t"], t))
         hit |= {

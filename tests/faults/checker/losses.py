@@ -53,14 +53,16 @@ def _was_lost_as_newcomer(record, node, since, until):
 
 
 def save_is_on_two_hosts(record):
-    """A saved superstep has every tile on two hosts, until a loss or a deadline takes one."""
+    """A saved superstep has every tile on two hosts until a loss, or else on two nodes."""
     for poll in record.answers("layout"):
         answer = poll["answer"]
         saved = record.last("saved", step=answer["saved_step"], before=poll["t"])
         if not saved or len(record.hosts_of(answer["owners"])) < 2:
             continue
         span = {"after": saved["t"], "before": poll["t"] + SLACK_S}
-        if record.events("lost", "exposed", "rollback", "started", "suspended", "finished", **span):
+        if record.events("lost", "rollback", "started", "suspended", "finished", **span):
+            continue
+        if record.events("exposed", **span) and all(len(set(n)) > 1 for n in answer["holders"]):
             continue
         if not _on_two_hosts(record, answer["holders"]):
             yield f"superstep {saved['step']} is not on two hosts {record.when(poll['t'])}"
@@ -72,8 +74,13 @@ def _is_owed(record, claim, t):
     owed = len(record.hosts_of(gone)) <= 1 and not _was_alone(record, claim.t)
     # A leaver hands its copies to somebody, who may be among those that are gone.
     useless = gone | {event["node"] for event in record.events("released", after=claim.t, before=t)}
-    owed = owed or (claim.holders and all(set(names) - useless for names in claim.holders))
-    return owed and not record.events("exposed", after=claim.t - SLACK_S, before=t)
+    return owed or (claim.holders and all(set(names) - useless for names in claim.holders))
+
+
+def _is_on_disk_instead(record, claim, rollback):
+    """A save that a deadline has left with one copy is written first, so no work is lost."""
+    is_exposed = record.events("exposed", after=claim.t - SLACK_S, before=rollback["t"])
+    return is_exposed and rollback["step"] >= claim.step
 
 
 def a_stop_keeps_the_save(record):
@@ -96,6 +103,7 @@ def rollback_keeps_the_save(record):
         gone, owed = _gone(record, claim.t, rollback["t"]), _is_owed(record, claim, rollback["t"])
         in_memory = rollback["source"] == "memory"
         owed = owed and not record.went_by_way_of_the_disk(rollback, claim.step)
+        owed = owed and not _is_on_disk_instead(record, claim, rollback)
         if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):
             yield (
                 f"superstep {claim.step} was saved and {sorted(gone)} went, but the job went back "

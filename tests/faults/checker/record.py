@@ -2,7 +2,6 @@
 
 import json
 import math
-import re
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cached_property
@@ -20,7 +19,6 @@ LEDGER = ("ledger_pause", "ledger_kill")
 ENDINGS = ("finished", "suspended", "failed")
 
 _SUSPECT_FOR_S = 120  # How long after its cure a sickness may still cost a node its place.
-_BAD_MOUNTS = ("stale_mount", "hung_mount")  # The sicknesses that reach the history.
 
 
 @dataclass(frozen=True)
@@ -110,17 +108,6 @@ class Record:
         is_said = any("by way of a checkpoint" in warning["why"] for warning in warnings)
         is_tight = any("--memory" in e.get("options", ()) for e in self.entries("node_start"))
         return is_said and is_tight and rollback["step"] >= saved_step
-
-    def admitted_gaps(self):
-        """The spans of supersteps whose events a failing disk kept out of the history."""
-        gaps = []
-        for warning in self.events("warning"):
-            said = re.search(r"the history lacks .* from superstep (\d+) to (\d+)", warning["why"])
-            causes = self.faults("full_disk", before=warning["t"])
-            sicknesses = self.landed("sickness", before=warning["t"])
-            causes += [fault for fault in sicknesses if fault.details["ailment"] in _BAD_MOUNTS]
-            gaps += [(int(said[1]), int(said[2]))] if said and causes else []
-        return gaps
 
     def host_of(self, node):
         return self._hosts.get(node, node)
