@@ -1,14 +1,18 @@
 #include "node/watchdog.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <ctime>
 #include <limits>
 #include <mutex>
@@ -52,10 +56,32 @@ class Stillness {
       still_for_ = 0;
     }
     still_for_ += kLookGap;
-    return patience_ > 0 && still_for_ > patience_;
+    if (patience_ <= 0) return false;
+    if (has_read_on()) still_for_ = 0;
+    return still_for_ > patience_;
   }
 
  private:
+  /// Lustre, GPFS and FUSE may count no blocks. This takes a descriptor for a moment, which could
+  /// upset a program that is shuffling its own, so it looks only a few times in a long stillness.
+  bool has_read_on() {
+    constexpr double kLooks = 10;
+    const auto look = static_cast<int>(kLooks * still_for_ / patience_);
+    if (std::exchange(last_look_, look) == look || look == 0) return false;
+    const long bytes = bytes_read();
+    return std::exchange(bytes_read_, bytes) != bytes && look > 1;
+  }
+
+  /// By bare system calls, since the library's stand-ins take a lock that the thread may hold.
+  long bytes_read() const {
+    std::array<char, 64> text{};
+    const long file = syscall(SYS_openat, AT_FDCWD, counts_.c_str(), O_RDONLY | O_CLOEXEC);
+    if (file < 0) return 0;
+    syscall(SYS_read, file, text.data(), text.size() - 1);
+    syscall(SYS_close, file);
+    return std::strtol(&text[std::strlen("rchar:")], nullptr, 10);
+  }
+
   Seconds processor_time() const {
     timespec used{};
     clock_gettime(clock_, &used);
@@ -70,6 +96,9 @@ class Stillness {
 
   Seconds patience_;
   clockid_t clock_{};
+  std::string counts_ = fmt::format("/proc/self/task/{}/io", gettid());
+  int last_look_ = 0;
+  long bytes_read_ = 0;
   long signs_ = 0;
   Seconds used_before_ = 0;
   Seconds still_for_ = 0;

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -62,6 +63,26 @@ def test_a_node_whose_mount_hangs_before_it_has_joined_gives_up(job, tmp_path):
             assert node.wait() == 1
         except subprocess.TimeoutExpired:
             pytest.fail("the node is still waiting")
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/self/io"), reason="the kernel counts no reads")
+def test_a_node_whose_mount_is_only_slow_does_not_give_up(job, tmp_path):
+    """Like some file systems, a pipe counts no blocks, and a slow one takes no processor time."""
+    job.create(1, program("dawdler"), failure_timeout=0.5, release_within=5)
+    (tmp_path / "slow to load").touch()
+    node = job.node("slow", env={"DAWDLER": str(tmp_path)})
+    wait_until((tmp_path / "loading").exists, "main() to begin")
+    key = next(job.path.glob("credentials/*key*"))
+    aside = key.rename(tmp_path / "key")
+    os.mkfifo(key)
+    (tmp_path / "loaded").touch()
+    with open(key, "wb", buffering=0) as pipe:
+        secret = aside.read_bytes()
+        aside.rename(key)
+        for at in range(len(secret)):
+            assert node.running, node.stderr
+            pipe.write(secret[at : at + 1])
+            time.sleep(8 / len(secret))
 
 
 def test_a_main_that_waits_is_told_of_and_left_alone(job, tmp_path):
