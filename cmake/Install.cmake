@@ -11,6 +11,8 @@ install(TARGETS bellows_program ${libraries} EXPORT Bellows
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/bellows TYPE INCLUDE)
 install(TARGETS bellows kestrel)
+add_custom_target(installed) # All that has to be built first.
+add_dependencies(installed bellows kestrel ${libraries})
 install(PROGRAMS apps/kestrel/plot.py apps/kestrel/models.py
         DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
 file(WRITE ${PROJECT_BINARY_DIR}/completion/bellows "source <(bellows completion)\n")
@@ -38,6 +40,7 @@ install(FILES ${PROJECT_BINARY_DIR}/bellows.pc DESTINATION ${pkgconfig_dir})
 if(TARGET bellows_fortran)
   # A compiled module serves one compiler only, so its source is installed beside it.
   set(module_dir ${CMAKE_INSTALL_INCLUDEDIR}/bellows/fortran)
+  add_dependencies(installed bellows_fortran)
   install(TARGETS bellows_fortran EXPORT Bellows INCLUDES DESTINATION ${module_dir})
   install(DIRECTORY ${PROJECT_BINARY_DIR}/fortran/ src/bindings/ DESTINATION ${module_dir}
           FILES_MATCHING REGEX "\\.(mod|[fF]90|inc)$")

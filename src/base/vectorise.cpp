@@ -25,6 +25,7 @@ bool may_use_avx2() {
 // The compiler's resolver for a BELLOWS_VECTORISED function has libgcc fill in this record, and
 // then reads it. Programs are linked with `--wrap`, so that it comes here for that, and finds AVX2
 // only if the job allows it. The loader is still at work then, so nothing else may be called.
+// For that reason too a shared library must use its own copy of this, and never the program's.
 // NOLINTBEGIN(bugprone-reserved-identifier)
 extern "C" {
 extern struct {
@@ -32,7 +33,8 @@ extern struct {
 } __cpu_model;
 [[gnu::weak]] int __real___cpu_indicator_init();
 
-[[gnu::no_sanitize("address", "thread", "undefined")]] int __wrap___cpu_indicator_init() {
+[[gnu::visibility("hidden"), gnu::no_sanitize("address", "thread", "undefined")]] int
+__wrap___cpu_indicator_init() {
   constexpr unsigned kAvx2 = 1U << 10;
   constexpr unsigned kAvx2InCpuid = 1U << 5;
   const int result = __real___cpu_indicator_init();

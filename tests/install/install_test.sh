@@ -47,3 +47,17 @@ prefix/bin/bellows run in-c --nodes 2 -- ./heat-c 128 20
 [[ $(digest in-c) == "$expected" ]]
 expected=$("$build/bin/elastic" 24 20 18 30 30)
 [[ $(./elastic 24 20 18 30 30) == "$expected" && $(other/build/elastic 24 20 18 30 30) == "$expected" ]]
+
+# `./run install` builds only this target.
+inputs=$(ninja -C "$build" -t inputs installed)
+for library in $(find prefix -name '*.a' -printf '%f\n'); do grep -q "/$library$" <<<"$inputs"; done
+
+# A shared library with a marked function, built with the program's flags and bound as it is loaded.
+cat >marked.c <<'END'
+#include <bellows/vectorise.hpp>
+BELLOWS_VECTORISED int marked(void) { return 0; }
+int call_marked(void) { return marked(); }
+END
+cc -shared -fPIC -Wl,-z,now marked.c "${c_flags[@]}" -o libmarked.so
+cc other/heat.c "${c_flags[@]}" -Wl,--no-as-needed "$work/libmarked.so" -o heat-marked
+[[ $(./heat-marked 128 20) == "$(./heat-c 128 20)" ]]
