@@ -10,6 +10,7 @@ It did the same if the file was edited at any time and its time of modification 
 **Fix.** `create` hashes the whole file, and notes in JOB which inode it was, and when that last changed: a time that nobody can put back. A node that finds the same trusts the hash.
 Any other reads the whole file, and adds its own note. So a `chmod`, or a node's own copy, costs one reading and refuses nobody.
 While a process has such a file open or mapped, all this is looked at after every kernel, before its result is used. If the bytes have changed the kernel fails, so nothing computed since is saved.
+`amend` goes by the same hashes when it says what is new.
 
 **Test.** `test_a_large_input_that_is_edited_while_it_is_mapped_stops_the_job`, `test_a_large_input_is_held_though_its_time_is_put_back` and `test_a_mapped_input_may_change_its_mode_but_not_a_byte`,
 in `tests/e2e/test_one_computation.py`.

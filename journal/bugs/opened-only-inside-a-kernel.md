@@ -13,13 +13,13 @@ HDF5 load parts of themselves that way. A file that a kernel fails to open, and 
 So is one that it only asks for, with `stat`, `access`, `std::filesystem::exists` or `INQUIRE`: the record then says whether it was there.
 To fail on another answer was tried first, and stopped a correct program, which took such files as cues to wait. So the process now splits at that question. A confined copy hears the first answer,
 both run the kernel to its end, and the kernel fails if their results differ. That is done at the first such question in a process, and at the second, fourth, eighth and so on. A file that the job has read may not go, nor may one be read that was absent.
-Files that the program makes itself are left out. And a thread that `main()`, the loop or a kernel has started is watched as its parent is.
+A node looks again once it has put its own answer on record, since two may ask at once. Files that the program makes itself are left out. And a thread that `main()`, the loop or a kernel has started is watched as its parent is, also between `run()` and the door.
 
 **Still open.** A file's mere presence is missed if it bears only on other runs than those that are split, as when a kernel keeps the answer for a later superstep, or has a thread ask.
 Until that run it cannot be told from a cue, short of running the whole job twice. The case `late-switch` is expected to fail.
 
-**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` and `...found_may_not_vanish`, in `tests/e2e/test_one_computation.py`.
+**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` `...found_may_not_vanish` and `test_nodes_that_ask_at_once_may_not_find_otherwise`, in `tests/e2e/test_one_computation.py`.
 
 **Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
-open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must a changing file that one of the program's threads keeps reading.
+open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must [a changing file that one of the program's threads keeps reading](a-watching-thread-stops-the-job.md).
 Each split costs a `fork`, and if the copy spins, 5 s or more.

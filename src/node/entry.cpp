@@ -87,6 +87,7 @@ int verify_self(std::shared_ptr<const grid::Definition> definition, const std::s
   const wire::Settings& job = asked.settings();
   if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
     throw Error("{}", *difference);
+  if (asked.wants_probe()) note_what_main_found(job, store::posix_disk(folder));
   if (asked.wants_probe() && !repeat_probe(*definition, job.computation().probe())
                                   .SerializeToFileDescriptor(kDescriptionDescriptor))
     throw Error("cannot answer `bellows`");

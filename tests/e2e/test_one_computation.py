@@ -387,6 +387,25 @@ def test_a_log_that_main_opens_may_have_earlier_lines(job, tmp_path, way):
     assert digest == solo(command)
 
 
+def test_a_file_that_main_opens_may_be_rewound_and_written_again(job, tmp_path):
+    job.run(1, program("logbook", 12, "latest", tmp_path / "log"))
+    job.digest()
+    assert (tmp_path / "log").read_text() == "12\n"
+
+
+@pytest.mark.parametrize(
+    "way",
+    ["appended", pytest.param("updated", marks=still_open("a-log-spoilt-the-jobs-copy.md"))],
+)
+def test_a_loop_may_insist_that_its_log_is_written(job, tmp_path, way):
+    command = program("recipe", 300, way, write(tmp_path / "log", "earlier\n"))
+    suspend_midway(job, command)
+    runner = job.spawn("run", nodes=2, threads=1)
+    if runner.wait() != 0:
+        pytest.fail(runner.stderr)
+    assert job.digest() == solo(command)
+
+
 def expect_the_first_answer_or_a_stop(job, command, change):
     expected = solo(command)
     suspend_midway(job, command)
@@ -431,6 +450,62 @@ def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path, way):
     )
 
 
+@pytest.mark.parametrize(
+    "way", ["exists", pytest.param("brief", marks=still_open("main-only-asked-for-a-file.md"))]
+)
+def test_a_file_that_main_only_asks_for_may_not_appear(job, tmp_path, way, monkeypatch):
+    monkeypatch.setenv("RECIPE_HURRY", "1")  # A kernel that sleeps cannot be probed.
+    command = program("recipe", 5, way, tmp_path / "switch")
+    expected = solo(command)
+    job.create(1, command)
+    write(tmp_path / "switch", "")
+    run = job.attempt("run", nodes=1)
+    if run.returncode == 0 and job.digest() != expected:
+        pytest.fail("it finished with another answer")
+    assert f"{tmp_path / 'switch'} has come or gone" in run.stderr
+    (tmp_path / "switch").unlink()
+    job.run(1)
+    assert job.digest() == expected
+
+
+def test_what_a_thread_reads_as_the_node_starts_is_held_fixed(job, tmp_path):
+    table = write(tmp_path / "table", "0.5")
+    command = program("recipe", 300, "lazy-prefetch", table)
+    expect_the_first_answer_or_a_stop(job, command, lambda: write(table, "0.6"))
+
+
+def test_a_file_that_main_asks_for_to_no_effect_may_appear(job, tmp_path, monkeypatch):
+    monkeypatch.setenv("RECIPE_HURRY", "1")
+    command = program("recipe", 5, "scratch", tmp_path / "stamp")
+    job.create(1, command)
+    (tmp_path / "stamp").unlink()
+    job.run(1)
+    assert job.digest() == solo(command)
+
+
+def test_nodes_that_ask_at_once_may_not_find_otherwise(job, tmp_path):
+    """As with a file on a node's own disk. Both ask before either has put its answer on record."""
+    switch = tmp_path / "switch"
+    switch.symlink_to("/proc/self/fd/77")
+    command = program("recipe", 20, "lazy-hesitant", switch)
+    job.create(2, command)
+    job.ledger()
+    job.node("without")
+    job.node("with", launcher=("bash", "-c", 'exec "$@" 77</dev/null', "-"))
+    assert "come or gone" in job.events.wait("fault")["why"]
+
+
+@still_open("a-watching-thread-stops-the-job.md")
+def test_a_thread_of_main_may_watch_a_file_that_changes_no_result(job, tmp_path):
+    command = program("recipe", 300, "lazy-watcher", write(tmp_path / "verbosity", "1"))
+    suspend_midway(job, command)
+    write(tmp_path / "verbosity", "2")
+    runner = job.spawn("run", nodes=2, threads=1)
+    if runner.wait() != 0:
+        assert "--unchecked" in runner.stderr
+        pytest.fail(runner.stderr)
+
+
 def test_a_file_that_changes_no_result_may_appear(job, tmp_path):
     command = program("recipe", 300, "lazy-cue", tmp_path / "cue")
     suspend_midway(job, command)
@@ -465,6 +540,9 @@ def test_a_large_input_is_held_though_its_time_is_put_back(job, tmp_path):
         os.utime(model, ns=(before.st_atime_ns, before.st_mtime_ns))
 
     expect_the_first_answer_or_a_stop(job, program("recipe", 300, "stream", model), edit)
+    assert f"new: {model}" in job.command("amend", "--", *program("recipe", 300, "stream", model))
+    model.chmod(0o600)
+    assert "nothing is new" in job.command("amend", "--", *program("recipe", 300, "stream", model))
 
 
 def test_a_mapped_input_may_change_its_mode_but_not_a_byte(job, tmp_path):

@@ -4,6 +4,7 @@
 !   keep:   the loop opens it once, and adds lines;
 !   early:  the main program opens it, and the loop adds lines;
 !   greeting: the main program opens and closes it, and the loop does as for append;
+!   latest: the main program opens it, and the loop puts a line in place of the last;
 !   deck:   the kernel reads a number from it, if it has one.
 module logbook
   use, intrinsic :: iso_c_binding, only: c_int
@@ -56,6 +57,7 @@ contains
     if (way == 'deck') return
     inquire (log, opened=is_open)
     if (.not. is_open) open (log, file=path, position='append')
+    if (way == 'latest') rewind (log)
     write (log, '(i0)') loop%step()
     flush (log)
     if (way == 'append' .or. way == 'greeting') close (log)
@@ -72,6 +74,7 @@ program main
   call get_command_argument(3, path)
   if (way == 'early' .or. way == 'greeting') open (log, file=path, position='append')
   if (way == 'greeting') close (log)
+  if (way == 'latest') open (log, file=path)
   p = bellows_program([64])
   u = p%field('u', 0d0, margin=bellows_halo(1))
   call p%tiles(least=[32])

@@ -16,6 +16,7 @@
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <mutex>
 #include <string>
 #include <thread>
 
@@ -55,6 +56,7 @@ double take(const std::string& way, const char* path) {
   if (way == "scratch" && !std::filesystem::exists(path)) std::ofstream(path) << 1;
   if (way == "needed" && !(std::ifstream(path) >> value)) throw std::runtime_error("no table");
   if (way == "glance") take("stream", path);
+  if (way == "hesitant") usleep(300'000), take("exists", path), usleep(300'000);
   if (way == "plugin" || way == "visitor") {
     void* const library = dlopen(path, RTLD_NOW);
     value = reinterpret_cast<double (*)()>(dlsym(library, "seasoning"))();
@@ -70,6 +72,10 @@ const char* map(const char* path) {
   return static_cast<const char*>(bytes);
 }
 
+bool is_node_before_run() {
+  return std::getenv("BELLOWS_NODE") != nullptr;
+}
+
 struct Globals {
   std::int64_t mood = std::getenv("RECIPE_MOOD") != nullptr ? 1 : 0;
 };
@@ -79,27 +85,39 @@ struct Globals {
 int main(int argc, char** argv) {
   const std::uint64_t steps = std::atol(argv[1]);
   double spice = 0;
-  std::string late;  // Each tile's start reads this one.
-  int held = -1;     // And this one, which stays open.
-  int diary = -1;    // Opened as Fortran does, and written by the loop.
+  std::string late;        // Each tile's start reads this one.
+  int held = -1;           // And this one, which stays open.
+  int diary = -1;          // Opened as Fortran does, and written by the loop.
+  FILE* record = nullptr;  // The loop adds lines, and stops if it cannot.
+  bool is_brief = false;
   const char* mapped = "0";
   std::array<std::string, 2> lazy;  // The way and the file, of what only the kernel takes.
   for (int at = 2; at + 1 < argc; at += 2) {
     const std::string way = argv[at];
     if (way.starts_with("lazy-")) lazy = {way.substr(5), argv[at + 1]};
     if (way == "diary") diary = open(argv[at + 1], O_RDWR | O_CREAT, 0666);
+    if (way == "appended" || way == "updated")
+      record = std::fopen(argv[at + 1], way == "updated" ? "r+" : "a");
+    if (way == "brief") is_brief = std::filesystem::exists(argv[at + 1]);
     if (way == "mapped") mapped = map(argv[at + 1]);
     spice = spice / 2 + take(way, argv[at + 1]);
     if (way == "late") late = argv[at + 1];
     if (way == "held") held = open(argv[at + 1], O_RDONLY);
   }
 
-  // A thread of main()'s, which reads the file once a kernel asks for it.
+  // A thread of main()'s, which reads the file once a kernel asks for it, or just as run() begins.
   const auto asked = std::make_shared<std::promise<void>>();
-  std::packaged_task<double()> task(
-      [=] { return asked->get_future().wait(), take("stream", lazy[1].c_str()); });
+  const auto once = std::make_shared<std::once_flag>();
+  const bool reads_at_run = lazy[0] == "prefetch" && is_node_before_run();
+  std::packaged_task<double()> task([=] {
+    while (reads_at_run && is_node_before_run()) std::this_thread::yield();
+    if (!reads_at_run) asked->get_future().wait();
+    for (; lazy[0] == "watcher"; usleep(1000)) take("stream", lazy[1].c_str());
+    return take("stream", lazy[1].c_str());
+  });
   const std::shared_future<double> answer = task.get_future();
-  if (lazy[0] == "pool") std::thread(std::move(task)).detach();
+  const bool waits_for_thread = lazy[0] == "pool" || lazy[0] == "prefetch";
+  if (waits_for_thread || lazy[0] == "watcher") std::thread(std::move(task)).detach();
 
   bellows::Program<Globals> program({.extent = {64, 64}});
   const auto u = program.field<double>("u");
@@ -114,11 +132,13 @@ int main(int argc, char** argv) {
     tile.for_each([&](Index i, Index j, Index) { out(i, j) = base + (i * 79 + j * 31) % 101; });
   });
   const auto stir = program.phase("stir").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
-    static const double table =
-        lazy[0] == "pool" ? (asked->set_value(), answer.get()) : take(lazy[0], lazy[1].c_str());
+    static const double table = (std::call_once(*once, [=] { asked->set_value(); }),
+                                 waits_for_thread ? answer.get() : take(lazy[0], lazy[1].c_str()));
     const bool is_cued = lazy[0] == "cue" && access(lazy[1].c_str(), F_OK) == 0;
     if (is_cued) usleep(10);
-    const bool is_switched = lazy[0] == "switch" && access(lazy[1].c_str(), F_OK) == 0;
+    if (lazy[0] == "cue" && write(STDOUT_FILENO, "", 0) != 0) return;
+    const bool is_switched =
+        (lazy[0] == "switch" || lazy[0] == "hesitant") && access(lazy[1].c_str(), F_OK) == 0;
     static const bool is_switched_late =
         lazy[0] == "late-switch" && access(lazy[1].c_str(), F_OK) == 0;
     const double shift = spice + table + (is_switched_late && tile.step() == steps ? 1 : 0) +
@@ -133,7 +153,9 @@ int main(int argc, char** argv) {
   });
   program.between([=](auto& step) {
     if (diary >= 0 && step.number() == 1) dprintf(diary, "begun\n");
-    return step.number() < steps ? stir : bellows::stop;
+    if (record != nullptr && (std::fputs("step\n", record) < 0 || std::fflush(record) != 0))
+      return bellows::stop;
+    return step.number() < steps - (is_brief ? 1 : 0) ? stir : bellows::stop;
   });
   return program.run();
 }

@@ -12,6 +12,7 @@
 #include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
+#include "node/computation/contents.hpp"
 #include "node/computation/probe.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
@@ -77,7 +78,10 @@ void check_reductions_fit(const wire::Settings& before, const wire::Settings& af
       *kernel);
 }
 
-std::string changes(const wire::Settings& before, const wire::Settings& after) {
+std::string changes(const Job& job, const wire::Settings& after) {
+  const wire::Settings& before = job.settings;
+  const node::Contents earlier(job.disk, before.computation());
+  const node::Contents contents(job.disk, after.computation());
   std::vector<std::string> changed;
   if (before.binary_hash() != after.binary_hash()) changed.emplace_back("the binary");
   if (!std::ranges::equal(before.command() | std::views::drop(1),
@@ -89,7 +93,10 @@ std::string changes(const wire::Settings& before, const wire::Settings& after) {
       return then.name() == now.name() && then.hash() == now.hash() &&
              (now.kept() || then.modified_ns() == now.modified_ns());
     };
-    if (!now.name().empty() && std::ranges::none_of(before.computation().ingredients(), is_same))
+    if (now.name().empty()) continue;
+    const bool is_large = now.kind() == Ingredient::INPUT && !now.kept();
+    if (std::ranges::none_of(before.computation().ingredients(), is_same) ||
+        (is_large && contents.differs_from(earlier, now.name())))
       changed.push_back(now.name());
   }
   return changed.empty() ? "nothing is new" : fmt::format("new: {}", fmt::join(changed, ", "));
@@ -139,8 +146,14 @@ void refuse_if_nodes_may_hide(const Job& job) {
       job.name, node::kRunnersFolder);
 }
 
+struct Amendment {
+  Job job;
+  std::string changes;
+};
+
 /// The settings are the one write that amends the job. `term` is the last in which it ran.
-Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const JobLock& lock) try {
+Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
+                 const JobLock& lock) try {
   Job amended = job;
   amended.settings = describe_amendment(job, options);
   keep_program(job.folder, amended.settings);
@@ -151,8 +164,8 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
   }
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
   amended.settings.set_bygone_term(term);
-  store::replace_file(*job.disk, amended.untold_amendment_path(), "new",
-                      changes(job.settings, amended.settings));
+  const std::string what = changes(job, amended.settings);
+  store::replace_file(*job.disk, amended.untold_amendment_path(), "new", what);
   store::Snapshots(job.disk).supersede(checkpoint ? checkpoint->cursor().step() + 1 : 0,
                                        amended.settings.amendments());
   // A node that was on its way in when the lock was taken has not waited for it.
@@ -160,7 +173,7 @@ Job commit(const Job& job, const JobOptions& options, std::uint64_t term, const 
     throw Error("{0} has been resumed or cancelled meanwhile; see `bellows status {0}`", job.name);
   }
   lock.write_settings(amended);
-  return amended;
+  return {amended, what};
 } catch (const std::exception& error) {
   // A write that reports failure may have taken effect all the same.
   if (may_be_amended(job)) {
@@ -199,8 +212,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
 
   // Once the job is amended, no failure of the disk may say otherwise.
   const std::string resume_command = job.resume_command();
-  const Job amended = commit(job, options, term, lock);
-  const std::string what = changes(job.settings, amended.settings);
+  const auto [amended, what] = commit(job, options, term, lock);
   try {
     tell_of_amendment(amended, lock);
   } catch (const std::exception& error) {

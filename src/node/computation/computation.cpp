@@ -59,6 +59,24 @@ std::optional<std::string> find_edited_input(const Contents& contents) {
   return std::nullopt;
 }
 
+/// A file that main() has only asked for may be the program's own output, or a mere cue. So the
+/// probe decides whether it matters that one has come or gone.
+std::optional<std::string> find_other_behaviour(const grid::Definition& definition,
+                                                const wire::Settings& job,
+                                                const Contents& contents) {
+  Inputs* const inputs = watched_inputs();
+  std::vector<std::string> files;
+  if (inputs != nullptr) files = contents.other_answers(inputs->asked_by_main());
+  std::erase_if(files, [&](const std::string& name) { return is_exempt(input_named(name), job); });
+  const wire::Probe& probe = job.computation().probe();
+  if (files.empty() && is_machine_alike(probe)) return std::nullopt;
+  const std::optional<Ingredient> result = find_other_result(definition, probe);
+  if (!result || is_exempt(*result, job)) return std::nullopt;
+  if (files.empty()) return explain(*result, "differs");
+  return explain(input_named(files.front()),
+                 fmt::format("has come or gone, and {} differs", result->name()));
+}
+
 }  // namespace
 
 std::string explain(const Ingredient& ingredient, std::string_view how) {
@@ -152,11 +170,15 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
     expected.erase(jobs);
   }
   if (!expected.empty()) return explain(*expected.begin()->second, "is missing on this node");
-  if (auto edit = find_edited_input({std::move(disk), job.computation()})) return edit;
+  const Contents contents(std::move(disk), job.computation());
+  if (auto edit = find_edited_input(contents)) return edit;
   if (consequence) return consequence;
-  const std::optional<Ingredient> result = find_other_result(definition, job.computation().probe());
-  if (result && !is_exempt(*result, job)) return explain(*result, "differs");
-  return std::nullopt;
+  return find_other_behaviour(definition, job, contents);
+}
+
+void note_what_main_found(const wire::Settings& job, std::shared_ptr<store::Disk> disk) {
+  if (Inputs* const inputs = watched_inputs())
+    Contents(std::move(disk), job.computation()).note_answers(inputs->asked_by_main());
 }
 
 }  // namespace bellows::node

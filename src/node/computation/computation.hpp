@@ -24,6 +24,9 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
                                            const wire::Settings& job,
                                            std::shared_ptr<store::Disk> disk);
 
+/// For the process that settles the job's probe, once it has come through the door.
+void note_what_main_found(const wire::Settings& job, std::shared_ptr<store::Disk> disk);
+
 std::uint64_t hash_of(const wire::Schema& schema);
 
 /// Says so, and what to do, if the schema is not the one that the job was created with.

@@ -8,6 +8,8 @@
 #include <cerrno>
 #include <charconv>
 #include <cstring>
+#include <set>
+#include <sstream>
 #include <utility>
 #include <vector>
 
@@ -21,6 +23,7 @@ namespace {
 using wire::Ingredient;
 
 constexpr const char* kJustPresent = "present";
+constexpr const char* kAnswersFile = "/asked";
 
 std::string text_of(const Ingredient& ingredient) {
   return fmt::format("{:016x}-{}-{}", ingredient.hash(), ingredient.size(),
@@ -29,6 +32,10 @@ std::string text_of(const Ingredient& ingredient) {
 
 std::string text_of_presence(bool exists) {
   return exists ? kJustPresent : text_of(absent_input(""));
+}
+
+std::string text_of_answer(const std::string& name, bool exists) {
+  return (exists ? "+" : "-") + name;
 }
 
 bool agree(const std::string& one, const std::string& other) {
@@ -155,6 +162,30 @@ bool Contents::is_as_at_first(const std::string& name, const Version& opened) co
   if (version_of(name) != opened && !recall(name, opened)) return false;
   const std::optional<Ingredient> input = describe(name, opened);
   return input && admit(*input);
+}
+
+bool Contents::differs_from(const Contents& earlier, const std::string& name) const {
+  const std::vector<std::string> then = earlier.job_->list(earlier.record_of(input_named(name)));
+  return !then.empty() && then != job_->list(record_of(input_named(name)));
+}
+
+void Contents::note_answers(const std::map<std::string, bool>& answers) const {
+  if (answers.empty()) return;
+  std::string texts;
+  for (const auto& [name, exists] : answers) texts += text_of_answer(name, exists) + '\0';
+  store::replace_file(*job_, folder_ + kAnswersFile, "new", texts);
+}
+
+std::vector<std::string> Contents::other_answers(const std::map<std::string, bool>& answers) const {
+  if (answers.empty()) return {};
+  std::istringstream texts(store::read_file(*job_, folder_ + kAnswersFile).value_or(""));
+  std::set<std::string> first;
+  for (std::string text; std::getline(texts, text, '\0');) first.insert(text);
+  std::vector<std::string> names;
+  for (const auto& [name, exists] : answers) {
+    if (first.contains(text_of_answer(name, !exists))) names.push_back(name);
+  }
+  return names;
 }
 
 std::string Contents::folder_of(const std::string& name, const Version& version) const {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "node/computation/inputs.hpp"
 #include "store/disk/disk.hpp"
@@ -35,6 +37,14 @@ class Contents {
   /// Whether a large input, which the program has found as `opened`, is what it was when the job
   /// was created. That is when this is first asked.
   bool is_as_at_first(const std::string& name, const Version& opened) const;
+
+  /// Whether the two have a large input on record with other bytes, or another size or time.
+  bool differs_from(const Contents& earlier, const std::string& name) const;
+
+  /// Once, as the job is created: whether each file that main() has asked for was there.
+  void note_answers(const std::map<std::string, bool>& answers) const;
+  /// The files for which main() had the other answer then.
+  std::vector<std::string> other_answers(const std::map<std::string, bool>& answers) const;
 
  private:
   bool admit(const wire::Ingredient& ingredient, const std::string& ours) const;

@@ -1,7 +1,7 @@
-// The C library's calls that take a file's name, read(), those that write, and pthread_create().
-// Defined in the program itself, these are found before the library's own, by C++'s streams,
-// Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which file is meant.
-// They are weak, so a program may define its own.
+// The C library's calls that take a file's name, read(), lseek(), those that write, and
+// pthread_create(). Defined in the program itself, these are found before the library's own, by
+// C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which
+// file is meant. They are weak, so a program may define its own.
 
 #include "node/computation/file_calls.hpp"
 
@@ -206,6 +206,12 @@ BELLOWS_STANDS_IN(writev, ssize_t, int descriptor, const void* parts, int count)
 BELLOWS_STANDS_IN(ftruncate, int, int descriptor, off_t size) {
   before_writing(descriptor);
   return next_ftruncate()(descriptor, size);
+}
+
+BELLOWS_STANDS_IN(lseek, off_t, int descriptor, off_t offset, int whence) {
+  Inputs* const inputs = whence == SEEK_SET ? Inputs::of_process() : nullptr;
+  if (inputs != nullptr) inputs->seeking(descriptor);
+  return next_lseek()(descriptor, offset, whence);
 }
 
 BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* attributes,

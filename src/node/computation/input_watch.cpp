@@ -130,6 +130,9 @@ void InputWatch::take_file(const std::string& name, const Version& opened) {
     if (known != files_.end() && known->second == opened) return;
     if (!contents_.admit_presence(name, opened == kFound)) fail(input, kChangedSinceUse);
     if (known == files_.end() || is_only_asked_for(known->second)) files_[name] = opened;
+    // Another node may have put the other answer on record since this one looked.
+    const auto asked = contradictions_.find({name, opened == kFound});
+    if (asked != contradictions_.end() && !asked->second) contradictions_.erase(asked);
     return;
   }
   if (known == files_.end() || known->second != opened) {
@@ -194,6 +197,8 @@ void InputWatch::forget_closed() {
 /// For good, since the program may have kept what it read.
 void InputWatch::fail(const Ingredient& ingredient, std::string_view how) {
   failure_ = explain(ingredient, how);
+  if (ingredient.kind() == Ingredient::INPUT)
+    failure_ += ", naming it with `--unchecked` if no result depends on it";
   throw Error("{}", failure_);
 }
 

@@ -98,6 +98,11 @@ bool is_output(int flags) {
          (flags & O_TMPFILE) == O_TMPFILE;
 }
 
+bool leads_to(int descriptor, const std::string& name) {
+  std::error_code closed;
+  return fs::equivalent(fmt::format("/proc/self/fd/{}", descriptor), name, closed);
+}
+
 /// That library gets at a file's bytes by read() alone.
 bool is_in_libgfortran(const void* code) {
   Dl_info place{};
@@ -185,7 +190,9 @@ void Inputs::stop_noting() {
 
 bool Inputs::opened(int folder, const char* path, int flags, int descriptor, const void* caller) {
   const bool is_programs = own_work() != Work::kRuntime;
-  if (is_closed_ ? !is_programs && !may_be_among(not_kept_, path) : !is_noting_) return true;
+  // The program's threads go on while the node makes its way to the door.
+  const bool is_late = is_closed_ || !is_noting_;
+  if (is_late && !is_programs && !(is_closed_ && may_be_among(not_kept_, path))) return true;
   const Inside inside;
   struct stat status{};
   if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return true;
@@ -195,13 +202,14 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
   const bool may_be_log =
       is_closed_ && reads_and_writes && !not_kept_.contains(name) && is_in_libgfortran(caller);
   const std::lock_guard lock(mutex_);
+  made_to_append_.erase(descriptor);
   if (reads_and_writes && kept_.contains(name)) note_copy(descriptor, {name, version.size == 0});
   if (may_be_log) {
     unread_[descriptor] = {name, status.st_ino};
     if (version.size == 0) written_.insert(name);
     return true;
   }
-  if (is_closed_) return opened_late(name, version, flags);
+  if (is_late || is_closed_) return opened_late(name, version, flags);
   if (is_the_machines(name) || read_.size() + written_.size() > kMaxFiles) return true;
   // Fortran opens every file for both reading and writing, unless it is told otherwise.
   const bool writable = (flags & O_ACCMODE) != O_RDONLY;
@@ -215,8 +223,10 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
 
 std::optional<std::string> Inputs::looked_for(int folder, const char* path,
                                               const Version& outcome) {
+  if (is_noting_ && is_only_asked_for(outcome)) note_question(folder, path, outcome == kFound);
   const Work work = own_work();
-  if (!is_closed_ || work == Work::kRuntime || work == Work::kLoop || path[0] == '\0')
+  if ((is_noting_ && !is_closed_) || work == Work::kRuntime || work == Work::kLoop ||
+      path[0] == '\0')
     return std::nullopt;
   const Inside inside;
   const std::string name = name_of(folder, path);
@@ -225,6 +235,20 @@ std::optional<std::string> Inputs::looked_for(int folder, const char* path,
   if (is_settled || is_the_machines(name + "/") || written_.contains(name)) return std::nullopt;
   note_here(name, outcome);
   return name;
+}
+
+void Inputs::note_question(int folder, const char* path, bool exists) {
+  if (path[0] == '\0') return;
+  const Inside inside;
+  const std::string name = name_of(folder, path);
+  const std::lock_guard lock(mutex_);
+  if (!is_the_machines(name + "/") && asked_by_main_.size() < kMaxFiles)
+    asked_by_main_.try_emplace(name, exists);
+}
+
+std::map<std::string, bool> Inputs::asked_by_main() {
+  const std::lock_guard lock(mutex_);
+  return asked_by_main_;
 }
 
 void Inputs::note_here(const std::string& name, const Version& version) {
@@ -324,17 +348,28 @@ void Inputs::writing(int descriptor) {
   leave_copy(descriptor);
 }
 
+void Inputs::seeking(int descriptor) {
+  if (!has_made_to_append_) return;
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  const auto file = made_to_append_.extract(descriptor);
+  if (file && leads_to(descriptor, file.mapped()))
+    fcntl(descriptor, F_SETFL, fcntl(descriptor, F_GETFL) & ~O_APPEND);
+}
+
 /// What the program writes belongs in the original, and would spoil the job's copy. Other processes
 /// may have added to the original, so what is written at the copy's end goes after that.
 void Inputs::leave_copy(int descriptor) {
   const auto copy = writable_copies_.extract(descriptor);
   if (!copy) return;
   const std::string& name = copy.mapped().name;
-  std::error_code closed;
-  if (fs::equivalent(fmt::format("/proc/self/fd/{}", descriptor), kept_.at(name), closed)) {
+  if (leads_to(descriptor, kept_.at(name))) {
     const off_t offset = lseek(descriptor, 0, SEEK_CUR);
-    const bool appends = static_cast<std::uint64_t>(offset) >= version_of(kept_.at(name)).size ||
-                         (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
+    bool appends = (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
+    if (!appends && static_cast<std::uint64_t>(offset) == version_of(kept_.at(name)).size) {
+      made_to_append_[descriptor] = name;
+      has_made_to_append_ = appends = true;
+    }
     int original =
         open(name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | (appends ? O_APPEND : 0), 0666);
     // Then the write fails, as it would have on the original.

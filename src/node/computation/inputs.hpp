@@ -82,14 +82,17 @@ class Inputs {
   /// an address in the code that opened it.
   bool opened(int folder, const char* path, int flags, int descriptor, const void* caller);
 
-  /// A kernel has asked for a file, or failed to open it and may have carried on without. `outcome`
-  /// is one of the three constants. Gives the file's name, if it counts.
+  /// The program has asked for a file, or failed to open it and may have carried on without.
+  /// `outcome` is one of the three constants. Gives the file's name, if it counts as a kernel's.
   std::optional<std::string> looked_for(int folder, const char* path, const Version& outcome);
   /// This thread's kernel has not. Its node may lack a mount, which is no standard for others.
   void forget_missed();
 
   /// Anyone is about to change a file. If that is the job's copy, the original takes its place.
   void writing(int descriptor);
+
+  /// Anyone is about to move in a file, which is then no log whose lines all go at the end.
+  void seeking(int descriptor);
 
   /// A kernel or the loop is about to read. Fortran opens logs just as it does decks, so one that
   /// it opens that late counts only from then on.
@@ -98,6 +101,9 @@ class Inputs {
   /// A library that main() has used and is about to close would otherwise go unseen.
   void closing_library(const char* path);
   std::vector<std::string> closed_libraries();
+
+  /// The files for which main() has asked, and whether each was there at first.
+  std::map<std::string, bool> asked_by_main();
 
   /// What is opened from now on is the runtime's business, unless a kernel or the loop opens it.
   void stop_noting();
@@ -137,6 +143,7 @@ class Inputs {
 
   explicit Inputs(const std::string& kept_folder);
   std::string place_of(const std::string& name) const;
+  void note_question(int folder, const char* path, bool exists);
   void note_here(const std::string& name, const Version& version);
   void note_copy(int descriptor, const Copy& copy);
   void leave_copy(int descriptor);
@@ -149,8 +156,11 @@ class Inputs {
   std::mutex mutex_;
   std::map<std::string, Read> read_;
   std::set<std::string> written_;
+  std::map<std::string, bool> asked_by_main_;
   std::map<int, Copy> writable_copies_;  ///< By descriptor, which may have been closed since.
   std::atomic<std::uint64_t> writable_bits_ = 0;  ///< Those modulo 64, for a look with no lock.
+  std::map<int, std::string> made_to_append_;     ///< By descriptor too, with the original's name.
+  std::atomic<bool> has_made_to_append_ = false;
   std::set<std::string> closed_libraries_;
   std::map<std::string, Version> opened_late_;
   std::map<std::string, Version> opened_by_threads_;

@@ -246,9 +246,12 @@ std::optional<std::string> find_traded_reductions(const wire::Probe& before,
   return std::nullopt;
 }
 
+bool is_machine_alike(const wire::Probe& job) {
+  return job.machine() == describe_machine();
+}
+
 std::optional<Ingredient> find_other_result(const grid::Definition& definition,
                                             const wire::Probe& job) {
-  if (job.results().empty() || job.machine() == describe_machine()) return std::nullopt;
   const wire::Probe ours = try_kernels(definition, job.tiles(), kAtTheDoor, &job);
   for (const Ingredient& result : ours.results()) {
     if (find(job, result.name())->hash() != result.hash()) return result;

@@ -21,8 +21,11 @@ wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tile
 /// other machines can therefore be held to.
 wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& first);
 
-/// The first result that is not the job's. A machine that is like the job's own is not probed: a
-/// fault of one node is for comparisons on real tiles to find, which can tell whose it is.
+/// Such a one is probed only for a reason: a fault of one node is for comparisons on real tiles to
+/// find, which can tell whose it is.
+bool is_machine_alike(const wire::Probe& job);
+
+/// The first result that is not the job's.
 std::optional<wire::Ingredient> find_other_result(const grid::Definition& definition,
                                                   const wire::Probe& job);
 

@@ -1,5 +1,6 @@
 #include "node/computation/sandbox.hpp"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/futex.h>
 #include <linux/seccomp.h>
@@ -18,6 +19,7 @@
 #include <csignal>
 #include <cstddef>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <new>
 #include <sstream>
@@ -35,8 +37,8 @@ constexpr double kPatience = 8;
 constexpr std::array kHarmlessCalls{
     SYS_brk,        SYS_mmap,   SYS_munmap, SYS_mremap,        SYS_mprotect,         SYS_madvise,
     SYS_exit_group, SYS_gettid, SYS_getpid, SYS_clock_gettime, SYS_sched_getaffinity};
-/// These fail, and the code goes on. So it may print, but cannot shut out the timers.
-constexpr std::array kDeniedCalls{SYS_write, SYS_writev, SYS_rt_sigprocmask};
+/// These must succeed, or a program that checks its log would take another course.
+constexpr std::array kPrintingCalls{SYS_write, SYS_writev};
 
 constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2,
                                   SYS_getcwd,     SYS_prlimit64,
@@ -85,6 +87,16 @@ bool protect_shared_memory(const void* except) {
   return maps.eof();
 }
 
+/// So that nothing is written, and no file can be mapped afresh.
+bool lead_descriptors_nowhere() {
+  std::vector<int> descriptors;
+  for (const std::filesystem::path& name : std::filesystem::directory_iterator("/proc/self/fd"))
+    descriptors.push_back(std::stoi(name.filename()));
+  const int nowhere = open("/dev/null", O_WRONLY);
+  return nowhere >= 0 &&
+         std::ranges::all_of(descriptors, [&](int one) { return dup2(nowhere, one) == one; });
+}
+
 bool forbid_system_calls(Sandbox::Rules given) {
   std::vector<sock_filter> rules{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
   const auto answer = [&](std::uint32_t call, std::uint32_t verdict) {
@@ -92,13 +104,14 @@ bool forbid_system_calls(Sandbox::Rules given) {
     rules.push_back(BPF_STMT(BPF_RET | BPF_K, verdict));
   };
   for (const int call : kHarmlessCalls) answer(call, SECCOMP_RET_ALLOW);
+  for (const int call : kPrintingCalls) answer(call, SECCOMP_RET_ALLOW);
   if (given == Sandbox::Rules::kAsInANode) {
     for (const int call : kAskingCalls) answer(call, SECCOMP_RET_ALLOW);
     // An error of zero, so they seem to have worked. Fibers need the second.
     for (const int call : {SYS_clock_nanosleep, SYS_rt_sigprocmask})
       answer(call, SECCOMP_RET_ERRNO);
   }
-  for (const int call : kDeniedCalls) answer(call, SECCOMP_RET_ERRNO | EPERM);
+  answer(SYS_rt_sigprocmask, SECCOMP_RET_ERRNO | EPERM);  // Or it could shut out the timers.
   // The copy has no other thread, so to wait for one is to be stuck.
   rules.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_futex, 0, 3));
   rules.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])));
@@ -114,8 +127,8 @@ void confine(Seconds limit, Sandbox::Rules rules, const void* answer) try {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   set_timer(ITIMER_PROF, limit);
   set_timer(ITIMER_REAL, kPatience * limit);
-  syscall(SYS_close_range, 0, ~0U, 0);  // Or a file could be mapped afresh.
-  if (!protect_shared_memory(answer) || !forbid_system_calls(rules)) end_copy();
+  if (!lead_descriptors_nowhere() || !protect_shared_memory(answer) || !forbid_system_calls(rules))
+    end_copy();
 } catch (...) {
   end_copy();
 }
