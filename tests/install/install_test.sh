@@ -49,8 +49,8 @@ expected=$("$build/bin/elastic" 24 20 18 30 30)
 [[ $(./elastic 24 20 18 30 30) == "$expected" && $(other/build/elastic 24 20 18 30 30) == "$expected" ]]
 
 # `./run install` builds only this target.
-inputs=$(ninja -C "$build" -t inputs installed)
-for library in $(find prefix -name '*.a' -printf '%f\n'); do grep -q "/$library$" <<<"$inputs"; done
+commands=$(ninja -C "$build" -t commands installed)
+for library in $(find prefix -name '*.a' -printf '%f\n'); do grep -qF "$library" <<<"$commands"; done
 
 # A shared library with a marked function, built with the program's flags and bound as it is loaded.
 cat >marked.c <<'END'
