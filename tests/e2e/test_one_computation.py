@@ -604,6 +604,7 @@ def test_padding_is_cleared_under_clang(version):
         "nested": "x...x...xxxxxx..xxxxxxxxxx......",
         "bits": "x.......xxxxxxxx",
         "mixed": "x...xxxxxxxx....xxxxxxxxx.......",
+        "lists": 4 * "x...xxxxxx.." + 16 * "x",
         "huge": 100_000 * "x...xxxxxx.." + "xxxx",
         "hidden": "x...xxxxxx..xx..xxxxxxxx",
     }

@@ -34,6 +34,11 @@ struct Mixed {
   bool flag : 1;
 };
 
+struct Lists {
+  std::array<std::array<Plain, 2>, 2> square;
+  std::complex<float> waves[2];
+};
+
 union Either {
   float real;
   int whole;
@@ -66,6 +71,7 @@ int main() {
   show<Nested>("nested");
   show<WithBits>("bits");
   show<Mixed>("mixed");
+  show<Lists>("lists");
   show<Huge>("huge");
   show<Hidden>("hidden");
 }

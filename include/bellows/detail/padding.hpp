@@ -26,6 +26,10 @@ namespace bellows::detail {
 #if !__has_builtin(__builtin_clear_padding)
 template <class T>
 void mark_values(std::byte* mask, std::type_identity<T>);
+template <class T>
+void mark_values(std::byte* mask, std::type_identity<std::complex<T>>);
+template <class T, std::size_t kSize>
+void mark_values(std::byte* mask, std::type_identity<std::array<T, kSize>>);
 
 template <class T, std::size_t kSize>
 void mark_values(std::byte* mask, std::type_identity<T[kSize]>) {
@@ -36,6 +40,12 @@ void mark_values(std::byte* mask, std::type_identity<T[kSize]>) {
 template <class T>
 void mark_values(std::byte* mask, std::type_identity<std::complex<T>>) {
   mark_values(mask, std::type_identity<T[2]>());
+}
+
+/// A structured binding would take it apart into its elements, and not its one member.
+template <class T, std::size_t kSize>
+void mark_values(std::byte* mask, std::type_identity<std::array<T, kSize>>) {
+  if constexpr (kSize > 0) mark_values(mask, std::type_identity<std::remove_cv_t<T>[kSize]>());
 }
 
 #if __clang_major__ >= 15
