@@ -50,7 +50,7 @@ expected=$("$build/bin/elastic" 24 20 18 30 30)
 
 # `./run install` builds only this target.
 commands=$(ninja -C "$build" -t commands installed)
-for library in $(find prefix -name '*.a' -printf '%f\n'); do grep -qF "$library" <<<"$commands"; done
+for library in prefix/lib*/*.a; do grep -qF "${library##*/}" <<<"$commands"; done
 
 # A shared library with a marked function, built with the program's flags and bound as it is loaded.
 cat >marked.c <<'END'
