@@ -6,8 +6,9 @@
 must have each save that only leavers hold. The job did write its save, but went on making newer ones.
 
 **Fix.** A job without saves now writes a checkpoint when a deadline is at risk, and may go back to one that is under three minutes old. Long supersteps are met by [the shortcut](slow-drain-ends-in-a-rollback.md).
-While the ledger is away, and a deadline is within 40 s plus the time of a checkpoint, the job writes its save and makes no newer one, unless that is overdue.
+While the ledger is away, and a deadline is within 40 s plus the time of a checkpoint, the job writes its save and makes no newer one. Once the deadline has passed, a save that is overdue goes ahead.
+At first one did so before it too, and with long supersteps leavers then stayed until the ledger was back.
 
-**Test.** `Ladder.AJobWithoutSaves...` and `Ladder.LeaversThatShareASaveGoOnTimeWithoutALedger`, in `tests/scripted/ladder_test.cpp`.
+**Test.** `Ladder.AJobWithoutSaves...`, `Ladder.LeaversThatShareASaveGoOnTimeWithoutALedger` and `Ladder.SoDoTheyIfSuperstepsAreLong`, in `tests/scripted/ladder_test.cpp`.
 
 **Cost.** Saves pause for that time. If no superstep ends in a job without saves, or neither the links nor the disk can take the tiles, leavers still stay, since to go would lose the work.

@@ -12,8 +12,10 @@ with probability (1 - p)^k. So the first three have no fix short of [computing e
   would not close this either: a processor knows no tiles, so such a fault goes by the values, and need not show in that superstep.
 - The node turns wrong after one audit, and is lost before the next, with its results in a save. [The replay is compared](replay-was-not-compared.md), but that needs a reduction since the save, and a node
   that remembers it. A node that errs only just before the save that it dies after leaves nothing to compare.
+- The node turns wrong after one audit, and leaves by [the shortcut](shortcut-let-wrong-nodes-through.md), with all its tiles computed before they were copied and no time for another superstep.
+  Leaving a specimen of each leaver on disk would close this, and has not been tried.
 - An audit that is [owed](last-audit-could-be-left-out.md) is dropped by `bellows amend`, since another program cannot repeat the superstep. None is owed by a node that has no memory for one more tile,
   that can reach neither its judge nor the disk, or whose job a fault has stopped.
 
-**Test.** These are expected to fail, and only with a wrong digest: the two of `AuditsExpectedToFail` in `tests/scripted/disputes_test.cpp`, and
+**Test.** These are expected to fail, and only with a wrong digest: the three of `AuditsExpectedToFail` in `tests/scripted/disputes_test.cpp`, and
 `test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer`.

@@ -4,6 +4,7 @@ import collections
 import concurrent.futures
 import signal
 import threading
+import time
 
 import pytest
 from harness import BALLAST, GAUNTLET, Workload, wait_until
@@ -216,3 +217,20 @@ def test_concurrent_adds_get_distinct_names_that_are_never_reused(running):
         names = [name for added in pool.map(job.add, [2, 2, 2]) for name in added]
     assert sorted(names) == [f"n{number}" for number in range(3, 9)]
     job.wait_steady(7)
+
+
+@pytest.mark.long
+def test_a_drain_that_has_no_time_for_another_superstep_takes_the_shortcut(job, reference):
+    superstep_s = 12
+    workload = Workload("gauntlet --grid 32,32,32 --steps {steps}")
+    command = workload.command(3, pace=4 * superstep_s)
+    job.start(["a", "b", "c", "d"], command, tile="8,8,8", release_within=14)
+    first = job.events.wait("step")
+    # Half way through the second leaves the most slack on either side.
+    time.sleep(max(0, first["t"] + superstep_s / 2 - time.time()))
+    job.nodes["d"].signal(signal.SIGTERM)
+    assert job.nodes["d"].wait() == 0
+    assert job.digest() == reference(workload.command(3), tile="8,8,8")
+    assert job.events.all("warning", why=lambda why: "stands still" in why)
+    assert [event["step"] for event in job.events.all("switch")] == [2]
+    assert not job.events.all("rollback")

@@ -184,6 +184,17 @@ class Dispute : public Script {
   bool should_finish_ = true;
 };
 
+TEST_P(Dispute, AWrongLeaverIsCaughtThoughItsDrainTakesTheShortcut) {
+  make_kernels_long(5);
+  begin_with(2 + GetParam() % 4, 6, 0, 1);
+  errors_ = kAlways;
+  run_for(5 * GetParam());
+  for (int number = 2; number < 6; ++number) node(number).demand_release(120);
+  run_until([&] { return !cluster().record().disputes().empty() || !events("released").empty(); });
+  EXPECT_THAT(events("released"), IsEmpty());
+  should_finish_ = false;
+}
+
 TEST_P(Dispute, AWrongNodeIsCaughtThoughNoTileMoves) {
   begin_with(1, 3, 0);
   errors_ = kAlways;
@@ -640,6 +651,18 @@ TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits)
   lose_all_nodes_and_the_ledger();
   for (const int number : {0, 2}) start(number);
   run_until_event("rollback");
+}
+
+// All its tiles have computed when it is asked for, and there is no time for another superstep.
+TEST_P(AuditsExpectedToFail, AWrongLeaverIsCaughtThoughItsTilesHaveNothingLeftToCompare) {
+  make_kernels_long(4.2);
+  begin_with(2, 3, 0, 1);
+  errors_ = kAlways;
+  machine(0).next_kernel_delay = 30;
+  run_for(100);
+  node(2).demand_release(120);
+  run_until_event("released");
+  std::ranges::fill(cluster().scenario().kernel_s, 0.01);
 }
 
 }  // namespace

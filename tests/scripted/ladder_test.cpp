@@ -79,6 +79,12 @@ TEST_P(Ladder, NorDoesOneOntoANewcomer) {
   expect_release_without_rollback(1, 5);
 }
 
+TEST_P(Ladder, NorDoesOneThatLeavesOnlyANewcomer) {
+  begin_with_supersteps(40, 3);
+  join(3);
+  expect_release_without_rollback(0, 3);
+}
+
 TEST_P(Ladder, AShrinkJustAfterSuperstepsHaveGrownDearerNeedsNoRollback) {
   begin_with_supersteps(3, 6);
   run_until([&] { return events("step").size() == 3; });
@@ -102,6 +108,33 @@ TEST_P(Ladder, ALossWhileTheJobStandsCostsNeitherTheSaveNorTheDeadline) {
   time_until_gone(3, 7);
   EXPECT_LT(cluster().now() - began, 120);
   scale_kernels(0.1);
+}
+
+// As if its first tiles held only zeros.
+TEST_P(Ladder, ANewcomerThatIsRightOnSomeTilesGetsNoneByTheShortcut) {
+  begin_with_supersteps(56 + 2 * GetParam(), 5);
+  machine(5).errs = [kernels = 0]() mutable { return ++kernels > 3; };
+  join(5);
+  reclaim(2, 5);
+  EXPECT_LT(time_until_gone(2, 5), 120);
+  EXPECT_FALSE(works(5));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+  scale_kernels(0.01);
+}
+
+// The leavers' own save will take the place of the only one from before the disputed superstep.
+TEST_P(Ladder, ADrainInADisputeLeavesACheckpointToGoBackTo) {
+  begin_with_supersteps(20, 6);
+  run_until_event("saved");
+  reclaim(2, 6);
+  run_for(5 + GetParam());
+  machine(6).errs = [] { return true; };
+  start(6);
+  run_until([&] { return !cluster().record().disputes().empty(); });
+  run_for(3);
+  EXPECT_THAT(events("checkpoint"), SizeIs(1));
+  EXPECT_LT(time_until_gone(2, 6), 110);
+  scale_kernels(0.01);
 }
 
 // ---- The last resort.
@@ -177,6 +210,30 @@ TEST_P(Ladder, LeaversThatShareASaveGoOnTimeWithoutALedger) {
   const int first = GetParam() % 2;
   reclaim(first, first + 3);
   EXPECT_LT(time_until_gone(first, first + 3), 120);
+}
+
+// By the deadline the next save is overdue, and some of its tiles would have reached it.
+TEST_P(Ladder, SoDoTheyIfSuperstepsAreLong) {
+  begin_with_supersteps(25, 10);
+  reclaim(1, 10);
+  run_for(1);
+  take_ledger_away(200);
+  EXPECT_LT(time_until_gone(1, 10), 119);
+  scale_kernels(0.01);
+}
+
+// The node that stays can keep no new save, and the disk is full until one leaver has gone.
+TEST_P(Ladder, TheSaveIsWrittenThoughOneOfItsOwnersHasGone) {
+  adjust_ = [](Scenario& scenario) { scenario.shelf_bytes = 0; };
+  begin(4);
+  run_for(0.37 * GetParam());
+  fill_disk(125);
+  reclaim(1, 2);
+  run_for(0.01);
+  node(0).scratch().set_full(true);
+  reclaim(2, 4);
+  EXPECT_LT(time_until_gone(1, 4), 150);
+  if (machine(0).process != nullptr) node(0).scratch().set_full(false);
 }
 
 TEST_P(Ladder, AWarningNamesEveryLeaver) {

@@ -84,7 +84,9 @@ std::int64_t Agenda::rank_as_shadow(const Replica& replica) const {
   const bool is_owed =
       is_owned(replica.id) || (replica.step < duties_.step && context_.threads() > 1);
   const bool is_long = replica.cost >= long_cost_;
-  const std::int64_t place = is_long ? place_among_long(replica) : 0;
+  // A shortcut waits until one tile of each leaver has been compared.
+  const std::int64_t turn = shadows_.is_owner_tried(replica.id) ? 1 : 0;
+  const std::int64_t place = is_long ? place_among_long(replica) : turn;
   if (is_long && !is_owed) return rank(Precedence::kLong, place);
   const auto oldest_first = static_cast<std::int64_t>(replica.step % (1 << 20)) << 32;
   return rank(is_owed ? Precedence::kOwed : Precedence::kShadow, oldest_first + place);

@@ -5,6 +5,7 @@
 
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -45,7 +46,7 @@ void Releaser::dismiss(const wire::Member& leaver) {
 
 /// If a leaver may have to go before the save has two copies elsewhere, the disk takes its place.
 void Releaser::prepare_last_resort() {
-  saver_.hold_back(false);
+  saver_.hold_back(std::nullopt);
   const auto& order = office_.order();
   if (!office_.is_running() || order.cursor().finished() || office_.draft().restore().packed())
     return;
@@ -62,14 +63,17 @@ void Releaser::prepare_last_resort() {
   // disk has every save that they hold. A coordinator that is handing over hears of no others.
   const bool may_share_a_tile =
       leavers.count > 1 || find_member(office_.draft(), office_.context.self())->has_deadline();
-  saver_.hold_back(may_be_late && may_share_a_tile && office_.scribe.is_ledger_away() &&
-                   order.has_kept());
+  if (may_be_late && may_share_a_tile && office_.scribe.is_ledger_away() && order.has_kept())
+    saver_.hold_back(leavers.last_deadline);
   if (order.kept().step() <= order.checkpoint_step()) return;
   const auto next = next_layout(office_.context.record()).number();
   const bool ends_on_one_node = saver_.awaits_checkpoint(next) && !saver_.awaits_second_node(next);
   const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node;
   const Seconds within = tuning::kTimeInHand * (leavers.deadline - now);
-  if (may_be_late || (is_at_risk && !office_.is_save_on_disk()))
+  // The leavers' save cannot wait for a dispute, which may then need this one to be settled.
+  const Step disputed = first_step_to_repeat(office_.draft());
+  const bool predates_dispute = disputed != kNoStep && order.kept().step() < disputed;
+  if (may_be_late || predates_dispute || (is_at_risk && !office_.is_save_on_disk()))
     checkpointer_.write_kept(std::max(tuning::kExitMargin, within));
 }
 

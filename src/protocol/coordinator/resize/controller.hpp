@@ -38,7 +38,7 @@ struct Follower {
   Seconds seeding_s = 0;       ///< What all its seeds would take again, and what one would.
   Seconds one_seed_s = 0;
   Seconds missed_s = 0;      ///< The debt of the seeds that are still on their way.
-  bool has_matched = false;  ///< Some shadow has, at some time.
+  bool has_matched = false;  ///< Enough shadows have, for a shortcut.
   /// Its two loads in the superstep under way, once any of that has been timed.
   std::optional<StepTimes> this_step;
 };
@@ -81,6 +81,7 @@ struct Ruling {
     Verdict verdict = Verdict::kSilent;
     Seconds debt_s = 0;          ///< Beyond what its spare time will pay in one superstep.
     bool starts_afresh = false;  ///< New seeds are quicker than replay.
+    bool bars_shortcut = false;  ///< A newcomer that there is no more time to check.
   };
 
   /// How old a seed may grow on its way, which limits how many are in flight.

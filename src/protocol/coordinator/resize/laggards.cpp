@@ -27,6 +27,10 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
     if (stays_too_slow(resize, node, ruled) || node == stuck) {
       if (!view.is_working(node)) give_less_to(node, resize, ruling);
       why = fmt::format("node {} cannot keep up with its share", name);
+    } else if (ruled.bars_shortcut && !has_a_past(node)) {
+      // Only once, since the tiles may not fit without it.
+      set_aside(node);
+      why = fmt::format("there is no time to check node {}", name);
     } else if (!view.is_working(node) && !seeding.seeded() && seeding.bytes_done() < due_bytes &&
                (ruling.may_seed_again || ruled.verdict == Verdict::kSilent)) {
       set_aside(node);

@@ -114,10 +114,15 @@ void Pace::consider_shortcut(Conditions conditions, const std::vector<Follower>&
       first_last_deadline(context.view(), context.record().layout()) - context.job_time();
   // A coordinator that has just taken over has timed nothing yet.
   if (conditions.busiest_s == 0) conditions.busiest_s = office_.order().step_s();
-  course.shortcut = may_stand_still()
-                        ? choose_shortcut(conditions, followers, course.ruling, course.shortcut)
-                        : Shortcut::kNone;
-  if (course.shortcut != Shortcut::kNone) take_shortcut(conditions, followers, course.ruling);
+  const auto can_spare_newcomers = [&] {
+    if (!course.can_spare_newcomers) course.can_spare_newcomers = do_tiles_fit_without_newcomers();
+    return *course.can_spare_newcomers;
+  };
+  course.shortcut = may_stand_still() ? choose_shortcut(conditions, followers, course.ruling,
+                                                        course.shortcut, can_spare_newcomers)
+                                      : Shortcut::kNone;
+  if (course.shortcut != Shortcut::kNone)
+    take_shortcut(course.shortcut, conditions, followers, course.ruling);
 }
 
 /// A full link holds up orders and reports too, and a node that hears of no superstep sees no lag.
@@ -219,6 +224,14 @@ void Pace::mark_the_needed(const wire::Resize& drain, Course& course,
     followers[i].is_needed = true;
     nodes.insert(drain.nodes(i));
   }
+}
+
+bool Pace::do_tiles_fit_without_newcomers() const {
+  std::set<NodeId> nodes;
+  for (const auto& member : office_.draft().members()) {
+    if (member.working() && !is_draining(member)) nodes.insert(member.info().id());
+  }
+  return !nodes.empty() && do_tiles_fit_on(nodes);
 }
 
 bool Pace::do_tiles_fit_on(const std::set<NodeId>& nodes) const {

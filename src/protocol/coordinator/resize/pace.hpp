@@ -39,6 +39,7 @@ class Pace {
   struct Course {
     Ruling ruling;
     Shortcut shortcut = Shortcut::kNone;
+    std::optional<bool> can_spare_newcomers;
     Seconds seeded_at = kNever;
     Step step = 0;
     Seconds issued_at = 0;  ///< Of that superstep.
@@ -64,6 +65,7 @@ class Pace {
   void set_phase(Conditions& conditions) const;
   void mark_the_needed(const wire::Resize& drain, Course& course,
                        std::vector<Follower>& followers) const;
+  bool do_tiles_fit_without_newcomers() const;
   bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
   void consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,

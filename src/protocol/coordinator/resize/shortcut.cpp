@@ -38,9 +38,12 @@ Needs needs_of(const Conditions& job, std::span<const Follower> followers) {
   return needs;
 }
 
-bool may_go_unchecked(const Follower& follower, const Ruling::Each& ruled) {
-  return ruled.verdict != Verdict::kSilent && ruled.verdict != Verdict::kTooSlow &&
-         (!follower.is_newcomer || follower.has_matched);
+bool is_unproven(const Follower& follower) {
+  return follower.is_newcomer && !follower.has_matched;
+}
+
+bool is_unfit(const Ruling::Each& ruled) {
+  return ruled.verdict == Verdict::kSilent || ruled.verdict == Verdict::kTooSlow;
 }
 
 /// Not before it must: the job gives the usual way as long as leaves time in hand. If that way
@@ -65,15 +68,33 @@ bool is_time_for_one(const Conditions& job, const Ruling& ruling, const Needs& n
 }  // namespace
 
 Shortcut choose_shortcut(const Conditions& job, std::span<const Follower> followers,
-                         const Ruling& ruling, Shortcut taken) {
-  if (!std::ranges::equal(followers, ruling.followers, may_go_unchecked)) return Shortcut::kNone;
+                         const Ruling& ruling, Shortcut taken,
+                         const std::function<bool()>& can_spare_newcomers) {
+  if (std::ranges::any_of(ruling.followers, is_unfit)) return Shortcut::kNone;
   const Needs needs = needs_of(job, followers);
   if (taken == Shortcut::kNone && !is_time_for_one(job, ruling, needs)) return Shortcut::kNone;
+  // If they are needed, the last resort would give them tiles with no check at all.
+  if (std::ranges::any_of(followers, is_unproven) && can_spare_newcomers())
+    return Shortcut::kBarred;
   const Seconds seed_again_s = std::max(0.0, needs.old_step_s - job.elapsed_s) + needs.seeding_s;
+  // Nothing can catch a wrong leaver once it has gone, so a comparison is worth all but the last
+  // moments, and even one more superstep.
+  if (taken < Shortcut::kSeedAgain && !std::ranges::all_of(followers, &Follower::has_matched)) {
+    const Seconds spare_s =
+        job.time_left_s - tuning::kTimeToTell * job.release_within_s - 2 * tuning::kExitMargin;
+    if (!job.stands_still && spare_s > needs.old_step_s + needs.seeding_s) return Shortcut::kNone;
+    if (spare_s > seed_again_s) return Shortcut::kReplay;
+  }
   return std::max(taken, seed_again_s < needs.replay_s ? Shortcut::kSeedAgain : Shortcut::kReplay);
 }
 
-void take_shortcut(const Conditions& job, std::span<const Follower> followers, Ruling& ruling) {
+void take_shortcut(Shortcut shortcut, const Conditions& job, std::span<const Follower> followers,
+                   Ruling& ruling) {
+  if (shortcut == Shortcut::kBarred) {
+    for (std::size_t i = 0; i < followers.size(); ++i)
+      ruling.followers[i].bars_shortcut = is_unproven(followers[i]);
+    return;
+  }
   const auto is_level = [](const Follower& it) {
     return it.is_seeded && it.is_caught_up && it.is_current;
   };

@@ -348,7 +348,8 @@ void Saver::order_if_called_for(bool may_wait) {
       order(in_force, can_replicate && checkpointer_.needs_real_save());
     return;
   }
-  if (is_held_back_ && !budget_.is_overdue()) {
+  if (held_back_until_ &&
+      (office_.context.job_time() < *held_back_until_ || !budget_.is_overdue())) {
     if (current.has_save() && !is_kept(save)) drop();
     return;
   }

@@ -28,8 +28,8 @@ class Saver {
   /// For a checkpoint that must be of the boundary where the job now stands.
   void review_at_boundary();
 
-  /// No save replaces the kept one, unless it is overdue.
-  void hold_back(bool holds) { is_held_back_ = holds; }
+  /// No save replaces the kept one before that job time, nor later unless it is overdue.
+  void hold_back(std::optional<Seconds> until) { held_back_until_ = until; }
 
   /// A deadline has come: the save under way will do with one copy, and the job is exposed. Returns
   /// whether it is about to be kept.
@@ -87,9 +87,9 @@ class Saver {
 
   Office& office_;
   Checkpointer& checkpointer_;
-  bool keeping_ = false;     ///< Its events are being made safe, so that the save can be kept.
-  bool is_held_up_ = false;  ///< The save under way waits for a snapshot, or for an audit.
-  bool is_held_back_ = false;
+  std::optional<Seconds> held_back_until_;
+  bool keeping_ = false;      ///< Its events are being made safe, so that the save can be kept.
+  bool is_held_up_ = false;   ///< The save under way waits for a snapshot, or for an audit.
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
   std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;

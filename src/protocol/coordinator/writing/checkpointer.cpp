@@ -1,9 +1,11 @@
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 #include <utility>
 
+#include "protocol/coordinator/office/holders.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
@@ -15,6 +17,31 @@ void enclose_layout(const Context& context, wire::Writing& order) {
   if (order.has_owners() || !layout) return;
   *order.mutable_owners() = *layout;
   order.mutable_owners()->clear_keepers();
+}
+
+bool works(const Office& office, NodeId node) {
+  const auto* member = find_member(office.draft(), node);
+  return member != nullptr && member->working();
+}
+
+/// Who is to write each tile of the kept save: its owner, or another holder if that has gone.
+std::optional<wire::Layout> writers_of_kept(const Office& office, const wire::Layout& owners) {
+  wire::Layout writers;
+  std::map<NodeId, std::uint32_t> places;
+  for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
+    NodeId writer = owner_of(owners, tile);
+    if (!works(office, writer)) {
+      const auto holders = holders_of(office, office.context.view(), tile);
+      const auto other =
+          std::ranges::find_if(holders, [&](NodeId it) { return works(office, it); });
+      if (other == holders.end()) return std::nullopt;
+      writer = *other;
+    }
+    const auto [place, is_new] = places.try_emplace(writer, writers.nodes_size());
+    if (is_new) writers.add_nodes(writer);
+    writers.add_owners(place->second);
+  }
+  return writers;
 }
 
 }  // namespace
@@ -105,12 +132,15 @@ void Checkpointer::write_kept(Seconds within) {
   const auto& [kept, under_way] = std::tie(office_.order().kept(), office_.order().checkpoint());
   if (under_way.is_of_kept_save() && under_way.step() < office_.saved_step) abandon();
   const auto layout = office_.context.layout(kept.layout());
-  const auto is_there = [&](NodeId node) { return find_member(office_.draft(), node) != nullptr; };
   if (attempt_ || room_ == Room::kBeingMade || kept.step() < office_.saved_step || !layout ||
-      !std::ranges::all_of(layout->nodes(), is_there) ||
       !office_.context.every(tuning::kProbeInterval, next_kept_at_))
     return;
   auto order = writing_of(kept, within);
+  if (!std::ranges::all_of(layout->nodes(), [&](NodeId node) { return works(office_, node); })) {
+    auto writers = writers_of_kept(office_, *layout);
+    if (!writers) return;
+    *order.mutable_owners() = std::move(*writers);
+  }
   *order.mutable_cursor() = kept.cursor();
   order.set_is_of_kept_save(true);
   *office_.edit_order().mutable_checkpoint() = order;

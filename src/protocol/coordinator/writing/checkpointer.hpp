@@ -37,7 +37,7 @@ class Checkpointer {
   /// A stretch of supersteps could pass the one that it is waiting for.
   bool needs_every_boundary() const;
 
-  /// Has the kept save written, by the owners of its copies, unless a checkpoint is under way. That
+  /// Has the kept save written, by those who hold it, unless a checkpoint is under way. That
   /// needs no superstep and no new save. To be called for as long as it is wanted.
   void write_kept(Seconds within);
 

@@ -21,7 +21,6 @@ void Comparisons::start(TileId tile) {
 void Comparisons::remove(TileId tile) {
   const auto removed = tiles_.erase(tile);
   BELLOWS_CHECK(removed == 1);
-  has_matched_ = has_matched_ && !tiles_.empty();
 }
 
 void Comparisons::seeded(TileId tile, Step step) {
@@ -61,7 +60,7 @@ void Comparisons::compare(TileId tile, Step step) {
   entry.took_there = owners->took;
   entry.tried_at = ours->began_at;
   entry.is_checked = ours->hash == owners->hash;
-  has_matched_ = has_matched_ || entry.is_checked;
+  entry.has_matched = entry.has_matched || entry.is_checked;
   if (entry.is_checked || mismatch_) return;
   wire::Comparison difference;
   difference.set_tile(tile);

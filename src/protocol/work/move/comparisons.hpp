@@ -23,9 +23,10 @@ class Comparisons {
   };
   /// What is known of one shadow.
   struct Standing {
-    bool is_checked = false;  ///< It has replayed a superstep, and matched.
-    Seconds tried_at = 0;     ///< When that replay began.
-    Seconds owners_cost = 0;  ///< Averaged over phases; zero until the owner has said.
+    bool is_checked = false;   ///< It has replayed a superstep, and matched.
+    bool has_matched = false;  ///< From this seed, or from an earlier one.
+    Seconds tried_at = 0;      ///< When its last replay began.
+    Seconds owners_cost = 0;   ///< Averaged over phases; zero until the owner has said.
     Seconds owners_latest = 0;
     Step owners_step = 0;  ///< That the latest led to.
     /// Of the last superstep that it replayed; zero before the first. An average would hide a crawl
@@ -58,8 +59,6 @@ class Comparisons {
 
   const Standing& of(TileId tile) const { return tiles_.at(tile); }
   const std::optional<Mismatch>& mismatch() const { return mismatch_; }
-  /// Since there were last no shadows.
-  bool has_matched() const { return has_matched_; }
   bool is_open(TileId tile) const { return !tiles_.at(tile).open.empty(); }
   /// What the superstep from `step` took the owner, if it has said, and that is still known.
   std::optional<Seconds> owners_time(TileId tile, Step step) const;
@@ -81,7 +80,6 @@ class Comparisons {
   Differs differs_;
   std::map<TileId, Entry> tiles_;
   std::optional<Mismatch> mismatch_;
-  bool has_matched_ = false;
 };
 
 }  // namespace bellows::protocol

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <tuple>
 
 #include "protocol/core/differences.hpp"
@@ -14,7 +15,8 @@ namespace {
 bool matters(const wire::Seeding& news, const wire::Seeding& sent, Seconds unnoticed) {
   const auto key = [](const wire::Seeding& it) {
     return std::tuple(it.resize(), it.seeded(), it.checked(), it.caught_up(), it.as_of(),
-                      it.lag_s() > 0, it.mismatch(), it.committed(), it.has_step_load_s());
+                      it.has_matched(), it.lag_s() > 0, it.mismatch(), it.committed(),
+                      it.has_step_load_s());
   };
   return key(news) != key(sent) || std::abs(news.load_s() - sent.load_s()) > unnoticed;
 }
@@ -60,7 +62,7 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   seeding.set_seeded(has_all_shadows);
   // The kernel of a dropped shadow holds a thread, and may be the only sign of a crawl.
   seeding.set_checked(has_all_shadows && !workload.is_overrunning() && !replicas_.has_orphans());
-  seeding.set_has_matched(comparisons_.has_matched());
+  seeding.set_has_matched(has_matched());
   describe_shadows(seeding);
   seeding.set_bytes_per_s(pulls_.recent_bytes_per_s());
   seeding.set_shadows(static_cast<std::uint32_t>(shadows_.size()));
@@ -101,6 +103,18 @@ void Progress::describe_shadows(wire::Seeding& seeding) const {
     seeding.set_bytes_done(seeding.bytes_done() + bytes);
     if (replica->step <= latest_.step() || comparisons_.is_open(tile)) seeding.set_caught_up(false);
   }
+}
+
+/// A newcomer must prove itself on every tile. A working node only has to try each old owner.
+bool Progress::has_matched() const {
+  const bool is_working = context_.view().is_working(context_.self());
+  std::map<NodeId, bool> by_source;
+  for (const auto& [tile, shadow] : shadows_) {
+    const bool has_matched = comparisons_.of(tile).has_matched;
+    if (!has_matched && !is_working) return false;
+    by_source[shadow.source] |= has_matched;
+  }
+  return std::ranges::all_of(by_source, [](const auto& entry) { return entry.second; });
 }
 
 /// How far the inputs that owners forward are behind the job, beyond the superstep that is usual.

@@ -32,6 +32,7 @@ class Progress {
  private:
   wire::Seeding measure(bool has_all_shadows) const;
   void describe_shadows(wire::Seeding& seeding) const;
+  bool has_matched() const;
   Seconds feed_lag() const;
 
   Context& context_;

@@ -79,6 +79,7 @@ std::map<TileId, NodeId> Shadows::wanted() const {
 void Shadows::follow_record() {
   if (shadows_.size() == switched_.size()) resize_ = 0;
   if (shadows_.empty()) has_time_to_spare_ = false;
+  if (shadows_.empty()) tried_owners_.clear();
   if (shadows_.empty()) pulls_.forget_fresh_starts();
   for (const auto& resize : context_.record().resizes()) {
     if (std::ranges::find(resize.nodes(), context_.self()) == resize.nodes().end()) continue;
@@ -161,6 +162,10 @@ bool Shadows::awaits_boundary(TileId tile) const {
          owner_of(context_.record().layout(), tile) != context_.self();
 }
 
+bool Shadows::is_owner_tried(TileId tile) const {
+  return contains(tile) && tried_owners_.contains(shadows_.at(tile).source);
+}
+
 /// A kernel that is running cannot be stopped, and may yet bring its shadow level.
 void Shadows::seed_at_boundary_if_told() {
   const bool is_told = context_.order().steering().seeds_at_boundary();
@@ -238,6 +243,11 @@ void Shadows::replayed(const Replica& replica, const Computed& computed) {
                         {computed.hash, computed.took, began_at, computed.run.cursor->phase()});
   subscriptions_.moved_on(replica.id);
   progress_.changed();
+  const auto& order = context_.order();
+  const bool may_take_shortcut =
+      order.release_by() > 0 && order.step_s() > stall_budget(context_.settings());
+  if (may_take_shortcut && tried_owners_.insert(shadows_.at(replica.id).source).second)
+    replicas_.reconsider_all();
 }
 
 /// The owner's hash may come after the switch. What this node has computed since then is undone by

@@ -45,6 +45,8 @@ class Shadows {
 
   /// The drain is taking a shortcut, in which this shadow is not to compute.
   bool awaits_boundary(TileId tile) const;
+  /// A shortcut may come, and a shadow from the same owner has computed already.
+  bool is_owner_tried(TileId tile) const;
 
  private:
   void follow_record();
@@ -71,6 +73,7 @@ class Shadows {
   Comparisons comparisons_{[this](wire::Comparison difference) { report(std::move(difference)); }};
   Subscriptions subscriptions_{context_, shadows_, replicas_};
   Progress progress_{context_, shadows_, comparisons_, replicas_, pulls_};
+  std::set<NodeId> tried_owners_;
   std::vector<TileId> switched_;
   std::vector<TileId> old_tiles_;  ///< Given away, and to come back, but not yet let go.
   std::uint64_t resize_ = 0;       ///< From its plan until its switch.
