@@ -166,6 +166,24 @@ TEST_P(Ladder, ASuspensionThatMeetsNoBoundaryWritesTheSaveInTime) {
   start(0);
 }
 
+// A node that cannot write hands its part to a deputy, and nobody notices that the bytes are lost.
+TEST_P(Ladder, ChunksThatAreLostWhileTheJobStandsAreAskedForAgain) {
+  begin(3);
+  run_for(0.1 * GetParam());
+  machine(2).mount.kind = MountHealth::kFailsWrites;
+  cluster().network().lose_chunks(machine(2).port, Network::ChunkLoss::kOutwardUnnoticed);
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  if (GetParam() % 2 == 0) reclaim(0, 3);
+  run_for(10);
+  cluster().network().lose_chunks(machine(2).port, Network::ChunkLoss::kNone);
+  run_for(60);
+  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
+  run_until([&] { return cluster().alive().empty(); });
+  start(0);
+}
+
 TEST_P(Ladder, AllNodesGoOnTimeIfTheLedgerLeavesJustAfterTheyAreAskedFor) {
   begin(3);
   reclaim(0, 3);

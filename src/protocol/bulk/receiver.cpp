@@ -221,8 +221,9 @@ bool Receiver::pull_again_from(NodeId source) {
 /// A sender serves what is more urgent first.
 bool Receiver::may_be_held_back(wire::Purpose purpose) const {
   const auto& order = context_.order();
+  const bool drains = order.release_by() > 0 && !context_.record().suspending();
   return (purpose > wire::REPAIR && order.save().repair()) ||
-         (purpose > wire::RECLAIM && (order.release_by() > 0 || order.save().urgent())) ||
+         (purpose > wire::RECLAIM && (drains || order.save().urgent())) ||
          (purpose > wire::GROW && !context_.record().resizes().empty());
 }
 
@@ -246,10 +247,13 @@ void Receiver::limit_waiting() {
   const auto bytes = static_cast<double>(transfers_.size() * tile_bytes_);
   // On a network that is slow for all, faces leave chunks little room, and supersteps show it.
   const auto& order = context_.order();
-  const Seconds step_s = std::max(order.step_s(), context_.job_time() - order.cursor().issued_at());
-  const Seconds limit = std::max({tuning::kLongestWaitForChunk, 2 * context_.failure_timeout(),
-                                  rate > 0 ? 2 * bytes / rate : 0,
-                                  tuning::kStepsToDoubtCall * std::max(step_s, last_wait_s_)});
+  const Seconds usual =
+      std::max({tuning::kLongestWaitForChunk, 2 * context_.failure_timeout(),
+                rate > 0 ? 2 * bytes / rate : 0,
+                tuning::kStepsToDoubtCall * std::max<Seconds>(order.step_s(), last_wait_s_)});
+  // This runs away from the wait while the job stands, so it only puts off the blame.
+  const Seconds elapsed_s = context_.job_time() - order.cursor().issued_at();
+  const Seconds limit = std::max(usual, tuning::kStepsToDoubtCall * elapsed_s);
   for (const auto& [source, purpose] : awaited) {
     const double weight = may_be_held_back(purpose) ? tuning::kWaitWhileHeldBack : 1;
     const Seconds before = waited_s_[source];
@@ -257,7 +261,7 @@ void Receiver::limit_waiting() {
     if (waited > limit) context_.post().chunks_lost_from(source, context_.now() - waited);
     // The link may have healed, so it is tried again before it is blamed, and ever more rarely
     // after.
-    if (waited >= limit / 2 && std::ilogb(waited / limit) > std::ilogb(before / limit))
+    if (waited >= usual / 2 && std::ilogb(waited / usual) > std::ilogb(before / usual))
       pull_again_from(source);
   }
 }
