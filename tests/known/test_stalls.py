@@ -43,6 +43,7 @@ def judge(job, stall_s, budget_s=BUDGET_S):
         pytest.fail(f"a superstep stalled for {stall_s:.2f} s")
 
 
+@still_open("moving-bytes-stalls-supersteps.md")
 def test_a_grow_leaves_the_kernels_their_core(job, cores):
     step_s = 8
     command = program("toil", "--size", 16000, "--pace", step_s, "--computes")
