@@ -154,21 +154,6 @@ TEST_P(Stalls, NoSuperstepWaitsForADrainsSaveToSpill) {
   EXPECT_THAT(warnings(), IsEmpty());
 }
 
-// No node has memory for copies, so the new owners would rather fetch theirs. But the leaver has
-// none.
-TEST_P(Stalls, NoSaveWaitsForCopiesThatALeaverWithAFullDiskCannotHold) {
-  const auto more = [](Scenario& scenario) {
-    scenario.shelf_bytes = 1;
-    scenario.settings.set_save_every(40);
-  };
-  begin_at({.kernel_s = 0.125, .crossing_s = 0.005, .more = more}, 4, 0);
-  node(2).scratch().set_full(true);
-  reclaim(2, 3);
-  EXPECT_LT(time_until_gone(2, 3), 15);
-  EXPECT_THAT(warnings(), SizeIs(Le(1)));
-  EXPECT_THAT(events("lost"), IsEmpty());
-}
-
 /// Each time that a tile is packed, checked, unpacked or shelved, kernels lose so long.
 std::function<void(Scenario&)> with_full_cores(Seconds copy_s) {
   return [=](Scenario& scenario) {

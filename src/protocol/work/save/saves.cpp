@@ -219,7 +219,6 @@ void Saves::pin_if_wanted(const Replica& replica) {
       return std::nullopt;
     }
     if (!should_pull_instead(at_rest->id)) return pin_visit(at_rest->id);
-    pulled_instead_ = {duty_->order.layout(), save};
     pull(at_rest->id);
     return std::nullopt;
   };
@@ -232,9 +231,6 @@ bool Saves::should_pull_instead(TileId tile) const {
   const auto is_own = [&](TileId it) { return owner_of(*duty_->source, it) == context_.self(); };
   if (is_own(tile) || !duty_->order.replicate() ||
       context_.job_time() >= context_.order().gentle_until())
-    return false;
-  // If this is a second try, the owner may be what failed the first.
-  if (pulled_instead_.layout == duty_->order.layout() && pulled_instead_.save != duty_->order.id())
     return false;
   std::uint64_t bytes = context_.engine().packed_bytes(tile);
   for (const TileId other : duty_->to_pin)
@@ -356,29 +352,15 @@ void Saves::receive(const wire::Kept& kept) {
 
 Supply::Stock Saves::stock(NodeId receiver, const wire::Pull& pull) const {
   if (!pull.part_of().empty()) return disk_work_.stock(receiver, pull);
-  if (copies_.find(pull.step(), pull.tile()) != nullptr || is_only_hope(receiver, pull))
-    return Stock::kHere;
+  if (copies_.find(pull.step(), pull.tile()) != nullptr) return Stock::kHere;
   const bool is_coming = duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
                          duty_->missing.contains(pull.tile()) &&
                          !duty_->given_up.contains(pull.tile());
   return is_coming ? Stock::kComing : Stock::kMissing;
 }
 
-/// A new owner asks for a tile only if it has not pinned it, so nobody has one that was given up
-/// here. To load that fails the save at once, since leavers are waiting for the next.
-bool Saves::is_only_hope(NodeId receiver, const wire::Pull& pull) const {
-  return duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
-         duty_->given_up.contains(pull.tile()) && owner_of(*duty_->target, pull.tile()) == receiver;
-}
-
 void Saves::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
   if (!pull.part_of().empty()) return disk_work_.load(receiver, pull, std::move(loaded));
-  if (copies_.find(pull.step(), pull.tile()) == nullptr) {
-    BELLOWS_CHECK(is_only_hope(receiver, pull));
-    duty_->error =
-        fmt::format("it could not hold tile {}, which the new owner asks for", pull.tile());
-    return loaded(std::nullopt);
-  }
   const auto work = [pull, copy = *copies_.find(pull.step(), pull.tile())] {
     return fetch(copy, pull);
   };

@@ -61,10 +61,6 @@ class Saves : public Supply {
     std::uint64_t digest = 0;
     std::string error;
   };
-  struct Attempt {
-    std::uint64_t layout = 0;
-    std::uint64_t save = 0;
-  };
 
   void begin(const wire::SaveOrder& order);
   std::optional<wire::SaveLevel> level_needing(TileId tile) const;
@@ -79,7 +75,6 @@ class Saves : public Supply {
   void count_as_held(const store::Copy& copy);
   void cross_off(TileId tile);
   void give_up(TileId tile);
-  bool is_only_hope(NodeId receiver, const wire::Pull& pull) const;
   void fail(const std::string& error, bool is_out_of_room = false);
   void limit_waiting();
   wire::SaveLevel level() const;
@@ -95,7 +90,6 @@ class Saves : public Supply {
   Seconds next_review_ = 0;
   std::uint64_t bytes_received_ = 0;
   int waits_in_vain_ = 0;
-  Attempt pulled_instead_;  ///< The last in which a tile was fetched for lack of room to pin it.
   Seconds spilling_s_ = 0;
   Seconds spilling_counted_at_ = 0;
   int tiles_spilling_ = 0;
