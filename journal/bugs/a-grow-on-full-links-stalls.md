@@ -10,4 +10,4 @@ It would take fewer newcomers at a time, or new owners whose tiles lie closer to
 
 **Test.** `test_a_grow_leaves_the_halos_their_links`, in `tests/known/test_stalls.py`, which is expected to fail. `tests/unit/protocol/allowance_test.cpp` has the bound on seeds.
 
-**Cost.** That grow took 104 s and about 130 s, against 52 s before.
+**Cost.** That grow takes about twice as long as its 52 s before.
