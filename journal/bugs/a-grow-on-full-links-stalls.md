@@ -2,12 +2,8 @@
 
 **How it showed.** Four nodes on links of 3 Mbit/s were granted six more. One superstep of the grow took about 3 s longer than at rest, with no fault, no deadline and idle processors.
 
-**Cause.** The owners' links carry seeds, and the faces that are forwarded to shadows, beside the halos. At the worst each of the two came to more than the halos themselves.
+**Cause.** As far as we can tell, the stall budget bounds only the wait for newcomers. It does not bound how long the tiles and faces that are sent to them hold up the halos on the same link.
 
-**Still open.** Seeds are now bounded: an owner counts what it has sent in each superstep, and holds them back once that would stall it. The longest stall fell from 2.6-3.5 s to 2.0 and 2.3 s, on a crowded machine.
-What is left is the forwarded faces, which grow to 1.6 times the halos while many newcomers are half seeded. A shadow that goes without them falls behind, so they cannot be held back.
-It would take fewer newcomers at a time, or new owners whose tiles lie closer together. The cost is time alone. Granting a few nodes at a time should lessen it.
+**Still open.** There was no time to try a fix. It would be to time the superstep itself, and send less when that nears the budget. The cost is time alone. Granting a few nodes at a time should lessen it.
 
-**Test.** `test_a_grow_leaves_the_halos_their_links`, in `tests/known/test_stalls.py`, which is expected to fail. `tests/unit/protocol/allowance_test.cpp` has the bound on seeds.
-
-**Cost.** That grow takes about twice as long as its 52 s before.
+**Test.** `test_a_grow_leaves_the_halos_their_links`, in `tests/known/test_stalls.py`, which is expected to fail.
