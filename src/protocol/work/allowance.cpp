@@ -30,10 +30,8 @@ void Allowance::start_step(Seconds busy_s) {
   sent_in_last_.set_follow_bytes(sent.follow_bytes() - sent_before_.follow_bytes());
   if (const Seconds took = context_.now() - std::exchange(began_at_, context_.now()); took > 0) {
     const auto bytes = static_cast<double>(bytes_in(sent) - bytes_in(sent_before_));
-    // What one superstep has sent may still be queued at its end, but not twice in a row.
-    const double kept_up =
-        std::min(bytes / took, std::exchange(last_step_bytes_per_s_, bytes / took));
-    best_step_bytes_per_s_ = std::max(tuning::kPeakForgetting * best_step_bytes_per_s_, kept_up);
+    best_step_bytes_per_s_ =
+        std::max(tuning::kPeakForgetting * best_step_bytes_per_s_, bytes / took);
   }
   sent_before_ = sent;
   busy_s_ = busy_s;

@@ -64,7 +64,6 @@ class Allowance {
   Seconds began_at_ = context_.now();
   Seconds busy_s_ = 0;
   double best_step_bytes_per_s_ = 0;  ///< Of all that it sent in a superstep.
-  double last_step_bytes_per_s_ = 0;
   LinkLoad chunks_{context_.config().info.link_bytes_per_s()};
   Seconds next_review_ = 0;
   bool are_kernels_short_ = false;
