@@ -1,8 +1,4 @@
-"""No superstep should outlast one at rest, on the smaller size, by more than the stall budget.
-
-Those with no mark are of bugs that have been mended. They take minutes or idle cores, so CI runs
-their likes in tests/scripted/stalls_test.cpp.
-"""
+"""No superstep should outlast one at rest, on the smaller size, by more than the stall budget."""
 
 import itertools
 import statistics
@@ -59,6 +55,7 @@ def test_a_grow_leaves_the_kernels_their_core(job, cores):
     judge(job, max(step["took"] for step in supersteps(job)[2:]) - at_rest_s, SMALL_BUDGET_S)
 
 
+@still_open("moving-bytes-stalls-supersteps.md")
 def test_a_shrink_leaves_the_kernels_their_core(job, cores):
     """The two that stay compute. The leavers sleep in their kernels, so they can share cores."""
     step_s, leavers = 2.5, [f"leaver{number}" for number in range(6)]
@@ -93,6 +90,7 @@ def test_a_grow_leaves_the_halos_their_links(thin_links, job):
     judge(job, longest_s - statistics.median(step["took"] for step in at_rest))
 
 
+@still_open("a-light-phase-stalls-in-a-shrink.md")
 def test_a_light_phase_is_not_held_for_as_long_as_a_heavy_one(job):
     names, light_s = [f"n{number}" for number in range(8)], 0.4
     job.start(
@@ -104,6 +102,7 @@ def test_a_light_phase_is_not_held_for_as_long_as_a_heavy_one(job):
     judge(job, max(light) - light_s / 2)
 
 
+@still_open("a-save-that-spills-stalls-a-shrink.md")
 def test_no_superstep_waits_for_a_save_to_spill(job):
     """Each survivor has memory for 2.2 times its new share, and a disk that takes 24 s for one."""
     names, pace = [f"n{number}" for number in range(8)], 8

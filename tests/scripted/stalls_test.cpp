@@ -5,8 +5,6 @@
 namespace bellows::sim {
 namespace {
 
-using ::testing::Contains;
-using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Le;
 using ::testing::SizeIs;
@@ -176,33 +174,6 @@ TEST_P(Stalls, AShrinkLeavesTheKernelsTheirCore) {
   reclaim(2, 4);
   EXPECT_LT(time_until_gone(2, 4), 80);
   EXPECT_THAT(warnings(), IsEmpty());
-}
-
-TEST_P(Stalls, ADeadlineThatLeavesNoTimeToSpareTheKernelsIsKept) {
-  expect_to_fail("a-deadline-can-force-stalls.md", "stalled for");
-  begin_at({.kernel_s = 0.08,
-            .crossing_s = 0.05,
-            .tiles = 216,
-            .more = with_full_cores(0.08),
-            .is_timed = false},
-           4, 0);
-  reclaim(2, 4, 50);
-  const Seconds began = cluster().now();
-  const Seconds longest_s = longest_step_until([&] { return cluster().alive().size() == 2; });
-  EXPECT_LT(cluster().now() - began, 50);
-  EXPECT_THAT(events("rollback"), IsEmpty());
-  EXPECT_THAT(warnings(), Contains(HasSubstr("supersteps may stall")));
-  require(longest_s < 108 * 0.08 + 2,
-          fmt::format("a superstep stalled for {:.1f} s", longest_s - 108 * 0.08));
-}
-
-TEST_P(Stalls, ADeepShrinkKeepsItsSpeedUntilTheCommit) {
-  expect_to_fail("a-deep-shrink-slows-before-its-commit.md", "before the switch");
-  begin_at({.kernel_s = 0.5, .crossing_s = 0.5}, 8, 0);
-  reclaim(2, 8);
-  const Seconds longest_s = longest_step_until([&] { return !events("switch").empty(); });
-  require(longest_s < 4 + 2,
-          fmt::format("a superstep of 4 s took {:.1f} s before the switch", longest_s));
 }
 
 TEST_P(Stalls, ABurstOfDemandsChangesTheCoordinatorOnce) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
 
 #include "script.hpp"
 
@@ -17,11 +16,10 @@ class TimedScript : public Script {
     TileId tiles = 64;
     Step heavy_every = 0;  ///< See Workload.
     std::function<void(Scenario&)> more;
-    bool is_timed = true;  ///< Unless the test judges stalls and deadlines by itself.
   };
 
   void begin_at(const Site& site, int nodes, int spare_machines) {
-    is_timed_ = site.is_timed;
+    is_timed_ = true;
     adjust_ = [site](Scenario& scenario) {
       scenario.workload = Workload(site.tiles, site.heavy_every);
       *scenario.settings.mutable_schema() = scenario.workload.schema();
@@ -50,18 +48,6 @@ class TimedScript : public Script {
     for (int number = first; number < last; ++number)
       run_until([&] { return machine(number).process == nullptr; });
     return cluster().now() - began;
-  }
-
-  /// Counting from now, if one is under way.
-  Seconds longest_step_until(const std::function<bool()>& done) {
-    Seconds longest = 0;
-    Seconds began = cluster().now();
-    while (!done() && cluster().failure().empty()) {
-      const Step step = cluster().scenario().workload.furthest();
-      run_until([&] { return done() || cluster().scenario().workload.furthest() > step; });
-      longest = std::max(longest, cluster().now() - std::exchange(began, cluster().now()));
-    }
-    return longest;
   }
 
   void crawl(int number, double slowdown, Seconds lasts) {

@@ -175,21 +175,22 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
   const double bytes_per_s = resize.nodes_size() * survey_.pulse().link_bytes_per_s;
   const Seconds due_at =
       resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
-  Conditions conditions{.stall_budget_s = stall_budget(context.settings()),
-                        .release_within_s = release_within(context.settings()),
-                        .step_s = office_.tempo.usual_s(),
-                        .busiest_s = office_.tempo.busiest_s(),
-                        .mean_busiest_s = office_.tempo.mean_busiest_s(),
-                        .is_layout_new = order.handing_over() != 0,
-                        .elapsed_s = context.job_time() - order.cursor().issued_at(),
-                        .is_wave = resize.wave(),
-                        .has_time_to_spare = resize.leaves_time_to_spare(),
-                        .planned_step_s = resize.step_s(),
-                        .age_s = context.job_time() - resize.began_at(),
-                        .least_seeding_left_s = bytes_left / bytes_per_s,
-                        .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
-                        .time_left_s = due_at - context.job_time(),
-                        .stands_still = stop_ && office_.next_cursor && holds_the_job()};
+  Conditions conditions{
+      .stall_budget_s = stall_budget(context.settings()),
+      .release_within_s = release_within(context.settings()),
+      .step_s = office_.tempo.usual_s(),
+      .busiest_s = office_.tempo.busiest_s(),
+      .mean_busiest_s = office_.tempo.mean_busiest_s(),
+      .is_layout_new = order.handing_over() != 0,
+      .elapsed_s = context.job_time() - order.cursor().issued_at(),
+      .is_wave = resize.wave(),
+      .has_time_to_spare = resize.leaves_time_to_spare(),
+      .planned_step_s = resize.step_s(),
+      .age_s = context.job_time() - resize.began_at(),
+      .least_seeding_left_s = bytes_left / bytes_per_s,
+      .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
+      .time_left_s = due_at - context.job_time(),
+      .stands_still = stop_ && office_.next_cursor && holds_the_job()};
   set_phase(conditions);
   return conditions;
 }
