@@ -14,7 +14,6 @@
 #include "net/doorbell.hpp"
 #include "net/transport.hpp"
 #include "node/call_timer.hpp"
-#include "node/contention.hpp"
 #include "node/export_writer.hpp"
 #include "node/kernel_server.hpp"
 #include "node/spot_checks.hpp"
@@ -65,7 +64,6 @@ class ProcessWorld final : public protocol::World {
   void with_source_locked(const std::function<void()>& change) override {
     server_.with_lock(change);
   }
-  Seconds time_taken_from_kernels() override { return contention_.lost_s() / process_.threads; }
   std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
@@ -103,7 +101,6 @@ class ProcessWorld final : public protocol::World {
   bool has_rung_ = false;
 
   KernelServer server_;
-  Contention contention_{pools_.front()};
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
   std::array<ThreadPool, 10> pools_;

@@ -52,14 +52,11 @@ void Receiver::view_changed() {
   may_start_ = true;
 }
 
-void Receiver::advance(std::optional<wire::Purpose> held_back) {
-  if (std::exchange(held_back_, held_back) != held_back) may_start_ = true;
+void Receiver::advance() {
   pacer_.advance();
   limit_waiting();
   if (std::exchange(may_start_, false) || context_.due(next_start_)) start_pulls();
-  for (auto& [id, transfer] : transfers_) {
-    if (!is_held_back(transfer.queued.errand.pull.purpose())) grant(id, transfer);
-  }
+  for (auto& [id, transfer] : transfers_) grant(id, transfer);
 }
 
 // ---- Which errands to run.
@@ -67,7 +64,6 @@ void Receiver::advance(std::optional<wire::Purpose> held_back) {
 void Receiver::start_pulls() {
   next_start_ = kNever;
   for (auto& [purpose, queue] : queued_) {
-    if (is_held_back(purpose)) return;
     // The queue is long and its sources are few, so each is found to be full only once.
     std::vector<NodeId> full;
     for (auto next = queue.begin(); next != queue.end();) {

@@ -3,7 +3,6 @@
 #include <functional>
 #include <list>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "protocol/bulk/cargo.hpp"
@@ -43,8 +42,7 @@ class Receiver {
   void receive(NodeId from, const wire::Offer& offer);
   void receive(NodeId from, const wire::Chunk& chunk);
   void view_changed();
-  /// Transfers that are no more urgent than `held_back` are neither asked for nor granted.
-  void advance(std::optional<wire::Purpose> held_back);
+  void advance();
 
   std::size_t transfers() const { return transfers_.size(); }
   std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
@@ -71,7 +69,6 @@ class Receiver {
 
   enum class Verdict : std::uint8_t { kStarts, kWaits, kSourceIsFull, kAllWait };
 
-  bool is_held_back(wire::Purpose purpose) const { return held_back_ && purpose >= *held_back_; }
   void start_pulls();
   Verdict judge(Queued& queued, const std::vector<NodeId>& full);
   bool is_uplink_taken(const Queued& queued) const;
@@ -99,7 +96,6 @@ class Receiver {
   Transfers transfers_;
   std::size_t delivering_ = 0;
   bool may_start_ = false;
-  std::optional<wire::Purpose> held_back_;
   Seconds next_start_ = kNever;
   std::map<NodeId, Seconds> waited_s_;  ///< For granted chunks, since any last came.
   Seconds last_wait_s_ = 0;  ///< For the last that did, which shows how slow the link is.

@@ -36,19 +36,15 @@ void Sender::chunks_lost(NodeId receiver) {
   context_.send(receiver, wire::Lane::kBulk, std::move(message));
 }
 
-void Sender::advance(std::optional<wire::Purpose> held_back) {
-  const auto may_go = [&](const wire::Pull& pull) {
-    return !held_back || pull.purpose() < *held_back;
-  };
+void Sender::advance() {
   const auto& sent = context_.sent();
   load_.note(sent.halo_bytes() + sent.follow_bytes() + sent.seed_bytes() + sent.save_bytes(),
              context_.now());
   for (auto next = transfers_.begin(); next != transfers_.end();) {
-    const bool is_left = !may_go(next->second.pull) || serve_grants(next->first, next->second);
-    next = is_left ? std::next(next) : transfers_.erase(next);
+    next = serve_grants(next->first, next->second) ? std::next(next) : transfers_.erase(next);
   }
-  for (auto next = waiting_.begin(); next != waiting_.end() && may_go(next->second) &&
-                                     context_.due(next_slot_for(next->second.purpose()));) {
+  for (auto next = waiting_.begin();
+       next != waiting_.end() && context_.due(next_slot_for(next->second.purpose()));) {
     const auto& [receiver, pull] = *next;
     const auto stock = supply(pull).stock(receiver, pull);
     if (stock == Supply::Stock::kComing) {

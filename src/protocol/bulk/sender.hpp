@@ -38,8 +38,7 @@ class Sender {
   void receive(NodeId from, const wire::Grant& grant);
   void chunks_lost(NodeId receiver);
   void view_changed();
-  /// Transfers that are no more urgent than `held_back` neither start nor send.
-  void advance(std::optional<wire::Purpose> held_back);
+  void advance();
 
   std::size_t transfers() const { return transfers_.size(); }
 

@@ -48,13 +48,6 @@ inline constexpr double kUnnoticed = 0.1;
 /// What each superstep may give to making room for a save: as a rule, and when leavers wait for it.
 inline constexpr double kMakingRoom = 0.15;
 inline constexpr double kMakingRoomInDrain = 0.35;
-/// What moving tiles may take from a node's kernels in one superstep, and from its halos. The rest
-/// is for what is under way by then. Less is left for it while a save's pins have to be copied.
-inline constexpr double kFromKernels = 0.45;
-inline constexpr double kFromKernelsWhilePinning = 0.1;
-inline constexpr double kFromHalos = 0.4;
-/// Of its link's time: what seeds get in each superstep, however many faces their shadows need.
-inline constexpr double kLeastForSeeds = 0.075;
 
 // ---- In release deadlines.
 
@@ -127,8 +120,6 @@ inline constexpr double kStepsWithoutGain = 8;
 
 // ---- In seconds. These follow from the speed of messages and of people, not from the promises.
 
-/// Between two looks at what moving tiles has cost the superstep.
-inline constexpr Seconds kAllowanceReview = 0.04;
 /// Between a future owner's reports of mere progress.
 inline constexpr Seconds kProgressInterval = 0.25;
 /// The least between any two of its reports, and more for each member and for each of its tiles:

@@ -48,24 +48,14 @@ std::optional<wire::Tally> Work::advance() {
   if (specimens_.shed()) make_room();
   make_room_to_judge();
   judge_.advance();
-  move_bytes();
+  sender_.advance();
+  receiver_.advance();
   replicas_.advance(saves_.has_tiles_to_pin());
-  if (allowance_.held_back() && !is_computing()) move_bytes();
   outbox_.flush();
   if (share_.can_close()) share_.close();
   report_costs();
   report_idleness();
   return tally();
-}
-
-bool Work::is_computing() const {
-  return replicas_.are_all_lent() ? !share_.has_all_tiles() : replicas_.has_kernels_to_run();
-}
-
-void Work::move_bytes() {
-  allowance_.advance({is_computing(), saves_.has_tiles_to_pin(), saves_.spilling_s()});
-  sender_.advance(allowance_.held_back());
-  receiver_.advance(allowance_.held_back());
 }
 
 // ---- Following the coordinator.
@@ -181,7 +171,6 @@ void Work::start_step() {
   duties_.began_at = context_.now();
   if (!duties_.owned.empty()) context_.note_work(duties_.step);
   if (!replicas_.are_all_lent()) agenda_.begin();
-  allowance_.start_step(share_.tally() ? share_.tally()->busy_max_s() : 0);
   if (!cursor.finished()) share_.begin(duties_.step + 1, duties_.horizon, duties_.owned.size());
   for_each_cursor(context_.order(), [&](const wire::Cursor& each) {
     learn(each);

@@ -8,7 +8,6 @@
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/gauges.hpp"
 #include "protocol/work/agenda.hpp"
-#include "protocol/work/allowance.hpp"
 #include "protocol/work/audit/judge.hpp"
 #include "protocol/work/audit/specimens.hpp"
 #include "protocol/work/move/feeds.hpp"
@@ -68,8 +67,6 @@ class Work : private Replicas::Rules {
   void make_room(const std::function<void()>& then = nullptr);
   void make_room_for_seeds();
   void make_room_to_judge();
-  bool is_computing() const;
-  void move_bytes();
 
   void count(TileId tile, const Computed& computed);
   void receive(NodeId from, wire::Inputs& inputs);
@@ -100,7 +97,6 @@ class Work : private Replicas::Rules {
   Share share_;
   Duties duties_;
   Agenda agenda_{context_, duties_, replicas_, feeds_, shadows_, share_};
-  Allowance allowance_{context_, replicas_};
   Tasks tasks_;
 
   std::shared_ptr<const View> seen_view_;

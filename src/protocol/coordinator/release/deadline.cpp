@@ -84,8 +84,7 @@ void Deadline::review(bool are_more_coming) {
     std::erase_if(warned_of_,
                   [&](NodeId node) { return find_member(office_.draft(), node) == nullptr; });
   } else if (!expected_at_ && !are_more_coming) {
-    drain_s_ = time_to_drain().value_or(0);
-    expected_at_ = office_.context.job_time() + drain_s_;
+    expected_at_ = office_.context.job_time() + time_to_drain().value_or(0);
   }
   // Signals that were sent together are heard of one by one.
   if (!are_more_coming) warn_if_at_risk();
@@ -94,28 +93,6 @@ void Deadline::review(bool are_more_coming) {
   const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
   if (release_by != office_.order().release_by()) office_.edit_order().set_release_by(release_by);
   if (hurry != office_.order().hurry()) office_.edit_order().set_hurry(hurry);
-  review_gentleness(leaver);
-}
-
-/// Nodes may slow a drain to spare their supersteps, as long as all of it could still be done at
-/// full speed, with time in hand. So it never matters how little they have done by then.
-void Deadline::review_gentleness(const wire::Member* leaver) {
-  const auto& order = office_.order();
-  const Seconds needed =
-      drain_s_ + tuning::kTimeInHand * release_within(office_.context.settings());
-  const Seconds until = leaver == nullptr || order.hurry() ? 0 : leaver->deadline() - needed;
-  if (until != order.gentle_until()) office_.edit_order().set_gentle_until(until);
-  if (leaver == nullptr) {
-    drain_s_ = 0;
-    has_warned_of_stalls_ = false;
-    return;
-  }
-  for (const auto& member : office_.draft().members()) {
-    const auto& stall = office_.report_of(member.info().id()).stall();
-    if (stall.empty() || std::exchange(has_warned_of_stalls_, true)) continue;
-    office_.chronicle.warn(fmt::format("to meet a deadline, supersteps may stall: node {} {}",
-                                       member.info().name(), stall));
-  }
 }
 
 void Deadline::warn_if_at_risk() {

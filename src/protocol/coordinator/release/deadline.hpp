@@ -30,13 +30,10 @@ class Deadline {
   bool is_at_risk(Seconds deadline) const;
   void warn_if_at_risk();
   void warn(const wire::Member& leaver);
-  void review_gentleness(const wire::Member* leaver);
 
   Office& office_;
   Survey& survey_;
   std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
-  Seconds drain_s_ = 0;                 ///< What all of the drain was then expected to take.
-  bool has_warned_of_stalls_ = false;
   std::set<NodeId> warned_of_;
 };
 

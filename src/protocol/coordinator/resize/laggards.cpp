@@ -73,10 +73,7 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   const bool is_timed = office_.seeding_of(resize, node).checked();
   if (best.at == 0 || (is_timed && worst->debt_s < best.debt_s - tuning::kUnnoticed * budget))
     best = {is_timed ? worst->debt_s : kNever, now};
-  // The last superstep may have been of a lighter phase.
-  const Seconds step_s = std::max(office_.order().step_s(), office_.tempo.mean_busiest_s());
-  const Seconds patience =
-      std::max(tuning::kStepsWithoutGain * (step_s + budget), 2 * ruling.longest_step_s);
+  const Seconds patience = tuning::kStepsWithoutGain * (office_.order().step_s() + budget);
   return now > best.at + patience ? std::optional(node) : std::nullopt;
 }
 

@@ -21,7 +21,6 @@ void Pace::review() {
   if (order.cursor().layout() == office_.draft().layout().number()) promise_ = {};
   if (stop_ && stop_->layout != order.cursor().layout()) stop_.reset();
 
-  renew_promise();
   Seconds waited = is_promise_open() ? promise_.longest_step_s : 0;
   bool wants_stop = false;
   for (const auto& resize : resizes) {
@@ -175,30 +174,24 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
   const double bytes_per_s = resize.nodes_size() * survey_.pulse().link_bytes_per_s;
   const Seconds due_at =
       resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
-  Conditions conditions{
-      .stall_budget_s = stall_budget(context.settings()),
-      .release_within_s = release_within(context.settings()),
-      .step_s = office_.tempo.usual_s(),
-      .busiest_s = office_.tempo.busiest_s(),
-      .mean_busiest_s = office_.tempo.mean_busiest_s(),
-      .is_layout_new = order.handing_over() != 0,
-      .elapsed_s = context.job_time() - order.cursor().issued_at(),
-      .is_wave = resize.wave(),
-      .has_time_to_spare = resize.leaves_time_to_spare(),
-      .planned_step_s = resize.step_s(),
-      .age_s = context.job_time() - resize.began_at(),
-      .least_seeding_left_s = bytes_left / bytes_per_s,
-      .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
-      .time_left_s = due_at - context.job_time(),
-      .stands_still = stop_ && office_.next_cursor && holds_the_job()};
-  set_phase(conditions);
-  return conditions;
-}
-
-void Pace::set_phase(Conditions& conditions) const {
-  const auto phase = office_.tempo.of_phase(office_.order().cursor().phase());
-  conditions.this_phase = {phase.usual_s, phase.busiest_s};
-  conditions.phase_weight = phase.weight;
+  const auto phase = office_.tempo.of_phase(order.cursor().phase());
+  return {.stall_budget_s = stall_budget(context.settings()),
+          .release_within_s = release_within(context.settings()),
+          .step_s = office_.tempo.usual_s(),
+          .busiest_s = office_.tempo.busiest_s(),
+          .mean_busiest_s = office_.tempo.mean_busiest_s(),
+          .is_layout_new = order.handing_over() != 0,
+          .elapsed_s = context.job_time() - order.cursor().issued_at(),
+          .is_wave = resize.wave(),
+          .has_time_to_spare = resize.leaves_time_to_spare(),
+          .planned_step_s = resize.step_s(),
+          .age_s = context.job_time() - resize.began_at(),
+          .least_seeding_left_s = bytes_left / bytes_per_s,
+          .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
+          .time_left_s = due_at - context.job_time(),
+          .stands_still = stop_ && office_.next_cursor && holds_the_job(),
+          .this_phase = StepTimes{phase.usual_s, phase.busiest_s},
+          .phase_weight = phase.weight};
 }
 
 /// Suspects are taken on, the fastest first, until the tiles fit. Before them come all the members
@@ -252,25 +245,10 @@ void Pace::committed(const wire::Resize& resize) {
   promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
   promise_.nodes.insert(promise_.nodes.end(), resize.nodes().begin(), resize.nodes().end());
-  promise_.step = office_.order().cursor().step();
-  promise_.conditions = conditions_of(resize);
   if (!stop_) return;
   auto& event = office_.changes.announce("warning");
   event.set_layout(office_.draft().layout().number());
   event.set_why("a deadline cannot be met gently, so the next superstep may stall");
-}
-
-/// A commit may miss its boundary, and the next superstep may be far longer or shorter.
-void Pace::renew_promise() {
-  const auto& cursor = office_.order().cursor();
-  if (promise_.nodes.empty() || promise_.step == cursor.step()) return;
-  std::vector<Follower> followers;
-  for (const NodeId node : promise_.nodes)
-    followers.push_back(follower_of(node, office_.report_of(node).seeding()));
-  set_phase(promise_.conditions);
-  const Ruling ruling = rule(promise_.conditions, followers);
-  promise_.longest_step_s = ruling.longest_step_s;
-  promise_.longest_work_s = ruling.longest_work_s;
 }
 
 bool Pace::is_promise_open() const {

@@ -51,8 +51,6 @@ class Pace {
     Seconds longest_step_s = 0;
     Seconds longest_work_s = 0;
     std::vector<NodeId> nodes;
-    Step step = 0;          ///< Of the superstep in which the last was committed.
-    Conditions conditions;  ///< As they were then.
   };
   struct Stop {
     std::uint64_t layout = 0;  ///< That was in force.
@@ -62,7 +60,6 @@ class Pace {
 
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
   Conditions conditions_of(const wire::Resize& resize) const;
-  void set_phase(Conditions& conditions) const;
   void mark_the_needed(const wire::Resize& drain, Course& course,
                        std::vector<Follower>& followers) const;
   bool do_tiles_fit_without_newcomers() const;
@@ -72,7 +69,6 @@ class Pace {
                          Course& course) const;
   void tell_the_nodes();
   Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
-  void renew_promise();
   bool is_promise_open() const;
   bool may_stand_still() const;
   void stand_still();

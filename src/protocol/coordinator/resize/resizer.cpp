@@ -110,14 +110,6 @@ std::optional<std::string> Resizer::find_flaw() {
   return std::nullopt;
 }
 
-/// A drain's save is to be of a superstep that the leavers compute too, so that a new owner with no
-/// room for a copy can take theirs at its leisure. They could go no sooner than that save anyway.
-bool Resizer::awaits_its_save() const {
-  return office_.total != nullptr && office_.total->lacks_room() &&
-         office_.order().save_is_near() &&
-         office_.context.job_time() < office_.order().gentle_until() && !pace_.holds_the_job();
-}
-
 void Resizer::commit_if_ready() {
   // A commit changes the tree, and a switch needs it to hold still for a moment.
   if (!office_.has_tree_formed()) return;
@@ -127,7 +119,6 @@ void Resizer::commit_if_ready() {
   if (prepared_) return commit_prepared_wave();
   for (const auto& resize : office_.context.record().resizes()) {
     if (!pace_.ruling_on(resize).commits || is_behind_a_drain(office_.draft(), resize)) continue;
-    if (!resize.wave() && awaits_its_save()) return;
     if (!resize.wave()) return commit(resize, resize.target());
     busy_ = true;
     const auto work = [situation = survey_.situation(), resize] {

@@ -39,7 +39,6 @@ class Resizer {
   void try_again_later();
   void review_memory();
   std::optional<std::string> find_flaw();
-  bool awaits_its_save() const;
   void commit_if_ready();
   void commit_prepared_wave();
   void commit(const wire::Resize& resize, wire::Layout layout);

@@ -14,10 +14,7 @@ void Headroom::advance(bool awaits_copies) {
   if (std::exchange(expected_for_, now_for) != now_for) expect_copies();
   const std::uint32_t threads = context_.threads();
   shelf->keep_room(order.save_is_near() || awaits_copies);
-  // What is a trifle in fresh memory may take a slow disk seconds.
-  const bool must_spill = order.release_by() > 0 && shelf->bytes_to_spill() > 0;
-  is_lacking_ =
-      !has_failed_ && (must_spill || shelf->lacking_bytes() > threads * tuning::kRoomAtOnceBytes);
+  is_lacking_ = !has_failed_ && shelf->lacking_bytes() > threads * tuning::kRoomAtOnceBytes;
 
   if (std::exchange(step_, order.cursor().step()) != step_) spent_ = 0;
   if (!is_lacking_ || !order.save_is_near()) return;

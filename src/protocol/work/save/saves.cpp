@@ -218,24 +218,9 @@ void Saves::pin_if_wanted(const Replica& replica) {
     if (at_rest->step != duty_->order.step() || duty_->to_pin.erase(at_rest->id) == 0) {
       return std::nullopt;
     }
-    if (!should_pull_instead(at_rest->id)) return pin_visit(at_rest->id);
-    pull(at_rest->id);
-    return std::nullopt;
+    return pin_visit(at_rest->id);
   };
   replicas_.visit(replica.id, pin);
-}
-
-/// A shadow's owner holds the same copy, and to fetch that makes no superstep wait for the disk.
-/// What room there is goes first to the tiles that only this node can pin.
-bool Saves::should_pull_instead(TileId tile) const {
-  const auto is_own = [&](TileId it) { return owner_of(*duty_->source, it) == context_.self(); };
-  if (is_own(tile) || !duty_->order.replicate() ||
-      context_.job_time() >= context_.order().gentle_until())
-    return false;
-  std::uint64_t bytes = context_.engine().packed_bytes(tile);
-  for (const TileId other : duty_->to_pin)
-    bytes += is_own(other) ? context_.engine().packed_bytes(other) : 0;
-  return !context_.config().shelf->has_room_for(bytes);
 }
 
 /// A tile is pinned in no time and shelved later, while it computes on. Until then its old values
@@ -259,24 +244,12 @@ Replicas::Visit Saves::pin_visit(TileId tile) {
     snapshot->emplace(tile, at_rest, fields, earlier).room = room;
     if (!has_room) *copy = to_shelf();
   };
-  if (!has_room) count_spilling(1);
   auto done = [=, this, save = duty_->order.id()](const std::string& error) {
-    if (!has_room) count_spilling(-1);
     if (!has_room || !error.empty()) return hold(save, tile, {std::move(*copy), error});
     tasks_.run(Pool::kPin, "pin", tile, to_shelf,
                [=, this](auto shelved) { hold(save, tile, std::move(shelved)); });
   };
   return {"pin", std::move(work), std::move(done), has_room};
-}
-
-void Saves::count_spilling(int more_tiles) {
-  spilling_s_ = spilling_s();
-  spilling_counted_at_ = context_.now();
-  tiles_spilling_ += more_tiles;
-}
-
-Seconds Saves::spilling_s() const {
-  return spilling_s_ + (tiles_spilling_ > 0 ? context_.now() - spilling_counted_at_ : 0);
 }
 
 /// A shadow may have been seeded, or have run on, past the step.

@@ -28,8 +28,6 @@ class Saves : public Supply {
   /// To be called whenever a replica reaches a step.
   void pin_if_wanted(const Replica& replica);
   bool has_tiles_to_pin() const { return duty_ && !duty_->to_pin.empty(); }
-  /// How long tiles have waited so far, before they could compute, for their copies to be spilled.
-  Seconds spilling_s() const;
 
   Stock stock(NodeId receiver, const wire::Pull& pull) const override;
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
@@ -67,9 +65,7 @@ class Saves : public Supply {
   void pull_in_order(std::vector<TileId> tiles);
   std::vector<NodeId> sources_of(TileId tile, bool frees_old_owner) const;
   void pull(TileId tile);
-  bool should_pull_instead(TileId tile) const;
   Replicas::Visit pin_visit(TileId tile);
-  void count_spilling(int more_tiles);
   void pull_what_cannot_be_pinned();
   void hold(std::uint64_t save, TileId tile, Result<store::Copy> copy);
   void count_as_held(const store::Copy& copy);
@@ -90,9 +86,6 @@ class Saves : public Supply {
   Seconds next_review_ = 0;
   std::uint64_t bytes_received_ = 0;
   int waits_in_vain_ = 0;
-  Seconds spilling_s_ = 0;
-  Seconds spilling_counted_at_ = 0;
-  int tiles_spilling_ = 0;
   Headroom headroom_;
   DiskWork disk_work_;
 };

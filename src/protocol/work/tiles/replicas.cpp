@@ -185,10 +185,8 @@ void Replicas::compute(Slot& slot, const Run& run) {
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
     auto partial =
         tile->compute(run.cursor->phase(), run.cursor->globals(), run.cursor->is_debut());
-    const Seconds computed_at = world.now();
     const std::uint64_t hash = run.hashed ? hash_of_result(*tile, partial) : 0;
-    const Seconds overhead = copying + (world.now() - computed_at);
-    return Computed{run, std::move(partial), tile->faces(), hash, -copying, 0, overhead};
+    return Computed{run, std::move(partial), tile->faces(), hash, -copying};
   };
   auto done = [this, id, tile = slot.tile, run, expected](Result<Computed> result) {
     --running_;
@@ -199,7 +197,6 @@ void Replicas::compute(Slot& slot, const Run& run) {
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
     auto& replica = returned->replica;
     result.value->took += result.took;
-    overhead_s_ += result.value->overhead / context_.threads();
     replica.advance(result.value->took, context_.now());
     BELLOWS_CHECK(replica.step == tile->step());
     result.value->began_at = began_at;

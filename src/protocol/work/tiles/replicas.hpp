@@ -34,7 +34,6 @@ struct Computed {
   std::uint64_t hash = 0;
   Seconds took = 0;      ///< Not counting copies for a save or a seed.
   Seconds began_at = 0;  ///< When it was handed to a thread.
-  Seconds overhead = 0;  ///< Those copies, and the hash.
 };
 
 /// Of all that a kernel produced: fields and lists, and reductions and output too.
@@ -115,9 +114,6 @@ class Replicas {
 
   /// `wants_each` if reached_horizon() should not wait for the end of the superstep.
   void advance(bool wants_each);
-  bool has_kernels_to_run() const { return running_ > 0 || !runnable_.empty(); }
-  /// What each compute thread has spent on copies and hashes so far, for saves and for shadows.
-  Seconds overhead_s() const { return overhead_s_; }
   bool has_orphans() const { return orphans_ > 0; }
 
  private:
@@ -151,7 +147,6 @@ class Replicas {
   std::size_t running_ = 0;
   std::size_t orphans_ = 0;  ///< Those of them whose replica has been removed.
   Seconds running_cost_ = 0;
-  Seconds overhead_s_ = 0;
   std::optional<Loan> loan_;
   std::vector<Slot*> on_loan_;  ///< By their index there.
   std::size_t to_take_back_ = 0;
