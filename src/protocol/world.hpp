@@ -36,7 +36,6 @@ struct Task {
   std::function<void()> work;
   /// Runs on the protocol's thread afterwards, with how long `work` took.
   std::function<void(Seconds)> done;
-  std::optional<Step> step;  ///< That a kernel begins from, for a simulator to price it.
 };
 
 /// Kernels that the compute threads take by themselves, with no word from the protocol's thread.
@@ -119,10 +118,6 @@ class World {
   virtual void serve(std::shared_ptr<KernelSource> source) = 0;
   /// Calls `change` at once, under the source's lock, and then wakes threads if tiles are ready.
   virtual void with_source_locked(const std::function<void()>& change) = 0;
-
-  /// The time that this node's own other threads have taken from its compute threads so far, for
-  /// each of those. It stays zero where there are cores to spare, or if that cannot be told.
-  virtual Seconds time_taken_from_kernels() { return 0; }
 
   /// A call of the program's code that has crashed; or else the one that has been running longest.
   /// A task that has crashed never ends.

@@ -144,9 +144,6 @@ Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
   // A node that wakes from a pause repeats what it said before, until it has caught up on news.
   const bool is_informed = seeding.as_of() > issued_at - tuning::kReportLife;
   const bool is_heard = seeding.resize() != 0 && office_.has_just_reported(node);
-  std::optional<StepTimes> this_step;
-  if (seeding.as_of() == issued_at && seeding.has_step_load_s())
-    this_step = {seeding.step_load_s(), seeding.step_settled_s()};
   return {.is_newcomer = !office_.context.view().is_working(node),
           .is_heard = is_heard,
           .is_current = seeding.as_of() == issued_at,
@@ -162,8 +159,7 @@ Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
           .seeding_s = seeding.seeding_s(),
           .one_seed_s = seeding.seeding_s() / std::max(1U, seeding.shadows()),
           .missed_s = seeding.missed_s(),
-          .has_matched = seeding.has_matched(),
-          .this_step = this_step};
+          .has_matched = seeding.has_matched()};
 }
 
 Conditions Pace::conditions_of(const wire::Resize& resize) const {
@@ -174,7 +170,6 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
   const double bytes_per_s = resize.nodes_size() * survey_.pulse().link_bytes_per_s;
   const Seconds due_at =
       resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
-  const auto phase = office_.tempo.of_phase(order.cursor().phase());
   return {.stall_budget_s = stall_budget(context.settings()),
           .release_within_s = release_within(context.settings()),
           .step_s = office_.tempo.usual_s(),
@@ -189,9 +184,7 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
           .least_seeding_left_s = bytes_left / bytes_per_s,
           .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
           .time_left_s = due_at - context.job_time(),
-          .stands_still = stop_ && office_.next_cursor && holds_the_job(),
-          .this_phase = StepTimes{phase.usual_s, phase.busiest_s},
-          .phase_weight = phase.weight};
+          .stands_still = stop_ && office_.next_cursor && holds_the_job()};
 }
 
 /// Suspects are taken on, the fastest first, until the tiles fit. Before them come all the members

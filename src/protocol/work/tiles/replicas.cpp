@@ -205,9 +205,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     returned->lent = false;
     reconsider(*returned);
   };
-  Task task = tasks_.make(Pool::kCompute, "compute", id, std::move(work), std::move(done));
-  task.step = slot.replica.step;
-  context_.world().run(std::move(task));
+  tasks_.run(Pool::kCompute, "compute", id, std::move(work), std::move(done));
 }
 
 // ---- Lending all at once.
