@@ -5,9 +5,9 @@ Each drain was planned onto one of them, and given up. After two losses the job 
 
 **Cause.** A node was admitted on its own word, before it had answered anything. What was known against it was forgotten when it joined again.
 
-**Fix.** The coordinator calls a node that asks to join, and admits it only once it has answered. If it has not after a failure timeout, a warning names it and its address.
+**Fix.** The coordinator calls a node whose name it has lost before, and admits it only once it has answered. If it has not after a failure timeout, a warning names it and its address.
 It goes on asking, and so joins as soon as the firewall is opened.
 
 **Test.** `DeafNewcomers`, in `tests/scripted/admission_test.cpp`.
 
-**Cost.** A join takes one more connection and round trip.
+**Cost.** Each such node can still hold up a drain or a recovery once, for about a failure timeout. To call every newcomer was tried too. It costs the coordinator a connection for each, and was not kept.

@@ -39,17 +39,17 @@ TEST_P(DeafNewcomers, ARecoveryGoesAroundThem) {
   EXPECT_FALSE(events("rollback").empty());
 }
 
-TEST_P(DeafNewcomers, OneIsWarnedOfAndJoinsOnceItCanBeCalled) {
+TEST_P(DeafNewcomers, OneIsLostOnceAndThenLeftOutUntilItCanBeCalled) {
   begin(4, 1);
   grant_deaf_nodes(4, 5);
   run_for(10 * kTimeout);
-  EXPECT_EQ(events("joined").size(), 4U);
+  EXPECT_EQ(events("joined").size(), 5U);
   EXPECT_EQ(events("warning").size(), 1U);
   for (const Machine& other : cluster().machines()) {
     if (&other != &machine(4)) cluster().network().mend(other.port, machine(4).port);
   }
   run_until([&] { return works(4); });
-  EXPECT_THAT(events("lost"), IsEmpty());
+  EXPECT_EQ(events("lost").size(), 1U);
 }
 
 }  // namespace
