@@ -85,7 +85,8 @@ void visit_members(const T& whole, const Visit& visit) {
 /// A bit-field has no address, and so is visited as a copy. Its bits are those that show in it.
 template <class T>
 void mark_members(std::byte* mask) {
-  std::vector<std::max_align_t> storage(sizeof(T) / sizeof(std::max_align_t) + 1);
+  constexpr std::size_t kUnit = sizeof(std::max_align_t);
+  std::vector<std::max_align_t> storage(sizeof(T) / kUnit + 1);
   auto* const bytes = reinterpret_cast<std::byte*>(storage.data());
   std::memset(bytes, 0, sizeof(T));
   const T& whole = *std::launder(reinterpret_cast<const T*>(bytes));
@@ -95,6 +96,7 @@ void mark_members(std::byte* mask) {
   };
   visit_members(whole, [&]<class Member>(const Member& member) {
     if (offset_of(member) >= sizeof(T)) return;
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): a member may well be a pointer.
     std::vector<std::byte> own(sizeof(Member));
     mark_values(own.data(), std::type_identity<std::remove_cv_t<Member>>());
     std::byte* const place = mask + offset_of(member);
@@ -135,14 +137,14 @@ void mark_values(std::byte* mask, std::type_identity<T>) {
   } else if constexpr (kCanVisitMembers<T>) {
     mark_members<T>(mask);
   } else if constexpr (!std::is_class_v<T>) {
-    std::memset(mask, 0xff, sizeof(T));
+    std::memset(mask, 0xff, sizeof(T));  // NOLINT(bugprone-sizeof-expression)
   } else if constexpr (requires { typename std::bool_constant<!constant_mask<T>().empty()>; }) {
     static constexpr auto kMask = constant_mask<T>();
     std::memcpy(mask, kMask.data(), sizeof(T));
   } else {
     static_assert(std::has_unique_object_representations_v<T>,
                   "this compiler cannot find the type's padding: use g++, or clang++ 15 or later");
-    std::memset(mask, 0xff, sizeof(T));
+    std::memset(mask, 0xff, sizeof(T));  // NOLINT(bugprone-sizeof-expression)
   }
 }
 

@@ -6,9 +6,8 @@ namespace {
 bool has_news(const wire::Report& report) {
   return report.has_inventory() || report.has_seeding() || report.has_leave_by() || report.idle() ||
          report.has_fault() || !report.cannot_restore().empty() || !report.parts().empty() ||
-         report.has_trial() || report.has_opinion() || report.has_difference() ||
-         report.deposited_for() != 0 || !report.keeps_failing().empty() ||
-         !report.disk_trouble().empty();
+         report.has_trial() || report.has_difference() || report.deposited_for() != 0 ||
+         !report.keeps_failing().empty() || !report.disk_trouble().empty();
 }
 
 }  // namespace
@@ -17,9 +16,12 @@ void Relay::advance() {
   const Place& place = context_.places().newest();
   // A new coordinator, or a new path to it, has heard nothing yet.
   const std::pair path(place.shape, place.parent);
-  if (std::exchange(path_, path) != path) next_repeat_ = 0;
+  const bool is_new_path = std::exchange(path_, path) != path;
+  if (is_new_path) next_repeat_ = 0;
   const auto& own = context_.report();
-  if (own.serial() != reported_serial_ || (has_news(own) && context_.due(next_repeat_))) {
+  // Every node has an opinion in an audit, so those are not repeated with each heartbeat.
+  if (own.serial() != reported_serial_ || (is_new_path && own.has_opinion()) ||
+      (has_news(own) && context_.due(next_repeat_))) {
     reported_serial_ = own.serial();
     next_repeat_ = context_.after(context_.heartbeat_interval());
     queue(own);

@@ -42,7 +42,9 @@ class ReleaseCheck : public Watcher {
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
     for (const wire::Member& member : written.members()) {
-      if (member.has_deadline()) note_leaver(member.info().id());
+      if (!member.has_deadline()) continue;
+      note_leaver(member.info().id());
+      heard_at_.try_emplace(member.info().id(), cluster_.now());
     }
     check_exposure(before, written);
     for (const wire::Receipt& receipt : written.receipts()) {
@@ -209,7 +211,9 @@ class ReleaseCheck : public Watcher {
     cluster_.timeline().at(by, [this, id] {
       const Process& process = cluster_.process(id);
       if (!process.alive() || has_nothing_to_go_back_to()) return;
-      const Seconds excused_until = faults_end_at_ + kTimeToRecover;
+      // A fault may also have kept the request from the job.
+      const Seconds by_the_job = heard_at_.contains(id) ? heard_at_.at(id) + kPromised : 0;
+      const Seconds excused_until = std::max(faults_end_at_ + kTimeToRecover, by_the_job);
       if (excused_until > cluster_.now()) return expect_gone_in_any_weather(id, excused_until);
       cluster_.fail("releases: {} missed its deadline, with no fault to excuse it",
                     process.machine().name);
@@ -226,7 +230,8 @@ class ReleaseCheck : public Watcher {
   Cluster& cluster_;
   const DrainClock& drains_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
-  std::map<NodeId, Seconds> leavers_;  ///< Since when.
+  std::map<NodeId, Seconds> leavers_;   ///< Since when.
+  std::map<NodeId, Seconds> heard_at_;  ///< When the record first had each as a leaver.
   std::set<std::uint64_t> receipts_;
   std::map<std::string, Seconds> asked_at_;  ///< In job time, like the warnings.
   std::set<Seconds> warnings_;
