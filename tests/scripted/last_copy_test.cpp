@@ -340,6 +340,70 @@ TEST_P(LastCopy, SavesGoOnWhileOutputWaitsForAFullDisk) {
   require(node(0).copies().inventory().kept_step() > kept.kept_step(), "the job made no save");
 }
 
+/// The disk refuses the checkpoint that the job has stopped for, and in less time than a save
+/// takes.
+struct StoppedOnAFullDisk : LastCopy {
+  void begin_and_fill_the_disk() {
+    begin(6);
+    run_for(1 + 0.4 * GetParam());
+    cluster().network().set_chunk_scale(30 * cluster().scenario().fabric.chunk_scale);
+    cluster().job_volume()->set_full(true);
+  }
+
+  /// Each has minutes in which to make up for the one before.
+  void lose_nodes_one_by_one() {
+    const Step saved = saved_step();
+    while (cluster().alive().size() > 2 && cluster().failure().empty()) {
+      cluster().alive().back()->crash();
+      run_for(120);
+    }
+    cluster().job_volume()->set_full(false);
+    run_until([&] { return cluster().alive().empty(); });
+    expect_no_rollback_behind(saved);
+    const auto checkpoints = history("checkpoint");
+    require(!checkpoints.empty() && checkpoints.back().step() >= saved, "the save was lost");
+  }
+
+  void resume() {
+    run_until([&] { return cluster().alive().empty(); });
+    for (const int number : {0, 1, 2}) start(number);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StoppedOnAFullDisk, ::testing::Range(0, 2));
+
+TEST_P(StoppedOnAFullDisk, SavesGoOnThoughOneSuspensionFailsAfterAnother) {
+  begin_and_fill_the_disk();
+  ask_for({0, 1, 2, 3, 4, 5}, 20);
+  for (int round = 0; round < 2; ++round) {
+    run_for(30);
+    const Step step = node(0).gauges().step;
+    run_for(150);
+    require(node(0).gauges().saved_step >= step, "the job made no save");
+  }
+  cluster().job_volume()->set_full(false);
+  resume();
+}
+
+TEST_P(StoppedOnAFullDisk, AJobThatHasFinishedMakesUpForEachLoss) {
+  begin_and_fill_the_disk();
+  cluster().scenario().workload.end_soon();
+  run_for(5);
+  lose_nodes_one_by_one();
+}
+
+TEST_P(StoppedOnAFullDisk, SoDoesOneThatIsStoppedForAFault) {
+  begin_and_fill_the_disk();
+  for (Machine& machine : cluster().machines())
+    machine.poison = [step = node(0).gauges().step + 3](TileId tile, Step at) {
+      return at == step && tile == 20 ? std::optional(Ailment::kCrash) : std::nullopt;
+    };
+  run_until([&] { return cluster().record().has_halt() && cluster().record().restore().packed(); });
+  run_for(5);
+  lose_nodes_one_by_one();
+  for (Machine& machine : cluster().machines()) machine.poison = nullptr;
+  resume();
+}
+
 TEST_P(LastCopy, SavesAndCheckpointsGoOnWhileTheLedgerHoldsUpARelease) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(5); };
   begin(4);

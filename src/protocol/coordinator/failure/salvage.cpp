@@ -7,7 +7,8 @@ namespace bellows::protocol {
 
 bool Salvage::review() {
   const auto era = office_.draft().era();
-  if (std::exchange(asked_in_, era) == era) return office_.context.due(over_at_);
+  if (std::exchange(asked_in_, era) == era)
+    return office_.context.due(over_at_) && !office_.is_saving_first;
   over_at_ = kNever;
   const Step save = office_.draft().restore().cursor().step();
   checkpointer_.request_last(save, [this, era](Step /*step*/, const std::string& error) {

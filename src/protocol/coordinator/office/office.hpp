@@ -77,6 +77,9 @@ class Office {
   /// No later step may become the one to go back to, or that snapshot could never be made again.
   Step first_unsafe_snapshot = kNoStep;
   bool has_snapshots_to_finish = false;  ///< Before the job ends.
+  /// The disk has refused a stopped job's checkpoint, and the next try waits for the save under
+  /// way.
+  bool is_saving_first = false;
   /// A sentence for the save, and one for the checkpoint, if it is overdue.
   std::vector<std::string> late;
   /// Something has happened that the parts which look at every member should see.

@@ -13,6 +13,7 @@ void Saver::reset() {
   final_digest_.reset();
   retry_at_ = 0;
   is_held_up_ = false;
+  office_.is_saving_first = false;
 }
 
 void Saver::inherit() {
@@ -314,8 +315,67 @@ bool Saver::is_starved() const {
           office_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
 }
 
+bool Saver::has_stopped() const {
+  return office_.order().cursor().finished() || office_.context.record().suspending() ||
+         is_packed();
+}
+
+bool Saver::can_replicate() const {
+  return office_.are_saves_on() && failures_ < tuning::kSavesToRetire;
+}
+
+/// Not if the save could not count, nor if the job is about to go on. And leavers whose deadline is
+/// coming need every try that the disk can be given.
+bool Saver::may_save_first() const {
+  const auto& order = office_.order();
+  const Seconds now = office_.context.job_time();
+  const auto is_due_soon = [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() && member.last_deadline() > now &&
+           member.last_deadline() < now + tuning::kMostAtRisk;
+  };
+  return has_stopped() && (!is_packed() || office_.draft().has_halt()) && can_replicate() &&
+         is_on_two_nodes(order.cursor().layout()) && !is_held_up_ &&
+         horizon_of(order) <= office_.first_unsafe_snapshot &&
+         std::ranges::none_of(office_.draft().members(), is_due_soon);
+}
+
+bool Saver::lacks_save_where_it_stands() const {
+  const auto& kept = office_.order().kept();
+  // Such an era makes no repair, and so never learns that nothing was missing.
+  if (is_packed()) {
+    const auto is_alone = [](const auto& holders) { return holders.size() < 2; };
+    return kept.repair() && std::ranges::any_of(office_.recovered_copies, is_alone);
+  }
+  return office_.is_exposed() || office_.has_flawed_save() ||
+         (kept.step() < horizon_of(office_.order()) && is_due());
+}
+
+/// A job that has stopped gives up any save for its last checkpoint. But a disk may refuse that for
+/// hours, and each try would displace the save again. Returns whether the next try must wait.
+bool Saver::save_first() {
+  if (!may_save_first()) return false;
+  const auto& current = office_.order();
+  const auto in_force = current.cursor().layout();
+  const auto is_under_way = [&] {
+    const auto& save = current.save();
+    return save.replicate() && save.layout() <= in_force && save.id() != failed_ &&
+           (!is_kept(save) || office_.is_exposed());
+  };
+  if (is_under_way() && current.save().id() == goes_first_)
+    return !office_.context.due(goes_first_until_);
+  if (!checkpointer_.has_just_failed() || current.has_checkpoint()) return false;
+  if (!is_under_way()) {
+    if (keeping_ || !office_.context.due(retry_at_) || !lacks_save_where_it_stands()) return false;
+    order(in_force, true);
+  }
+  goes_first_ = current.save().id();
+  goes_first_until_ = office_.context.after(tuning::kMostAtRisk);
+  return true;
+}
+
 void Saver::review() {
   is_near_ = false;
+  office_.is_saving_first = save_first();
   order_if_called_for(true);
   if (is_near_ == office_.order().save_is_near()) return;
   office_.edit_order().set_save_is_near(is_near_);
@@ -338,14 +398,13 @@ bool Saver::wait_for_room() {
 
 void Saver::order_if_called_for(bool may_wait) {
   const auto& current = office_.order();
-  if (keeping_ || !office_.context.due(retry_at_)) return;
+  if (keeping_ || office_.is_saving_first || !office_.context.due(retry_at_)) return;
   const auto& save = current.save();
   const auto in_force = current.cursor().layout();
 
-  if (current.cursor().finished() || office_.context.record().suspending() || is_packed()) {
-    const bool can_replicate = office_.are_saves_on() && failures_ < tuning::kSavesToRetire;
+  if (has_stopped()) {
     if (checkpointer_.is_wanted())
-      order(in_force, can_replicate && checkpointer_.needs_real_save());
+      order(in_force, can_replicate() && checkpointer_.needs_real_save());
     return;
   }
   if (held_back_until_ &&
@@ -373,7 +432,7 @@ void Saver::review_at_boundary() {
                         save.checkpoint().empty() && order.has_kept() &&
                         !has_leavers(order.kept().layout()) &&
                         !has_leavers(order.cursor().layout());
-  if (can_wait) drop();
+  if (can_wait && !office_.is_saving_first) drop();
   order_if_called_for(false);
 }
 
@@ -443,8 +502,8 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   save.set_source_layout(cursor.layout());
   save.set_replicate(replicate);
   // If no node can be blamed for the failures, the last checkpoint must do without the shelves.
-  const bool has_stopped = cursor.finished() || office_.context.record().suspending();
-  save.set_in_place(has_stopped && failures_ >= tuning::kSavesToRetire);
+  const bool is_ending = cursor.finished() || office_.context.record().suspending();
+  save.set_in_place(is_ending && failures_ >= tuning::kSavesToRetire);
   if (layout == cursor.layout() && checkpointer_.is_wanted()) checkpointer_.ride_on(save);
   *office_.edit_order().mutable_save() = std::move(save);
 

@@ -57,6 +57,8 @@ class Saver {
     return save.id() == office_.order().kept().id();
   }
   bool is_packed() const { return office_.context.record().restore().packed(); }
+  bool has_stopped() const;
+  bool can_replicate() const;
   void note_flaw(const wire::Flaw& flaw);
   void failed(const std::string& error);
   bool is_for_aborted_plan(const wire::SaveOrder& save) const;
@@ -77,6 +79,10 @@ class Saver {
   bool is_time_for_one() const;
   bool is_starved() const;
 
+  bool may_save_first() const;
+  bool lacks_save_where_it_stands() const;
+  bool save_first();
+
   Seconds waited_for_room() const;
   bool wait_for_room();
   void order_if_called_for(bool may_wait);
@@ -93,6 +99,8 @@ class Saver {
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
   std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;
+  std::uint64_t goes_first_ = 0;  ///< The last save that was put ahead of a checkpoint,
+  Seconds goes_first_until_ = 0;  ///< and for how long at most.
 
   SaveBudget budget_{office_};
   bool lacks_room_ = false;
