@@ -1,7 +1,6 @@
 # A job that had stopped on a full disk made no saves, and two losses minutes apart took its last
 
-**How it showed.** In the simulator, with a disk that stayed full. All nodes were asked back, one suspension failed after another, and the job crept on for minutes with no save.
-A job that had finished, or was stopped for a fault, lost a node, and another two minutes later. It then went back to step 0, or ended with nothing on disk.
+**How it showed.** In the simulator, with a disk that stayed full. A job that had finished, or was stopped for a fault, lost a node, and another two minutes later. It then went back to step 0, or ended with nothing on disk.
 
 **Cause.** A job that has stopped gives up any save for its last checkpoint, which is usually the better protection. But every new try at the checkpoint did so again.
 So the copies that went with a lost node were never made again, unless that took less time than the disk took to refuse.

@@ -149,8 +149,8 @@ struct Arrears : MuchOutput {
   }
 
   void run_until_it_steps_again() {
-    run_until([&, term = cluster().record().term()] {
-      return cluster().record().term() > term && cluster().record().state() == wire::RUNNING;
+    run_until([&, era = cluster().record().era()] {
+      return cluster().record().era() > era && cluster().record().state() == wire::RUNNING;
     });
   }
 
@@ -177,6 +177,7 @@ TEST_P(Arrears, TheyOutliveOneCoordinatorAfterAnother) {
 
 TEST_P(Arrears, TheyOutliveASuccessorThatDiesAsItTakesOver) {
   begin_in_arrears(4);
+  run_for(10);
   node(0).demand_release(120);
   run_until([&, first = node(0).id()] { return cluster().record().coordinator() != first; });
   run_until([&] { return coordinator().gauges().coordinating; });
@@ -197,6 +198,26 @@ TEST_P(Arrears, ASuccessorThatHasNeverWorkedCollectsThem) {
   EXPECT_EQ(cluster().record().coordinator(), node(3).id());
   for (const int number : {1, 2}) --machine(number).ledger_cuts;
   expect_nothing_lost();
+}
+
+TEST_P(Arrears, ItLogsNoSaveFromThemThatHasBeenLostMeanwhile) {
+  begin_in_arrears(3, 1);
+  start(3);
+  run_until([&] { return cluster().record().members_size() == 4; });
+  run_for(0.1);
+  ++machine(2).ledger_cuts;
+  for (const int number : {0, 1}) node(number).crash();
+  cluster().job_volume()->set_full(false);
+  run_until_it_steps_again();
+  --machine(2).ledger_cuts;
+  run_for(10);
+  bool is_lost = false;
+  for (const auto& event : cluster().whole_history()) {
+    if (event.event() == "rollback") break;
+    is_lost = is_lost || event.event() == "lost";
+    EXPECT_FALSE(is_lost && event.event() == "saved") << event.step();
+  }
+  EXPECT_TRUE(is_lost);
 }
 
 using ManyEvents = Script;

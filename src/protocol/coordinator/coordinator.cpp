@@ -76,8 +76,11 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
   event.set_node(context.config().info.name());
   office_.chronicle.log(std::move(event));
   saver_.inherit();
-  // Supersteps do not wait for the history.
-  if (inherits_order_) publish(std::move(record));
+  if (!inherits_order_) return;
+  // A member's claim is made from this record, so it may have no more than the ledger takes.
+  record.clear_events();
+  office_.chronicle.entrust(record, tuning::kOutputInLedgerBytes);
+  publish(std::move(record));  // Supersteps do not wait for the history.
 }
 
 bool Coordinator::is_over() const {

@@ -71,6 +71,9 @@ class SaveCheck : public Watcher {
         departed_.insert(process);
     }
     if (kind == "saved") on_saved(event.step());
+    // A successor may collect a save's event only after it has logged a later loss.
+    if (takes_a_copy(event)) copy_taken_at_ = event.t();
+    if (kind == "saved" && event.t() < copy_taken_at_) is_save_untouched_ = false;
     // One that was set aside has been counted already when it is called lost.
     if (kind == "set_aside") set_aside_.insert(event.node());
     const bool is_loss =
@@ -160,6 +163,7 @@ class SaveCheck : public Watcher {
   std::optional<Step> saved_;
   std::optional<Step> on_disk_;
   bool is_save_untouched_ = false;
+  Seconds copy_taken_at_ = 0;
   bool is_said_to_overflow_ = false;
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.
   std::set<const Process*> damaged_;                          ///< Whose spilled copies may be bad.

@@ -88,6 +88,10 @@ const wire::Member* Cluster::member(NodeId id) const {
 void Cluster::on_write(const Bytes& value, bool was_overtaken) {
   auto written = wire::unpack_record(value);
   if (!written) return fail("ledger: a record that cannot be read was written");
+  // As if it could not be compressed.
+  constexpr std::size_t kMostThatEtcdTakes = 1536 << 10;
+  if (written->ByteSizeLong() > kMostThatEtcdTakes)
+    return fail("ledger: a record of {} bytes was written", written->ByteSizeLong());
   // An old swap that finds its old stamp again decides nothing. It is part of the going back.
   if (was_overtaken && !protocol::is_newer(*written, record_)) return;
   const wire::Record before = std::exchange(record_, std::move(*written));
