@@ -221,14 +221,31 @@ TEST_P(Checkpoints, OneThatIsLateIsWarnedOf) {
   EXPECT_THAT(warnings(), Contains(HasSubstr("a checkpoint is late")));
 }
 
+/// Knows which node was last told to write one part of the checkpoint.
+struct WriterOfPart : Watcher {
+  void on_message(const wire::Message& sent) override {
+    const auto& order = sent.order().checkpoint();
+    if (order.name().empty()) return;
+    if (std::exchange(name, order.name()) != order.name()) part = 0;
+    writer = part;
+    for (const auto& deputy : order.deputies()) {
+      if (deputy.part() == part) writer = deputy.to();
+    }
+  }
+
+  std::string name;
+  NodeId part = 0;
+  NodeId writer = 0;
+};
+
 /// Nodes are lost more often than the store can write one. The parameter picks who is struck.
 struct LastCheckpoint : Checkpoints {
-  void begin_on_a_slow_store() {
+  void begin_on_a_slow_store(int nodes = loses_coordinators() ? 9 : 16) {
     adjust_ = [](Scenario& scenario) {
       scenario.settings.set_failure_timeout_s(15);
       scenario.part_s = 12;
     };
-    begin(loses_coordinators() ? 9 : 16);
+    begin(nodes);
   }
 
   static bool loses_coordinators() { return GetParam() % 2 == 1; }
@@ -252,6 +269,8 @@ struct LastCheckpoint : Checkpoints {
     run_until([&] { return cluster().alive().empty(); });
     for (int number = 0; number < 4; ++number) start(number);
   }
+
+  WriterOfPart aim;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LastCheckpoint, ::testing::Range(0, 4));
 
@@ -281,6 +300,20 @@ TEST_P(LastCheckpoint, SoDoesThatOfAJobThatIsStoppedForAFault) {
   lose_nodes_until(wire::FAILED);
   for (Machine& machine : cluster().machines()) machine.poison = nullptr;
   resume();
+}
+
+TEST_P(LastCheckpoint, ItEndsThoughEachWriterOfOnePartIsLostInTurn) {
+  begin_on_a_slow_store(16);
+  cluster().add(aim);
+  cluster().scenario().workload.end_soon();
+  const auto has_ended = [&] { return cluster().record().state() == wire::FINISHED; };
+  for (int loss = 0; loss < 12; ++loss) {
+    run_for(9);
+    if (has_ended() || !cluster().failure().empty()) break;
+    if (aim.part == 0) aim.writer = aim.part = cluster().alive().back()->id();
+    cluster().process(aim.writer).crash();
+  }
+  require(has_ended(), "it has not ended, with a loss every 9 s, where a part takes 12");
 }
 
 TEST_P(Checkpoints, TheyEndWhateverNodesAreLost) {

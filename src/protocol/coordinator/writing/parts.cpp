@@ -129,7 +129,9 @@ void Parts::note_if_written(NodeId part) {
   const auto has_written = [&](NodeId node) {
     return report_of(node, part).state() == Report::WRITTEN;
   };
-  if (std::ranges::none_of(nodes, has_written)) return;
+  const int index = standby(part);
+  const bool has_standby_written = index >= 0 && has_written(order().standbys(index).to());
+  if (std::ranges::none_of(nodes, has_written) && !has_standby_written) return;
   unwritten_.erase(part);
   last_written_at_ = office_.context.job_time();
   for (const NodeId node : nodes) {

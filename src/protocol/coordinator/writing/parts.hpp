@@ -32,7 +32,8 @@ struct Headway {
 /// or has no time left for, goes to a *deputy*, which fetches the tiles and writes the same file.
 ///
 /// If the order wants them, each part also has a *standby*, which fetches the tiles and only holds
-/// them. It becomes the deputy if the part's node is lost.
+/// them. It becomes the deputy if the part's node is lost. From then on, the part's standby writes
+/// as well, so that the next loss does not set it back to its beginning.
 class Parts {
  public:
   /// The order must have one of that name.

@@ -113,6 +113,12 @@ bool PartWriting::is_to_write(NodeId part) const {
          });
 }
 
+bool PartWriting::has_lost_a_writer(NodeId part) const {
+  return std::ranges::any_of(order().deputies(), [&](const Deputy& deputy) {
+    return deputy.part() == part && context_.view().member(deputy.from()) == nullptr;
+  });
+}
+
 // ---- From one node to its deputy.
 
 void PartWriting::fetch(const Deputy& deputy) {
@@ -158,8 +164,8 @@ void PartWriting::fetched(NodeId owner, Result<store::Copy> copy) {
 }
 
 void PartWriting::write_if_due(Part& part) {
-  if (part.report.holds() && !part.write && !part.has_ended && is_to_write(part.report.part()))
-    start_writing(part);
+  if (!part.report.holds() || part.write || part.has_ended) return;
+  if (is_to_write(part.report.part()) || has_lost_a_writer(part.report.part())) start_writing(part);
 }
 
 const store::Copy* PartWriting::find(TileId tile) const {
@@ -231,6 +237,7 @@ void PartWriting::start_assembling(int share) {
 
 void PartWriting::advance(const LinkUse& link) {
   for (auto& [owner, part] : parts_) {
+    write_if_due(part);  // The news of a loss and the order travel apart.
     if (context_.due(part.retry_at)) start_writing(part);
     if (part.write && part.retry_at == kNever && !part.has_ended) advance(part, link);
   }

@@ -84,6 +84,7 @@ class PartWriting : public Supply {
   void fetch(const wire::Writing::Deputy& deputy);
   void fetched(NodeId owner, Result<store::Copy> copy);
   bool is_to_write(NodeId part) const;
+  bool has_lost_a_writer(NodeId part) const;
   void write_if_due(Part& part);
   void start_writing(Part& part);
   void start_assembling(int share);
