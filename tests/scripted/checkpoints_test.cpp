@@ -404,6 +404,12 @@ TEST_P(Checkpoints, TheyEndWhateverNodesComeAndGo) {
       ASSERT_LT(cluster().now() - last, 2 * kEvery);
     }
   }
+  // The last of its nodes may have been asked for, and the job is still to finish.
+  run_until([&] {
+    return cluster().alive().empty() ||
+           std::ranges::none_of(cluster().record().members(), &wire::Member::has_deadline);
+  });
+  start(0);
 }
 
 TEST_P(Checkpoints, NoSaveIsCalledLateWhileTheLastCheckpointIsWritten) {

@@ -175,8 +175,15 @@ void Specimens::advance() {
     if (!is_on_disk && (audit.wants_deposits() || !has_room_ || is_too_long_for_routine()))
       deposit(false);
   } else if (has_owned_ && kept_.deposited != 0) {
+    takes_back_since_ = std::min(takes_back_since_, context_.now());
     deposit(true);  // Each of its tiles has been compared in a move.
   }
+}
+
+/// If the disk is slow, the deposit stays, and is judged later.
+bool Specimens::is_taking_back() const {
+  return kept_.deposited != 0 && takes_back_since_ != kNever &&
+         !context_.due(takes_back_since_ + tuning::kExitMargin);
 }
 
 bool Specimens::shed() {

@@ -47,6 +47,9 @@ class Specimens : public Supply {
   /// The cargo is empty if there is nothing for this audit to judge.
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
 
+  /// Its deposit is being removed, which a leaver waits a moment for.
+  bool is_taking_back() const;
+
  private:
   /// The kernel's thread fills in the last two.
   struct Taking {
@@ -69,7 +72,8 @@ class Specimens : public Supply {
   Tasks tasks_;
   bool has_room_ = true;
   bool has_room_to_take_ = true;
-  bool has_owned_ = false;      ///< In this era.
+  bool has_owned_ = false;  ///< In this era.
+  Seconds takes_back_since_ = kNever;
   Seconds next_disk_call_ = 0;  ///< Never, while one is under way.
   std::shared_ptr<Taking> taking_;
   std::uint64_t packing_ = 0;  ///< The newest that is being packed, by count.
