@@ -14,8 +14,9 @@ with probability (1 - p)^k. So the first three have no fix short of [computing e
   that remembers it. A node that errs only just before the save that it dies after leaves nothing to compare.
 - The node turns wrong after one audit, and leaves by [the shortcut](shortcut-let-wrong-nodes-through.md), with all its tiles computed before they were copied and no time for another superstep.
   Leaving a specimen of each leaver on disk would close this, and has not been tried.
-- An audit that is [owed](last-audit-could-be-left-out.md) is dropped by `bellows amend`, since another program cannot repeat the superstep. None is owed by a node that has no memory for one more tile,
-  that can reach neither its judge nor the disk, or whose job a fault has stopped.
+- `bellows amend` [judges what is owed](amend-halts-and-full-nodes-escaped-the-audit.md), but only warns if the earlier program can no longer run. Nothing else can repeat the superstep.
+- No audit is owed by a node that can reach neither its judge nor the disk, or that has no memory for one more tile in a job without saves.
+- A halt only has each node check itself, and not even that within 20 s of a deadline. That misses a node which was wrong from the start, if the halt comes before the first audit.
 
 **Test.** These are expected to fail, and only with a wrong digest: the three of `AuditsExpectedToFail` in `tests/scripted/disputes_test.cpp`, and
-`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer`.
+the three in `tests/e2e/test_audits.py`.

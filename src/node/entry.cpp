@@ -24,6 +24,8 @@
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
+#include "protocol/core/deposits.hpp"
+#include "protocol/work/audit/specimen.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
@@ -81,6 +83,21 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   return EXIT_FAILURE;
 }
 
+void judge_deposits(const grid::Engine& engine, store::Disk& job, std::uint32_t amendments) {
+  std::string trouble;
+  for (const auto& specimen : protocol::list_deposits(job, amendments).specimens) {
+    try {
+      const wire::Comparison comparison = protocol::compute_again(
+          protocol::unpack_specimen(engine, protocol::read_specimen(job, specimen.path)));
+      if (comparison.hash() != comparison.owners_hash()) return;
+      job.remove(specimen.path);
+    } catch (const std::exception& error) {
+      trouble = error.what();
+    }
+  }
+  if (!trouble.empty()) throw Error("{}", trouble);
+}
+
 int verify_self(std::shared_ptr<const grid::Definition> definition, const std::string& folder) try {
   wire::Candidacy asked;
   if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
@@ -94,6 +111,8 @@ int verify_self(std::shared_ptr<const grid::Definition> definition, const std::s
   const auto engine = grid::make_engine(std::move(definition), job.schema());
   const wire::Cursor& cursor = asked.cursor();
   if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
+  if (take_variable(kJudgeVariable))
+    judge_deposits(*engine, *store::posix_disk(folder), job.amendments());
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

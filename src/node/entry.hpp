@@ -18,6 +18,9 @@ inline constexpr const char* kParentVariable = "BELLOWS_PARENT";
 /// How it asks whether a node would be let in to the job in this folder. A wire::Candidacy is read
 /// from the descriptor, and the answer is the exit code.
 inline constexpr const char* kVerifyVariable = "BELLOWS_VERIFY";
+/// Beside it: the program also judges the job's deposited specimens, and deletes each that it
+/// agrees with. It stops at one that differs, and that is no failure.
+inline constexpr const char* kJudgeVariable = "BELLOWS_JUDGE";
 inline constexpr int kDescriptionDescriptor = 3;
 
 /// What a program's main ends in. As the environment says, it describes the program, runs as one

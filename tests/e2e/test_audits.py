@@ -55,6 +55,56 @@ def test_nodes_whose_tiles_fill_their_memory_are_audited_by_way_of_the_disk(
         assert not list(job.path.glob("audits/*"))
 
 
+UNAUDITED = pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="no audit meets the fault")
+
+
+@pytest.mark.parametrize("save_every", [None, pytest.param(0, marks=UNAUDITED)])
+def test_a_wrong_node_with_no_room_for_one_more_tile_is_audited(job, save_every):
+    """Each has one tile of 32 MiB, and a budget of 45."""
+    command = program("ballast", "--size", 256, "--steps", 4)
+    job.create(2, command, tile="256,128", save_every=save_every)
+    job.ledger()
+    job.node("a", memory="90M", scratch=job.folder)
+    job.node("b", memory="90M", scratch=job.folder, env={"BALLAST_ODD": "1"})
+    for node in job.nodes.values():
+        node.wait()
+    if "computed different results" not in job.status()["outcome"]:
+        raise WrongAnswer
+
+
+def suspend_unaudited(job, is_wrong):
+    """Nodes with no room judge only at the job's end. Gives the words that amend it."""
+    endless = program("ballast", "--size", 128, "--steps", 10**6, "--pace", 0.1)
+    job.create(2, endless, tile="128,64", no_balancing=True)
+    job.ledger()
+    job.node("a", memory="60M", scratch=job.folder)
+    job.node("b", memory="60M", scratch=job.folder, env={"BALLAST_ODD": "1"} if is_wrong else {})
+    job.events.wait("step")
+    job.command("suspend")
+    for node in job.nodes.values():
+        node.wait()
+    assert len(list(job.path.glob("audits/*"))) == 2
+    return ("amend", "--", *program("ballast", "--size", 128, "--steps", 4))
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_amend_judges_what_a_suspension_has_left_unaudited(job, is_wrong):
+    amend = suspend_unaudited(job, is_wrong)
+    if is_wrong:
+        assert "came out differently" in job.refused(*amend)
+        shutil.rmtree(job.path / "audits")
+    job.command(*amend)
+    assert not list(job.path.glob("audits/*"))
+
+
+@UNAUDITED
+def test_amend_lets_no_wrong_node_pass_though_the_earlier_program_cannot_run(job):
+    amend = suspend_unaudited(job, is_wrong=True)
+    next(job.path.glob("program/*/bin/ballast")).unlink()
+    if job.attempt(*amend).returncode == 0:
+        raise WrongAnswer
+
+
 @pytest.mark.parametrize("meanwhile", ["amended", "ledger was lost"])
 def test_a_job_that_was_suspended_with_a_dispute_does_not_finish_in_silence(job, meanwhile):
     job.create(1, program("fickle", "--steps", 10**6), tile="16,16", failure_timeout=2)

@@ -103,6 +103,21 @@ class Dispute : public Script {
     return cluster().now() - asked_at;
   }
 
+  /// Once `throws_` is set, every kernel throws until the job halts. Node 1 errs as ever.
+  void begin_with_a_fault_to_come() {
+    adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(2); };
+    prepare_ = [this] {
+      for (const int number : {0, 1, 2}) {
+        machine(number).errs = [=, this] {
+          if (throws_ && !cluster().record().has_halt()) throw Error("the flow has blown up");
+          return number == 1 && errors_ > 0;
+        };
+      }
+    };
+    begin(3);
+    run_for(20);
+  }
+
   Names deposits() { return cluster().job_disk().list("audits"); }
 
   /// In its next kernel, and nobody hears from it again.
@@ -180,6 +195,7 @@ class Dispute : public Script {
 
   static constexpr int kAlways = 1'000'000'000;
   int errors_ = 0;
+  bool throws_ = false;
   std::function<bool()> see_;
   bool should_finish_ = true;
 };
@@ -318,6 +334,33 @@ TEST_P(Dispute, AWrongCoordinatorThatIsLostBetweenTwoAuditsIsCaught) {
   run_until_event("saved");
   node(0).crash();
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("went back"));
+}
+
+TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtThoughAFaultHaltsTheJob) {
+  begin_with_a_fault_to_come();
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  throws_ = true;
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, ASoundJobThatAFaultHaltsIsNotInDoubt) {
+  begin_with_a_fault_to_come();
+  throws_ = true;
+  EXPECT_FALSE(wire::is_in_doubt(run_until_stopped()));
+  should_finish_ = false;
+}
+
+TEST_P(Dispute, AJobFinishesThoughItsCoordinatorLeavesDuringTheLastAudit) {
+  make_kernels_long();
+  begin_with(1, 3, 0);
+  run_to_the_last_boundary();
+  keep_judges_waiting(20);
+  run_for(2 + 5 * GetParam());
+  GetParam() % 2 == 0 ? node(0).demand_release(60) : node(0).crash();
+  run_until_event("finished");
+  EXPECT_THAT(deposits(), IsEmpty());
 }
 
 TEST_P(Dispute, DepositsDoNotPileUp) {

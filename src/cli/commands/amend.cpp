@@ -14,9 +14,11 @@
 #include "cli/show/text.hpp"
 #include "node/computation/contents.hpp"
 #include "node/computation/probe.hpp"
+#include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
 #include "store/snapshot/snapshots.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -146,6 +148,35 @@ void refuse_if_nodes_may_hide(const Job& job) {
       job.name, node::kRunnersFolder);
 }
 
+/// Another program could not repeat what the job still owes an audit for, so this one does it now.
+/// To amend a job that has stopped in doubt is the user's word for all of that.
+void settle_debts(const Job& job) {
+  const auto last = job.final_status();
+  if (last && wire::is_in_doubt(last->outcome())) return;
+  const auto list = [&] { return protocol::list_deposits(*job.disk, job.settings.amendments()); };
+  const auto refusal = [&] {
+    return Error(
+        "a node's work, which is kept in {0}/audits, came out differently on another machine, so "
+        "the job's results are in doubt; start it again without that node, or if you trust them "
+        "all "
+        "the same, delete {0}/audits",
+        job.name);
+  };
+  const protocol::Deposits deposits = list();
+  // A job that ended in good order has the differences in its history.
+  if (!last && std::ranges::any_of(deposits.findings, &wire::Finding::has_difference))
+    throw refusal();
+  if (deposits.specimens.empty()) return;
+  try {
+    judge_deposits(job.path, job.settings);
+  } catch (const Error& error) {
+    return complain(fmt::format(
+        "warning: some of the earlier program's work stays unaudited, as it cannot be repeated: {}",
+        error.what()));
+  }
+  if (!list().specimens.empty()) throw refusal();
+}
+
 struct Amendment {
   Job job;
   std::string changes;
@@ -209,6 +240,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   if (const auto last = job.final_status(); last && is_cancelled(*last))
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
   refuse_if_nodes_may_hide(job);
+  settle_debts(job);
 
   // Once the job is amended, no failure of the disk may say otherwise.
   const std::string resume_command = job.resume_command();

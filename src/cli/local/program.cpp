@@ -256,4 +256,12 @@ void check_program(const fs::path& job, const wire::Settings& settings,
   verify_program(program_launch(job, settings, node::kVerifyVariable, job), asked);
 }
 
+void judge_deposits(const fs::path& job, const wire::Settings& settings) {
+  wire::Candidacy asked;
+  *asked.mutable_settings() = settings;
+  Launch launch = program_launch(job, settings, node::kVerifyVariable, job);
+  launch.set(node::kJudgeVariable, "1");
+  verify_program(launch, asked);
+}
+
 }  // namespace bellows::cli

@@ -34,4 +34,8 @@ Launch program_launch(const std::filesystem::path& job, const wire::Settings& se
 void check_program(const std::filesystem::path& job, const wire::Settings& settings,
                    const wire::Cursor* cursor = nullptr);
 
+/// Has the job's program judge the deposited specimens on this machine. Unless it throws, any that
+/// are left show that one differs.
+void judge_deposits(const std::filesystem::path& job, const wire::Settings& settings);
+
 }  // namespace bellows::cli

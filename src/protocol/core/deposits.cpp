@@ -63,6 +63,12 @@ Deposits list_deposits(store::Disk& disk, const wire::Record& record,
   return deposits;
 }
 
+Deposits list_deposits(store::Disk& disk, std::uint32_t amendments) {
+  wire::Record record;
+  record.set_amendments(amendments);
+  return list_deposits(disk, record, {});
+}
+
 bool is_recorded(const wire::Record& record, const wire::Finding& finding) {
   return !finding.has_slip() &&
          std::ranges::any_of(record.disputes(), [&](const wire::Dispute& dispute) {

@@ -33,6 +33,8 @@ struct Deposits {
 /// Not for the protocol's thread.
 Deposits list_deposits(store::Disk& disk, const wire::Record& record,
                        const std::set<NodeId>& judged);
+/// For those who have no record.
+Deposits list_deposits(store::Disk& disk, std::uint32_t amendments);
 
 /// By name, since a resume forgets the challengers' ids.
 bool is_recorded(const wire::Record& record, const wire::Finding& finding);

@@ -57,6 +57,10 @@ bool are_of_same_superstep(const wire::Comparison& one, const wire::Comparison& 
 }
 
 std::string summary(const wire::Dispute& dispute) {
+  if (dispute.owner() == dispute.challenger()) {
+    return fmt::format("two runs on node {} computed different results for tile {} in superstep {}",
+                       dispute.owner(), dispute.comparison().tile(), dispute.comparison().step());
+  }
   return fmt::format("nodes {} and {} computed different results for tile {} in superstep {}",
                      dispute.owner(), dispute.challenger(), dispute.comparison().tile(),
                      dispute.comparison().step());

@@ -6,6 +6,7 @@
 #include "grid/slip.hpp"
 #include "protocol/core/memory.hpp"
 #include "protocol/core/tally.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 
@@ -33,6 +34,7 @@ Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
 
 std::optional<wire::Tally> Work::advance() {
   follow_record_and_order();
+  if (is_rechecking_ && !context_.record().has_restore()) take_stock();
   feeds_.advance(link_rate(context_, receiver_));
   if (shadows_.has_an_old_tile_gone()) {
     shadows_.update_plan();
@@ -127,8 +129,25 @@ void Work::take_stock() {
   const NodeId self = context_.self();
   const bool counts = context_.view().is_working(self) || context_.record().coordinator() == self;
   if (!counts || context_.report().has_inventory()) return;
+  is_rechecking_ = holds_up_a_halt();
+  if (is_rechecking_) return;
   auto& inventory = *context_.edit_report().mutable_inventory() = copies_.inventory();
   inventory.set_arrears(context_.arrears().edition());
+}
+
+/// A halt leaves no superstep for a last audit, and a node that has turned wrong may be its very
+/// cause. The save goes to disk first, since a kernel may crash.
+bool Work::holds_up_a_halt() {
+  const auto& record = context_.record();
+  const Cargo* const own = specimens_.quick_one();
+  if (!record.has_halt() || wire::is_in_doubt(record.halt().why()) || own == nullptr) return false;
+  const Step saved = std::max(context_.order().saved_step(), copies_.inventory().kept_step());
+  const auto is_soon_due = [&](const wire::Member& member) {
+    return member.has_deadline() &&
+           member.deadline() < context_.job_time() + tuning::kTooNearForRecheck;
+  };
+  return context_.order().checkpoint_step() >= saved &&
+         std::ranges::none_of(record.members(), is_soon_due) && !judge_.has_rechecked(*own);
 }
 
 void Work::restore() {

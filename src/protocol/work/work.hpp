@@ -60,6 +60,7 @@ class Work : private Replicas::Rules {
   bool is_at_rest() const;
   void lend_tiles();
   void take_stock();
+  bool holds_up_a_halt();
   void restore();
   void start_step();
   void set_layout(std::shared_ptr<const wire::Layout> layout);
@@ -104,6 +105,7 @@ class Work : private Replicas::Rules {
   std::uint64_t reserved_bytes_ = 0;
   Seconds make_room_at_ = 0;  ///< Never, while it is being made.
   std::string spill_error_;
+  bool is_rechecking_ = false;
   std::uint64_t census_ = 0;
   Seconds costs_reported_at_ = 0;
   std::optional<wire::Tally> told_;

@@ -11,6 +11,7 @@
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
 #include "store/history/history_reader.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -34,7 +35,9 @@ std::string find_fault(const wire::Record& record) {
     opponents[dispute.owner()].insert(dispute.challenger());
     opponents[dispute.challenger()].insert(dispute.owner());
   }
-  const std::string evidence = summary(*first_dispute(record));
+  const wire::Dispute& first = *first_dispute(record);
+  const std::string evidence = summary(first);
+  if (first.owner() == first.challenger()) return accusation(first.owner(), evidence);
   const auto has_several = [](const auto& entry) { return entry.second.size() > 1; };
   const auto odd = std::ranges::find_if(opponents, has_several);
   if (std::ranges::count_if(opponents, has_several) == 1 &&
@@ -116,6 +119,9 @@ void Disputes::note(NodeId challenger, const std::string& name, wire::Comparison
     erase_if(office_.changes.edit_disputes(), is_needless);
   *office_.changes.edit_disputes().Add() = std::move(dispute);
   office_.needs_review = true;
+  // Nothing is reviewed in a halt, and the user would take its save for a good one.
+  if (record.has_halt() && !wire::is_in_doubt(record.halt().why()) && is_answer_in_doubt(record))
+    office_.changes.set_halt(wire::FAILED, doubt_for(find_fault(record)));
 }
 
 bool Disputes::holds_the_end() const {

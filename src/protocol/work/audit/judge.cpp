@@ -5,27 +5,8 @@
 
 #include "grid/slip.hpp"
 #include "protocol/work/audit/specimen.hpp"
-#include "protocol/work/tiles/replicas.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-wire::Comparison compute_again(const UnpackedSpecimen& unpacked) {
-  const auto& [specimen, tile] = unpacked;
-  const auto& cursor = specimen.cursor();
-  const auto partial = tile->compute(cursor.phase(), cursor.globals(), cursor.is_debut());
-  wire::Comparison comparison;
-  comparison.set_tile(specimen.tile());
-  comparison.set_step(tile->step());
-  comparison.set_phase(specimen.cursor().phase());
-  comparison.set_owner(specimen.owner());
-  comparison.set_owner_name(specimen.owner_name());
-  comparison.set_owners_hash(specimen.hash());
-  comparison.set_hash(hash_of_result(*tile, partial));
-  return comparison;
-}
-
-}  // namespace
 
 void Judge::advance() {
   const auto audit = context_.is_stepping() ? context_.order().audit().id() : 0;
@@ -82,6 +63,20 @@ void Judge::read(const std::string& path) {
   tasks_.run(Pool::kCheckpoint, "read specimen", {}, work, done);
 }
 
+bool Judge::has_rechecked(const Cargo& own) {
+  if (recheck_ends_at_) return context_.due(*recheck_ends_at_);
+  recheck_ends_at_ = context_.after(tuning::kHaltAwaitsRecheck);
+  // A tile computes in the memory that it is made of.
+  const auto copy = [cargo = own]() mutable {
+    for (auto& piece : cargo.pieces) piece.bytes = Buffer::copy_of(piece.bytes.text());
+    return std::move(cargo);
+  };
+  tasks_.run(Pool::kCopy, "copy specimen", {}, copy, [this](Result<Cargo> cargo) {
+    if (cargo.value) compute(std::move(*cargo.value));
+  });
+  return false;
+}
+
 /// On a compute thread, since a program that is given one thread may count on that.
 void Judge::compute(Cargo cargo) {
   const auto computed = [this, audit = audit_](Result<wire::Comparison> result) {
@@ -110,6 +105,8 @@ void Judge::compute(Cargo cargo) {
 }
 
 void Judge::report(std::optional<wire::Comparison> comparison) {
+  if (recheck_ends_at_) recheck_ends_at_ = 0;
+  if (audit_ == 0) return;
   auto& opinion = *context_.edit_report().mutable_opinion() = {};
   opinion.set_audit(audit_);
   if (comparison) *opinion.mutable_comparison() = std::move(*comparison);

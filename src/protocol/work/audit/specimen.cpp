@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "protocol/core/tuning.hpp"
+#include "protocol/work/tiles/replicas.hpp"
 #include "store/disk/files.hpp"
 
 namespace bellows::protocol {
@@ -47,6 +48,21 @@ UnpackedSpecimen unpack_specimen(const grid::Engine& engine, Cargo cargo) {
   for (int nth = 0; nth < specimen.sides_in_pieces_size(); ++nth)
     absorb(specimen.sides_in_pieces(nth), Bytes(faces[nth].bytes.text()));
   return unpacked;
+}
+
+wire::Comparison compute_again(const UnpackedSpecimen& unpacked) {
+  const auto& [specimen, tile] = unpacked;
+  const auto& cursor = specimen.cursor();
+  const auto partial = tile->compute(cursor.phase(), cursor.globals(), cursor.is_debut());
+  wire::Comparison comparison;
+  comparison.set_tile(specimen.tile());
+  comparison.set_step(tile->step());
+  comparison.set_phase(specimen.cursor().phase());
+  comparison.set_owner(specimen.owner());
+  comparison.set_owner_name(specimen.owner_name());
+  comparison.set_owners_hash(specimen.hash());
+  comparison.set_hash(hash_of_result(*tile, partial));
+  return comparison;
 }
 
 void write_specimen(store::Disk& disk, const std::string& path, const Cargo& cargo) {

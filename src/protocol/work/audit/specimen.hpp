@@ -18,6 +18,8 @@ struct UnpackedSpecimen {
   std::shared_ptr<grid::Tile> tile;  ///< Ready for the superstep.
 };
 UnpackedSpecimen unpack_specimen(const grid::Engine& engine, Cargo cargo);
+/// Runs the program's kernel, and gives both results.
+wire::Comparison compute_again(const UnpackedSpecimen& unpacked);
 
 /// The file is the length of an offer, that offer with a checksum, and then the pieces.
 void write_specimen(store::Disk& disk, const std::string& path, const Cargo& cargo);

@@ -21,8 +21,11 @@ std::uint64_t Specimens::claim_memory(std::uint64_t live_bytes) {
   const std::uint64_t memory = context_.config().info.memory_bytes();
   has_room_ = memory == 0 || tiles + specimens <= memory;
   const std::uint64_t to_take = live_bytes + engine.packed_bytes(0);
-  const bool could_take =
-      std::exchange(has_room_to_take_, has_room_ || to_take <= memory + tuning::kFewFacesBytes);
+  // A save sends and receives whole tiles, room or no room, and a specimen takes its turn with
+  // them.
+  const bool saves = !context_.settings().has_save_every() || context_.settings().save_every() > 0;
+  const bool could_take = std::exchange(
+      has_room_to_take_, has_room_ || saves || to_take <= memory + tuning::kFewFacesBytes);
   if (could_take && !has_room_to_take_)
     context_.world().log("no memory is left for audits; smaller tiles would leave some");
   return has_room_ ? tiles + specimens : has_room_to_take_ ? std::min(to_take, memory) : 0;

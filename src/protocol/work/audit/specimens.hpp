@@ -32,6 +32,11 @@ class Specimens : public Supply {
   /// To keep a specimen, and to judge another. Otherwise its own goes by way of the disk.
   bool has_room() const { return has_room_; }
 
+  /// Null if there is none, or it would take long to compute again.
+  const Cargo* quick_one() const {
+    return kept_.cargo && !is_too_long_for_routine() ? &*kept_.cargo : nullptr;
+  }
+
   void advance();
   /// Lets go of a specimen that is on disk, if there is no room for it. Returns whether it did.
   bool shed();
