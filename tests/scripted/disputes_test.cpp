@@ -305,6 +305,22 @@ TEST_P(Dispute, ASpecimenThatCannotBeReadKeepsTheJobFromFinishingUntilItIsDelete
   start(0);
 }
 
+TEST_P(Dispute, AJudgeWhoseMountHangsDoesNotKeepTheJobFromFinishing) {
+  make_kernels_long();
+  begin_with(1, 6, 0, 2);
+  // They leave a specimen for each of the others.
+  for (const int number : {3, 4, 5}) {
+    run_until_event("saved");
+    node(number).crash();
+    run_until_event("rollback");
+  }
+  run_until_event("saved");
+  run_to_the_last_boundary();
+  machine(GetParam() % 3).mount = {.kind = MountHealth::kHangs, .hangs_until_healed = true};
+  run_until_event("finished");
+  EXPECT_THAT(deposits(), IsEmpty());
+}
+
 TEST_P(Dispute, AWrongNodeWithLongKernelsIsCaughtAfterItsDeath) {
   make_kernels_long();
   errors_ = kAlways;

@@ -226,7 +226,10 @@ std::optional<Auditor::Opinions> Auditor::collect() {
   for (const NodeId judge : round_.judges) {
     const auto& opinion = office_.report_of(judge).opinion();
     if (opinion.audit() != round_.id) {
-      is_whole = is_whole && find_member(office_.draft(), judge) == nullptr;
+      const auto* member = find_member(office_.draft(), judge);
+      const bool is_awaited =
+          member != nullptr && (round_.kind != Kind::kDebts || debts_.can_judge(*member));
+      is_whole = is_whole && !is_awaited;
     } else if (opinion.has_comparison()) {
       opinions[judge] = opinion.comparison();
     }

@@ -64,6 +64,11 @@ bool Debts::has_any_to_try(int tries) const {
   return std::ranges::any_of(specimens(), [&](const auto& it) { return is_to_try(it, tries); });
 }
 
+/// A mount that has failed a trial may hang on the specimen for ever. A lone node has no trials.
+bool Debts::can_judge(const wire::Member& member) const {
+  return !member.cannot_write() || office_.draft().layout().nodes_size() == 1;
+}
+
 /// No machine judges its own, if there is another. A second try begins with another judge.
 void Debts::assign(const wire::Layout& layout, int tries, wire::Audit& audit) {
   std::set<NodeId> taken;
@@ -73,7 +78,8 @@ void Debts::assign(const wire::Layout& layout, int tries, wire::Audit& audit) {
     for (int nth = 0; nth < nodes; ++nth) {
       const NodeId judge = layout.nodes((nth + tries_[specimen.path]) % nodes);
       const auto* member = find_member(office_.draft(), judge);
-      if (member == nullptr || (nodes > 1 && specimen.is_of(member->info().name()))) continue;
+      if (member == nullptr || !can_judge(*member)) continue;
+      if (nodes > 1 && specimen.is_of(member->info().name())) continue;
       if (!taken.insert(judge).second) continue;
       auto& debt = *audit.add_debts();
       debt.set_judge(judge);

@@ -33,6 +33,7 @@ class Debts {
   void note_judged(NodeId owner);
   /// They have computed since, and may have deposited another.
   void forget_judged_members();
+  bool can_judge(const wire::Member& member) const;
   /// Gives each node of the layout one specimen at most, of those that have been given out fewer
   /// than so many times.
   void assign(const wire::Layout& layout, int tries, wire::Audit& audit);

@@ -91,16 +91,17 @@ void Triage::review_disk() {
   }
 }
 
-/// A job that is ending has deputies for its parts. Only a coordinator that is to write a manifest
-/// can be in its way.
+/// A job that is ending has deputies for its parts. Only a coordinator that is to write a manifest,
+/// or a judge that is to read a specimen, can be in its way.
 bool Triage::is_to_be_tried(NodeId node) const {
   const auto& record = office_.draft();
-  const bool matters =
-      node == office_.context.self() || !(office_.is_ending() || record.restore().packed());
-  // A coordinator that is retired for something else may still have to publish a checkpoint.
-  const bool is_undecided =
-      retirement_of(record, node) == nullptr ||
-      (node == office_.context.self() && !find_member(record, node)->cannot_write());
+  const bool is_needed =
+      node == office_.context.self() ||
+      std::ranges::count(office_.order().audit().debts(), node, &wire::Audit::Debt::judge) > 0;
+  const bool matters = is_needed || !(office_.is_ending() || record.restore().packed());
+  // That holds though it is retired for something else.
+  const bool is_undecided = retirement_of(record, node) == nullptr ||
+                            (is_needed && !find_member(record, node)->cannot_write());
   return matters && record.members_size() > 1 && is_undecided &&
          (!next_trial_.contains(node) || office_.context.has_passed(next_trial_.at(node)));
 }

@@ -60,7 +60,7 @@ void Judge::read(const std::string& path) {
     context_.world().log("cannot judge in an audit: " + cargo.error);
     report(std::nullopt);
   };
-  tasks_.run(Pool::kCheckpoint, "read specimen", {}, work, done);
+  context_.shared_disk().use(tasks_, "read specimen", work, done);
 }
 
 bool Judge::has_rechecked(const Cargo& own) {
