@@ -175,6 +175,23 @@ TEST_P(LastCopy, NodesThatHangTogetherHandOverTheSaveBeforeTheyGo) {
   expect_no_rollback_behind(saved);
 }
 
+TEST_P(LastCopy, ANodeThatHangsIsNotKeptForARepairWithoutEnd) {
+  begin(4, 1);
+  const double scale = cluster().scenario().fabric.chunk_scale;
+  const int victim = 1 + GetParam() % 3;
+  const auto& layout = cluster().record().layout();
+  TileId tile = 0;
+  while (protocol::owner_of(layout, tile) != node(victim).id()) ++tile;
+  Process& keeper = cluster().process(protocol::keeper_of(layout, tile));
+  cluster().network().set_chunk_scale(scale * 20'000);
+  node(victim).crash();
+  run_until_event("rollback");
+  keeper.ail(Ailment::kHang);
+  start(4);  // A repair has no time limit while a resize is open.
+  run_until_event("last_copy");
+  cluster().network().set_chunk_scale(scale);
+}
+
 TEST_P(LastCopy, ANodeThatHangsStaysIfTheOtherHolderHasJustDiedUnnoticed) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(20); };
   begin(4);

@@ -175,6 +175,25 @@ TEST_P(Trial, AHangIsFoundThoughAllTheOthersWereLongForAWhile) {
   EXPECT_THAT(events("sick"), ElementsAre(machine(2).name));
 }
 
+/// Its name comes back, as it would if the kernel had returned.
+TEST_P(Trial, AHangIsFoundThoughANodeThatHungInThatSuperstepWasStartedAfresh) {
+  begin(5);
+  const Step step = node(0).gauges().step + 3;
+  const auto hang = [=](TileId, Step at) {
+    return at == step ? std::optional(Ailment::kHang) : std::nullopt;
+  };
+  machine(1).poison = hang;
+  run_until_event("set_aside");
+  machine(1).poison = nullptr;
+  machine(2).poison = hang;
+  if (machine(1).process != nullptr) node(1).crash();
+  start(1);
+  for (int minute = 0; minute < 8; ++minute) run_for(60);
+  require(events("set_aside").size() == 2, "the second hang was waited for without end");
+  machine(2).poison = nullptr;
+  if (machine(2).process != nullptr) node(2).crash();
+}
+
 TEST_P(Trial, AKernelThatIsLongOnEveryNodeIsWaitedFor) {
   begin(4);
   lengthen(100, [](TileId) { return true; });

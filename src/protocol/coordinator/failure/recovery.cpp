@@ -171,12 +171,14 @@ bool Recovery::is_save_listed_by(const std::function<bool(NodeId)>& counts) cons
   return find_save(survey_.situation(is_counted)).has_value();
 }
 
-/// A repair needs no superstep either, and does without the disk, if the node can still copy.
+/// A repair needs no superstep either, and does without the disk, if the node can still copy. But
+/// it may never end, and the job may be waiting for that node's kernel meanwhile.
 void Recovery::write_save_first(NodeId node) {
   const auto& record = office_.draft();
   const auto& name = office_.name_of(node);
   const bool is_repairing = office_.is_running() && office_.order().save().repair() &&
-                            !office_.report_of(node).cannot_be_drained();
+                            !office_.report_of(node).cannot_be_drained() &&
+                            !office_.context.has_passed(began_at_ + tuning::kWaitForLastCopy);
   if (record.has_restore() && !record.restore().packed() && !is_repairing) {
     const auto why = fmt::format(
         "node {} has to go, but may have the last copy of a saved tile, so "

@@ -142,6 +142,10 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
       // One that was only slow to return has not failed.
       if (!first.has_on_trial() || first.on_trial().running_s() > 0) continue;
       if (!is_same_call(first.on_trial(), fault)) continue;
+      if (first.name() == node.name()) {
+        return fmt::format("{} (twice on {}, so the program or that machine is at fault)",
+                           fault.what(), node.name());
+      }
       return fmt::format("{} (on {} and on {}, so the program is at fault)", fault.what(),
                          first.name(), node.name());
     }
@@ -271,8 +275,15 @@ void Trials::give_verdicts() {
     const Step step = retirement.on_trial().step();
     const bool was_slow = retirement.on_trial().running_s() > 0;
     // A node joins again only once its call has returned, which shows that the call does.
-    const bool is_back = was_slow && member_named(office_.draft(), retirement.name()) != nullptr;
-    if (is_back) known_long_ = {step, kNever};
+    // But its process may have been started afresh, so no call is waited for without end.
+    const auto* rejoined = member_named(office_.draft(), retirement.name());
+    const bool is_back = was_slow && rejoined != nullptr;
+    if (is_back) {
+      const Seconds took = retirement.on_trial().running_s() +
+                           std::max(0.0, rejoined->joined_at() - retirement.at());
+      const Seconds known = known_long_.step == step ? known_long_.up_to : 0;
+      known_long_ = {step, std::max(known, took / tuning::kShareThatAcquits)};
+    }
     if (cursor.step() <= step && !cursor.finished()) continue;
     // If the job did not have to go back before the call, it did return, and nobody has repeated
     // it.
