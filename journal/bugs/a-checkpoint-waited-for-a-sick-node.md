@@ -10,6 +10,6 @@ And a part was taken for lost with its deputy, though its own node still had it,
 **Fix.** A part that hangs gets another deputy once no part has been written for a minute. One that its own node has failed at, and whose deputy hangs, fails the checkpoint, which is tried again.
 No node is a deputy, or is waited for as one, if it is known to be sick. A part goes back to the node before, if its deputy goes. A part is handed over on another thread if the usual one hangs,
 and the save is then written instead of repaired. Chunks are asked for again at half of the time after which the link is blamed.
-A call that has hung for five minutes while another node finds the disk quick convicts.
+A call that has hung for five minutes while another node finds the disk quick convicts. A node whose part has failed goes on trying, in case its disk mends before a deputy has the tiles.
 
-**Test.** `HungMounts` and `SickCoordinator` in `tests/scripted/copies_test.cpp`, `Links.ChunksThatWereLostUnnoticedAreAskedForAgain`, and seed 869 of `sim_snapshots`.
+**Test.** `HungMounts` and `SickCoordinator` in `tests/scripted/copies_test.cpp`, `Links.ChunksThatWereLostUnnoticedAreAskedForAgain`, `Checkpoints.ANodeWhoseMountMendsDoesNotWaitForASlowDeputy`, and seed 869 of `sim_snapshots`.

@@ -7,8 +7,10 @@ the working nodes were retired as soon as two new nodes joined.
 On a slow store the small file waits behind the node's own part, but a newcomer has no part.
 
 **Fix.** Lack of room convicts nobody. A hang convicts only if it has lasted twice as long as any call that has lately returned elsewhere. If other nodes
-are in trouble too, some node must also have got a real part written meanwhile.
+are in trouble too, some node must also have got a real part written meanwhile. That was not enough, since a newcomer may write its part of a snapshot at once.
+So a node whose own part is still getting through, however slowly, is not said to hang until that call has lasted five minutes.
 
-**Test.** `Checkpoints.NobodyIsBlamedForFindingNoRoom` and `Checkpoints.NobodyIsBlamedForAStoreThatIsSlowForAllWhoWrite`.
+**Test.** `Checkpoints.NobodyIsBlamedForFindingNoRoom` and `Checkpoints.NobodyIsBlamedForAStoreThatIsSlowForAllWhoWrite`, and
+`test_an_idle_newcomer_is_no_witness_against_a_part_that_crawls` in `tests/faults/test_sickness.py`.
 
-**Cost.** A node that alone has no room is not retired; others write its parts. After a slow spell, a hung mount is named later. `TrialReport` has new fields.
+**Cost.** A node that alone has no room is not retired; others write its parts. After a slow spell, a hung mount is named later. So is one that only crawls. Headway is seen field by field, so one huge field, or a long sync, still looks like a hang. `TrialReport` has new fields.

@@ -141,3 +141,16 @@ def test_a_slow_program_is_nobodys_fault(new_job, ailment):
     job.steps(3)
     slowness.heal()
     assert not job.client.events("rollback")
+
+
+def test_an_idle_newcomer_is_no_witness_against_a_part_that_crawls(new_job):
+    """It has no part of the checkpoint, so it finds its trial and its part of a snapshot quick."""
+    job = new_job("marsh", failure_timeout=2, can_sicken=True)
+    job.start(3, "--checkpoint-every", 2)
+    slowness = job.faults.trouble("slow_store", 2e4)
+    job.client.wait_until(slowness.has_landed, "a part to be begun")
+    job.grant(1)
+    time.sleep(12)
+    slowness.heal()
+    job.client.wait("checkpoint", time.time())
+    assert not job.client.events("sick")

@@ -153,6 +153,21 @@ TEST_P(Checkpoints, ALoneBadReaderNeverStartsTheJobAgain) {
   EXPECT_EQ(cluster().record().restore().cursor().step(), written.at(0));
 }
 
+TEST_P(Checkpoints, ALoneNodeThatMisreadsOnAFullDiskDoesNotAdviseAFreshStart) {
+  begin(2);
+  checkpoint();
+  sicken(0, MountHealth::kFlipsReads);
+  machine(0).mount.paths = GetParam() % 2 == 0 ? "/part-" : "checkpoints/";
+  fill_disk(100);
+  restart(1);
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_THAT(cluster().record().outcome(), HasSubstr("to test its own reading"));
+  run_for(100);
+  start(1);
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+}
+
 TEST_P(Checkpoints, ABadWriterIsNotReleasedAsHealthyIfTheJobIsSuspendedFirst) {
   adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 20; };
   begin(4);
@@ -354,6 +369,22 @@ TEST_P(Checkpoints, NobodyIsBlamedForAStoreThatIsSlowForAllWhoWrite) {
   start(5);
   run_until_event("checkpoint");
   EXPECT_THAT(events("sick"), IsEmpty());
+}
+
+TEST_P(Checkpoints, ANodeWhoseMountMendsDoesNotWaitForASlowDeputy) {
+  begin(4);
+  cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale * 200);
+  sicken(2, MountHealth::kFailsWrites);
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_for(3);
+  machine(2).mount = {};
+  run_for(5);
+  EXPECT_THAT(events("checkpoint"), ::testing::SizeIs(1));
+  cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale);
+  run_until([&] { return cluster().alive().empty(); });
+  start(0);
 }
 
 TEST_P(Checkpoints, NobodyIsBlamedForFindingNoRoom) {

@@ -89,6 +89,23 @@ TEST_P(Snapshots, ACoordinatorThatMisreadsAManifestNeitherSpoilsNorLosesOne) {
   EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
 }
 
+TEST_P(Snapshots, NodesThatMisreadOnAFullDiskGiveNoneUp) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(2); };
+  begin(4);
+  run_for(GetParam());
+  for (Machine& machine : cluster().machines()) machine.mount.slowdown = 10;
+  run_until([&] { return is_one_unfinished(); });
+  run_until_event("saved");
+  run_until([&] { return is_one_unfinished(); });
+  for (Machine& machine : cluster().machines()) machine.mount = {.kind = MountHealth::kFlipsReads};
+  fill_disk(30);
+  node(3).crash();
+  run_for(30);
+  for (Machine& machine : cluster().machines()) machine.mount = {};
+  run_until_event("snapshot");
+  EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
+}
+
 TEST_P(Snapshots, ACoordinatorWhoseMountHangsHandsOverThoughTheJobWaitsForThem) {
   adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(2); };
   begin(4);

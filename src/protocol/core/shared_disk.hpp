@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
+#include <memory>
 #include <string>
 #include <tuple>
 #include <utility>
@@ -41,6 +43,13 @@ class SharedDisk {
   /// A call that waits behind others, while those do return, does not hang.
   bool hangs() const { return calls_ > 0 && world_.now() >= silent_since_ + hang_time_; }
   Seconds silent_for() const { return calls_ > 0 ? world_.now() - silent_since_ : 0; }
+  /// For a long call to set, on its own thread, whenever some bytes have got through.
+  std::shared_ptr<std::atomic<bool>> sign_of_life() const { return sign_of_life_; }
+  /// Whether the call under way only crawls. It must be asked often.
+  bool makes_headway() {
+    if (sign_of_life_->exchange(false)) headway_at_ = world_.now();
+    return headway_at_ > silent_since_ && world_.now() < headway_at_ + hang_time_;
+  }
   /// Of those that have returned of late.
   Seconds slowest_call() const {
     return world_.now() < slowest_at_ + tuning::kSlowCallRemembered * slowest_call_ ? slowest_call_
@@ -59,6 +68,8 @@ class SharedDisk {
   const Seconds hang_time_;
   int calls_ = 0;
   Seconds silent_since_ = 0;
+  std::shared_ptr<std::atomic<bool>> sign_of_life_ = std::make_shared<std::atomic<bool>>();
+  Seconds headway_at_ = 0;
   Seconds slowest_call_ = 0;
   Seconds slowest_at_ = 0;
   Seconds wrote_part_at_ = -kNever;

@@ -233,6 +233,12 @@ void Checkpoints::check_own_reading(NodeId reader) const {
   check_reading(*job_, trial_path(reader));
 }
 
+void Checkpoints::prove_own_reading(NodeId reader) const {
+  if (!check_reading(*job_, trial_path(reader)))
+    throw Error(
+        "a file looks damaged, and the disk takes none by which to test this node's reading");
+}
+
 std::shared_ptr<void> Checkpoints::hold(const std::string& name) const {
   return job_->hold(file_of(name, kManifest));
 }
@@ -252,13 +258,14 @@ Checkpoints::Listing Checkpoints::list() const {
   return listing;
 }
 
-Checkpoints::WaryListing Checkpoints::list_warily(NodeId reader) const {
+Checkpoints::WaryListing Checkpoints::list_warily(NodeId reader, bool has_found_damage) const {
   WaryListing listing{list()};
   listing.has_condemned = std::ranges::any_of(list_attempts(*job_), [&](const Attempt& attempt) {
     return job_->size(file_of(attempt.name, kCondemned)).has_value();
   });
   listing.may_start_again = job_->size(kStartAgain).has_value();
-  if (!listing.damage.empty()) check_own_reading(reader);
+  if (has_found_damage || !listing.damage.empty())
+    listing.may_misread = !check_reading(*job_, trial_path(reader));
   return listing;
 }
 

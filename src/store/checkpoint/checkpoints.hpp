@@ -33,6 +33,7 @@ class Checkpoints {
   struct WaryListing : Listing {
     bool has_condemned = false;
     bool may_start_again = false;
+    bool may_misread = false;  ///< There is damage, and the reader could not check its own reading.
   };
 
   explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
@@ -67,10 +68,13 @@ class Checkpoints {
   /// Throws Error if a small file does not read back as it was written. Then this node's word that
   /// some other file is damaged is worth nothing. A disk that takes no file passes.
   void check_own_reading(NodeId reader) const;
+  /// The same, but such a disk fails too. For a finding of damage that can wait for room.
+  void prove_own_reading(NodeId reader) const;
 
   Listing list() const;
-  /// The same, but checks its own reading before it calls any manifest damaged.
-  WaryListing list_warily(NodeId reader) const;
+  /// The same, but checks its own reading before it calls any manifest damaged, or if it has
+  /// found other damage.
+  WaryListing list_warily(NodeId reader, bool has_found_damage = false) const;
   std::unique_ptr<CheckpointReader> open(const std::string& name) const;
 
   /// It has all its files, and nobody has found one damaged.

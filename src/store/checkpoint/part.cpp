@@ -45,11 +45,12 @@ PartWriter::PartWriter(std::shared_ptr<Disk> job, std::string path, std::string 
   }
 }
 
-void PartWriter::write(std::optional<std::uint64_t> paced_bytes) {
+void PartWriter::write(std::optional<std::uint64_t> paced_bytes,
+                       const std::function<void()>& on_headway) {
   try {
     if (!draft_) remote_ = draft_.emplace(*job_, path_, tag_).file().is_remote();
     const bool is_paced = remote_ && paced_bytes;
-    write_cells(is_paced ? *paced_bytes : kUnpacedPieceBytes);
+    write_cells(is_paced ? *paced_bytes : kUnpacedPieceBytes, on_headway);
     if (!unwritten_.empty()) {
       // Left in the cache, the pieces would pile up and then cross the link all at once.
       if (is_paced) draft_->file().sync();
@@ -81,11 +82,12 @@ void PartWriter::append(std::string_view bytes) {
   written_ += bytes.size();
 }
 
-void PartWriter::write_cells(std::uint64_t most) {
+void PartWriter::write_cells(std::uint64_t most, const std::function<void()>& on_headway) {
   while (most > 0 && !unwritten_.empty()) {
     if (!field_) field_ = fetch_verified(*unwritten_.front());
     const auto bytes = field_.text().substr(offset_, most);
     append(bytes);
+    on_headway();
     most -= bytes.size();
     offset_ += bytes.size();
     if (offset_ < field_.size()) return;

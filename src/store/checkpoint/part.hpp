@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -27,7 +28,10 @@ class PartWriter {
   /// Writes some more, and with the last piece makes the file exist, atomically and durably. To a
   /// remote disk it writes at most `paced_bytes`, if given, and waits until they have arrived.
   /// Throws Error, and leaves nothing, if it fails: Damage if one of the copies is at fault.
-  void write(std::optional<std::uint64_t> paced_bytes = std::nullopt);
+  /// Calls `on_headway` each time that the disk has taken some.
+  void write(
+      std::optional<std::uint64_t> paced_bytes = std::nullopt,
+      const std::function<void()>& on_headway = [] {});
 
   /// Removes what has been written, unless that is all.
   void discard();
@@ -40,7 +44,7 @@ class PartWriter {
   std::uint64_t size() const { return size_; }
 
  private:
-  void write_cells(std::uint64_t most);
+  void write_cells(std::uint64_t most, const std::function<void()>& on_headway);
   void append(std::string_view bytes);
 
   std::shared_ptr<Disk> job_;

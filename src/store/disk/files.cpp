@@ -101,20 +101,21 @@ void write_verified(Disk& disk, const std::string& path, std::string_view tag,
   }
 }
 
-void check_reading(Disk& disk, const std::string& path) {
+bool check_reading(Disk& disk, const std::string& path) {
   const Bytes written(4096, 't');
-  Bytes read = written;
+  std::optional<Bytes> read;
   try {
     replace_file(disk, path, "new", written);
     read = disk.read(path, 0, written.size());
   } catch (const Error&) {
-    read = written;
+    read.reset();
   }
   try_remove(disk, path);
-  if (read != written) {
+  if (read && read != written) {
     throw Error("a file in {} does not read back as it was written",
                 path.substr(0, path.rfind('/')));
   }
+  return read.has_value();
 }
 
 std::string draft_path(std::string_view path, std::string_view tag) {

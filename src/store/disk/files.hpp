@@ -55,8 +55,8 @@ void write_verified(Disk& disk, const std::string& path, std::string_view tag,
                     std::string_view bytes);
 
 /// For whoever has found damage, which may be in its own reading. Throws Error if a trial file at
-/// `path` reads back wrong. A disk that refuses the file shows nothing.
-void check_reading(Disk& disk, const std::string& path);
+/// `path` reads back wrong. A disk that refuses the file shows nothing, and gives false.
+bool check_reading(Disk& disk, const std::string& path);
 
 /// Where a draft is kept until it is whole.
 std::string draft_path(std::string_view path, std::string_view tag);

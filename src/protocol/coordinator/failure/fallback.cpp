@@ -47,8 +47,9 @@ std::optional<Fallback::Choice> Fallback::choose() {
 void Fallback::look() {
   auto& look = look_.emplace(office_.context.world(), office_.draft().era());
   look.hangs_at = office_.context.after(office_.context.shared_disk().hang_time());
-  const auto work = [disk = office_.context.config().job_disk, self = office_.context.self()] {
-    return store::Checkpoints(disk).list_warily(self);
+  const auto work = [disk = office_.context.config().job_disk, self = office_.context.self(),
+                     has_doubts = !doubted_.empty()] {
+    return store::Checkpoints(disk).list_warily(self, has_doubts);
   };
   look.tasks.run(Pool::kCheckpoint, "list checkpoints", {}, work, [this](auto listing) {
     look_->listing = std::move(listing);
@@ -125,6 +126,9 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
 std::string Fallback::objection_to_start(const Listing& listing) const {
   if (!given_up_.empty() && !listing.may_start_again)
     return "no node can read its checkpoints, so mend the disk: " + given_up_.rbegin()->second;
+  if (listing.may_misread && office_.draft().members_size() == 1 && !listing.may_start_again)
+    return "its checkpoints look damaged, but its only node cannot write a file to test its own "
+           "reading; make room or mend the disk, and resume it, on another machine if you can";
   if (office_.context.settings().amended_step() > 0)
     return "the checkpoint that it was amended at is lost; amend it again to go on from an earlier "
            "one";

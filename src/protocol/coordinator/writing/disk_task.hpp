@@ -28,7 +28,7 @@ class DiskTask {
       try {
         return work();
       } catch (const Damage&) {
-        store::Checkpoints(disk).check_own_reading(self);
+        store::Checkpoints(disk).prove_own_reading(self);
         throw;
       }
     };

@@ -33,6 +33,8 @@ void DiskWitness::advance() {
   auto& disk = context_.shared_disk();
   if (auto trouble = disk.trouble(); trouble != context_.report().disk_trouble())
     context_.edit_report().set_disk_trouble(std::move(trouble));
+  // The try is then waiting behind a part, which says nothing against this node's mount.
+  const bool crawls = disk.makes_headway() && disk.silent_for() <= tuning::kLongestWriting;
   if (context_.order().era() != context_.record().era()) return;
   const auto& trial = context_.order().trial();
   if (std::exchange(id_, trial.id()) != trial.id()) {
@@ -43,7 +45,7 @@ void DiskWitness::advance() {
     has_begun_ = id_ == 0;
   }
   if (!has_begun_ && !is_busy_) begin(trial);
-  if (!context_.due(hangs_at_) || !disk.hangs()) return;
+  if (!context_.due(hangs_at_) || !disk.hangs() || crawls) return;
   wire::TrialReport report;
   report.set_error(disk.trouble());
   report.set_hangs(has_hung_ = true);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/work/save/shelving.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
@@ -200,8 +201,8 @@ void PartWriting::start_writing(Part& part) {
   part.retry_at = kNever;
   part.writer = std::make_shared<store::PartWriter>(
       parts_of(context_, order()).part_writer(part.report.part(), context_.self(), part.copies));
-  part.write = [writer = part.writer](auto most) {
-    writer->write(most);
+  part.write = [writer = part.writer, sign = context_.shared_disk().sign_of_life()](auto most) {
+    writer->write(most, [&] { *sign = true; });
     return writer->is_done();
   };
   part.piece_size.emplace(part.writer->size(), order().within_s());
@@ -227,9 +228,15 @@ void PartWriting::start_assembling(int share) {
   };
   parts_.try_emplace(id, context_.world(), id).first->second.write =
       [assembler, check_the_rest, parts = parts_of(context_, order()),
-       cells = std::make_shared<store::Cells>()](auto) {
-        if (!*cells) *cells = store::cells_in(parts.open());
-        assembler->write(*cells);
+       cells = std::make_shared<store::Cells>(), self = context_.self(),
+       disk = context_.config().job_disk](auto) {
+        try {
+          if (!*cells) *cells = store::cells_in(parts.open());
+          assembler->write(*cells);
+        } catch (const Damage&) {
+          store::Checkpoints(disk).prove_own_reading(self);
+          throw;
+        }
         if (assembler->is_done()) check_the_rest();
         return assembler->is_done();
       };
@@ -298,9 +305,8 @@ void PartWriting::failed(Part& part, const Result<bool>& result) {
   if (part.writer && result.is_damage) forget_damaged_copy(part, result.error);
   if (result.is_unreadable) copies_.distrust(result.error);
   const bool is_spoilt = result.is_damage || result.is_unreadable;
-  // The next checkpoint will do as well as this one, but a snapshot's superstep does not recur.
-  if (part.writer && order().has_snapshot() && !is_spoilt)
-    part.retry_at = context_.after(tuning::kRetry);
+  // A snapshot's superstep does not recur, and the disk may mend before a deputy has the tiles.
+  if (part.writer && !is_spoilt) part.retry_at = context_.after(tuning::kRetry);
   part.report.set_is_out_of_room(result.is_out_of_room);
   set_state(part, is_spoilt ? Report::SPOILT : Report::FAILED, result.error);
 }
