@@ -43,12 +43,7 @@ class CheckpointCheck : public Watcher {
 
   /// Judged from the ledger, since a full disk can hold the history back for long.
   void on_record(const wire::Record& before, const wire::Record& written) override {
-    // A node finds out that it misreads from another, or by writing. This one can do neither.
-    const auto& mount = cluster_.process(written.coordinator()).machine().mount;
-    const bool cannot_tell = written.members_size() == 1 &&
-                             mount.kind == MountHealth::kFlipsReads &&
-                             cluster_.job_volume()->is_full();
-    if (written.outcome().starts_with(wire::kNoCheckpointVerifies) && !cannot_tell &&
+    if (written.outcome().starts_with(wire::kNoCheckpointVerifies) &&
         (floor() > 0 || damaged_.empty()))
       cluster_.fail("checkpoints: it stopped for want of a sound one, with step {} on disk",
                     floor());

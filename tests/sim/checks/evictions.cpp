@@ -32,6 +32,8 @@ class EvictionCheck : public Watcher {
                                fault.kind == kLedgerRestored || fault.kind == kLedgerWiped;
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
     verdicts_may_lapse_ = verdicts_may_lapse_ || upsets_ledger || cuts_ledger;
+    if (upsets_ledger || cuts_ledger)
+      ledger_upset_until_ = std::max(ledger_upset_until_, cluster_.now() + fault.lasts + to_decide);
     if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
         fault.kind != kPartition && fault.kind != kCrawlingLink && fault.kind != kRefusal &&
         fault.kind != kLostChunks) {
@@ -130,7 +132,8 @@ class EvictionCheck : public Watcher {
       return member.working() && protocol::is_to_be_lost(written, member.info().id()) &&
              cluster_.process(member.info().id()).is_sick();
     };
-    if (verdicts_may_lapse_ && std::ranges::any_of(written.members(), is_going)) return;
+    if (cluster_.now() < ledger_upset_until_ && std::ranges::any_of(written.members(), is_going))
+      return;
     const auto was_silent = [&](const wire::Member& member) {
       const Process& process = cluster_.process(member.info().id());
       return member.working() && (!process.alive() || suspect_until_.contains(&process.machine()));
@@ -175,6 +178,7 @@ class EvictionCheck : public Watcher {
   std::set<std::string> sickened_;
   int spoilt_copies_ = 0;
   bool verdicts_may_lapse_ = false;
+  Seconds ledger_upset_until_ = 0;
   Seconds may_halt_until_ = 0;
   bool has_halted_ = false;
 };

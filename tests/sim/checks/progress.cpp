@@ -67,7 +67,12 @@ class ProgressCheck : public Watcher {
     const auto retired = record.retirements_size();
     const bool is_bound =
         retired > 0 && retired >= std::ranges::count_if(record.members(), is_well);
-    if (!cluster_.scenario().harshness.several_sick || !is_bound) return bound_until_;
+    const auto is_ailing = [&](const wire::Member& member) {
+      return cluster_.process(member.info().id()).is_ailing();
+    };
+    if (!cluster_.scenario().harshness.several_sick || !is_bound ||
+        std::ranges::none_of(record.members(), is_ailing))
+      return bound_until_;
     return bound_until_ = last_retired_at_ + protocol::tuning::kRetirementMemory;
   }
 

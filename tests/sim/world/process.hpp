@@ -74,6 +74,10 @@ class Process : public protocol::World, public Endpoint {
   bool hangs_tasks() const { return hung_pool_.has_value(); }
   bool has_ailing_kernel() const { return ailment_.has_value(); }
   bool is_sick() const { return has_ailing_kernel() || seems_hung_; }
+  /// In its kernels, its other tasks or its mount.
+  bool is_ailing() const {
+    return is_sick() || hung_pool_ || machine_.mount.kind != MountHealth::kWell;
+  }
   bool has_crashed() const { return stuck_ != nullptr && ailment_ == Ailment::kCrash; }
   void crash();
   void cut_power();
