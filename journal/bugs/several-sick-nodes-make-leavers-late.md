@@ -1,0 +1,11 @@
+# Beside several faults that last, leavers can be late
+
+**How it showed.** In the simulator's harshest mix, where several nodes stay sick and the disk stays full for minutes, a leaver misses its deadline in about one run of 400.
+It stays because it may have the last copy of a saved tile. Nothing is lost, unless the machine is then taken away.
+
+**Cause.** It differs from run to run, and not all were traced. In those that were, both ways out were shut at once. The tiles could not be moved, because a kernel hung or a link crawled.
+And the save could not be written in time, because the disk had only just got room, a mount hung, or the node that was to write in its place was sick too.
+
+**Still open.** A node whose part has failed now goes on trying, so that it need not wait for a deputy, and a repair that does not end gives way to the disk. These runs remain.
+
+**Test.** The `releases` lines of `tests/sim/known-failures.txt`.
