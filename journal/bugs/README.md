@@ -7,58 +7,75 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
-- [A node whose mount or memory fails before it joins never exits by itself](a-joiner-with-a-hung-mount-never-exits.md)
+- [A job can be set back just as its disk gets room](a-job-stops-just-as-its-disk-gets-room.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
 - [In a shrink, a light phase is held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
-- [A silent node on another machine cannot be told dead or alive](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
+- [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
+- [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
+- [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
 - [In a shrink, a save that spills stalls a superstep for as long as the disk takes](a-save-that-spills-stalls-a-shrink.md)
 - [After one long kernel, a switch stood still for as long again](a-standstill-after-a-long-kernel.md)
+- [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
+- [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
-- [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
 - [A leaver that heard nobody left with the last copy of a save](cut-off-leaver-took-the-last-copy.md)
-- [Newcomers behind a firewall block drains and recoveries](firewalled-newcomers-block-drains.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
-- [A large input that was edited while nodes had it mapped gave a wrong answer](large-input-edited-in-place.md)
-- [A node that is lost during `suspend` can resume the job by itself](lost-node-undoes-suspend.md)
+- [A file for which `main()` only asked could come or go](main-only-asked-for-a-file.md)
+- [If about half of the nodes fall sick, the job stops or waits](many-sick-nodes-stop-the-job.md)
 - [Moving tiles takes the kernels' processor time, and nothing bounds that](moving-bytes-stalls-supersteps.md)
 - [On thin links, a job that grew and shrank made no save for minutes](no-saves-on-thin-links.md)
-- [After a few sick nodes, one more fails the job](one-more-sick-node-fails-the-job.md)
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
-- [On a full disk, a program that prints makes no saves, and its leavers were held](output-on-a-full-disk-stops-saves.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
-- [Every rollback restarted the checkpoint, so none ever ended](rollbacks-restarted-the-checkpoint.md)
-- [A sick node was put out with a save that the history did not have](save-missing-from-the-history.md)
-- [A coordinator with a failing disk holds a suspension if all other nodes are leaving](sick-coordinator-among-leavers.md)
-- [With long supersteps a drain ends in a rollback, where standing still would do](slow-drain-ends-in-a-rollback.md)
-- [In the simulator, a very slow link was taken for one that loses tiles](slow-link-taken-for-a-broken-one.md)
-- [A snapshot whose parts are spoilt after a later save is given up](snapshot-spoilt-after-a-later-save.md)
-- [A snapshot was written, but never reported](snapshot-was-never-reported.md)
-- [Without saves, or without the ledger, a release can be late](some-releases-have-no-last-resort.md)
+- [Beside several faults that last, leavers can be late](several-sick-nodes-make-leavers-late.md)
+- [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
 - [The loop kept its time in a variable of `main()`, and ran past its end](the-loop-kept-its-own-time.md)
-- [A kernel's plain and AVX2 builds gave different sums](two-builds-of-a-kernel-differed.md)
-- [Two nodes that fall sick together fail the job](two-sick-nodes-fail-the-job.md)
-- [What other users can still do to a job](what-other-users-can-still-do.md)
+- [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md)
 - [A node that computes wrongly for good still gives a wrong answer, if no audit meets its fault](wrong-node-that-no-audit-meets.md)
 
 ## Fixed
 
 - [A check of the loop changed the answer](a-check-of-the-loop-changed-the-answer.md)
+- [A checkpoint waited for ever on a sick node](a-checkpoint-waited-for-a-sick-node.md)
+- [After a handover on a full disk, a claim to be coordinator could be too large for the ledger](a-claim-was-too-large-for-the-ledger.md)
+- [One call that hung on a full disk stopped all checkpoints](a-clean-up-that-hung-stopped-checkpoints.md)
 - [A kernel that only compared undeclared corners passed every check](a-compared-corner-passed-every-check.md)
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
+- [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
+- [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
+- [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)
 - [`create` called a full disk an input/output error](a-full-disk-was-called-an-io-error.md)
+- [A node with a full scratch disk was never named, if few saves spilled](a-full-scratch-disk-was-never-named.md)
 - [A node was evicted with the last copy, on the word of a holder that had fallen silent since](a-holder-was-counted-on-after-it-fell-silent.md)
+- [A kernel that hung on one node was waited for without end](a-hung-kernel-was-waited-for-without-end.md)
+- [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
+- [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
+- [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)
+- [The history said that a node behind a firewall had stopped](a-living-node-was-said-to-have-stopped.md)
 - [A coordinator whose mount had healed never finished its checkpoint](a-manifest-was-never-tried-again.md)
+- [A shared library with a marked function crashed the program as it was loaded](a-marked-library-crashed-the-loader.md)
 - [A node that could reach nobody gave up everybody's save](a-minority-gave-up-the-save.md)
+- [On a full disk, a node that misread was believed](a-misreader-was-believed-on-a-full-disk.md)
+- [A newcomer whose connections were refused deposed a healthy coordinator](a-newcomer-deposed-a-healthy-coordinator.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
 - [A node was called sick and lost, and worked on](a-node-was-called-sick-and-worked-on.md)
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
+- [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [`status` showed a save that the history never mentioned](a-save-was-shown-but-never-logged.md)
+- [Leavers stayed for ever, because one owner of the save had gone](a-save-whose-owner-had-gone-was-not-written.md)
+- [With `--release-within 3`, a drain was given up after 0.7 s](a-short-notice-was-spent-on-margins.md)
+- [A snapshot or an export that was spoilt in the making was published](a-spoilt-draft-was-published.md)
 - [A spot check caught a slip, a healthy node was blamed, and the job finished](a-spot-check-blamed-a-healthy-node.md)
 - [A spot check took fifty times a flat tile's memory](a-spot-check-outgrew-the-memory.md)
+- [A job that had stopped on a full disk made no saves, and two losses minutes apart took its last](a-stopped-job-made-no-saves-on-a-full-disk.md)
+- [A suspension waited for its superstep until the leavers were killed](a-suspension-waited-past-the-deadline.md)
+- [A program that checked its log was called impure](a-trial-in-a-copy-blamed-a-correct-program.md)
+- [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
+- [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
+- [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [After an upgrade of Bellows, neither version could resume a job](another-version-spoilt-the-job.md)
 - [Audits took a node with large tiles over its memory](audits-took-nodes-over-their-memory.md)
 - [Both copies of a tile could be in one rack, or on one host, unannounced](both-copies-in-one-place.md)
@@ -66,10 +83,15 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
 - [A network that lost only large packets stopped saves and releases](chunks-lost-for-ever.md)
+- [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
+- [A colleague could still have code run, and files replaced or renamed, as the job's owner](colleague-still-had-three-ways-in.md)
+- [A colleague could swap a job's folders, and read its grid or choose its result](colleague-swapped-a-folder.md)
 - [A colon in JOB's path let another user run code as the job's owner](colon-in-job-ran-a-strangers-code.md)
 - [Commands gave the wrong exit code on a failing disk](commands-gave-the-wrong-exit-code-on-a-failing-disk.md)
 - [Commands waited for what would never come](commands-waited-for-ever.md)
+- [Three common settings of a machine or a job script kept a job from starting](common-settings-kept-a-job-from-starting.md)
 - [A running job was taken for a copy, and a copy for the original](copies-and-originals-were-confused.md)
+- [Copies of large tiles took a node over its memory, now and then](copies-of-large-tiles-took-a-node-over-its-memory.md)
 - [The copy of a program loaded a library from beside the job](copy-of-a-program-loaded-a-library-beside-the-job.md)
 - [A copy of a running job lost output and snapshots](copy-of-a-running-job-lost-output.md)
 - [Damage to the history was silent, and damage to the final status locked the job](damage-to-the-history-was-silent.md)
@@ -79,16 +101,22 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The door compared ingredients, and never a result](door-never-compared-a-result.md)
 - [Drains in a row, or a leaver while etcd was away, stopped all saves](drains-starved-saves.md)
 - [After `amend`, the earlier program's snapshots stood as the new one's](earlier-programs-snapshots-after-amend.md)
+- [SIGTERM killed a node that had only just been started](early-sigterm-killed-a-node.md)
 - [An empty deck was taken for an output, and not held fixed](empty-deck-was-not-held.md)
 - [A job whose ledger was empty waited for ever for its first size](empty-ledger-waited-for-the-first-size.md)
 - [An eviction that had waited for the ledger took the last copy](eviction-outwaited-the-other-copy.md)
 - [`export` broke its word in three ways](export-broke-its-word.md)
+- [`export` and `report` passed over damage, and exited with 0](export-past-damage-succeeded.md)
 - [A very large halo killed the node that had to send it](face-too-large-to-send.md)
 - [An `amend` that failed was half done](failed-amend-was-half-done.md)
+- [Suspensions that failed one after another stopped saves](failing-suspensions-stopped-saves.md)
+- [Newcomers behind a firewall blocked drains and recoveries](firewalled-newcomers-block-drains.md)
 - [Idle connections used up a node's open files](flood-used-up-a-nodes-descriptors.md)
+- [Floods untied a node from `run`, and locked the ledger on an old kernel](floods-got-past-two-defences.md)
 - [A full disk left gaps in the history](full-disk-left-gaps-in-the-history.md)
 - [A full disk made a job exit with the only copies of its work](full-disk-threw-the-save-away.md)
 - [A store that was almost full, or slow for all, got healthy nodes retired](full-or-slow-store-retired-healthy-nodes.md)
+- [A private ledger that had once been full took no write again](full-private-ledger-stayed-full.md)
 - [To make room, the job deleted its only good checkpoint](good-checkpoint-was-deleted-for-room.md)
 - [After a power cut, the history had the coordinator as lost](history-loses-a-living-node.md)
 - [The history trusted a second fsync, and output was lost](history-trusted-a-second-fsync.md)
@@ -96,10 +124,13 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A disk that hung took the nodes down one by one, through their own log](hung-disk-stopped-nodes-through-their-log.md)
 - [A newcomer whose kernel hung held the whole job still](hung-newcomer-stalled-a-drain.md)
 - [Idle connections to the private ledger stalled a job](idle-connections-locked-the-ledger.md)
+- [`./run install` failed on a tree that had not been built](install-failed-on-a-fresh-tree.md)
 - [An integer sum that wrapped was undefined within a tile](integer-sums-overflowed.md)
 - [With every checkpoint damaged, the job started again by itself](job-started-again-by-itself.md)
 - [Kernels read a variable that the loop had set, and only one node saw it](kernels-read-a-variable-that-the-loop-sets.md)
 - [Kestrel died of a thick sponge, and accepted nan](kestrel-took-odd-options-badly.md)
+- [A large input that was edited while nodes had it mapped gave a wrong answer](large-input-edited-in-place.md)
+- [The last audit could be left out, and a wrong node's results then stood](last-audit-could-be-left-out.md)
 - [A coordinator that woke late cut the movie](late-coordinator-cut-the-movie.md)
 - [A writer that woke late could spoil a published snapshot or export](late-writer-spoils-a-published-file.md)
 - [A leaver that nobody could release stayed for ever](leaver-outlived-its-deadline.md)
@@ -110,51 +141,77 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [bellows::load read zeros for a missing part of an HDF5 dataset](load-read-zeros-for-a-missing-source.md)
 - [No connection was made over a round trip of 0.9 s](long-round-trip-never-connected.md)
 - [A loop that waited inside an OpenMP region crashed the coordinator in a rollback](loop-waited-in-a-parallel-region.md)
+- [Two copies of a time loop could get each other's exception](loops-swapped-their-exceptions.md)
+- [Bytes that were lost while the job stood still were never asked for again](lost-chunks-were-not-asked-for-while-the-job-stood.md)
+- [A node that was lost during `suspend` resumed the job by itself](lost-node-undoes-suspend.md)
 - [Fortran's MATMUL gave other bits on another make of processor](matmul-differs-by-processor.md)
 - [A node that was added from outside a container died at once](node-added-from-outside-a-container-died.md)
 - [A node that started before `amend` computed with the old arguments](node-computed-with-old-arguments.md)
 - [A node's process stayed after its release, or ignored SIGTERM](node-outlived-its-release.md)
 - [A stop that all nodes had died in ended the next run](old-stop-ended-the-next-run.md)
 - [When all nodes were reclaimed, one bad mount blocked the last checkpoint](one-bad-mount-blocked-the-last-checkpoint.md)
+- [One failed read made `export` write an older step](one-failed-read-exported-an-older-step.md)
 - [After a deadline, one loss took a superstep that was still called saved](one-loss-after-a-deadline-dropped-the-save.md)
+- [After a few sick nodes, one more fails the job](one-more-sick-node-fails-the-job.md)
 - [In a job of two nodes, one whose kernel fails was put out with no checkpoint](one-of-two-is-put-out-with-no-checkpoint.md)
 - [One of two snapshots of a superstep went missing](one-series-of-a-superstep-went-missing.md)
 - [A difference that had been seen could be forgotten, and the job then finished with a wrong digest](open-dispute-could-be-forgotten.md)
 - [OpenMP in main() or in a plug-in made the answer depend on a node's cores](openmp-teams-outside-kernels.md)
+- [On a full disk, a program that prints made no saves, and its leavers were held](output-on-a-full-disk-stops-saves.md)
 - [A 64-bit integer beyond an edge went through a double](outside-value-lost-its-digits.md)
+- [A node that was paused on another machine was taken for dead](paused-node-was-taken-for-dead.md)
 - [A spot check's poison sprang a correct program's floating-point traps](poison-sprang-a-trap.md)
 - [An extra that was preempted as it started kept its machine](preempted-before-its-step.md)
 - [One node whose connections were refused evicted the whole job](refused-connections-evicted-the-job.md)
 - [With `--no-encryption`, a relay could read the grid and cancel the job](relay-read-unencrypted-connections.md)
+- [A node turned wrong and was lost, and its results stayed in the save](replay-was-not-compared.md)
+- [Every rollback restarted the checkpoint, so none ever ended](rollbacks-restarted-the-checkpoint.md)
 - [`bellows run` killed its job when it could not read JOB, or could not print](run-died-of-what-it-only-watched.md)
+- [`run` said that no node was left, of a job that had ended well](run-missed-the-end-of-its-job.md)
+- [A sick node was put out with a save that the history did not have](save-missing-from-the-history.md)
 - [Another user could swap a node's scratch folder, and read the grid](scratch-was-swapped-by-a-stranger.md)
 - [A newcomer that had just been caught was given the same tiles unchecked](seed-was-committed-unchecked.md)
 - [A job saw two nodes differ, and finished with a wrong digest all the same](seen-difference-was-only-a-warning.md)
+- [A drain that was short of time let wrong nodes through](shortcut-let-wrong-nodes-through.md)
 - [A shrink took the survivors over their memory](shrink-overran-memory.md)
+- [A coordinator with a failing disk holds a suspension if all other nodes are leaving](sick-coordinator-among-leavers.md)
 - [A disk whose syncs took 2 s stopped every release](slow-disk-stopped-the-ledger.md)
+- [With long supersteps a drain ended in a rollback, where standing still would do](slow-drain-ends-in-a-rollback.md)
+- [In the simulator, a very slow link was taken for one that loses tiles](slow-link-taken-for-a-broken-one.md)
+- [Under Slurm, a job stayed stopped that should have gone on](slurm-ended-a-job-that-should-go-on.md)
 - [Installing `bellows` again, or an innocent option, ended a job under Slurm](slurm-job-ended-by-a-reinstall-or-an-option.md)
 - [Under Slurm, machines were held with no node at work](slurm-kept-machines-without-a-node.md)
+- [Under Slurm, lines were missing from the output file, and `run` ignored the queue](slurm-lost-lines-and-gave-false-warnings.md)
 - [Under Slurm, a job that was suspended or cancelled ran on](slurm-undid-suspend-and-cancel.md)
 - [The snapshot at the step of an amendment could vanish without a word](snapshot-lost-at-the-step-of-an-amendment.md)
+- [A snapshot was written, but never reported](snapshot-was-never-reported.md)
 - [Snapshots were given up for a leaver, some without a word](snapshots-given-up-for-a-leaver.md)
 - [Snapshots starved the checkpoint](snapshots-starved-the-checkpoint.md)
 - [A full /dev/shm, or moving the snapshots away, stopped the job](snapshots-stopped-the-job.md)
+- [Without saves, or without the ledger, a release could be late](some-releases-have-no-last-resort.md)
 - [Copies that a file server had refused counted as saved](spill-refused-at-close.md)
 - [Two tiles differed on a staggered point between two comparisons](staggered-points-differed-between-two-checks.md)
 - [Start kernels could emit only 4 MiB](start-output-over-4-mib.md)
+- [`status` showed a save that one loss would have taken](status-showed-a-save-with-one-copy.md)
 - [A stopping job trusted a checkpoint that it had condemned](stop-trusted-a-condemned-checkpoint.md)
 - [Whoever could write to a site's etcd could forge a job's answer](stranger-forged-the-answer-in-etcd.md)
 - [Another user could keep a job from being resumed on a machine](stranger-took-the-tether.md)
 - [A new coordinator took a written part for lost, and rolled back](successor-took-a-written-part-for-lost.md)
 - [`suspend` never returned while a job waited for nodes](suspend-hung-while-waiting-for-nodes.md)
 - [The job's end was written only once](the-end-was-written-only-once.md)
+- [A `scancel` of the core was undone if the leader was just looking at the queue](the-leader-replaced-a-cancelled-core.md)
 - [A newcomer whose kernel threw held up releases, and had the job suspended](throwing-newcomer-held-up-releases.md)
 - [A core that just fitted was never restored after it lost a machine](tight-core-never-came-back.md)
 - [Floating-point traps that main() set killed the runtime's own threads](traps-crashed-the-runtime.md)
 - [Living nodes were put out together, and the save with them](trials-evicted-both-copies.md)
+- [A kernel's plain and AVX2 builds gave different sums](two-builds-of-a-kernel-differed.md)
 - [Two commands changed one job at once](two-commands-changed-one-job.md)
+- [Two nodes that fall sick together fail the job](two-sick-nodes-fail-the-job.md)
 - [With no limit on the stack, kernels had only 2 MiB of it](unlimited-stack-shrank-kernels.md)
 - [One unreadable file on a scratch disk cost the whole save](unreadable-spill-file.md)
+- [A job waited for nodes without a word, and warned of a save that nobody waited for](waits-for-nodes-were-silent.md)
+- [A slip or a difference that a node had seen died with it](what-a-node-had-seen-died-with-it.md)
 - [A wrapper script without `exec` kept signals from the node](wrapper-kept-signals-from-the-node.md)
+- [A node that had been found wrong resumed the job alone](wrong-node-resumed-the-job-alone.md)
 - [A node that computed wrongly was never caught, unless one of its tiles moved](wrong-node-was-caught-only-in-a-move.md)
 - [On NFS, snapshots were published with zeros in them](zeros-in-snapshots-on-nfs.md)
