@@ -4,6 +4,6 @@
 
 **Cause.** A resize is steered by one length of superstep, an average over all phases. So the heavy one is ended before the survivors have caught up, and the light one then waits for them.
 
-**Still open.** There was no time to try a fix. It would be to price each superstep by what its owners took for that very one, which they already report. The cost is time alone, and only during a shrink.
+**Still open.** Commit `b19cb6fe` priced each superstep by what its owners took for that very one, and the stall went. It was undone with [the bound on transfers](moving-bytes-stalls-supersteps.md), since it too kept newcomers waiting for longer than a test allows. The cost is time alone, and only during a shrink.
 
 **Test.** `test_a_light_phase_is_not_held_for_as_long_as_a_heavy_one`, in `tests/known/test_stalls.py`, which is expected to fail.
