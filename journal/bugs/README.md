@@ -5,6 +5,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Open, wholly or in part
 
+- [A colleague who can swap a job's folder can still have a program started](a-colleague-who-swaps-the-folder-can-still-start-a-program.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
 - [A job can be set back just as its disk gets room](a-job-stops-just-as-its-disk-gets-room.md)
@@ -73,6 +74,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A job that had stopped on a full disk made no saves, and two losses minutes apart took its last](a-stopped-job-made-no-saves-on-a-full-disk.md)
 - [A suspension waited for its superstep until the leavers were killed](a-suspension-waited-past-the-deadline.md)
 - [A program that checked its log was called impure](a-trial-in-a-copy-blamed-a-correct-program.md)
+- [A want of memory in the compressor was taken for a bug, or for damage](a-want-of-memory-in-zstd-was-taken-for-a-bug.md)
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
@@ -198,6 +200,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Another user could keep a job from being resumed on a machine](stranger-took-the-tether.md)
 - [A new coordinator took a written part for lost, and rolled back](successor-took-a-written-part-for-lost.md)
 - [`suspend` never returned while a job waited for nodes](suspend-hung-while-waiting-for-nodes.md)
+- [During an audit, the coordinator's traffic grew with the number of nodes](the-audits-cost-grew-with-the-job.md)
 - [The job's end was written only once](the-end-was-written-only-once.md)
 - [A `scancel` of the core was undone if the leader was just looking at the queue](the-leader-replaced-a-cancelled-core.md)
 - [A newcomer whose kernel threw held up releases, and had the job suspended](throwing-newcomer-held-up-releases.md)
