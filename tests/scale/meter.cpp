@@ -1,6 +1,7 @@
 #include "scale/meter.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "wire/record_codec.hpp"
 
@@ -17,6 +18,12 @@ double most(const Map& map, Measure measure) {
   double most = 0;
   for (const auto& [key, value] : map) most = std::max(most, std::invoke(measure, value));
   return most;
+}
+
+Seconds mean(const std::vector<Seconds>& values) {
+  return values.empty()
+             ? 0
+             : std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
 }  // namespace
@@ -40,6 +47,7 @@ nlohmann::json Meter::take(double per) {
           {"news_bytes", costs.news_bytes},
           {"reduction_s", median(costs.reductions)},
           {"barrier_s", median(costs.barriers)},
+          {"mean_barrier_s", mean(costs.barriers)},
           {"coordinator_call_s", costs.coordinator.longest_call},
           {"coordinator_load", most(costs.coordinator.by_second, std::identity())},
           {"member_call_s", costs.member.longest_call},

@@ -103,13 +103,16 @@ class Dispute : public Script {
     return cluster().now() - asked_at;
   }
 
-  /// Once `throws_` is set, every kernel throws until the job halts. Node 1 errs as ever.
+  /// Once `throws_` is set, every kernel throws until the job halts. Node 1 errs as ever. The first
+  /// node to throw is put out, and `is_wrong_node_first_` says whether that is node 1.
   void begin_with_a_fault_to_come() {
     adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(2); };
     prepare_ = [this] {
       for (const int number : {0, 1, 2}) {
         machine(number).errs = [=, this] {
-          if (throws_ && !cluster().record().has_halt()) throw Error("the flow has blown up");
+          const bool is_its_turn = (number == 1) == is_wrong_node_first_ || !events("lost").empty();
+          if (throws_ && is_its_turn && !cluster().record().has_halt())
+            throw Error("the flow has blown up");
           return number == 1 && errors_ > 0;
         };
       }
@@ -196,6 +199,7 @@ class Dispute : public Script {
   static constexpr int kAlways = 1'000'000'000;
   int errors_ = 0;
   bool throws_ = false;
+  bool is_wrong_node_first_ = false;
   std::function<bool()> see_;
   bool should_finish_ = true;
 };
@@ -359,6 +363,17 @@ TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtThoughAFaultHaltsTheJob) {
   run_until_event("saved");
   throws_ = true;
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught) {
+  expect_to_fail("wrong-node-that-no-audit-meets.md", "not in doubt");
+  is_wrong_node_first_ = true;
+  begin_with_a_fault_to_come();
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  throws_ = true;
+  require(wire::is_in_doubt(run_until_stopped()), "the job's save is not in doubt");
 }
 
 TEST_P(Dispute, ASoundJobThatAFaultHaltsIsNotInDoubt) {

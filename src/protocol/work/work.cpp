@@ -147,7 +147,7 @@ bool Work::holds_up_a_halt() {
            member.deadline() < context_.job_time() + tuning::kTooNearForRecheck;
   };
   return context_.order().checkpoint_step() >= saved &&
-         std::ranges::none_of(record.members(), is_soon_due) && !judge_.has_rechecked(*own);
+         std::ranges::none_of(record.members(), is_soon_due) && !judge_.recheck(*own);
 }
 
 void Work::restore() {
@@ -376,7 +376,7 @@ void Work::report_idleness() {
   const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
                        context_.is_stepping() && duties_.owned.empty() && replicas_.size() == 0 &&
                        shadows_.size() == 0 && !saves_.is_writing_a_part() &&
-                       !specimens_.is_taking_back() && outbox_.confirm_halos();
+                       !specimens_.wait_for_removal() && outbox_.confirm_halos();
   const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
   const auto& report = context_.report();
   if (report.idle() == is_idle && report.drained_of() == drained_of) return;

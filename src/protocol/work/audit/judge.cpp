@@ -63,7 +63,7 @@ void Judge::read(const std::string& path) {
   context_.shared_disk().use(tasks_, "read specimen", work, done);
 }
 
-bool Judge::has_rechecked(const Cargo& own) {
+bool Judge::recheck(const Cargo& own) {
   if (recheck_ends_at_) return context_.due(*recheck_ends_at_);
   recheck_ends_at_ = context_.after(tuning::kHaltAwaitsRecheck);
   // A tile computes in the memory that it is made of.

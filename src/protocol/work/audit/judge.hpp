@@ -17,7 +17,7 @@ class Judge {
   void set_has_room(bool has_room) { has_room_ = has_room; }
   /// Computes this node's own specimen again, which shows whether it has turned wrong since. To be
   /// called until that is done, or has had its time.
-  bool has_rechecked(const Cargo& own);
+  bool recheck(const Cargo& own);
 
  private:
   NodeId whom_to_judge() const;

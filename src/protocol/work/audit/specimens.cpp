@@ -184,7 +184,7 @@ void Specimens::advance() {
 }
 
 /// If the disk is slow, the deposit stays, and is judged later.
-bool Specimens::is_taking_back() const {
+bool Specimens::wait_for_removal() const {
   return kept_.deposited != 0 && takes_back_since_ != kNever &&
          !context_.due(takes_back_since_ + tuning::kExitMargin);
 }

@@ -53,7 +53,7 @@ class Specimens : public Supply {
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
 
   /// Its deposit is being removed, which a leaver waits a moment for.
-  bool is_taking_back() const;
+  bool wait_for_removal() const;
 
  private:
   /// The kernel's thread fills in the last two.
