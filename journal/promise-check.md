@@ -461,3 +461,75 @@ They are counted above as they were judged, but for the last. Each scene or rule
 
 B13, D7, D9, D54, D55 and D57 to D61 at all. D1 on a mix of processors, D15 with power cuts, D5 beyond odd arithmetic, D52 and D56 beyond exit codes. D12, D20, D21, D25, D27, D29, D32, D34, D35, D37 and D42 to D44 were
 judged at most by the campaign's checker, and D30 by nothing. No job ran on more than one machine.
+
+## The eighth check
+
+It was made as the seventh was, by someone who had written none of the runtime, while the last fixes came in. Eleven scenes are new: `longsteps`, `noledger`, `walled`, `crashes`, `scribe`,
+`wrong`, `chatty`, `relapse`, `strangers`, `copies` and `runs`. Every node was a process of its own, and each seed was new. One run (958000 to 958018, and 959000) was stopped after 20 s to free the processors, and is not counted.
+
+| Version | Command, in `tests/faults` | Seeds | Rounds | No breach | Faults |
+|---|---|---|--:|--:|--:|
+| `c5e65ec` | `promise_check.py`: the old scenes, the new ones, and those with a full disk | 950000 to 950166, 951000 to 951043, 952000 to 952023 | 235 | 181 | 1,651 |
+| `106700f` | `promise_check.py` | 953000 to 953125 | 126 | 95 | 880 |
+| `f56ddda` | `--scenes wrong scribe` | 954000 to 954059 | 60 | 12 | 60 |
+| `8d27d6e` | `promise_check.py`, and `--scenes hundred` | 955000 to 955196, 956000 | 198 | 154 | 1,429 |
+| `8d27d6e` | `campaign.py --timed`: plain, `--rough` and `--sick`, under both judges | 957000 to 957005, 957100 to 957103, 957200 to 957203, 957300 to 957303 | 18 | 18 | 250 |
+| `a452056` | `promise_check.py`, each scene once | 960000 to 960038 | 39 | 28 | 274 |
+
+The scenes had 12,795 node processes, 1,445,494 supersteps, 43,561 saves, 7,293 resizes, 5,381 demands for a node, and 2,732 rollbacks and resumes. One job had 112 nodes, and no breach.
+Up to 16 rounds shared 5 to 14 cores with other work, and the load was up to 395 on 32 cores, so **no stall here is a clean measurement.**
+**Versions after `a452056` were not checked.** They take back the changes to the pacing of resizes that the last three rows had.
+
+**594 jobs finished, and three of them with a wrong answer:** `wrong` 951003, 953060 and 953099. In each a node computed wrongly just before a suspension, which made no audit.
+That was mended by `f56ddda`. All 54 later rounds of that scene stopped in doubt. The judge counts such a stop against B14, as it does every `failed`.
+All 463 exports and 859 snapshots of the scenes were exact. 16 jobs were cancelled on purpose, 58 stopped in doubt, and 8 were given up, so their answers are unknown.
+No loss of a single node and no stop went back past a save, and no fall back went past a checkpoint.
+
+### Breaches at `8d27d6e` and `a452056`
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| B3, D10 | `hosts` 955050 | The job had shrunk to one host, lost two nodes there, and went back to a checkpoint. The judge counts a host as one loss |
+| B8 | `stuck` 955102, 955180; `trio` 955110, 955149 | [Leavers stayed](bugs/leavers-stay-if-the-save-cannot-be-written.md): all were asked back on a full disk, or, which is **new**, the ledger was away and a recovery waited for it |
+| B7 | `deadlines` 955023, `stuck` 955141 | [The last resort](bugs/a-release-needed-supersteps.md) rolled back: for a deadline of 2 s on a crawling link, and for a kernel that hung everywhere |
+| B10 | All six of `longsteps`; `calm` 955030 | In a deep shrink supersteps grew by up to 48 s before the commit, though none passed the new size's length. On 4 Mbit/s, stalls of up to 2.9 s |
+| D29 | `calm` 955030 | **New.** A grow on 4 Mbit/s had not ended after 149 s, and the round was given up. The pacing that it had has been taken back |
+| B14 | `sickstops` 960001 | A kernel crashed on a job's only node, and the job failed with its save on disk |
+| D40 | `store` 955095 | **Five healthy nodes were retired for a store that was slow for all.** [Mended](bugs/full-or-slow-store-retired-healthy-nodes.md) after this check |
+| D38, D39 | `twosick` 955131 | **New.** [A node that was lost while its kernel hung](bugs/a-lost-node-with-a-hung-kernel-stays.md) was never named, and stayed |
+| D38 | 4 of `sickjoin` | [A mount that hangs before its node joins](bugs/a-node-too-sick-to-join-is-not-named.md) is never named |
+| D50 | `stops` 955000, 960000 | **New.** `suspend` was undone: by [a node that was paused as it started](bugs/a-signal-before-a-node-has-begun.md), and by [a joiner, as the job was also suspending itself](bugs/a-joiner-undoes-a-suspension-that-was-under-way.md) |
+| D24, D39, D49 | 16 rounds, as `noledger` 955026, `sickstops` 955118 | [Exit codes, where the promises collide](bugs/exit-codes-where-promises-collide.md) |
+| D49 | `stops` 955000, `small` 955033, 960033 | [SIGTERM killed a node](bugs/a-signal-before-a-node-has-begun.md) within 0.1 s of its launch |
+| D32 | `zombie` 955051, 955129 | No superstep for 60 s while most nodes slept: [the wait for the only copies of a save](bugs/a-minority-gave-up-the-save.md) |
+| D14 | 10 rounds, as `fulldisk` 955018 | No checkpoint for as long as the store was full, failed or crawled |
+| A crash | `sicksmall` 955073 | **New.** A want of memory in zstd was a broken invariant. Mended after this check |
+
+No rule judges warnings, but about one round in twenty had [an untrue one](bugs/a-false-gap-in-the-history.md) of a gap in the history.
+
+The earlier versions also had these, which did not come back: two sick nodes that failed the job, a recovery that never ended among firewalled newcomers, a lost node that undid a suspension, rollbacks for long supersteps,
+late leavers without the ledger or without saves, and no saves for a program that prints on a full disk. Two more did not come back, though nothing mended them:
+[no save for 261 s on thin links](bugs/no-saves-on-thin-links.md) (`calm` 950050, 953108), and [leavers that were cut off from everything](bugs/cut-off-leaver-took-the-last-copy.md) and stayed (`stuck` 953024, 953102).
+`test_random_sickness[4]` failed once, as a node whose scratch disk spoilt only some saves was never named. `106700f` mended that.
+
+### The check's own mistakes
+
+They are counted above as they were judged.
+
+| Round | Judged | Mistake |
+|---|---|---|
+| Those with a full disk, up to 951043 | No breach | **The disk did not stay full.** The ledger moves off a full disk, and that freed 125 MB within seconds. The scenes now take that room too. The campaign's `full_disk` still does not |
+| `longsteps` 951019, 951030, 951041 | B10 | Some stalls were measured against supersteps of the amended program, which had no pace |
+| `noledger` 951009, 951042 | D33 | The nodes had exited at their deadline. That is D24 |
+| `deadlines` 953062 | D22 | A warning named the leaver in its text, and another in its field |
+| `cancel` 950061, `crashes` 951040, `tight` 953106 | A hang | The scene paused an etcd that had gone, or waited for a job that it had given too few nodes |
+| `trio` 955110, 955149 | A hang, and D48 | A second member of the ledger was wiped 3.5 s after the first, which had not yet caught up. D36 allows one. The scene is unchanged |
+
+Two parts of the judge had had no second reader, and both were too lenient. `headless` took any exit of `run` for a refusal, and never asked that `amend` be refused.
+The rule that no rollback follows a release took the job's own `last_copy` as an excuse, or any loss since the last rollback, or a fault on any node. It now wants a fault on a node that was lost just then.
+The campaign's checker no longer excuses gaps in the history, a save that is lost to `exposed` or to a deadline, or what `status` claims without a coordinator.
+
+### Not exercised
+
+B13, D7, D9, D60 and D61 at all, and D30 by nothing. D1 on a mix of processors, D15 with power cuts, D5 beyond odd arithmetic, D55's move of JOB, D58 beyond a search for keys, and D59 beyond the modes of folders.
+D12, D21, D25, D27, D32, D34, D35, D37, D42 and D43 were judged at most by the campaign's checker. `heavy` was not played, and no job ran on more than one machine.
