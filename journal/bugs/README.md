@@ -7,22 +7,30 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 - [A colleague who can swap a job's folder can still have a program started](a-colleague-who-swaps-the-folder-can-still-start-a-program.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
+- [A warning says that the history lacks supersteps which it has](a-false-gap-in-the-history.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
 - [A job can be set back just as its disk gets room](a-job-stops-just-as-its-disk-gets-room.md)
+- [A joining node undoes `suspend` if the job was already suspending itself](a-joiner-undoes-a-suspension-that-was-under-way.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
 - [In a shrink, a light phase is held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
+- [A node that is lost while its kernel hangs is never named, and stays](a-lost-node-with-a-hung-kernel-stays.md)
 - [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
 - [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
 - [In a shrink, a save that spills stalls a superstep for as long as the disk takes](a-save-that-spills-stalls-a-shrink.md)
+- [A node that is signalled before it has begun dies, or wakes in the wrong place](a-signal-before-a-node-has-begun.md)
 - [After one long kernel, a switch stood still for as long again](a-standstill-after-a-long-kernel.md)
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
+- [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [A leaver that heard nobody left with the last copy of a save](cut-off-leaver-took-the-last-copy.md)
+- [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
+- [Newcomers behind a firewall blocked drains and recoveries](firewalled-newcomers-block-drains.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
+- [Leavers stay past their deadline if the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md)
 - [A file for which `main()` only asked could come or go](main-only-asked-for-a-file.md)
 - [If about half of the nodes fall sick, the job stops or waits](many-sick-nodes-stop-the-job.md)
 - [Moving tiles takes the kernels' processor time, and nothing bounds that](moving-bytes-stalls-supersteps.md)
@@ -46,6 +54,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
+- [A file that was being replaced could be read cut short](a-file-was-read-cut-short-as-it-was-replaced.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)
 - [`create` called a full disk an input/output error](a-full-disk-was-called-an-io-error.md)
 - [A node with a full scratch disk was never named, if few saves spilled](a-full-scratch-disk-was-never-named.md)
@@ -112,7 +121,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A very large halo killed the node that had to send it](face-too-large-to-send.md)
 - [An `amend` that failed was half done](failed-amend-was-half-done.md)
 - [Suspensions that failed one after another stopped saves](failing-suspensions-stopped-saves.md)
-- [Newcomers behind a firewall blocked drains and recoveries](firewalled-newcomers-block-drains.md)
 - [Idle connections used up a node's open files](flood-used-up-a-nodes-descriptors.md)
 - [Floods untied a node from `run`, and locked the ledger on an old kernel](floods-got-past-two-defences.md)
 - [A full disk left gaps in the history](full-disk-left-gaps-in-the-history.md)

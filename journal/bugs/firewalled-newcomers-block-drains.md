@@ -8,6 +8,9 @@ Each drain was planned onto one of them, and given up. After two losses the job 
 **Fix.** The coordinator calls a node whose name it has lost before, and admits it only once it has answered. If it has not after a failure timeout, a warning names it and its address.
 It goes on asking, and so joins as soon as the firewall is opened.
 
-**Test.** `DeafNewcomers`, in `tests/scripted/admission_test.cpp`.
+**Still open.** Such nodes that keep coming under new names still block a drain, which then ends in a rollback. To call every newcomer mended that too. It was undone, since it changed the order of joins,
+and two tests of release estimates then failed by their 25%. Those estimates have to be mended first.
 
-**Cost.** Each such node can still hold up a drain or a recovery once, for about a failure timeout. To call every newcomer was tried too. It costs the coordinator a connection for each, and was not kept.
+**Test.** `DeafNewcomers`, in `tests/scripted/admission_test.cpp`. `ADrainGoesAroundAStreamOfThemWithNewNames` there is expected to fail.
+
+**Cost.** Each such node can still hold up a drain or a recovery once, for about a failure timeout.

@@ -12,7 +12,7 @@ with probability (1 - p)^k. So the first three have no fix short of [computing e
   would not close this either: a processor knows no tiles, so such a fault goes by the values, and need not show in that superstep.
 - The node turns wrong after one audit, and is lost before the next, with its results in a save. [The replay is compared](replay-was-not-compared.md), but that needs a reduction since the save, and a node
   that remembers it. A node that errs only just before the save that it dies after leaves nothing to compare.
-- The node turns wrong after one audit, and is put out for a kernel that throws, just before that fault stops the job. Its save is then taken for a good one.
+- The node turns wrong after one audit, and is put out for a kernel that throws, just before that fault stops the job. Its save is then taken for a good one. No fix has been tried.
 - The node turns wrong after one audit, and leaves by [the shortcut](shortcut-let-wrong-nodes-through.md), with all its tiles computed before they were copied and no time for another superstep.
   Leaving a specimen of each leaver on disk would close this, and has not been tried.
 - `bellows amend` [judges what is owed](amend-halts-and-full-nodes-escaped-the-audit.md), but only warns if the earlier program can no longer run. Nothing else can repeat the superstep.
@@ -20,4 +20,4 @@ with probability (1 - p)^k. So the first three have no fix short of [computing e
 - A halt only has each node check itself, and not even that within 20 s of a deadline. That misses a node which was wrong from the start, if the halt comes before the first audit.
 
 **Test.** These are expected to fail, and only with a wrong digest: the three of `AuditsExpectedToFail` in `tests/scripted/disputes_test.cpp`, and
-the three in `tests/e2e/test_audits.py`.
+the three in `tests/e2e/test_audits.py`. So is `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`.

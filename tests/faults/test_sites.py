@@ -71,7 +71,7 @@ def test_a_move_and_a_crash_on_links_that_lose_packets(new_job):
     job = new_job("highway", pace=1, mbit=8)
     job.network.spoil(delay_s=0.01, loss=0.02)
     job.start(3).grant(3)
-    assert job.export()
+    assert job.export(must_succeed=True)
     job.settle()
     job.release(job.followers()[:2])
     job.faults.kill(job.followers()[-1])

@@ -31,6 +31,9 @@ constexpr std::size_t kCopyBytes = sizeof(double) * 64 * 64;
 using Rock = std::array<double, 4>;
 constexpr std::size_t kRockBytes = sizeof(Rock) * 64 * 64;
 
+// What such a thread hashes is a spot check's result, and no copy.
+thread_local bool runs_kernels = false;
+
 fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
   return fs::path(folder != nullptr ? folder : "/nonexistent") / name;
@@ -54,7 +57,8 @@ extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::s
   static const auto real = reinterpret_cast<decltype(&XXH3_64bits_withSeed_dispatch)>(
       dlsym(RTLD_NEXT, "XXH3_64bits_withSeed_dispatch"));
   const std::uint64_t hash = real(bytes, size, seed);
-  if (size == kRockBytes && unlink(switch_file("flip-rock").c_str()) == 0) flip_a_bit(bytes);
+  if (size == kRockBytes && !runs_kernels && unlink(switch_file("flip-rock").c_str()) == 0)
+    flip_a_bit(bytes);
   if (size != kCopyBytes) return hash;
   if (exists(switch_file("no-memory"))) throw std::bad_alloc();
   if (unlink(switch_file("flip").c_str()) == 0) flip_a_bit(bytes);
@@ -88,12 +92,14 @@ int main(int argc, char** argv) {
   const auto heat = program.field<double>("heat");
   if (has_rock) program.field<Rock>("rock");
   program.start([=](auto& tile) {
+    runs_kernels = true;
     const auto out = tile.write(heat);
     tile.for_each(
         [&](Index i, Index j, Index) { out(i, j) = static_cast<double>((i * 31 + j * 17) % 101); });
   });
   const auto spread =
       program.phase("spread").reads(heat, {.depth = 1}).writes(heat).kernel([=](auto& tile) {
+        runs_kernels = true;
         const double share =
             static_cast<double>(tile.box().cells()) / static_cast<double>(size * size);
         std::this_thread::sleep_for(std::chrono::duration<double>(pace * share));

@@ -26,6 +26,12 @@ Seconds mean(const std::vector<Seconds>& values) {
              : std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
+/// Of an even number, half way between the two in the middle.
+Seconds middle(std::vector<Seconds> values) {
+  std::ranges::sort(values);
+  return values.empty() ? 0 : (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
 }  // namespace
 
 Seconds median(std::vector<Seconds> values) {
@@ -48,6 +54,7 @@ nlohmann::json Meter::take(double per) {
           {"reduction_s", median(costs.reductions)},
           {"barrier_s", median(costs.barriers)},
           {"mean_barrier_s", mean(costs.barriers)},
+          {"middle_barrier_s", middle(costs.barriers)},
           {"coordinator_call_s", costs.coordinator.longest_call},
           {"coordinator_load", most(costs.coordinator.by_second, std::identity())},
           {"member_call_s", costs.member.longest_call},

@@ -27,10 +27,9 @@ TEST(Scale, NoCostOfASuperstepGrowsFasterThanTheLogarithmOfTheNodeCount) {
   const auto few = play_on(kFew, {})["rest"];
   for (const int nodes : {216, 1000}) {
     const auto many = play_on(nodes, {})["rest"];
-    // A barrier takes ten times as long while a save fills the links, as it does half of the time.
-    // So the median of eight could be of either kind.
+    // Barriers differ tenfold with what a save is sending, so no single one stands for the eight.
     for (const char* cost : {"messages", "control_messages", "control_bytes", "ledger_requests",
-                             "reduction_s", "mean_barrier_s"}) {
+                             "reduction_s", "mean_barrier_s", "middle_barrier_s"}) {
       EXPECT_GT(few[cost].get<double>(), 0) << cost;
       EXPECT_LE(many[cost].get<double>(),
                 few[cost].get<double>() * std::log(nodes) / std::log(kFew))

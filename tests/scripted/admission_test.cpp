@@ -31,6 +31,18 @@ TEST_P(DeafNewcomers, ADrainGoesAroundThem) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+TEST_P(DeafNewcomers, ADrainGoesAroundAStreamOfThemWithNewNames) {
+  expect_to_fail("firewalled-newcomers-block-drains.md", "cost a rollback");
+  begin(4, 80);
+  grant_deaf_nodes(4, 6);
+  reclaim(3, 4);
+  for (int next = 6; next < 84 && machine(3).process != nullptr; ++next)
+    grant_deaf_nodes(next, next + 1);
+  time_until_gone(3, 4);
+  run_for(5 * kTimeout);
+  require(events("rollback").empty(), "the release cost a rollback");
+}
+
 TEST_P(DeafNewcomers, ARecoveryGoesAroundThem) {
   begin(4, 3);
   grant_deaf_nodes(4, 7);

@@ -440,6 +440,11 @@ TEST_P(Checkpoints, TheyEndWhateverNodesComeAndGo) {
     return cluster().alive().empty() ||
            std::ranges::none_of(cluster().record().members(), &wire::Member::has_deadline);
   });
+  if (cluster().alive().empty()) {
+    EXPECT_TRUE(std::ranges::all_of(cluster().record().members(), [](const wire::Member& member) {
+      return member.has_deadline() || !member.working();
+    }));
+  }
   start(0);
 }
 

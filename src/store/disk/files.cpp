@@ -35,7 +35,11 @@ Bytes without_checksum(Bytes bytes, std::string_view path) {
 std::optional<Bytes> read_file(Disk& disk, const std::string& path) {
   const auto size = disk.size(path);
   if (!size) return std::nullopt;
-  return disk.read(path, 0, *size);
+  // A longer file may have taken its place since. Only a read that comes short has reached the end.
+  for (std::uint64_t most = *size + 1;; most *= 2) {
+    Bytes bytes = disk.read(path, 0, most);
+    if (bytes.size() < most) return bytes;
+  }
 }
 
 Draft::Draft(Disk& disk, std::string path, std::string_view tag)

@@ -165,12 +165,12 @@ class Job:
         """Returns its step."""
         return int(self.must("checkpoint").split()[-1])
 
-    def export(self):
+    def export(self, must_succeed=False):
         """Returns the step whose fields were noted, if the program has an oracle to judge them."""
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
             done = self.client.command("export", f"{folder}/out.h5")
             # One that passed over damage fails, but has written a step all the same.
-            is_written = done["code"] == 0 or "wrote step" in done["out"]
+            is_written = done["code"] == 0 or (not must_succeed and "wrote step" in done["out"])
             if not is_written or not self.program.fields_to_judge():
                 return None
             step = int(re.search(r"step (\d+)", done["out"])[1])

@@ -152,6 +152,7 @@ class EvictionCheck : public Watcher {
              member.last_deadline() < written.written_at() + kTimeToWrite;
     };
     return before.suspending() && !before.has_halt() && written.has_halt() &&
+           written.halt().state() == wire::SUSPENDED &&
            std::ranges::any_of(written.members(), is_nearly_due);
   }
 

@@ -44,7 +44,8 @@ class ReleaseCheck : public Watcher {
     for (const wire::Member& member : written.members()) {
       if (!member.has_deadline()) continue;
       note_leaver(member.info().id());
-      heard_at_.try_emplace(member.info().id(), cluster_.now());
+      if (faults_end_at_ + kTimeToRecover > leavers_.at(member.info().id()))
+        heard_at_.try_emplace(member.info().id(), cluster_.now());
     }
     check_exposure(before, written);
     for (const wire::Receipt& receipt : written.receipts()) {
@@ -210,7 +211,8 @@ class ReleaseCheck : public Watcher {
   void expect_gone_in_any_weather(NodeId id, Seconds by) {
     cluster_.timeline().at(by, [this, id] {
       const Process& process = cluster_.process(id);
-      if (!process.alive() || has_nothing_to_go_back_to()) return;
+      if (!process.alive()) return;
+      if (has_nothing_to_go_back_to()) faults_end_at_ = std::max(faults_end_at_, cluster_.now());
       // A fault may also have kept the request from the job.
       const Seconds by_the_job = heard_at_.contains(id) ? heard_at_.at(id) + kPromised : 0;
       const Seconds excused_until = std::max(faults_end_at_ + kTimeToRecover, by_the_job);
@@ -231,7 +233,7 @@ class ReleaseCheck : public Watcher {
   const DrainClock& drains_;
   std::map<std::uint64_t, std::vector<NodeId>> granted_;
   std::map<NodeId, Seconds> leavers_;   ///< Since when.
-  std::map<NodeId, Seconds> heard_at_;  ///< When the record first had each as a leaver.
+  std::map<NodeId, Seconds> heard_at_;  ///< When the record first had each, after a fault.
   std::set<std::uint64_t> receipts_;
   std::map<std::string, Seconds> asked_at_;  ///< In job time, like the warnings.
   std::set<Seconds> warnings_;

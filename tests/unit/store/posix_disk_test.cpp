@@ -4,6 +4,9 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <thread>
+
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
 #include "support/temp_folder.hpp"
@@ -25,6 +28,22 @@ TEST(PosixDisk, CreatesExclusivelyAndReadsToTheEnd) {
   EXPECT_EQ(disk->size("a/b/file"), 5);
   EXPECT_EQ(disk->read("a/b/file", 3, UINT64_MAX), "lo");
   EXPECT_EQ(disk->read("a/b/file", 9, 1), "");
+}
+
+TEST(PosixDisk, AFileThatIsReplacedMeanwhileIsReadWhole) {
+  const testing::TempFolder folder;
+  const auto disk = posix_disk(folder.path());
+  const std::string texts[] = {"short", "rather longer"};
+  disk->create("file")->append(texts[0]);
+  std::atomic<bool> is_over = false;
+  std::jthread writer([&] {
+    for (int turn = 0; turn < 2000; ++turn) {
+      disk->create("draft")->append(texts[turn % 2]);
+      disk->rename("draft", "file");
+    }
+    is_over = true;
+  });
+  while (!is_over) ASSERT_THAT(read_file(*disk, "file").value(), ::testing::AnyOfArray(texts));
 }
 
 TEST(PosixDisk, NeverLeavesItsFolder) {
