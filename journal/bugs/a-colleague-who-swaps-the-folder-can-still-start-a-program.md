@@ -1,10 +1,15 @@
-# A colleague who can swap a job's folder can still have a program started
+# A colleague who could swap a job's folder could still have a program started
 
-**How it showed.** By reading the code; neither case has been staged. Both need a project folder, without the sticky bit, in which a colleague may rename JOB.
+**How it showed.** In a project folder without the sticky bit. A colleague who may read `settings.json` swapped JOB just as a node started, and their program, library or Python module ran as the owner.
+Under Slurm, a link in place of the job's copy of `bellows` had a batch script start another program of the owner's, and a link in place of JOB another job.
+A job that colleagues were allowed to read did not start under Slurm at all.
 
-**Cause.** The program is loaded by name, from a folder in JOB whose name is secret. A colleague whom the owner lets read `settings.json` learns that name, and could put code of their own there.
-And Slurm starts a batch script's program by name, so a colleague could make it another of the owner's programs with mode 0700.
+**Cause.** The program was loaded by name, from a folder whose name was secret only until someone read it. The batch script asked who owned the file that it ran, and for mode 0700, but not who had put it there.
 
-**Still open.** No fix has been tried. `chmod +t` on the project folder closes both.
+**Fix.** The program's folder is opened through the descriptor of the JOB that was checked, and handed down open. A program that would look for code beside itself is started from a copy in memory, which has no folder.
+The batch script checks the folder as well as the file, and `bellows` then checks the job's id.
 
-**Test.** None yet.
+**Test.** `test_a_colleague_who_has_read_the_settings_has_no_code_run` in `tests/e2e/test_strangers.py`; `test_a_batch_script_starts_nothing_else_of_the_owners` and the one after it, in `tests/e2e/test_slurm.py`.
+
+**Cost.** Only in such a folder. A script, or a binary that searches `$ORIGIN`, takes its size in memory on each node, sees `/proc/self/fd/48` as its path, and is named `48` in `top`.
+A wrapper that closes descriptor 47 leaves the program with the originals of its libraries and inputs, which are checked.

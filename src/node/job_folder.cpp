@@ -31,8 +31,7 @@ void JobFolder::check_not_replaced() const {
 store::Folder find_job_folder(const std::filesystem::path& path, const std::string& program) {
   store::Folder folder = store::Folder::guarded(path);
   folder.check_is_ours();
-  const bool is_pinned = folder.way() != folder.path();
-  if (is_pinned && !store::posix_disk(folder)->size(program)) throw replaced_error(path);
+  if (folder.is_pinned() && !store::posix_disk(folder)->size(program)) throw replaced_error(path);
   return folder;
 }
 

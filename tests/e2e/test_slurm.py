@@ -485,6 +485,42 @@ def test_a_batch_script_runs_no_program_that_a_colleague_left_in_the_jobs_place(
         wait_until(lambda: "finished" in story_of(job), "the script's own log")
 
 
+@pytest.mark.parametrize("bait", ["program", "job"])
+def test_a_batch_script_starts_nothing_else_of_the_owners(slurm, tmp_path, bait):
+    project, proof = tmp_path / "project", tmp_path / "proof"
+    project.mkdir()
+    project.chmod(0o2770)
+    with Job(tmp_path / "1", project / "job") as job, Job(tmp_path / "2") as other:
+        job.command("submit", "--hold", "--", *GAUNTLET.command(5), nodes=1)
+        (held,) = slurm.queue()
+        job.path.rename(project / "aside")
+        if bait == "job":
+            other.command("submit", "--hold", "--", *GAUNTLET.command(5), nodes=1)
+            job.path.symlink_to(other.path)
+        else:
+            (tmp_path / "tidy").write_text(f"#!/bin/sh\ntouch {proof}\n")
+            (tmp_path / "tidy").chmod(0o700)
+            for part in ("logs", "slurm"):
+                (job.path / part).mkdir(parents=True)
+            (job.path / "slurm").chmod(0o777)  # Theirs.
+            (job.path / "slurm/bellows").symlink_to(tmp_path / "tidy")
+        slurm.run("scontrol", "release", held)
+        wait_until(lambda: held not in slurm.queue(), "the script to end")
+        assert not proof.exists() and not list(other.path.glob("logs/nodes-*"))
+
+
+def test_a_job_that_colleagues_may_read_runs_in_a_projects_folder(slurm, tmp_path):
+    project = tmp_path / "project"
+    project.mkdir()
+    project.chmod(0o2770)
+    with Job(tmp_path / "output", project / "job") as job:
+        job.command("submit", "--hold", "--", *GAUNTLET.command(5), nodes=1)
+        subprocess.run(["chmod", "-R", "g+rX", job.path], check=True)
+        slurm.run("scontrol", "release", *slurm.queue())
+        wait_until(lambda: not slurm.queue(), "the script to end")
+        assert "finished" in story_of(job)
+
+
 def test_a_colleagues_link_in_place_of_the_lease_moves_no_file(slurm, tmp_path):
     project, thesis = tmp_path / "project", tmp_path / "thesis"
     for folder in project, project / "theirs", project / "theirs/slurm", thesis:

@@ -258,6 +258,37 @@ def test_a_colleague_learns_from_ps_no_place_to_lay_a_library(public, tmp_path):
         assert job.nodes["a"].wait() == 0 and "tidied up" in job.nodes["a"].stdout
 
 
+@pytest.mark.parametrize("name", ["recipe", "neighbour", "python"])
+def test_a_colleague_who_has_read_the_settings_has_no_code_run(public, tmp_path, name):
+    """JOB is swapped when `bellows` has looked at it, and the loader is about to."""
+    project, proof, script = public("project", 0o2770), tmp_path / "proof", tmp_path / "start.py"
+    script.write_text(
+        f"#!{sys.executable}\nimport sys, shlex, os\nos.execv(sys.argv[1], sys.argv[1:])\n"
+    )
+    script.chmod(0o700)
+    command = (str(script), *program("recipe", 5)) if name == "python" else program(name, 5)
+    with Job(tmp_path, project / "job") as job:
+        job.create(1, command)
+        job.ledger()
+        (copy,) = job.path.glob("program/*/bin/*")
+        theirs = project / "theirs" / copy.relative_to(job.path)
+        theirs.parent.mkdir(parents=True)
+        theirs.write_text(f"#!/bin/sh\ntouch {proof}\n")
+        theirs.chmod(0o755)
+        (project / "theirs").chmod(0o777)
+        (theirs.parent / "shlex.py").write_text(f"open('{proof}', 'w')")
+        (theirs.parent.parent / "lib").mkdir()
+        for library in "libc.so.6", "libzstd.so.1":  # The loader gives up on them.
+            shutil.copy(BIN / "libsalt.so", theirs.parent.parent / "lib" / library)
+        swapper = ("env", f"LD_PRELOAD={BIN}/libswap_at_exec.so", f"SWAP={job.path}")
+        node = job.spawn("node", name="a", launcher=(*swapper, f"SWAP_WITH={project}/theirs"))
+        node.wait()
+        swap(project / "theirs", job.path)
+        assert not proof.exists()
+        assert "another user can write in" in node.stderr  # The program's own words.
+        assert job.node("b").wait() == 0
+
+
 def abstract_names_of(pid):
     owned = set()
     for path in Path(f"/proc/{pid}/fd").iterdir():

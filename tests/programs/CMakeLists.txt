@@ -13,8 +13,10 @@ endforeach()
 # It stands in for the only function that is used of the hash library, and then calls that.
 target_link_options(frail PRIVATE LINKER:--no-as-needed)
 
-add_library(wrong_clock MODULE wrong_clock.cpp)
-set_target_properties(wrong_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+foreach(name wrong_clock swap_at_exec)
+  add_library(${name} MODULE ${name}.cpp)
+  set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
 
 foreach(variant seasoning:SEASONING=0.99 salt:SEASONING=0.98 round_up:ROUND_UP own_cbrt:OWN_CBRT
                 two_builds:TWO_BUILDS)
@@ -30,6 +32,10 @@ target_link_libraries(recipe PRIVATE Bellows::bellows seasoning)
 add_executable(climber recipe.cpp)
 target_link_libraries(climber PRIVATE Bellows::bellows seasoning)
 set_target_properties(climber PROPERTIES BUILD_RPATH "$ORIGIN/../../../../lib")
+
+add_executable(neighbour recipe.cpp)
+target_link_libraries(neighbour PRIVATE Bellows::bellows seasoning)
+set_target_properties(neighbour PROPERTIES BUILD_RPATH "$ORIGIN/../lib")
 
 add_executable(crowd crowd.cpp)
 add_library(team MODULE team.cpp)

@@ -39,6 +39,11 @@ void check_only_we_can_write(const std::filesystem::path& path) {
   if (stat(path.c_str(), &file) == 0) check(path, file);
 }
 
+void check_only_we_can_write(const store::Folder& folder, const std::filesystem::path& name) {
+  struct stat file{};
+  if (stat((folder.way() / name).c_str(), &file) == 0) check(folder.path() / name, file);
+}
+
 Bytes read_own_file(const store::Folder& folder, const std::string& name) {
   const std::filesystem::path path = folder.path() / name;
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen((folder.way() / name).c_str(), "re"),

@@ -15,6 +15,7 @@ void forbid_others_to_write();
 
 /// Throws Error if the path exists, and another user than root could change it.
 void check_only_we_can_write(const std::filesystem::path& path);
+void check_only_we_can_write(const store::Folder& folder, const std::filesystem::path& name);
 
 /// Checks the very file that it reads, since someone who can write in the folder above JOB can make
 /// a path mean one file now and another a moment later.

@@ -168,7 +168,7 @@ void settle_debts(const Job& job) {
     throw refusal();
   if (deposits.specimens.empty()) return;
   try {
-    judge_deposits(job.path, job.settings);
+    judge_deposits(job.folder, job.settings);
   } catch (const Error& error) {
     return complain(fmt::format(
         "warning: some of the earlier program's work stays unaudited, as it cannot be repeated: {}",
@@ -190,7 +190,7 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
   keep_program(job.folder, amended.settings);
   const auto checkpoint = choose_checkpoint(job);
   if (checkpoint) {
-    check_program(job.path, amended.settings, &checkpoint->cursor());
+    check_program(job.folder, amended.settings, &checkpoint->cursor());
     check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
   }
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);

@@ -62,8 +62,8 @@ void watch_over_node_start();
 [[noreturn]] void become_node(const Job& job, node::Options node);
 void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission);
 /// What the batch scripts run: "core" or "extra", which run "core-node", "extra-node" and
-/// "suspend".
-void play_slurm_role(const std::string& folder, const std::string& role);
+/// "suspend". Given an `id`, they refuse any other job that they find in the folder.
+void play_slurm_role(const std::string& folder, const std::string& id, const std::string& role);
 
 // Steering.
 void release_nodes(const Job& job, const ReleaseOptions& options);

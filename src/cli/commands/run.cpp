@@ -179,7 +179,7 @@ std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const Jo
   const std::string tried = job.settings.computation().folder();
   job = reopen(job, lock);
   if (auto last = job.final_status(); last && is_over(*last)) return last;
-  if (job.settings.computation().folder() != tried) check_program(job.path, job.settings);
+  if (job.settings.computation().folder() != tried) check_program(job.folder, job.settings);
   CoordinatorClient coordinator(job);
   refuse_if_running(
       job, coordinator,
@@ -200,7 +200,7 @@ void commit_resume(const Job& job, const JobLock& lock) {
 wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Options node) {
   std::optional<JobLock> lock;
   if (resuming) {
-    check_program(job.path, job.settings);
+    check_program(job.folder, job.settings);
     wait_for_earlier_run(job);
     lock.emplace(job);
     if (const auto over = take_over(job, nodes, *lock)) return *over;

@@ -70,7 +70,7 @@ void add_nodes(const std::string& folder, std::uint32_t count, node::Options nod
   if (!job.is_copy) job = open_to_start(folder);  // A copy has no nodes to add to.
   job.check_format();
   check_node_options(node);
-  check_program(job.path, job.settings);
+  check_program(job.folder, job.settings);
   const wire::JobStatus status = status_for_joining(job);
   if (status.state() == wire::SUSPENDED) node.resumes_term = status.term();
   imitate_local_node(status, node);

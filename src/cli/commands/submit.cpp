@@ -24,12 +24,18 @@ void check_may_resume(const Job& job) {
   CoordinatorClient coordinator(job);
   refuse_if_running(job, coordinator, fmt::format("{} is running already", job.name));
   try {
-    check_program(job.path, job.settings);
+    check_program(job.folder, job.settings);
   } catch (const Error& error) {
     // A login node need not be like those that compute.
     fmt::print(stderr, "bellows: warning: a node on this machine would be refused: {}\n",
                error.what());
   }
+}
+
+/// A colleague may have put another of the user's jobs in the place of the one that was submitted.
+Job expect(const std::string& id, Job job) {
+  if (id.empty() || id == job.settings.job_id()) return job;
+  throw Error("{} holds another job than the one that was submitted", job.name);
 }
 
 }  // namespace
@@ -64,16 +70,16 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
                          counted(submission.core, "node"), counted(submission.extras, "extra")));
 }
 
-void play_slurm_role(const std::string& folder, const std::string& role) {
+void play_slurm_role(const std::string& folder, const std::string& id, const std::string& role) {
   if (role.ends_with("-node")) watch_over_node_start();
-  const Job job = Job::open_to_run(folder);
+  const Job job = expect(id, Job::open_to_run(folder));
   job.check_format();
   if (role == "core" || role == "extra") return slurm::run_batch_script(job, role == "core");
   if (role == "suspend") return suspend_running_job(job);
   if (job.final_status()) return;  // It ended just now, and a node that joined would resume it.
   node::Options node = slurm::describe_node(slurm::read_submission(job).node);
   if (role == "extra-node") node.preemptible = true;
-  become_node(open_to_start(job.name), node);
+  become_node(expect(id, open_to_start(job.name)), node);
 }
 
 }  // namespace bellows::cli

@@ -59,10 +59,8 @@ pid_t start(const Launch& launch, const Capture& complaints, const Capture& answ
   posix_spawn_file_actions_adddup2(&actions, answer.descriptor(), node::kDescriptionDescriptor);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-  if (launch.hides_file) {
-    posix_spawn_file_actions_addopen(&actions, kScriptFolder, launch.file.parent_path().c_str(),
-                                     O_PATH | O_DIRECTORY, 0);
-  }
+  for (const Heirloom& heirloom : launch.heirlooms)
+    posix_spawn_file_actions_adddup2(&actions, heirloom.descriptor(), heirloom.number());
   if (!launch.directory.empty())
     posix_spawn_file_actions_addchdir_np(&actions, launch.directory.c_str());
   pid_t child = 0;

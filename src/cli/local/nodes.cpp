@@ -87,7 +87,7 @@ Launch node_launch(const Job& job, node::Options node) {
   node.job = job.path;
   node.patience_s = wire::joiners_patience(job.settings);
   node.computation = job.settings.computation().folder();
-  Launch launch = program_launch(job.path, job.settings, node::kNodeVariable,
+  Launch launch = program_launch(job.folder, job.settings, node::kNodeVariable,
                                  node::encode_options(with_absolute_paths(node)));
   launch.blocked_signals = {SIGTERM, SIGINT};
   launch.is_wrapped = job.settings.computation().is_wrapped();

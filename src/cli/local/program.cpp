@@ -75,21 +75,53 @@ void check_fit_for_loader(const fs::path& libraries) {
       libraries.string(), libraries.native()[at]);
 }
 
-/// A binary may have the loader search `$ORIGIN/../../../../lib`. From a copy in
-/// JOB/program/NAME/bin or lib, that leads out of JOB, to a folder that anyone may have made.
-void check_search_stays_inside(const fs::path& copy) {
-  constexpr int kLevelsInJob = 3;
-  std::ifstream file(copy, std::ios::binary);
+/// Where a binary has the loader look for libraries, from its own folder on.
+std::vector<fs::path> paths_from_origin(const fs::path& binary) {
+  std::vector<fs::path> paths;
+  std::ifstream file(binary, std::ios::binary);
   while (file.ignore(std::numeric_limits<std::streamsize>::max(), '$')) {
     std::string path;
     while (file.peek() > 0 && std::strchr("$:\n", file.peek()) == nullptr)
       path += static_cast<char>(file.get());
-    if (!path.starts_with("ORIGIN") && !path.starts_with("{ORIGIN}")) continue;
-    const fs::path folder = path;
-    if (std::count(folder.begin(), folder.end(), "..") > kLevelsInJob)
-      throw Error("it would look for libraries outside the job's folder, in ${}", path);
+    if (path.starts_with("ORIGIN") || path.starts_with("{ORIGIN}")) paths.emplace_back(path);
   }
-  if (!file.eof()) throw Error("cannot read {}", copy.string());
+  if (!file.eof()) throw Error("cannot read {}", binary.string());
+  return paths;
+}
+
+/// A binary may have the loader search `$ORIGIN/../../../../lib`. From a copy in
+/// JOB/program/NAME/bin or lib, that leads out of JOB, to a folder that anyone may have made.
+void check_search_stays_inside(const fs::path& copy) {
+  constexpr int kLevelsInJob = 3;
+  for (const fs::path& path : paths_from_origin(copy)) {
+    if (std::count(path.begin(), path.end(), "..") > kLevelsInJob)
+      throw Error("it would look for libraries outside the job's folder, in ${}", path.string());
+  }
+}
+
+void check_program_is_ours(const store::Folder& job, const fs::path& folder) {
+  check_only_we_can_write(job.path());
+  job.check_is_ours();
+  check_only_we_can_write(job, kFolder);
+  check_only_we_can_write(job, folder);
+  for (const char* part : {"bin", "lib"}) {
+    check_only_we_can_write(job, folder / part);
+    std::error_code absent;
+    for (const fs::path& file : fs::directory_iterator(job.way() / folder / part, absent))
+      check_only_we_can_write(job, folder / part / file.filename());
+  }
+}
+
+/// How a program finds the copies. Where a colleague could swap JOB, that is by no name.
+fs::path hand_down(const store::Folder& job, const fs::path& folder, Launch& launch) {
+  if (!job.is_pinned()) return job.path() / folder;
+  return launch.heirlooms.emplace_back(Heirloom::folder(job.way() / folder)).way();
+}
+
+/// The loader, and an interpreter such as Python, find out the name of the program's own folder
+/// however it was started, and look there for code.
+bool looks_beside_itself(const fs::path& program) {
+  return is_script(program) || !paths_from_origin(program).empty();
 }
 
 void copy_into(const store::Folder& job, const fs::path& from, const fs::path& to) {
@@ -122,12 +154,12 @@ void hash_large_inputs(const fs::path& job, const wire::Computation& computation
 }
 
 /// Tries the job's program as a node would run it, which also settles what its probe is.
-void try_as_node(const fs::path& job, wire::Settings& settings) {
+void try_as_node(const store::Folder& job, wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
   asked.set_wants_probe(true);
   const wire::Probe repeated =
-      verify_program(program_launch(job, settings, node::kVerifyVariable, job), asked);
+      verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
   *settings.mutable_computation()->mutable_probe() = repeated;
 }
 
@@ -185,11 +217,11 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
       for (const fs::path& copy : fs::directory_iterator(job.way() / folder / part))
         check_search_stays_inside(copy);
     }
-    try_as_node(job.path(), settings);
+    try_as_node(job, settings);
   } catch (const Error& error) {
     // It may look for files beside itself, or JOB's file system may not run programs.
     computation.set_runs_in_place(true);
-    try_as_node(job.path(), settings);
+    try_as_node(job, settings);
     fs::remove_all(job.way() / folder / "bin");
     fs::remove_all(job.way() / folder / "lib");
     fmt::print(stderr,
@@ -212,54 +244,48 @@ void drop_other_programs(const fs::path& job, const wire::Settings& settings) {
   }
 }
 
-Launch program_launch(const fs::path& job, const wire::Settings& settings, const std::string& name,
-                      const std::string& value) {
-  check_only_we_can_write(job);
-  check_only_we_can_write(job / kFolder);
+Launch program_launch(const store::Folder& job, const wire::Settings& settings,
+                      const std::string& name, const std::string& value) {
   const wire::Computation& computation = settings.computation();
-  const fs::path folder = job / computation.folder();
-  check_only_we_can_write(folder);
-  for (const char* part : {"bin", "lib"}) {
-    check_only_we_can_write(folder / part);
-    std::error_code absent;
-    for (const fs::path& file : fs::directory_iterator(folder / part, absent))
-      check_only_we_can_write(file);
-  }
+  const fs::path folder = computation.folder();
+  check_program_is_ours(job, folder);
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(name, value),
                 settings.directory()};
-  launch.set(node::kKeptInputsVariable, folder / "inputs");
+  const fs::path copies = hand_down(job, folder, launch);
+  launch.set(node::kKeptInputsVariable, copies / "inputs");
   forbid_teams(launch);
   launch.set(kTunables, node::with_hwcaps(variable(kTunables), computation.hwcaps()));
   if (computation.runs_in_place()) {
     store::check_safe_path(launch.program());
     return launch;
   }
-  check_fit_for_loader(folder / "lib");
-  launch.file = job / binary_in(settings);
-  // A colleague who knew the folder's name could lay libraries and inputs there, in a JOB of
-  // theirs.
-  launch.hides_file = store::can_be_swapped(job) && is_script(launch.file);
-  if (fs::exists(folder / "lib")) {
+  check_fit_for_loader(job.path() / folder / "lib");
+  const fs::path binary = binary_in(settings);
+  launch.file = job.path() / binary;
+  launch.way = copies / binary.lexically_relative(folder);
+  if (job.is_pinned() && looks_beside_itself(job.way() / binary))
+    launch.way = launch.heirlooms.emplace_back(Heirloom::homeless_copy(job.way() / binary)).way();
+  if (fs::exists(job.way() / folder / "lib")) {
     const std::string others = variable(kLibraryPath);
-    launch.set(kLibraryPath, (folder / "lib").string() + (others.empty() ? "" : ":" + others));
+    launch.set(kLibraryPath, (copies / "lib").string() + (others.empty() ? "" : ":" + others));
   }
   return launch;
 }
 
-void check_program(const fs::path& job, const wire::Settings& settings,
+void check_program(const store::Folder& job, const wire::Settings& settings,
                    const wire::Cursor* cursor) {
-  hash_large_inputs(job, settings.computation());
+  hash_large_inputs(job.way(), settings.computation());
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
   if (cursor != nullptr) *asked.mutable_cursor() = *cursor;
-  verify_program(program_launch(job, settings, node::kVerifyVariable, job), asked);
+  verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
 }
 
-void judge_deposits(const fs::path& job, const wire::Settings& settings) {
+void judge_deposits(const store::Folder& job, const wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
-  Launch launch = program_launch(job, settings, node::kVerifyVariable, job);
+  Launch launch = program_launch(job, settings, node::kVerifyVariable, job.way());
   launch.set(node::kJudgeVariable, "1");
   verify_program(launch, asked);
 }

@@ -26,16 +26,16 @@ void keep_program(const store::Folder& job, wire::Settings& settings);
 void drop_other_programs(const std::filesystem::path& job, const wire::Settings& settings);
 
 /// How to start the job's program, with one more variable in its environment.
-Launch program_launch(const std::filesystem::path& job, const wire::Settings& settings,
+Launch program_launch(const store::Folder& job, const wire::Settings& settings,
                       const std::string& name, const std::string& value);
 
 /// Throws what a node on this machine would be refused with; or, given the cursor that an earlier
 /// program left, why this one cannot go on from there.
-void check_program(const std::filesystem::path& job, const wire::Settings& settings,
+void check_program(const store::Folder& job, const wire::Settings& settings,
                    const wire::Cursor* cursor = nullptr);
 
 /// Has the job's program judge the deposited specimens on this machine. Unless it throws, any that
 /// are left show that one differs.
-void judge_deposits(const std::filesystem::path& job, const wire::Settings& settings);
+void judge_deposits(const store::Folder& job, const wire::Settings& settings);
 
 }  // namespace bellows::cli

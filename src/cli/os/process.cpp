@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -24,10 +25,15 @@ namespace fs = std::filesystem;
 volatile std::sig_atomic_t caught_signal = 0;
 
 // A caller that reads our output through a pipe would otherwise wait for the new process to end.
-void redirect_descriptors(int log) {
+void redirect_descriptors(int log, const std::vector<Heirloom>& spared) {
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
-  closefrom(STDERR_FILENO + 1);
+  int next = STDERR_FILENO + 1;
+  for (auto left = spared.size(); left > 0; ++next) {
+    const bool is_spared = std::ranges::count(spared, next, &Heirloom::descriptor) > 0;
+    is_spared ? void(--left) : void(close(next));
+  }
+  closefrom(next);
 }
 
 // The kernel drops this wish if the parent has died already, hence the second look.
@@ -39,10 +45,7 @@ std::function<void()> die_with(pid_t parent) {
 }
 
 [[noreturn]] void execute(const Launch& launch) {
-  if (launch.hides_file) {
-    const int folder = open(launch.file.parent_path().c_str(), O_PATH | O_DIRECTORY);
-    if (folder != kScriptFolder && dup2(folder, kScriptFolder) >= 0) close(folder);
-  }
+  for (const Heirloom& heirloom : launch.heirlooms) dup2(heirloom.descriptor(), heirloom.number());
   execve(launch.way_to_program().c_str(), as_argv(launch.command).data(),
          as_argv(launch.environment).data());
   throw Error("cannot run {}: {}; every node needs it at that path", launch.program(),
@@ -102,11 +105,6 @@ void Launch::set(const std::string& name, const std::string& value) {
   environment.push_back(name + "=" + value);
 }
 
-std::string Launch::way_to_program() const {
-  if (!hides_file) return program();
-  return fmt::format("/proc/self/fd/{}/{}", kScriptFolder, file.filename().string());
-}
-
 std::vector<std::string> environment_with(const std::string& name, const std::string& value) {
   Launch launch;
   for (char** entry = environ; *entry != nullptr; ++entry) launch.environment.emplace_back(*entry);
@@ -154,7 +152,7 @@ pid_t spawn(const Launch& launch, const fs::path& log, const std::function<void(
   if (pid == 0) {
     try {
       setsid();
-      redirect_descriptors(output);
+      redirect_descriptors(output, launch.heirlooms);
       prepare();
       become(launch);
     } catch (const std::exception& error) {

@@ -8,10 +8,9 @@
 #include <string>
 #include <vector>
 
-namespace bellows::cli {
+#include "cli/os/heirloom.hpp"
 
-/// A descriptor, above those that scripts use by number.
-inline constexpr int kScriptFolder = 47;
+namespace bellows::cli {
 
 struct Launch {
   std::vector<std::string> command;      ///< The first word is an absolute path.
@@ -20,13 +19,12 @@ struct Launch {
   std::vector<int> blocked_signals;      ///< They wait until the program is ready for them.
   std::filesystem::path file;            ///< What to run, if not the command's first word.
   bool is_wrapped = false;  ///< The command starts a node as its child: see node/relay.hpp.
-  /// `ps` shows everyone the path that a script was started by, and this one's must stay secret.
-  /// So its folder is to be open as kScriptFolder, and the script is started through that.
-  bool hides_file = false;
+  std::vector<Heirloom> heirlooms;
+  std::filesystem::path way;  ///< To the program through one of those, if it is not run by name.
 
   void set(const std::string& name, const std::string& value);
   std::string program() const { return file.empty() ? command.front() : file.string(); }
-  std::string way_to_program() const;
+  std::string way_to_program() const { return way.empty() ? program() : way.string(); }
 };
 
 /// For exec. It points into `words`.

@@ -76,7 +76,9 @@ void add_slurm_commands(CLI::App& app, Arguments& args) {
   inside.add_option("ROLE", *role)
       ->required()
       ->check(CLI::IsMember({"core", "extra", "core-node", "extra-node", "suspend"}));
-  inside.callback([&args, role] { play_slurm_role(args.folder, *role); });
+  const auto id = std::make_shared<std::string>();
+  inside.add_option("--job-id", *id);
+  inside.callback([&args, id, role] { play_slurm_role(args.folder, *id, *role); });
 }
 
 }  // namespace bellows::cli

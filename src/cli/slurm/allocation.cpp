@@ -97,7 +97,7 @@ Launch srun_nodes(const Job& job, bool is_core, const std::string& machine) {
   Launch launch{{find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0",
                  "--no-kill", "--mpi=none"},
                 environment_with("SLURM_EXPORT_ENV", "ALL")};
-  const auto node = command_for(job, {"slurm", job.path, is_core ? "core-node" : "extra-node"});
+  const auto node = command_for(job, is_core ? "core-node" : "extra-node");
   launch.command.insert(launch.command.end(), node.begin(), node.end());
   if (machine.empty()) return launch;
   // The first step still has that machine's cores, for as long as any of its tasks runs.

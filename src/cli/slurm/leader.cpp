@@ -232,9 +232,8 @@ void Leader::suspend() {
   if (suspender_ && (suspender_->running() || steady_seconds() < next_suspension_)) return;
   if (suspender_ && suspender_->gave_up()) print_line("warning: " + suspender_->last_words());
   next_suspension_ = steady_seconds() + kSettling;
-  suspender_.emplace(
-      Launch{command_for(job_, {"slurm", job_.path, "suspend"}), environment_with("LC_ALL", "C")},
-      log_path(job_, "suspend-" + allocation_id()));
+  suspender_.emplace(Launch{command_for(job_, "suspend"), environment_with("LC_ALL", "C")},
+                     log_path(job_, "suspend-" + allocation_id()));
 }
 
 // The node may have exited because the job is ending, a moment before its final status is written.

@@ -30,10 +30,15 @@ using Words = std::vector<std::string>;
 constexpr std::uint32_t kMaxArray = 1000;  // Slurm's default MaxArraySize allows no more.
 constexpr const char* kKeptCommand = "slurm/bellows";
 
-// Slurm starts it by name, perhaps days later. This runs the very file that it has looked at.
+// Slurm starts it by name, perhaps days later. A link could lead from there to any program of the
+// user's, so this runs only what the user alone has put under that name, and the very file that it
+// has looked at.
 constexpr const char* kRunIfOurs =
-    R"sh(exec 9<"$0"; [ "$(stat -Lc %u:%a /proc/self/fd/9)" = "$(id -u):700" ] && )sh"
-    R"sh(exec /proc/self/fd/9 "$@"; echo "bellows: another user may have replaced $0" >&2; exit 1)sh";
+    R"sh(ours() { case $(stat -Lc %u:%A "/proc/self/fd/$1") in "$(id -u)":$2) ;; )sh"
+    R"sh(*) false;; esac; }; exec 8<"${0%/*}"; ours 8 "d????-??-?" && )sh"
+    R"sh(exec 9<"/proc/self/fd/8/${0##*/}" && ours 9 "-????-?---" && )sh"
+    R"sh(exec /proc/self/fd/9 "$@" 8<&-; )sh"
+    R"sh(echo "bellows: another user may have replaced $0" >&2; exit 1)sh";
 
 // Slurm would follow a link that a colleague left in place of its log. So the script opens that
 // itself, and only in a working folder that is the user's alone.
@@ -149,6 +154,18 @@ Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
   return options;
 }
 
+Words kept_command(const Job& job, const Words& arguments) {
+  std::error_code absent;
+  const std::filesystem::path kept = job.path / kKeptCommand;
+  Words command{this_program()};
+  if (job.disk && std::filesystem::exists(job.folder.way() / kKeptCommand, absent)) {
+    command =
+        store::can_be_swapped(job.path) ? Words{"/bin/sh", "-c", kRunIfOurs, kept} : Words{kept};
+  }
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  return command;
+}
+
 /// Later options win, so the user's come after our defaults and before what must hold.
 Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& chosen,
              const Words& required) {
@@ -168,7 +185,7 @@ Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& c
   command.emplace_back("--ntasks-per-node=1");
   command.push_back("--chdir=" + working_directory(job, is_core));
   command.push_back(fmt::format("--wrap={}exec", opens_log ? kLogIfOurs : "") +
-                    shell_line(command_for(job, {"slurm", job.path, is_core ? "core" : "extra"})));
+                    shell_line(command_for(job, is_core ? "core" : "extra")));
   return command;
 }
 
@@ -328,23 +345,15 @@ void request_extras(const Job& job, const Submission& submission, std::uint32_t 
   }
 }
 
-std::vector<std::string> command_for(const Job& job, const std::vector<std::string>& arguments) {
-  std::error_code absent;
-  const std::filesystem::path kept = job.path / kKeptCommand;
-  Words command{this_program()};
-  if (job.disk && std::filesystem::exists(job.folder.way() / kKeptCommand, absent)) {
-    command =
-        store::can_be_swapped(job.path) ? Words{"/bin/sh", "-c", kRunIfOurs, kept} : Words{kept};
-  }
-  command.insert(command.end(), arguments.begin(), arguments.end());
-  return command;
+std::vector<std::string> command_for(const Job& job, const std::string& role) {
+  return kept_command(job, {"slurm", "--job-id=" + job.settings.job_id(), job.path, role});
 }
 
 void keep_command(const Job& job) try {
   store::write_verified(*job.disk, kKeptCommand, "new",
                         store::read_file(*store::posix_disk("/proc/self"), "exe").value());
   std::filesystem::permissions(job.folder.way() / kKeptCommand, std::filesystem::perms::owner_all);
-  ask(command_for(job, {"--version"}));
+  ask(kept_command(job, {"--version"}));
 } catch (const std::exception& error) {
   job.disk->remove(kKeptCommand);  // JOB's file system may not run programs.
   complain(fmt::format("warning: leave {} as it is while the job lasts, since no copy works ({})",

@@ -56,8 +56,8 @@ void check_submission(const Job& job, const Submission& submission);
 /// Copies `bellows` into JOB for the batch scripts, so that an upgrade outside disturbs nothing.
 void keep_command(const Job& job);
 
-/// The words that run that copy, or this program if there is none, on any machine.
-std::vector<std::string> command_for(const Job& job, const std::vector<std::string>& arguments);
+/// The words that have that copy, or this program if there is none, play a role on any machine.
+std::vector<std::string> command_for(const Job& job, const std::string& role);
 
 /// One that has started meanwhile is left alone.
 void cancel_pending(const std::vector<Request>& requests);

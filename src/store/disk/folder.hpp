@@ -25,6 +25,8 @@ class Folder {
   /// For calls, also those of this process's children.
   const std::filesystem::path& way() const { return way_; }
 
+  bool is_pinned() const { return pin_ != nullptr; }
+
   /// Throws Error if it is pinned, and a user other than root can write in it.
   void check_is_ours() const;
 
