@@ -31,6 +31,11 @@ def blame_the_newcomer(story):
     roll_back_for_the_leaver(story)
 
 
+def show_the_leaver_again(story, **changes):
+    nodes = [story.leaver | changes, *story.status["answer"]["nodes"][1:]]
+    story.poll(34, "status", **story.status["answer"] | {"nodes": nodes})
+
+
 SPOILERS = [
     ("B1", lambda story: story.finished.update(digest="bad")),
     ("B1", lambda story: story.event(2.1, "output", step=2, text="hello")),
@@ -49,10 +54,17 @@ SPOILERS = [
     ("D4", lambda story: story.snapshots.update({"5": "bad"})),
     ("D18", lambda story: story.history.remove(story.last_checkpoint)),
     ("D20", lambda story: story.release.update(args=["--names", "e"])),
+    ("D21", lambda story: show_the_leaver_again(story, deadline_in_s=20)),
+    ("D21", lambda story: show_the_leaver_again(story, deadline_in_s=None, state="active")),
     ("D22", lambda story: story.exit.update(t=60)),
     ("D33", lambda story: story.event(25, "lost", node="e")),
     ("D40", lambda story: story.event(25, "sick", node="e", why="")),
     ("D45", lambda story: story.history.remove(story.later_steps[3])),
+    (
+        "D45",
+        lambda story: story.event(25, "warning", why="lacks `step` events from superstep 1 to 2"),
+    ),
+    ("D45", lambda story: story.event(25, "warning", why="No space left on device")),
     ("D46", lambda story: story.status["answer"].update(checkpoint_step=7)),
     ("D48", lambda story: story.checkpoint.update(code=1, err="two\nlines\n")),
     ("D49", lambda story: story.history.remove(story.released)),

@@ -231,6 +231,12 @@ class Job:
         self.must("suspend")
         self.wait_for_exits()
 
+    def move(self, path):
+        """Its clients stop looking meanwhile."""
+        self.client.close()
+        self.path = self.client.job = self.path.rename(path)
+        self.client.watch()
+
     def wait_for_exits(self):
         self.client.wait_until(lambda: not self.alive(), "every node to exit")
         if self.runner:

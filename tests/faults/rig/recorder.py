@@ -63,6 +63,7 @@ class Recorder:
 
     def watch(self):
         """Polls and follows, until `close`."""
+        self._closing.clear()
         for task in (lambda: self.poll("status"), lambda: self.poll("layout"), self._follow):
             self._threads.append(threading.Thread(target=self._repeat, args=[task], daemon=True))
             self._threads[-1].start()

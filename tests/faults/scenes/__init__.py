@@ -1,9 +1,6 @@
 """Rounds that a campaign never draws. Each scene is a class, and is named by it in lower case."""
 
-from . import ledgers, losses, outsiders, releases, sickness, sizes, stops
+from . import alone, ledgers, losses, outsiders, programs, releases, sickness, sizes, slurm, stops
 
-SCENES = {
-    scene.__name__.lower(): scene
-    for part in (stops, losses, sickness, releases, ledgers, sizes, outsiders)
-    for scene in part.SCENES
-}
+_PARTS = (stops, losses, sickness, releases, ledgers, sizes, outsiders, programs, alone, slurm)
+SCENES = {scene.__name__.lower(): scene for part in _PARTS for scene in part.SCENES}

@@ -4,12 +4,13 @@ It shares no code with `checker`, and takes no warning as an excuse. Each rule y
 the promise's id and one line. HANG and CRASH stand for what no promise thought to rule out.
 """
 
-from . import answers, hangs, layouts, releases, saves, truth
+from . import answers, hangs, layouts, releases, saves, truth, warnings
 from .record import Record, read
 
 __all__ = ["Record", "judge", "read"]
 
-RULES = [rule for part in (answers, saves, layouts, releases, hangs, truth) for rule in part.RULES]
+_PARTS = (answers, saves, layouts, releases, hangs, truth, warnings)
+RULES = [rule for part in _PARTS for rule in part.RULES]
 
 
 def judge(record):

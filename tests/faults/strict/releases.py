@@ -65,10 +65,38 @@ def leavers_go_in_time(r):
             yield "D22", f"{text} within {within:.0f} s, {r.at(asked + within, asked)}"
 
 
+def deadline_is_kept_to(r):
+    """As `status` shows it, for as long as the process lives."""
+    due, told = {}, set()
+    for poll in (poll for poll in r.polls("status") if _is_live(poll["answer"])):
+        for node in poll["answer"]["nodes"]:
+            process, left = (node["name"], node.get("pid")), node.get("deadline_in_s")
+            earliest, seen = due.get(process, (inf, inf))
+            if left is None:
+                is_later = seen < poll["began"] and node["state"] == "active"
+            else:
+                is_later = left > 0 and poll["began"] + left > earliest + SLACK
+                due[process] = min((earliest, seen), (poll["t"] + left, poll["t"]))
+            if is_later and process not in told:
+                told.add(process)
+                now = f"is {node['state']} with {left} s left"
+                was = f"was due in {earliest - poll['t']:.0f} s"
+                yield "D21", f"{node['name']} {was}, and {now} {r.at(poll['t'], seen)}"
+
+
+def _is_live(status):
+    return not status["note"] and status["state"] not in ENDS
+
+
 def _names(warning, node):
     """One warning may be of several leavers, and has a field for only the first."""
     is_in_text = "deadline" in warning and node in re.findall(r"[\w-]+", warning["why"])
     return warning.get("node") == node or is_in_text
 
 
-RULES = (released_node_is_not_needed, release_costs_no_rollback, leavers_go_in_time)
+RULES = (
+    released_node_is_not_needed,
+    release_costs_no_rollback,
+    leavers_go_in_time,
+    deadline_is_kept_to,
+)

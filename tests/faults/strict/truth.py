@@ -62,6 +62,7 @@ def checkpoint_keeps_its_word(r):
 
 def suspend_keeps_its_word(r):
     starts = [entry["t"] for entry in r.of["node_start"] + r.of["run"]]
+    starts += [command["began"] for command in r.commands("submit")]
     for command in _successes(r, "suspend"):
         t = command["t"]
         resumed = min((start for start in starts if start > command["began"]), default=inf)
