@@ -3,6 +3,7 @@
 import math
 import re
 import subprocess
+import time
 
 import h5py
 import numpy
@@ -54,7 +55,12 @@ class Medleys(Varied):
         return Plain(f"medley {draw.randrange(10**6)} {{steps}}", can_pace=False)
 
     def _job_options(self):
-        return [*super()._job_options(), "--max-nodes", 32]  # A tile for each node, at least.
+        return [*super()._job_options(), "--max-nodes", 32]
+
+    def _settle(self):
+        """The smallest grids have fewer tiles than the job has nodes, so some stay spare."""
+        self.steps_on()
+        time.sleep(3)
 
     def play(self):
         job = self._job

@@ -68,7 +68,7 @@ class Slurm(Scene):
         (lease,) = (self._job.path / "slurm" / "leader").iterdir()
         leaders = [node for node in nodes if node["name"].endswith(f"-{lease.name}")]
         node = self._draw.choice(leaders * 5 + nodes)
-        script = self._slurm.batch_script_of(node["name"].rpartition("-")[2])
+        script = self._slurm.batch_script_of(self._allocation_of(node))
         self._kill_all(node, [*_descendants_of(script), node["pid"]])
 
     def _kill_all(self, node, pids):
@@ -82,7 +82,7 @@ class Slurm(Scene):
     def _cancel_one(self, nodes):
         node = self._draw.choice(nodes)
         began = self._job.notes.add("fault", what="scancel", nodes=[node["name"]])["t"]
-        self._slurm.run("scancel", *self._slurm.queue("--states=R", f"--nodelist={node['host']}"))
+        self._slurm.run("scancel", self._allocation_of(node))
         self._client.wait("joined", began)
 
     def _preempt(self, _):
@@ -106,6 +106,9 @@ class Slurm(Scene):
         job.must("submit", "--nodes", 2)
         job.await_the_end()
         self._await_an_empty_queue()
+
+    def _allocation_of(self, node):
+        return self._slurm.queue("--states=R", f"--nodelist={node['host']}")[0]
 
     def _await_an_empty_queue(self):
         is_empty = self._comes_soon(lambda: not self._slurm.queue(), 90)
