@@ -224,3 +224,10 @@ def test_a_working_node_that_computes_wrongly_stops_the_job_though_no_tile_moves
     job.command("amend", "--", *program("fickle", "--steps", 10))
     job.run(2)
     assert job.runner.wait() == 0, job.runner.stderr
+
+
+def test_the_layout_of_a_failed_job_shows_no_save_that_nobody_holds(job):
+    start(job, "tile", "segfault")
+    job.events.wait("failed")
+    layout = job.layout()
+    assert all(layout["holders"]) or layout["saved_step"] == 0

@@ -1,5 +1,7 @@
 #include "cli/show/json.hpp"
 
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "cli/show/text.hpp"
 
@@ -81,9 +83,13 @@ Json layout_json(const wire::JobStatus& status) {
   for (const auto& tile : status.holders()) holders.push_back(names_of(tile.nodes(), status));
   // Before the first save nobody holds one.
   while (std::ssize(holders) < status.owners_size()) holders.push_back(Json::array());
+  // Nor does anybody once a job that failed has put it on disk.
+  const bool is_held =
+      std::ranges::any_of(status.holders(), [](const auto& tile) { return tile.nodes_size() > 0; });
+  const bool is_given_up = status.state() == wire::FAILED && !is_held;
   return {{"layout", status.layout()},
           {"owners", names_of(status.owners(), status)},
-          {"saved_step", status.saved_step()},
+          {"saved_step", is_given_up ? 0 : status.saved_step()},
           {"holders", holders}};
 }
 
