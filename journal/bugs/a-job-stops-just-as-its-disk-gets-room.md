@@ -1,9 +1,12 @@
-# A job can be set back just as its disk gets room
+# A job was set back just as its disk got room
 
-**How it showed.** In the simulator, the disk was full for two to four minutes, and snapshots failed all that time. One to four seconds after it had room again, the job went back to its last save, with no node lost.
+**How it showed.** In the simulator, the disk was full for two to four minutes, and snapshots failed all that time. Some seconds after it had room again, the job went back to its last save, with no node lost.
 
-**Cause.** Probably this: a job whose snapshots have long failed stops, and it goes by the last failure that it has heard of. A try that would succeed may be under way.
+**Cause.** A job stops once its snapshots have failed for two minutes, and it judged that wrongly in two ways. A part counts as failed until a try has succeeded, so the job went by an old failure while a good try was under way.
+And the two minutes ran on until a snapshot was published, so after the disk had taken the parts, any one node's mishap with the next stage stopped the job at once.
 
-**Still open.** Nothing was tried. It costs what the stop would have cost a moment earlier, and no saved work.
+**Fix.** When its patience is over, the job stops only as a further try fails, or if that try has no outcome in a minute. The two minutes begin anew whenever the oldest snapshot gets further than it has ever been.
 
-**Test.** The `evictions` lines of `tests/sim/known-failures.txt`.
+**Test.** `Snapshots.AJobDoesNotStopWhileATryThatWillSucceedIsUnderWay`, `NorForAMishapOnceTheDiskHasTakenWhatItLongRefused` and `ButItStopsIfTheTriesGoOnFailing`.
+
+**Cost.** A job whose disk stays bad keeps its nodes about two seconds longer, and a minute at most. A node's report of a snapshot's part has a new field, the count of failed tries.

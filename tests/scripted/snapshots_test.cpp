@@ -46,6 +46,22 @@ struct Snapshots : Script {
     run_for(5);
   }
 
+  /// Returns so long after the job has first said so. It puts up with that for 120 s.
+  void refuse_parts_for(Seconds time) {
+    adjust_ = [](Scenario& scenario) {
+      scenario.workload.snapshot_every(5);
+      for (Seconds& each : scenario.kernel_s) each *= 4;
+    };
+    begin(3);
+    set_mounts({.kind = MountHealth::kFailsWrites, .paths = "snapshots"});
+    run_until([&] {
+      return std::ranges::any_of(warnings(), [](const std::string& why) {
+        return why.starts_with("a snapshot cannot be written");
+      });
+    });
+    run_for(time);
+  }
+
   bool is_one_unfinished() {
     return std::ranges::any_of(cluster().job_disk().list("snapshots"), [&](const auto& name) {
       return name.starts_with('.') && cluster().job_disk().size("snapshots/" + name + "/manifest");
@@ -252,6 +268,34 @@ TEST_P(Snapshots, ADraftThatIsSpoiltAfterItsSharesWereWrittenIsNotPublished) {
   cluster().job_disk().patch(draft)->write_at(GetParam() % 2 == 0 ? 0 : size - 3, "rot");
   run_until_event("snapshot");
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("does not read back")));
+}
+
+TEST_P(Snapshots, AJobDoesNotStopWhileATryThatWillSucceedIsUnderWay) {
+  refuse_parts_for(117 + 0.4 * GetParam());
+  set_mounts({.slowdown = 10});
+  run_until_event("snapshot");
+  set_mounts({});
+  EXPECT_THAT(events("rollback"), ::testing::IsEmpty());
+}
+
+TEST_P(Snapshots, NorForAMishapOnceTheDiskHasTakenWhatItLongRefused) {
+  refuse_parts_for(110);
+  set_mounts(
+      {.kind = MountHealth::kFailsWrites, .paths = GetParam() % 2 == 0 ? "draft" : "manifest"});
+  run_for(15 + GetParam());
+  set_mounts({});
+  run_until_event("snapshot");
+  EXPECT_THAT(events("rollback"), ::testing::IsEmpty());
+}
+
+TEST_P(Snapshots, ButItStopsIfTheTriesGoOnFailing) {
+  refuse_parts_for(119);
+  EXPECT_EQ(cluster().record().state(), wire::RUNNING);
+  run_for(6);
+  EXPECT_NE(cluster().record().state(), wire::RUNNING);
+  run_until([&] { return cluster().alive().empty(); });
+  set_mounts({});
+  start(0);
 }
 
 struct SnapshotsExpectedToFail : Snapshots {};

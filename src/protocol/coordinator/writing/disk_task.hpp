@@ -16,6 +16,7 @@ class DiskTask {
 
   /// Of the last try.
   const std::string& error() const { return error_; }
+  int failures() const { return failures_; }
   int times_damaged() const { return times_damaged_; }
 
   /// Does nothing during a try, or soon after one that failed. `done` is given what `work` returns.
@@ -38,6 +39,7 @@ class DiskTask {
       error_ = result.error;
       if (result.is_damage) ++times_damaged_;
       if (result.value) return done(std::move(*result.value));
+      ++failures_;
       next_try_ = office_.context.after(tuning::kRetry);
     });
   }
@@ -48,6 +50,7 @@ class DiskTask {
   bool is_busy_ = false;
   Seconds next_try_ = 0;
   std::string error_;
+  int failures_ = 0;
   int times_damaged_ = 0;
 };
 

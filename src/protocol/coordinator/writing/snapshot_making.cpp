@@ -27,6 +27,11 @@ Headway SnapshotMaking::review() {
   return headway();
 }
 
+int SnapshotMaking::stage() const {
+  if (!order().has_manifest()) return parts_ ? 0 : 1;
+  return order().assembly().is_written() ? 3 : 2;
+}
+
 void SnapshotMaking::lay_out() {
   auto& context = office_.context;
   const auto work = [snapshots = store::Snapshots(context.config().job_disk), name = name_,

@@ -20,6 +20,10 @@ class SnapshotMaking {
   SnapshotMaking(Office& office, std::string name);
 
   Headway review();
+  /// How many of these are done: its parts, its manifest, and its file.
+  int stage() const;
+  /// Of this node's own tries at the disk.
+  int failures() const { return task_.failures(); }
   /// Has the file laid out and filled again, under a new name.
   void drop_draft();
   /// The owners keep their cells until it is published, unless it is from an earlier era.

@@ -139,6 +139,7 @@ Snapshotter::Needs Snapshotter::review() {
   }
   if (has_looked_ && !makings_.empty() && makings_.front().order().step() < first_unassembled)
     publish(makings_.front().order().step());
+  note_headway();
   needs.suspension = judge_failure(failure);
   tell_office();
   return needs;
@@ -150,7 +151,29 @@ bool Snapshotter::can_replay(Step step) const {
   return std::max({order.kept().step(), office_.saved_step, order.checkpoint_step()}) <= step;
 }
 
+/// A disk that has taken what it refused has mended, and its next failure is a new one. To get
+/// back to where it had been is no headway, or the job could go round for ever.
+void Snapshotter::note_headway() {
+  if (makings_.empty()) return;
+  const std::pair<Step, int> reached{makings_.front().order().step(), makings_.front().stage()};
+  if (reached <= furthest_) return;
+  furthest_ = reached;
+  failing_since_ = kNever;
+}
+
+/// It rises when a try fails.
+int Snapshotter::count_failures() const {
+  int failures = task_->failures();
+  for (const auto& making : makings_) failures += making.failures();
+  for (const auto& member : office_.draft().members()) {
+    for (const auto& part : office_.report_of(member.info().id()).parts())
+      failures += static_cast<int>(part.failures());
+  }
+  return failures;
+}
+
 std::string Snapshotter::judge_failure(const std::string& failure) {
+  const auto earlier = std::exchange(failures_, std::nullopt);
   if (failure.empty()) return "";
   const Seconds now = office_.context.now();
   if (failing_since_ == kNever) office_.chronicle.warn("a snapshot cannot be written: " + failure);
@@ -161,6 +184,11 @@ std::string Snapshotter::judge_failure(const std::string& failure) {
   const Seconds patience =
       std::clamp(ran / 10, tuning::kLeastSnapshotPatience, tuning::kMostSnapshotPatience);
   if (now < failing_since_ + patience) return "";
+  // A failure stands until a try has succeeded, so only the next to fail shows that it still holds.
+  // That try may hang.
+  failures_ = count_failures();
+  const bool has_just_failed = earlier && failures_ > earlier;
+  if (!has_just_failed && now < failing_since_ + patience + tuning::kDiskPatience) return "";
   failing_since_ = kNever;  // The job may go on after all.
   return "its snapshots cannot be written, so make room in its folder or mend the disk: " + failure;
 }

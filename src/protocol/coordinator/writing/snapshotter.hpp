@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -61,6 +62,8 @@ class Snapshotter {
   void give_up(const wire::Snapshot& snapshot, Step step, const std::string& why);
   void remove(const std::string& name);
   void tell_office();
+  void note_headway();
+  int count_failures() const;
   std::string judge_failure(const std::string& failure);
 
   Office& office_;
@@ -74,6 +77,8 @@ class Snapshotter {
   int clearing_up_ = 0;
   std::string trouble_;
   Seconds failing_since_ = kNever;
+  std::optional<int> failures_;    ///< At the last review, once patience has run out.
+  std::pair<Step, int> furthest_;  ///< The superstep and stage that the oldest has come to.
 };
 
 }  // namespace bellows::protocol

@@ -309,6 +309,9 @@ void PartWriting::failed(Part& part, const Result<bool>& result) {
   if (part.writer && !is_spoilt) part.retry_at = context_.after(tuning::kRetry);
   part.report.set_is_out_of_room(result.is_out_of_room);
   set_state(part, is_spoilt ? Report::SPOILT : Report::FAILED, result.error);
+  if (!order().has_snapshot()) return;
+  part.report.set_failures(part.report.failures() + 1);
+  report();
 }
 
 /// Or else every recovery would count on it again.
