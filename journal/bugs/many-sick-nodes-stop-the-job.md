@@ -1,12 +1,15 @@
-# If about half of the nodes fall sick, the job stops or waits
+# A job waited for good once about half of its nodes were sick
 
-**How it showed.** On real processes, four nodes of six failed within eight seconds, each for a reason of its own. The job stopped, and blamed the program.
-In the simulator, a job stopped when a kernel crashed and no more nodes could be retired, or when a machine that was started again crashed in the same call.
-And jobs waited for good, with a warning, once kernels had hung or crashed on half of their nodes in one superstep.
-The save was written, or `bellows suspend` would write it, so nothing is lost. But an operator is needed.
+**How it showed.** In the simulator, kernels hung on four nodes of six, or on a third node of four after two had been set aside. The job warned, and waited without end beside healthy nodes.
+When two of four hung together, the second was set aside only after six minutes. And a job of two nodes, one with a hung mount, never got through its last audit.
 
-**Cause.** From inside, that many sick nodes look like a faulty program, which must not be allowed to eat the job.
+**Cause.** No more than half of the nodes may be retired, and nodes that were set aside counted against that for as long as the superstep lasted. A node that was already on trial was counted twice, which made two look like too many.
+In the last audit no machine judged its own specimen unless it was the only one, though the other could not read it.
 
-**Still open.** Two waits that had other causes [are mended](a-hung-kernel-was-waited-for-without-end.md). To go further, the job would have to risk its last healthy nodes on a call that has just struck the others.
+**Fix.** If a working node is well, and no long call has returned for ten minutes and for three quarters of its time, the nodes that hang are set aside, however many they are. Those past the bound are not named as sick.
+A node on trial is counted once. At the end, a machine judges its own specimen if no other can.
 
-**Test.** The `answer` and `progress` lines of `tests/sim/known-failures.txt`.
+**Test.** `Trial.AJobGoesOnThoughMostOfItsNodesHangAtOnce`, `SoDoesOneInWhichANodeHangsAfterHalfWereSetAside` and `Dispute.NorDoesTheOnlyOtherJudge`.
+
+**Cost.** A sound program whose kernel suddenly takes over ten minutes, on most nodes but not all, is rolled back, and the rest compute that superstep.
+A machine that judges its own specimen shows a fault that has passed, but not one that lasts.

@@ -35,6 +35,26 @@ class Trial : public Script {
     return step;
   }
 
+  /// Returns the superstep in which every kernel hangs on those machines.
+  Step hang_on(std::initializer_list<int> numbers) {
+    const Step step = node(0).gauges().step + 3;
+    for (const int number : numbers) {
+      machine(number).poison = [=](TileId, Step at) {
+        return at == step ? std::optional(Ailment::kHang) : std::nullopt;
+      };
+    }
+    return step;
+  }
+
+  void require_to_get_past(Step step, int minutes) {
+    const auto is_past = [&](const Process* process) { return process->gauges().step > step + 2; };
+    for (; minutes > 0 && std::ranges::none_of(cluster().alive(), is_past); --minutes) run_for(60);
+    require(minutes > 0, "the job waited without end, beside nodes that are well");
+    for (Process* process : cluster().alive()) {
+      if (process->is_sick()) process->crash();
+    }
+  }
+
   void expect_failure_and_resume() {
     run_until_event("failed");
     run_until([&] { return cluster().alive().empty(); });
@@ -194,6 +214,36 @@ TEST_P(Trial, AHangIsFoundThoughANodeThatHungInThatSuperstepWasStartedAfresh) {
   if (machine(2).process != nullptr) node(2).crash();
 }
 
+TEST_P(Trial, AJobGoesOnThoughMostOfItsNodesHangAtOnce) {
+  checks_last_copy_ = true;
+  begin(6);
+  const int first = GetParam();
+  require_to_get_past(hang_on({first, (first + 1) % 6, (first + 2) % 6, (first + 4) % 6}), 14);
+  EXPECT_LE(events("sick").size(), 3) << "never more than half";
+  EXPECT_EQ(events("lost").size(), 4);
+}
+
+TEST_P(Trial, SoDoesOneInWhichANodeHangsAfterHalfWereSetAside) {
+  checks_last_copy_ = true;
+  begin(4);
+  const int first = GetParam() % 4;
+  const Step step = hang_on({first, (first + 1) % 4});
+  run_until([&] { return events("set_aside").size() == 2; });
+  machine((first + 2) % 4).poison = machine(first).poison;
+  require_to_get_past(step, 14);
+}
+
+TEST_P(Trial, KernelsThatAreLongOnMostNodesAreWaitedForWhileAnyReturns) {
+  begin(4);
+  const wire::Layout layout = cluster().record().layout();
+  const NodeId idle = node(GetParam() % 4).id();
+  const Step step =
+      lengthen(200, [=](TileId tile) { return protocol::owner_of(layout, tile) != idle; });
+  for (int minute = 0; minute < 60 && node(0).gauges().step <= step; ++minute) run_for(60);
+  EXPECT_GT(node(0).gauges().step, step);
+  EXPECT_THAT(events("set_aside"), IsEmpty());
+}
+
 TEST_P(Trial, AKernelThatIsLongOnEveryNodeIsWaitedFor) {
   begin(4);
   lengthen(100, [](TileId) { return true; });
@@ -237,6 +287,15 @@ TEST_P(Trial, AJobThatHangsOnEveryNodeCanStillBeSuspended) {
   run_until([&] { return cluster().alive().empty(); });
   EXPECT_THAT(events("checkpoint"), ::testing::SizeIs(1));
   EXPECT_THAT(events("released"), ::testing::SizeIs(4));
+  resume();
+}
+
+TEST_P(Trial, NorIsItEatenIfNobodySuspendsIt) {
+  begin(4);
+  poison(Ailment::kHang, [](TileId) { return true; });
+  for (int minute = 0; minute < 30; ++minute) run_for(60);
+  EXPECT_THAT(events("set_aside"), IsEmpty());
+  for (Process* process : cluster().alive()) process->crash();
   resume();
 }
 
@@ -308,6 +367,16 @@ TEST_P(Trial, ANodeWhoseLongKernelReturnsIsNotCalledSickAsItWorksOn) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Trial, ::testing::Range(0, 6));
+
+class TrialExpectedToFail : public Trial {};
+INSTANTIATE_TEST_SUITE_P(Seeds, TrialExpectedToFail, ::testing::Values(1));
+
+TEST_P(TrialExpectedToFail, AJobGoesOnThoughMostOfItsNodesCrashAtOnce) {
+  expect_to_fail("many-crashes-stop-the-job.md", "nodes have failed of late");
+  begin(6);
+  for (const int number : {1, 2, 3, 4}) node(number).ail(Ailment::kCrash);
+  run_until_event("saved");
+}
 
 }  // namespace
 }  // namespace bellows::sim

@@ -334,6 +334,8 @@ inline constexpr double kStepsToReportCall = 2;
 inline constexpr double kStepsToDoubtCall = 10;
 /// Of the time that the first node had used: a second that needs as much shows the call to be long.
 inline constexpr double kShareThatAcquits = 0.25;
+/// If no long call returns for this long, their nodes are set aside, however many they are.
+inline constexpr Seconds kLongestStandstill = 600;
 /// Losses in a row at one superstep. So many are no bad luck: a kernel gets its process killed.
 inline constexpr std::uint32_t kSetbacksToStop = 8;
 /// A link crawls if it takes this many times as long as others for the same bytes. That leaves room

@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include <utility>
 
 #include "protocol/core/view.hpp"
 #include "sim/checks/checks.hpp"
@@ -28,8 +27,10 @@ class AnswerCheck : public Watcher {
       return call.second.size() > 1 && written.halt().why().starts_with(call.first);
     };
     const bool is_poisoned = cluster_.machines().front().poison != nullptr;
-    may_fail_ = is_poisoned || crashes_ > 2 || std::ranges::any_of(failed_on_, has_failed_twice) ||
-                std::ranges::all_of(written.members(), is_sick);
+    // On a full disk, the event may be logged only after later halts.
+    if (is_poisoned || crashes_ > 2 || std::ranges::any_of(failed_on_, has_failed_twice) ||
+        std::ranges::all_of(written.members(), is_sick))
+      may_fail_for_.insert(written.halt().why());
   }
 
   void on_fault(const Fault& fault) override {
@@ -42,7 +43,7 @@ class AnswerCheck : public Watcher {
     if (std::ranges::any_of(cluster_.machines(),
                             [](const Machine& it) { return it.errs != nullptr; }))
       return;
-    if (event.event() == "failed" && !std::exchange(may_fail_, false))
+    if (event.event() == "failed" && !may_fail_for_.extract(event.why()))
       cluster_.fail("answer: the job failed: {}", event.why());
     // The kernels are pure, so a shadow that differs from its owner was fed wrongly.
     if (event.event() == "resize_abort" && event.why().find("impure") != std::string::npos) {
@@ -72,7 +73,7 @@ class AnswerCheck : public Watcher {
 
  private:
   Cluster& cluster_;
-  bool may_fail_ = false;
+  std::multiset<std::string> may_fail_for_;
   int crashes_ = 0;
   std::map<std::string, std::set<std::string>> failed_on_;
 };

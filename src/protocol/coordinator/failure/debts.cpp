@@ -69,9 +69,16 @@ bool Debts::can_judge(const wire::Member& member) const {
   return !member.cannot_write() || office_.draft().layout().nodes_size() == 1;
 }
 
-/// No machine judges its own, if there is another. A second try begins with another judge.
+/// No machine judges its own, if another can. A second try begins with another judge.
 void Debts::assign(const wire::Layout& layout, int tries, wire::Audit& audit) {
   std::set<NodeId> taken;
+  const auto able = std::ranges::count_if(layout.nodes(), [&](NodeId node) {
+    const auto* member = find_member(office_.draft(), node);
+    return member != nullptr && can_judge(*member);
+  });
+  // A mount may mend, so until the end it is worth waiting for another.
+  const bool is_alone =
+      layout.nodes_size() == 1 || (able == 1 && office_.order().cursor().finished());
   for (const auto& specimen : specimens()) {
     if (!is_to_try(specimen, tries)) continue;
     const int nodes = layout.nodes_size();
@@ -79,7 +86,7 @@ void Debts::assign(const wire::Layout& layout, int tries, wire::Audit& audit) {
       const NodeId judge = layout.nodes((nth + tries_[specimen.path]) % nodes);
       const auto* member = find_member(office_.draft(), judge);
       if (member == nullptr || !can_judge(*member)) continue;
-      if (nodes > 1 && specimen.is_of(member->info().name())) continue;
+      if (!is_alone && specimen.is_of(member->info().name())) continue;
       if (!taken.insert(judge).second) continue;
       auto& debt = *audit.add_debts();
       debt.set_judge(judge);

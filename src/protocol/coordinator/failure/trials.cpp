@@ -56,6 +56,7 @@ void Trials::review() {
         .push_back({member.info(), report.fault(), member.working()});
   }
   hear_failures(std::move(failed));
+  note_standstill(slow);
   if (!slow.empty() && !office_.draft().has_halt()) hear_long_calls(slow);
   give_verdicts();
   read_last_words();
@@ -204,8 +205,9 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
     const bool is_overdue = suspect.fault.running_s() > std::ldexp(timeout(suspect), earlier);
     const bool is_known_long =
         known_long_.step == suspect.fault.step() && suspect.fault.running_s() <= known_long_.up_to;
-    if (!is_overdue || is_known_long) continue;
-    if (put_on_trial(office_, suspect.node, suspect.fault)) {
+    const bool gives_up = is_given_up(suspect);
+    if (!is_overdue || (is_known_long && !gives_up)) continue;
+    if (put_on_trial(office_, suspect.node, suspect.fault, gives_up)) {
       seconded_.reset();
     } else {
       office_.chronicle.remind(
@@ -218,9 +220,42 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
   }
 }
 
+/// Those on trial stay listed, so that to put one out does not look like a call's return.
+void Trials::note_standstill(const std::vector<Suspect>& suspects) {
+  decltype(long_calls_) calls;
+  for (const auto& [node, fault, is_working] : suspects) {
+    if (is_working) calls.emplace(node.id(), fault.step(), fault.tile());
+  }
+  for (const auto& call : long_calls_) {
+    const auto* retirement = retirement_of(office_.draft(), std::get<0>(call));
+    if (retirement != nullptr && retirement->has_on_trial()) calls.insert(call);
+  }
+  if (std::exchange(long_calls_, calls) != calls) long_calls_since_ = office_.context.now();
+}
+
+/// However many hang, the job does not wait for good beside a node that is well. But no long call
+/// may have returned for ten minutes, nor for most of this one's time. And before a superstep has
+/// ended, nothing says that the others have had as much to do.
+bool Trials::is_given_up(const Suspect& suspect) const {
+  const Seconds still_for =
+      office_.context.now() - std::max(long_calls_since_, contacts_.running_since());
+  const auto is_well = [&](const wire::Member& member) {
+    const NodeId node = member.info().id();
+    return member.working() && takes_part(office_.draft().layout(), node) &&
+           !office_.report_of(node).has_fault() && retirement_of(office_.draft(), node) == nullptr;
+  };
+  return still_for > tuning::kLongestStandstill &&
+         still_for > (1 - tuning::kShareThatAcquits) * suspect.fault.running_s() &&
+         furthest_ > Step{0} && std::ranges::any_of(office_.draft().members(), is_well);
+}
+
 /// Many at once are each other's second opinion, but not for a call that far outlasts the others.
+/// One that is on trial has been counted against the bound already.
 void Trials::compare_long_calls(std::vector<Suspect> suspects) {
-  std::erase_if(suspects, [](const Suspect& suspect) { return !suspect.is_working; });
+  std::erase_if(suspects, [&](const Suspect& suspect) {
+    const auto* known = retirement_of(office_.draft(), suspect.node.id());
+    return !suspect.is_working || (known != nullptr && known->has_on_trial());
+  });
   const auto count = std::ssize(suspects);
   if (count < 2) return;
   std::ranges::sort(suspects, std::greater(), [](const auto& s) { return s.fault.running_s(); });

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "protocol/coordinator/failure/recovery.hpp"
@@ -48,6 +49,8 @@ class Trials {
   void hear_slip(const Suspect& suspect);
   void hear_long_calls(const std::vector<Suspect>& suspects);
   void compare_long_calls(std::vector<Suspect> suspects);
+  void note_standstill(const std::vector<Suspect>& suspects);
+  bool is_given_up(const Suspect& suspect) const;
   int hear_second_opinion(const Suspect& suspect);
   Seconds timeout(const Suspect& suspect) const;
   void give_verdicts();
@@ -61,6 +64,8 @@ class Trials {
   Seconds failures_settle_at_ = kNever;
   std::uint64_t read_in_era_ = 0;
   KnownLong known_long_;
+  std::set<std::tuple<NodeId, Step, TileId>> long_calls_;  ///< Of working members.
+  Seconds long_calls_since_ = 0;                           ///< When one last began or returned.
   std::optional<Step> seconded_;  ///< One that the node now trying it has found long too.
   Seconds busy_s_ = 0;            ///< The most work that a node had in the last superstep.
   Seconds busy_before_s_ = 0;

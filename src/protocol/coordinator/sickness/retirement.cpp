@@ -33,12 +33,12 @@ int count_well_besides(const wire::Record& record, NodeId node) {
 
 /// Null if no more may be retired.
 wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node,
-                                 bool has_failed = false) {
+                                 bool is_of_no_use = false) {
   const auto* member = find_member(office.draft(), node.id());
   // However many newcomers are turned away, the job keeps the nodes that it has.
   const bool is_working = member == nullptr || member->working();
   const bool is_past_bound = is_working && retirements_left(office) == 0;
-  if (is_past_bound && !has_failed) return nullptr;
+  if (is_past_bound && !is_of_no_use) return nullptr;
   const int others = count_well_besides(office.draft(), node.id());
   if (others == 0 && (is_working || office.draft().members_size() == 1)) return nullptr;
   auto& all = office.changes.edit_retirements();
@@ -72,11 +72,12 @@ bool retire(Office& office, NodeId node, const std::string& evidence, wire::Reti
   return true;
 }
 
-bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault) {
+bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault,
+                  bool is_given_up) {
   const bool is_known = retirement_of(office.draft(), node.id()) != nullptr;
   const bool has_failed = fault.running_s() == 0;
-  auto* retirement =
-      is_known ? &edit_retirement(office, node.id()) : add_retirement(office, node, has_failed);
+  auto* retirement = is_known ? &edit_retirement(office, node.id())
+                              : add_retirement(office, node, has_failed || is_given_up);
   if (retirement == nullptr) return false;
   retirement->set_has_failed(has_failed);
   retirement->set_evidence(fault.running_s() > 0
@@ -95,8 +96,8 @@ void convict(Office& office, NodeId node) {
   retirement.clear_on_trial();
   retirement.set_at(office.context.job_time());
   retirement.set_evidence(retirement.evidence() + ", which did not happen on another node");
-  if (retirement.is_past_bound()) return;
-  office.changes.announce("sick", retirement.name(), retirement.evidence());
+  if (!retirement.is_past_bound())
+    office.changes.announce("sick", retirement.name(), retirement.evidence());
   if (was_set_aside) office.changes.announce("lost", retirement.name(), retirement.evidence());
 }
 

@@ -19,9 +19,11 @@ namespace bellows::protocol {
 bool retire(Office& office, NodeId node, const std::string& evidence, wire::Retirement::How how);
 
 /// Takes a node out of the job without blaming it yet, so that another tries what it failed at. The
-/// node may have died already. Returns false as retire() does, but one whose call has failed is
-/// gone either way. Past the bound it is tried all the same, and is never named as sick.
-bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault);
+/// node may have died already. Returns false as retire() does, but one whose call has failed, or
+/// `is_given_up`, is of no use either way. Past the bound it is tried all the same, and is never
+/// named as sick.
+bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault,
+                  bool is_given_up = false);
 /// The other node got through, so this one is named as sick.
 void convict(Office& office, NodeId node);
 /// The other node fared no better. If this one is alive, it may come back.
