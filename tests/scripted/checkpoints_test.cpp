@@ -265,17 +265,21 @@ struct LastCheckpoint : Checkpoints {
 
   static bool loses_coordinators() { return GetParam() % 2 == 1; }
 
+  Process& victim_of(int loss) {
+    const auto alive = cluster().alive();
+    Process& coordinator = cluster().process(cluster().record().coordinator());
+    if (!loses_coordinators()) return *alive.back();
+    if (GetParam() < 4) return loss % 2 == 0 ? coordinator : *alive.back();
+    return loss < 2 ? coordinator : *alive[alive.size() / 2];
+  }
+
   void lose_nodes_until(wire::JobState state) {
     const auto has_ended = [&] { return cluster().record().state() == state; };
     const int losses = loses_coordinators() ? 6 : 10;
     for (int loss = 0; loss < losses && !has_ended(); ++loss) {
       run_for(9);
       if (has_ended() || !cluster().failure().empty()) break;
-      const auto alive = cluster().alive();
-      Process* victim = !loses_coordinators() ? alive.back()
-                        : loss < 2            ? &cluster().process(cluster().record().coordinator())
-                                              : alive[alive.size() / 2];
-      victim->crash();
+      victim_of(loss).crash();
     }
     require(has_ended(), "it has not ended, with a loss every 9 s, where a checkpoint takes 12");
   }
@@ -287,7 +291,7 @@ struct LastCheckpoint : Checkpoints {
 
   WriterOfPart aim;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, LastCheckpoint, ::testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, LastCheckpoint, ::testing::Values(0, 1, 2, 3, 5, 7));
 
 TEST_P(LastCheckpoint, ItEndsWhateverNodesAreLost) {
   begin_on_a_slow_store();

@@ -224,8 +224,9 @@ def fallback_is_the_furthest_checkpoint(record):
     """After a rollback, the last checkpoint written need not be the one that has come furthest."""
     for event in record.events("rollback", "started"):
         t = event["t"]
-        if event["source"] == "memory" or record.faults("damage_checkpoint", before=t):
-            continue
         furthest = max((e["step"] for e in record.events("checkpoint", before=t)), default=0)
+        damaged = {fault.details["step"] for fault in record.faults("damage_checkpoint", before=t)}
+        if event["source"] == "memory" or furthest in damaged:
+            continue
         if event["step"] < furthest:
             yield f"the job went on from {event['step']} {record.when(t)}, not from {furthest}"

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from .record import ENDINGS
+
 
 def layouts_are_whole(record):
     """A layout's number stands for one committed map, with one owner for every tile."""
@@ -47,9 +49,8 @@ def resize_commits_or_aborts(record):
         if begun[resize] != 1 or ended[resize] > 1:
             yield f"resize {resize} began {begun[resize]} times and ended {ended[resize]} times"
     for begin in record.events("resize_begin"):
-        # A resize ends with its job, and needs no event for that.
-        end = record.first("finished", "suspended", "started", "rollback", after=begin["t"])
-        if not ended[begin["resize"]] and end and end["event"] == "rollback":
+        end = record.first(*ENDINGS, "started", "rollback", after=begin["t"])
+        if not ended[begin["resize"]] and end:
             yield f"resize {begin['resize']} neither committed nor aborted"
     for layout, count in Counter(e["layout"] for e in record.events("resize_commit")).items():
         if count > 1:

@@ -2,6 +2,7 @@
 
 import math
 
+from .losses import silences_count_since
 from .record import ENDINGS, FATAL, SILENCING, SLACK_S
 from .releases import demands
 
@@ -48,7 +49,7 @@ def only_the_sick_are_blamed(record):
             yield f"{naming['event']} {record.when(t)} does not say who or why"
         faults = record.faults("corrupt_spill", before=t)
         faults += record.faults(*SILENCING, after=t - NAMED_WITHIN_S, before=t)
-        if not record.was_sick(node, t) and not any(node in fault.nodes for fault in faults):
+        if not record.was_lately_sick(node, t) and not any(node in fault.nodes for fault in faults):
             yield f"{node} was well, but was blamed {record.when(t)}: {naming.get('why')}"
 
 
@@ -64,9 +65,8 @@ def the_sick_are_named(record):
             *ENDINGS, after=met, before=min(gone, due)
         ):
             continue
-        if gone < due and (
-            _was_asked_for(record, node, gone) or _was_struck(record, node, 0, gone)
-        ):
+        was_struck = _was_struck(record, node, silences_count_since(record, met), gone)
+        if gone < due and (_was_asked_for(record, node, gone) or was_struck):
             continue
         if gone < due and _had_no_memory_to_join(record, sickness, ended):
             continue

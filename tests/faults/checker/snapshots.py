@@ -2,8 +2,6 @@
 
 from collections import Counter
 
-_SPOILING = ("flipped_writes", "flipped_reads")
-
 
 def _found_and_wanted(record):
     for found, reference in zip(record.entries("snapshots"), record.entries("reference")):
@@ -40,8 +38,10 @@ def each_snapshot_is_reported_once(record):
 
 
 def a_snapshot_is_lost_only_for_cause(record):
-    """Because a disk has spoilt it."""
+    """Because a disk has spoilt it. A node that only misreads it has not."""
     for lost in record.events("snapshot_lost"):
         t = lost["t"]
-        if not any(f.details["ailment"] in _SPOILING for f in record.landed("sickness", before=t)):
+        before = record.first("step", step=lost["step"] - 1)
+        sicknesses = record.landed("sickness", after=before["t"] if before else 0, before=t)
+        if not any(fault.details["ailment"] == "flipped_writes" for fault in sicknesses):
             yield f"snapshot {lost['step']} was given up {record.when(t)}: {lost.get('why')}"

@@ -109,7 +109,9 @@ def a_crawler_does_not_hold_the_job(record):
         if took <= CRAWL_LIMIT_TIMEOUTS * record.failure_timeout or before["nodes"] < 3:
             continue
         span = {"after": before["t"] - record.failure_timeout, "before": step["t"]}
-        faults = [fault.what for fault in record.faults(**span) if fault.what != "wipe"]
-        stays = [e for e in record.events("warning", before=step["t"]) if "but stays" in e["why"]]
-        if faults == ["crawl"] and not stays:
+        faults = [fault for fault in record.faults(**span) if fault.what != "wipe"]
+        if [fault.what for fault in faults] != ["crawl"]:
+            continue
+        warnings = record.events("warning", after=faults[0].began, before=step["t"])
+        if not any("but stays" in warning["why"] for warning in warnings):
             yield f"a crawling link held the job for {took:.0f} s {record.when(step['t'])}"

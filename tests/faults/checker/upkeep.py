@@ -75,7 +75,7 @@ def a_late_save_is_warned_of(record):
         if waited > limit and step["nodes"] > 1:
             last = record.last("saved", "started", before=step["t"])
             warnings = record.events("warning", after=last["t"], before=step["t"])
-            if not any("save" in warning["why"] for warning in warnings):
+            if not any("a save is late" in warning["why"] for warning in warnings):
                 yield f"no save for {waited:.0f} s, and no warning, {record.when(step['t'])}"
                 return
 

@@ -96,6 +96,10 @@ class Faults:
     def kill(self, *names):
         """Returns a time by which they had all been sent the signal."""
         self._note("kill", nodes=names)
+        # On a busy machine the job could get over one death before the next. It is far slower to
+        # act on a silence.
+        for name in names if len(names) > 1 else ():
+            self._process(name).signal(signal.SIGSTOP)
         for name in names:
             self._process(name).signal(signal.SIGKILL)
         sent = self._job.notes.add("killed", nodes=names)["t"]
@@ -232,9 +236,6 @@ class Faults:
             return filler.unlink
 
         return self._lasting("full_disk", fill)
-
-    def cut_quota(self):
-        return self._lasting("full_disk", self._job.disk.fill)
 
     def keep_disk_full(self):
         return self._lasting("full_disk", self._job.disk.keep_full)

@@ -163,7 +163,7 @@ class SickStorm(Storm):
         return self._for_a_while(["store"], lambda: slowness.heal) and has_landed
 
     def _full_disk(self, _):
-        heal = self._faults.cut_quota()
+        heal = self._faults.keep_disk_full()
         time.sleep(self._draw.uniform(5, 20))
         heal()
         return True

@@ -90,8 +90,9 @@ def _is_live(status):
 
 def _names(warning, node):
     """One warning may be of several leavers, and has a field for only the first."""
-    is_in_text = "deadline" in warning and node in re.findall(r"[\w-]+", warning["why"])
-    return warning.get("node") == node or is_in_text
+    others = re.search(r"may be late, and so may (.*?)\. ", warning["why"])
+    named = [warning.get("node"), *(others[1].split(", ") if others else ())]
+    return "deadline" in warning and node in named
 
 
 RULES = (

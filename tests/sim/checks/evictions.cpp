@@ -31,9 +31,10 @@ class EvictionCheck : public Watcher {
     const bool upsets_ledger = fault.kind == kLedgerAway || fault.kind == kLedgerFailing ||
                                fault.kind == kLedgerRestored || fault.kind == kLedgerWiped;
     const bool cuts_ledger = std::ranges::any_of(fault.machines, &Machine::ledger_cuts);
-    verdicts_may_lapse_ = verdicts_may_lapse_ || upsets_ledger || cuts_ledger;
-    if (upsets_ledger || cuts_ledger)
+    if (upsets_ledger || cuts_ledger) {
+      if (cluster_.now() > ledger_upset_until_) upset_since_ = cluster_.now();
       ledger_upset_until_ = std::max(ledger_upset_until_, cluster_.now() + fault.lasts + to_decide);
+    }
     if (fault.kind != kPause && fault.kind != kCutLink && fault.kind != kIsolation &&
         fault.kind != kPartition && fault.kind != kCrawlingLink && fault.kind != kRefusal &&
         fault.kind != kLostChunks) {
@@ -127,21 +128,23 @@ class EvictionCheck : public Watcher {
       return retired_.contains(id) || !healthy(id);
     };
     if (std::ranges::any_of(written.events(), is_put_off)) return;
-    // Its eviction has lapsed while the ledger was away, and is about to be tried again.
-    const auto is_going = [&](const wire::Member& member) {
-      return member.working() && protocol::is_to_be_lost(written, member.info().id()) &&
-             cluster_.process(member.info().id()).is_sick();
-    };
-    if (cluster_.now() < ledger_upset_until_ && std::ranges::any_of(written.members(), is_going))
-      return;
-    const auto was_silent = [&](const wire::Member& member) {
-      const Process& process = cluster_.process(member.info().id());
-      return member.working() && (!process.alive() || suspect_until_.contains(&process.machine()));
-    };
-    if (verdicts_may_lapse_ && std::ranges::any_of(before.members(), was_silent)) return;
+    if (has_a_verdict_lapsed(before, written)) return;
     // The only copy of a tile for a snapshot was spoilt, so its superstep has to be run again.
     if (spoilt_copies_ > 0) return void(--spoilt_copies_);
     cluster_.fail("evictions: the job rolled back, and nobody was lost");
+  }
+
+  /// A node was rightly evicted, and the job stopped for that, but the ledger was away too long.
+  bool has_a_verdict_lapsed(const wire::Record& before, const wire::Record& written) {
+    const auto was_evicted = [&](const wire::Member& member) {
+      const Process& process = cluster_.process(member.info().id());
+      const auto suspect = suspect_until_.find(&process.machine());
+      const bool was_silent = suspect != suspect_until_.end() && suspect->second >= upset_since_;
+      const bool is_going = process.is_sick() && protocol::is_to_be_lost(written, process.id());
+      return member.working() && (!process.alive() || was_silent || is_going);
+    };
+    return cluster_.now() < ledger_upset_until_ &&
+           std::ranges::any_of(before.members(), was_evicted);
   }
 
   /// A superstep is given up, so that the save is on disk before leavers are killed with it.
@@ -178,7 +181,7 @@ class EvictionCheck : public Watcher {
   std::set<const Process*> out_of_scratch_;
   std::set<std::string> sickened_;
   int spoilt_copies_ = 0;
-  bool verdicts_may_lapse_ = false;
+  Seconds upset_since_ = 0;
   Seconds ledger_upset_until_ = 0;
   Seconds may_halt_until_ = 0;
   bool has_halted_ = false;

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "protocol/core/view.hpp"
@@ -66,10 +67,7 @@ class ReleaseCheck : public Watcher {
   void on_event(const wire::Event& event) override {
     const std::string& kind = event.event();
     if (kind == "warning" && !event.has_layout()) warnings_.insert(event.t());
-    // The save comes before a deadline, for as long as the job has said.
-    if (event.why().find("may have the only copies") != std::string::npos)
-      faults_end_at_ =
-          std::max(faults_end_at_, cluster_.now() + protocol::tuning::kWaitForLastCopy);
+    if (event.why().find("may have the only copies") != std::string::npos) excuse_the_wait();
     if (kind == "release_requested") asked_at_[event.node()] = event.t();
     if (kind == "released") check_warning(event);
     if (kind == "released" || kind == "lost") asked_at_.erase(event.node());
@@ -77,6 +75,7 @@ class ReleaseCheck : public Watcher {
 
   void on_fault(const Fault& fault) override {
     faults_end_at_ = std::max(faults_end_at_, cluster_.now() + fault.lasts);
+    may_wait_from_ = std::max(may_wait_from_.value_or(0), cluster_.now() + fault.lasts);
   }
 
   void on_superstep(Step /*ended*/) override {
@@ -99,6 +98,14 @@ class ReleaseCheck : public Watcher {
   }
 
  private:
+  /// The save comes before a deadline, for as long as the job has said. But once the faults are
+  /// over it may say so only once.
+  void excuse_the_wait() {
+    if (!may_wait_from_) return;
+    if (cluster_.now() >= may_wait_from_) may_wait_from_.reset();
+    faults_end_at_ = std::max(faults_end_at_, cluster_.now() + protocol::tuning::kWaitForLastCopy);
+  }
+
   /// A request is for the process that runs on the named machine when the request is granted or
   /// first answered. Just after a restart, that is not the process that the record lists. One that
   /// starts any later is a new grant.
@@ -238,6 +245,7 @@ class ReleaseCheck : public Watcher {
   std::map<std::string, Seconds> asked_at_;  ///< In job time, like the warnings.
   std::set<Seconds> warnings_;
   Seconds faults_end_at_ = 0;
+  std::optional<Seconds> may_wait_from_;
   Seconds stepped_at_ = 0;
   Seconds longest_step_s_ = 0;
   bool may_be_exposed_ = false;

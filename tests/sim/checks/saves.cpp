@@ -85,7 +85,7 @@ class SaveCheck : public Watcher {
     if (is_loss && harmless_.erase({event.node(), event.version()}) == 0) on_lost(event);
     if (kind == "warning" && event.why().ends_with("by way of a checkpoint"))
       is_said_to_overflow_ = true;
-    if (kind == "exposed") saved_.reset();
+    if (kind == "exposed") is_exposed_ = true;
     if (kind == "checkpoint") on_disk_ = event.step();
     if (kind == "suspended" || kind == "failed") {
       if (saved_ > on_disk_ && one_loss_at_most())
@@ -119,6 +119,7 @@ class SaveCheck : public Watcher {
     saved_ = step;
     is_save_untouched_ = std::ranges::none_of(cluster_.record().events(), takes_a_copy);
     losses_.clear();
+    is_exposed_ = false;
     layouts_since_save_.erase(layouts_since_save_.begin(),
                               layouts_since_save_.lower_bound(layout_of_step_[step]));
     // A full disk delays the history, so one that is dead by now may still have held this save.
@@ -132,7 +133,9 @@ class SaveCheck : public Watcher {
   }
 
   /// A whole host counts as one loss, unless the job had no other to put the copies on.
+  /// An exposure, which the check of releases judges, has taken one copy already.
   bool one_loss_at_most() const {
+    if (is_exposed_) return losses_.empty() && damaged_.empty();
     if (losses_.size() + damaged_.size() <= 1) return true;
     const auto on_one_host = [&](std::uint64_t layout) { return on_one_host_.contains(layout); };
     return damaged_.empty() && std::ranges::none_of(layouts_since_save_, on_one_host) &&
@@ -150,7 +153,7 @@ class SaveCheck : public Watcher {
     const bool may_overflow =
         engine.live_bytes(0) * engine.tiling().tile_count() > scenario.memory_bytes;
     const bool is_that_save = event.source() == "memory" || overflowed_.contains(event.step()) ||
-                              (is_said_to_overflow_ && may_overflow);
+                              (is_said_to_overflow_ && may_overflow) || is_exposed_;
     is_said_to_overflow_ = false;
     if (saved_ && one_loss_at_most() && !(survived && is_that_save)) {
       cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
@@ -163,6 +166,7 @@ class SaveCheck : public Watcher {
   std::optional<Step> saved_;
   std::optional<Step> on_disk_;
   bool is_save_untouched_ = false;
+  bool is_exposed_ = false;  ///< Since that save was reported.
   Seconds copy_taken_at_ = 0;
   bool is_said_to_overflow_ = false;
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.
