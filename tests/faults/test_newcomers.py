@@ -14,11 +14,12 @@ def test_the_others_still_join(new_job, how):
 
     def slow_down(name):
         # Enough for heartbeats, but its tiles would take minutes.
-        heals.append(job.faults.crawl(name, 0.1))
+        if not heals:
+            heals.append(job.faults.crawl(name, 0.1))
 
+    # All their links are made before any starts, since that can outlast a resize on a busy machine.
     asked = time.time()
-    (bad,) = job.grant(1, prepare=slow_down if how == "crawls" else None)
-    good = job.grant(2)
+    bad, *good = job.grant(3, prepare=slow_down if how == "crawls" else None)
     job.client.wait("joined", node=bad)
     job.client.wait("resize_begin", asked)
     if how == "dies":
@@ -26,7 +27,9 @@ def test_the_others_still_join(new_job, how):
     elif how == "hangs":
         heals.append(job.faults.pause(bad))
     elif how == "is cut off":
+        wake = job.faults.pause(bad)  # So can making the cut.
         heals.append(job.faults.partition([bad]))
+        wake()
     assert bad not in job.layout()["owners"], "the fault came after the commit"
 
     job.client.wait_until(

@@ -1,5 +1,6 @@
 """Pauses, partitions and bad links, and slowness that must not be taken for them."""
 
+import threading
 import time
 
 import pytest
@@ -100,10 +101,15 @@ def test_a_full_link_is_no_death(new_job):
 def test_a_node_that_wakes_just_in_time_has_no_peer_evicted(new_job, longer_s):
     job = new_job(mbit=16, pace=1, failure_timeout=TIMEOUT_S).start(5)
     name = job.followers()[0]
-    heal = job.faults.pause(name)
-    paused = time.time()
-    job.grant(2)
-    time.sleep(paused + TIMEOUT_S + longer_s - time.time())
-    heal()
+    alarms = []
+
+    # On a busy machine, to make the newcomers' links and start them can outlast the pause.
+    def pause_once(_):
+        if not alarms:
+            alarms.append(threading.Timer(TIMEOUT_S + longer_s, job.faults.pause(name)))
+            alarms[0].start()
+
+    job.grant(2, prepare=pause_once)
+    alarms[0].join()
     job.settle()
     assert {event["node"] for event in job.client.events("lost")} <= {name}
