@@ -326,20 +326,20 @@ TEST_P(Dispute, AJudgeWhoseMountHangsDoesNotKeepTheJobFromFinishing) {
 }
 
 /// An earlier process has left a specimen on the one machine whose mount still works. The other
-/// node cannot be retired, since half have been, and nor can it be in a job that is ending.
+/// node cannot be retired, since half have been.
 TEST_P(Dispute, NorDoesTheOnlyOtherJudge) {
   make_kernels_long();
   begin_with(1, 4, 0, 2);
-  for (const int number : {2, 3}) {
-    run_until_event("saved");
-    node(number).ail(Ailment::kCrash);
-    run_until_event("sick");
-  }
   run_until_event("saved");
   node(0).crash();
   run_until_event("rollback");
   start(0);
   run_until([&] { return works(0); });
+  for (const int number : {2, 3}) {
+    run_until_event("saved");
+    node(number).ail(Ailment::kCrash);
+    run_until_event("sick");
+  }
   run_until_event("saved");
   run_to_the_last_boundary();
   machine(1).mount = {.kind = MountHealth::kHangs, .hangs_until_healed = true};
