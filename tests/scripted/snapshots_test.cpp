@@ -47,13 +47,13 @@ struct Snapshots : Script {
   }
 
   /// Returns so long after the job has first said so. It puts up with that for 120 s.
-  void refuse_parts_for(Seconds time) {
+  void refuse_parts_for(Seconds time, MountHealth::Kind how = MountHealth::kFailsWrites) {
     adjust_ = [](Scenario& scenario) {
       scenario.workload.snapshot_every(5);
       for (Seconds& each : scenario.kernel_s) each *= 4;
     };
     begin(3);
-    set_mounts({.kind = MountHealth::kFailsWrites, .paths = "snapshots"});
+    set_mounts({.kind = how, .paths = "snapshots"});
     run_until([&] {
       return std::ranges::any_of(warnings(), [](const std::string& why) {
         return why.starts_with("a snapshot cannot be written");
@@ -285,6 +285,15 @@ TEST_P(Snapshots, NorForAMishapOnceTheDiskHasTakenWhatItLongRefused) {
   run_for(15 + GetParam());
   set_mounts({});
   run_until_event("snapshot");
+  EXPECT_THAT(events("rollback"), ::testing::IsEmpty());
+}
+
+TEST_P(Snapshots, NorForOneSickMountOnceAFullDiskHasRoom) {
+  refuse_parts_for(117 + 0.4 * GetParam(), MountHealth::kFindsNoRoom);
+  set_mounts({.slowdown = 10});
+  machine(1 + GetParam() % 2).mount = {.kind = MountHealth::kFailsWrites};
+  run_until_event("snapshot");
+  set_mounts({});
   EXPECT_THAT(events("rollback"), ::testing::IsEmpty());
 }
 

@@ -43,6 +43,7 @@ class Parts {
   static void dismiss_deputies(wire::Writing& order) { order.clear_deputies(); }
 
   Headway review();
+  int count_unwritten() const { return static_cast<int>(unwritten_.size()); }
 
   /// Whether some part would be lost with that node.
   bool depend_on(NodeId node) const;

@@ -28,8 +28,8 @@ Headway SnapshotMaking::review() {
 }
 
 int SnapshotMaking::stage() const {
-  if (!order().has_manifest()) return parts_ ? 0 : 1;
-  return order().assembly().is_written() ? 3 : 2;
+  if (!order().has_manifest()) return parts_ ? -parts_->count_unwritten() : 0;
+  return order().assembly().is_written() ? 2 : 1;
 }
 
 void SnapshotMaking::lay_out() {

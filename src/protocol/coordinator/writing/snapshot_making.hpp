@@ -20,7 +20,7 @@ class SnapshotMaking {
   SnapshotMaking(Office& office, std::string name);
 
   Headway review();
-  /// How many of these are done: its parts, its manifest, and its file.
+  /// It rises with each part that is written, with the manifest, and with the file.
   int stage() const;
   /// Of this node's own tries at the disk.
   int failures() const { return task_.failures(); }

@@ -161,15 +161,19 @@ void Snapshotter::note_headway() {
   failing_since_ = kNever;
 }
 
-/// It rises when a try fails.
+/// It rises when a try fails. If some found no room, only that counts: one node's bad mount does
+/// not show that the disk is still full.
 int Snapshotter::count_failures() const {
+  int for_room = 0;
   int failures = task_->failures();
   for (const auto& making : makings_) failures += making.failures();
   for (const auto& member : office_.draft().members()) {
-    for (const auto& part : office_.report_of(member.info().id()).parts())
-      failures += static_cast<int>(part.failures());
+    for (const auto& part : office_.report_of(member.info().id()).parts()) {
+      const bool lacks_room = part.state() == wire::PartReport::FAILED && part.is_out_of_room();
+      (lacks_room ? for_room : failures) += static_cast<int>(part.failures());
+    }
   }
-  return failures;
+  return for_room > 0 ? for_room : failures;
 }
 
 std::string Snapshotter::judge_failure(const std::string& failure) {

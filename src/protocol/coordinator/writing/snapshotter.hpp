@@ -77,8 +77,9 @@ class Snapshotter {
   int clearing_up_ = 0;
   std::string trouble_;
   Seconds failing_since_ = kNever;
-  std::optional<int> failures_;    ///< At the last review, once patience has run out.
-  std::pair<Step, int> furthest_;  ///< The superstep and stage that the oldest has come to.
+  std::optional<int> failures_;  ///< At the last review, once patience has run out.
+  std::optional<std::pair<Step, int>>
+      furthest_;  ///< The superstep and stage that the oldest has come to.
 };
 
 }  // namespace bellows::protocol
