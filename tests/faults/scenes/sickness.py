@@ -1,5 +1,6 @@
 """Sicknesses that last or come together, and a store that fails everyone for a long time."""
 
+import contextlib
 import time
 
 from rig.programs import ENDLESS, Program, Reef
@@ -212,6 +213,7 @@ class Wrong(Scene):
         sickness = self._faults.sicken(name, "odd_kernels")
         self._comes_soon(sickness.has_landed)
         time.sleep(draw.choice([0, 0.2, 2]))
+        self._meanwhile(name)
         how = self.by_seed("suspend", "release", "short deadline", "all leave")
         if how == "suspend":
             client.command("suspend")
@@ -226,6 +228,28 @@ class Wrong(Scene):
         time.sleep(3)
         if not any("in doubt" in failed["why"] for failed in client.events("failed")):
             self.end()
+
+    def _meanwhile(self, name):
+        """Here nothing else happens."""
+
+
+class Wronger(Wrong):
+    """The same, while other nodes die or come, or the wrong one is paused or cut off."""
+
+    def _meanwhile(self, name):
+        others = [other for other in self._victims() if other != name]
+        tasks = [
+            lambda: self._kill(others),
+            lambda: self._pause(others),
+            lambda: self._job.grant(2),
+        ]
+        tasks += [lambda: self._pause([name]), lambda: self._partition([name])]
+        tasks += [lambda: self._upset_ledger(None), lambda: self._reclaim(others[:1], True)]
+        for task in self._draw.sample(tasks, 2):
+            # The job may have stopped in doubt, and taken its nodes and its ledger along.
+            with contextlib.suppress(IndexError, ProcessLookupError):
+                task()
+            time.sleep(self._draw.choice([0, 0.3, 5]))
 
 
 class Chatty(Scene):
@@ -248,4 +272,4 @@ class Chatty(Scene):
         self.end()
 
 
-SCENES = (TwoSick, SickJoin, Incurable, Store, FullDisk, Crashes, Scribe, Wrong, Chatty)
+SCENES = (TwoSick, SickJoin, Incurable, Store, FullDisk, Crashes, Scribe, Wrong, Wronger, Chatty)
