@@ -88,6 +88,7 @@ class Process {
 
   int run() {
     wait_for_first_ledger();
+    housekeeper_.look_after(shelf_);
     for (bool is_rejoining = false;; is_rejoining = true) {
       if (const std::optional<int> code = live_once(is_rejoining)) return *code;
     }
@@ -121,12 +122,9 @@ class Process {
     tcp.lanes = options_.lanes;
     catch_crashes(job_.way(), tcp.id);
     std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
-    const auto shelf = std::make_shared<store::Shelf>(
-        scratch_.disk(), tile_budget(options_.memory_bytes), scratch_.calls());
-    housekeeper_.look_after(shelf);
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
                                 engine_,   folder_.disk(),
-                                shelf,     transport->carrier()};
+                                shelf_,    transport->carrier()};
     config.snapshot_format = hdf5::lay_out;
     config.resumes_term = options_.resumes_term;
     config.is_rejoining = is_rejoining;
@@ -136,16 +134,17 @@ class Process {
         std::move(transport), std::make_unique<ledger::Etcd>(job_.way(), settings_, seal_));
     // For when it is fenced off. JOB is read for this, and may hang by then.
     ledger::Etcd etcd(job_.way(), settings_, seal_);
-    protocol::Node node(world, std::move(config));
+    protocol::Node node(world, std::move(config), std::exchange(copies_, {}));
 
     watchdog::may_be_needed();
-    Outcome outcome = drive(world, node, *shelf);
+    Outcome outcome = drive(world, node);
     watch_exit(outcome);
     world.shut_down();
     std::this_thread::sleep_for(std::chrono::duration<Seconds>(outcome.linger_s));
     if (outcome.kind == Outcome::Kind::kFenced) {
       log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
       const std::optional<std::string> obstacle = wait_to_rejoin(world, etcd, tcp.id);
+      copies_ = node.copies();
       if (!obstacle) return std::nullopt;
       outcome = {Outcome::Kind::kFailed, *obstacle};
       watch_exit(outcome);
@@ -183,7 +182,7 @@ class Process {
     return info;
   }
 
-  Outcome drive(ProcessWorld& world, protocol::Node& node, const store::Shelf& shelf) try {
+  Outcome drive(ProcessWorld& world, protocol::Node& node) try {
     Metrics* const metrics = housekeeper_.metrics();
     Seconds metrics_due = 0;
     bool demanded = false;
@@ -197,7 +196,7 @@ class Process {
       }
       const Seconds deadline = node.advance();
       if (metrics != nullptr && (world.now() >= metrics_due || world.outcome())) {
-        metrics->update(node.gauges(), shelf);
+        metrics->update(node.gauges(), *shelf_);
         metrics_due = world.now() + kMetricsEvery;
       }
       // The shared disk may be behind the same link as a move or a save, and those come first.
@@ -271,6 +270,9 @@ class Process {
   const std::shared_ptr<spdlog::logger> log_;
   const ScratchFolder scratch_;
   Housekeeper housekeeper_;
+  const std::shared_ptr<store::Shelf> shelf_ = std::make_shared<store::Shelf>(
+      scratch_.disk(), tile_budget(options_.memory_bytes), scratch_.calls());
+  protocol::Copies copies_;  ///< Between incarnations.
   ExportWriter exports_{folder_.disk(), doorbell_, *log_};
 };
 

@@ -16,14 +16,16 @@
 #include "protocol/member/relay.hpp"
 #include "protocol/member/speed_test.hpp"
 #include "protocol/member/watch.hpp"
-#include "protocol/work/save/copies.hpp"
 #include "protocol/work/work.hpp"
 
 namespace bellows::protocol {
 
 class Node::Parts {
  public:
-  Parts(World& world, NodeConfig config) : context_(world, std::move(config)) {}
+  Parts(World& world, NodeConfig config, Copies earlier)
+      : context_(world, std::move(config)), copies_(std::move(earlier)) {
+    copies_.hold_in_reserve();
+  }
 
   void receive(const wire::Peer& from, wire::Message message);
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
@@ -242,8 +244,8 @@ NodeGauges Node::Parts::gauges() {
   return gauges;
 }
 
-Node::Node(World& world, NodeConfig config)
-    : parts_(std::make_unique<Parts>(world, std::move(config))) {}
+Node::Node(World& world, NodeConfig config, Copies earlier)
+    : parts_(std::make_unique<Parts>(world, std::move(config), std::move(earlier))) {}
 
 Node::~Node() = default;
 

@@ -4,16 +4,16 @@
 
 #include "protocol/core/config.hpp"
 #include "protocol/core/gauges.hpp"
+#include "protocol/work/save/copies.hpp"
 #include "protocol/world.hpp"
 
 namespace bellows::protocol {
 
-class Copies;
-
 /// One incarnation of a node: the whole protocol, with no socket, clock, thread or disk of its own.
 class Node {
  public:
-  Node(World& world, NodeConfig config);
+  /// `earlier` are the copies() of an incarnation that was fenced off, and had the same shelf.
+  Node(World& world, NodeConfig config, Copies earlier = {});
   ~Node();
 
   void receive(const wire::Peer& from, wire::Message message);
@@ -31,7 +31,6 @@ class Node {
   Seconds advance();
 
   NodeGauges gauges() const;
-  /// For a simulator, which takes nobody's word for where a save is.
   const Copies& copies() const;
 
  private:

@@ -85,7 +85,7 @@ struct Outcome {
   enum class Kind : std::uint8_t {
     kDone,    ///< Released, or the job finished or was suspended: exit with zero.
     kFailed,  ///< Exit with an error.
-    kFenced,  ///< Counted as lost: drop everything, and join again under a new id.
+    kFenced,  ///< Counted as lost: drop all but the saved copies, and join under a new id.
   };
   Kind kind = Kind::kDone;
   std::string why;

@@ -121,6 +121,29 @@ TEST_P(LastCopy, ANodeThatIsCutOffWithTheLedgerWaitsForTheOthers) {
   expect_no_rollback_behind(saved);
 }
 
+// The last copy is judged as the decision is made, and the ledger takes that a moment later.
+TEST_P(LastCopy, ANodeThatIsPutOutJustAsItsPartnerDiesBringsTheSaveBack) {
+  begin(2);
+  run_for(3 + 0.13 * GetParam());
+  refuse(1, Ways::kInward, 1000);
+  const NodeId put_out = node(1).id();
+  run_until([&] { return cluster().member(put_out) == nullptr; });
+  const Step saved = saved_step();
+  node(0).cut_power();
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, SoDoesOneThatIsBackBeforeItsCopiesHaveBeenMadeAgain) {
+  begin_slowly(3, 0, 4);
+  cut({1}, {0, 2}, 2 * kTimeout);
+  run_until_event("rollback");
+  const Step saved = saved_step();
+  node(2).cut_power();
+  run_until([&] { return events("rollback").size() == 2; });
+  expect_no_rollback_behind(saved);
+}
+
 // The third node was on the new coordinator's side when the case began.
 TEST_P(LastCopy, ANodeThatIsCutOffIsWaitedForIfTheOtherHolderDiesMeanwhile) {
   begin(3);

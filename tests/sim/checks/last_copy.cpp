@@ -128,7 +128,8 @@ class LastCopyCheck : public Watcher {
 
   void on_exit(const Process& process, const protocol::Outcome& outcome) override {
     const auto why = protocol::why_departed(cluster_.record(), process.id());
-    if (why != wire::Departure::RELEASED) lost_.push_back({process.copies().inventory()});
+    if (why != wire::Departure::RELEASED)
+      lost_.push_back({.inventory = process.copies().inventory(), .shelf = &process.shelf()});
     if (cluster_.member(process.id()) == nullptr || protocol::has_ended(cluster_.record())) return;
     auto before = members();
     before.push_back(&process);
@@ -162,6 +163,7 @@ class LastCopyCheck : public Watcher {
   struct Lost {
     wire::Inventory inventory;
     Seconds killed_at = -kSameMoment;
+    const store::Shelf* shelf = nullptr;  ///< Of a node that may have joined again with it.
   };
 
   /// Nobody can tell a partition from a death, and the job must outlive both. So a node that is out
@@ -190,7 +192,7 @@ class LastCopyCheck : public Watcher {
 
   /// The copies that it spoilt are lost to a failure, whenever the node comes to find that out.
   void note_damage(const Process& process) {
-    damaged_.insert(&process);
+    damaged_.insert(&process.shelf());
     wire::Inventory spoilt = process.copies().inventory();
     keep_only(process.copies(), false, spoilt);
     lost_.push_back({spoilt});
@@ -210,7 +212,12 @@ class LastCopyCheck : public Watcher {
     if (step == 0 || step < saved_ || (saved_ == 0 && was_given_up_)) return;
     const auto alive = cluster_.alive();
     Stock stock = stock_of({alive.begin(), alive.end()});
-    for (const Lost& lost : lost_) stock.push_back(lost.inventory);
+    for (const Lost& lost : lost_) {
+      const auto still_has_it = [&](const Process* process) {
+        return &process->shelf() == lost.shelf && process->copies().find_from(step, 0) != nullptr;
+      };
+      if (std::ranges::none_of(alive, still_has_it)) stock.push_back(lost.inventory);
+    }
     if (reaches(stock, step, 2) || is_on_disk(step)) return;
     cluster_.fail("last copy: step {} was {} as saved, and one loss would take it", step, how);
   }
@@ -249,7 +256,7 @@ class LastCopyCheck : public Watcher {
     for (const Process* process : holders) {
       auto& inventory = stock.emplace_back(process->copies().inventory());
       wanted.insert(std::max(saved_, inventory.kept_step()));
-      if (damaged_.contains(process)) keep_only(process->copies(), true, inventory);
+      if (damaged_.contains(&process->shelf())) keep_only(process->copies(), true, inventory);
     }
     return std::ranges::any_of(steps_held(stock, tiles(), 1),
                                [&](Step step) { return wanted.contains(step); });
@@ -307,7 +314,7 @@ class LastCopyCheck : public Watcher {
   std::string blame_;  ///< The decision that left the members without it.
   std::pair<std::uint64_t, std::uint64_t> newest_order_;
   std::vector<Lost> lost_;  ///< What died with processes that were not released.
-  std::set<const Process*> damaged_;
+  std::set<const store::Shelf*> damaged_;
   Step damaged_on_disk_ = 0;
 };
 

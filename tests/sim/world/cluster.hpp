@@ -39,8 +39,8 @@ class Cluster {
   std::deque<Machine>& machines() { return machines_; }
 
   /// Starts a node, unless the machine has one.
-  /// With `earlier`, it is that process which joins again.
-  void start(Machine& machine, const Process* earlier = nullptr);
+  /// With `earlier`, it is that process which joins again, with its saved copies.
+  void start(Machine& machine, const Process* earlier = nullptr, protocol::Copies copies = {});
   std::vector<Process*> alive();
   Process& process(NodeId id) { return *processes_.at(id); }
 

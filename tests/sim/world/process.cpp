@@ -50,7 +50,8 @@ std::uint64_t term_of_last_stop(Cluster& cluster) try {
 
 }  // namespace
 
-Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier)
+Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier,
+                 protocol::Copies copies)
     : cluster_(cluster),
       machine_(machine),
       id_(id),
@@ -60,9 +61,12 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* e
       clock_rate_(cluster.random().uniform(0.9999, 1.0001)),
       due_(kNever),
       alarm_(kNever),
+      scratch_(earlier != nullptr ? earlier->scratch_ : std::make_shared<Volume>()),
       job_disk_(std::make_shared<Volume::Mount>(cluster.job_volume(), id, &machine.mount)),
-      shelf_(std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id),
-                                            cluster.scenario().shelf_bytes)) {
+      shelf_(earlier != nullptr
+                 ? earlier->shelf_
+                 : std::make_shared<store::Shelf>(std::make_shared<Volume::Mount>(scratch_, id),
+                                                  cluster.scenario().shelf_bytes)) {
   pools_[static_cast<int>(protocol::Pool::kCompute)].threads = machine.spec.threads;
   pools_[static_cast<int>(protocol::Pool::kCopy)].threads = 2;
   pools_[static_cast<int>(protocol::Pool::kPin)].threads = 2;
@@ -74,7 +78,8 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* e
         cluster_.tell(&Watcher::on_message, header);
         cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
       });
-  node_ = std::make_unique<protocol::Node>(*this, make_config(earlier != nullptr));
+  node_ =
+      std::make_unique<protocol::Node>(*this, make_config(earlier != nullptr), std::move(copies));
   enter([] {});
 }
 
@@ -195,10 +200,10 @@ void Process::stop(protocol::Outcome outcome) {
   cluster_.tell(&Watcher::on_exit, *this, outcome);
   // A real node waits for its kernels before it joins again.
   if (outcome.kind != protocol::Outcome::Kind::kFenced || stuck_ != nullptr) return;
-  cluster_.timeline().after(0.05, [this] { cluster_.start(machine_, this); });
+  cluster_.timeline().after(0.05,
+                            [this, kept = copies()] { cluster_.start(machine_, this, kept); });
 }
 
-/// Nothing that the node held outlives it, on its disk or in memory.
 void Process::end() {
   alive_ = false;
   machine_.process = nullptr;

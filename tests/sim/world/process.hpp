@@ -46,7 +46,8 @@ struct Machine {
 /// One incarnation of a node, and the world as it sees it.
 class Process : public protocol::World, public Endpoint {
  public:
-  Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier);
+  Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier,
+          protocol::Copies copies);
 
   NodeId id() const { return id_; }
   Machine& machine() const { return machine_; }
@@ -157,7 +158,7 @@ class Process : public protocol::World, public Endpoint {
   Seconds due_;
   Seconds alarm_;
   bool batching_ = false;
-  std::shared_ptr<Volume> scratch_ = std::make_shared<Volume>();
+  std::shared_ptr<Volume> scratch_;
   std::shared_ptr<Volume::Mount> job_disk_;
   std::shared_ptr<store::Shelf> shelf_;
   std::shared_ptr<protocol::KernelSource> source_;

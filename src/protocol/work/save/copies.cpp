@@ -75,6 +75,12 @@ void Copies::keep_only(std::optional<Step> kept, std::optional<Step> under_way) 
                 [&](const auto& entry) { return entry.first != kept && entry.first != under_way; });
 }
 
+void Copies::hold_in_reserve() {
+  kept_.reset();
+  under_way_.reset();
+  distrust();
+}
+
 wire::Inventory Copies::inventory() const {
   wire::Inventory inventory;
   if (kept_) inventory.set_kept_step(*kept_);

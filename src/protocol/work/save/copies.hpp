@@ -39,6 +39,10 @@ class Copies {
   /// Drops all but these two saves.
   void keep_only(std::optional<Step> kept, std::optional<Step> under_way);
 
+  /// For a node that joins again, since the other holders may have died just as it was put out.
+  /// It no longer knows which save is kept, and builds on none.
+  void hold_in_reserve();
+
   wire::Inventory inventory() const;
 
  private:
