@@ -53,6 +53,21 @@ class LastCopy : public Script {
     for (const int other : others) --machine(other).ledger_cuts;
   }
 
+  /// On the far side are the owner and the keeper of a tile, neither of which coordinates.
+  std::pair<std::vector<int>, std::vector<int>> sides_with_partners_apart() {
+    const auto& layout = cluster().record().layout();
+    TileId tile = 0;
+    const auto holds = [&](int number) {
+      return protocol::owner_of(layout, tile) == node(number).id() ||
+             protocol::keeper_of(layout, tile) == node(number).id();
+    };
+    while (holds(0)) ++tile;
+    std::pair<std::vector<int>, std::vector<int>> sides;
+    for (int number = 0; number < layout.nodes_size(); ++number)
+      (holds(number) ? sides.second : sides.first).push_back(number);
+    return sides;
+  }
+
   /// Returns once a drain's save has been reported, while leavers still stand in for its keepers.
   Step drain_until_saved(const std::vector<int>& leavers) {
     ask_for(leavers, 1000);
@@ -142,6 +157,70 @@ TEST_P(LastCopy, SoDoesOneThatIsBackBeforeItsCopiesHaveBeenMadeAgain) {
   node(2).cut_power();
   run_until([&] { return events("rollback").size() == 2; });
   expect_no_rollback_behind(saved);
+}
+
+// The first three are a majority, and the other two have both copies of some tiles.
+TEST_P(LastCopy, AMajorityWaitsForTheOnlyCopiesToComeBack) {
+  begin(5);
+  const auto [near, far] = sides_with_partners_apart();
+  const Step saved = saved_step();
+  cut(near, far, 20 + 25 * GetParam());
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("may have the only copies")));
+}
+
+TEST_P(LastCopy, SoDoesItsNextCoordinator) {
+  begin(7);
+  const auto [near, far] = sides_with_partners_apart();
+  const Step saved = saved_step();
+  cut(near, far, 60);
+  run_for(20);
+  node(0).crash();
+  run_until([&] { return !events("rollback").empty(); });
+  expect_no_rollback_behind(saved);
+}
+
+// A leaver that is put out does not come back.
+TEST_P(LastCopy, AMajorityDoesNotPutOutALeaverThatMayHaveThem) {
+  begin_slowly(5, 0, 2);
+  const auto [near, far] = sides_with_partners_apart();
+  ask_for(far, 120);
+  run_until_event("resize_begin");
+  const Step saved = saved_step();
+  cut(near, far, 40);
+  run_for(100);
+  expect_no_rollback_behind(saved);
+}
+
+TEST_P(LastCopy, NoMajorityWaitsForEver) {
+  begin(5);
+  const Seconds died_at = cluster().now();
+  for (const int number : sides_with_partners_apart().second) node(number).cut_power();
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - died_at, 120 + 3 * kTimeout);
+}
+
+// The history cannot be told that the job has gone back, so it ends with a save that is no more.
+TEST_P(LastCopy, AForgottenSaveDoesNotHideTheOneThatIsKept) {
+  begin(4);
+  run_for(40);
+  const Step forgotten = saved_step();
+  fill_disk(30);
+  for (int number = 0; number < 4; ++number) node(number).crash();
+  for (int number = 0; number < 4; ++number) machine(number).clock_skew -= 400;
+  for (int number = 0; number < 4; ++number) start(number);
+  const auto kept = [&] { return node(1).copies().inventory().kept_step(); };
+  run_until([&] { return kept() > 0; });
+  run_for(1 + 0.13 * GetParam());
+  const Step saved = kept();
+  require(saved < forgotten, "the job has come as far again");
+  const int coordinator =
+      cluster().process(cluster().record().coordinator()).machine().name[1] - '0';
+  node(coordinator).crash();
+  run_until([&] { return !cluster().record().has_restore(); });
+  run_until([&] { return cluster().record().has_restore(); });
+  EXPECT_GE(cluster().record().restore().cursor().step(), saved);
 }
 
 // The third node was on the new coordinator's side when the case began.

@@ -68,6 +68,7 @@ void Detector::hear_of_death(NodeId node) {
   if (find_member(office_.draft(), node) == nullptr || node == office_.context.self()) return;
   contacts_.found_gone(node);
   evict(node, "it has stopped", wire::Departure::LOST);
+  office_.changes.await(node, 0);
   office_.needs_review = true;
 }
 
@@ -130,7 +131,13 @@ bool Detector::review(NodeId node, Case& open_case) {
   if (!may_convict(node, open_case) || waits_for_the_save(*member, open_case)) return false;
   const auto neighbours = silent_neighbours_on_host(node, open_case.pressed_at);
   evict(node, sign_of_loss(node), wire::Departure::LOST);
-  for (const NodeId other : neighbours) evict(other, "its host is silent", wire::Departure::LOST);
+  for (const NodeId other : neighbours) {
+    if (would_take_the_save_along(*find_member(office_.draft(), other), open_case.pressed_at)) {
+      probe(other);
+    } else {
+      evict(other, "its host is silent", wire::Departure::LOST);
+    }
+  }
   return true;
 }
 
@@ -140,31 +147,38 @@ bool Detector::may_believe_refusal(const wire::Member& member, const Case& open_
   if (roll_call_.in_touch_for(open_case.pressed_at) < 0 ||
       !contacts_.has_refused_since(member.info().id(), roll_call_.last_asked_at()))
     return false;
-  return !member.working() || is_save_safe_with_those_heard(open_case.pressed_at);
+  return !member.working() || last_copy_.is_safe_with(those_heard(open_case.pressed_at));
 }
 
-bool Detector::is_save_safe_with_those_heard(Seconds since) const {
+LastCopy::Stays Detector::those_heard(Seconds since) const {
   // Where most of a sample answers, so would most of the rest.
-  const bool has_majority = roll_call_.has_majority(since);
-  return last_copy_.is_safe_with([&](NodeId node) {
+  return [this, since, has_majority = roll_call_.has_majority(since)](NodeId node) {
     // It may have answered, and fallen silent since.
     const auto own_case = cases_.find(node);
     if (own_case != cases_.end() && reached_at(node) <= own_case->second.opened_at) return false;
+    if (find_member(office_.draft(), node) == nullptr) return false;
     if (node == office_.context.self() || contacts_.has_answered(node, since)) return true;
     return has_majority && !roll_call_.has_asked(node) && !contacts_.is_gone(node);
-  });
+  };
+}
+
+/// Any other node can be put out first, since it comes back with its copies.
+bool Detector::would_take_the_save_along(const wire::Member& member, Seconds since) const {
+  return member.has_deadline() && !office_.is_a_leaver_due() &&
+         last_copy_.may_need(member.info().id(), those_heard(since));
 }
 
 /// Those who cannot be heard may be well, and only cut off or paused. Without a majority on its
 /// side, this node gives up their save only after a long wait, since that costs less than the work.
 bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_case) {
   const Seconds since = open_case.pressed_at;
-  if (!member.working() || contacts_.is_dead(member) || roll_call_.has_majority(since))
-    return false;
+  if (!member.working() || contacts_.is_dead(member)) return false;
   auto& context = office_.context;
   // When a link heals, nodes answer one by one, and the last of them is no more lost than the
   // first.
-  if (is_save_safe_with_those_heard(since))
+  const bool has_majority = roll_call_.has_majority(since);
+  if (last_copy_.is_safe_with(those_heard(since)) ||
+      (has_majority && !would_take_the_save_along(member, since)))
     return !context.due(last_waited_at_ + context.failure_timeout());
   last_copy_.ask_everyone(since);
   unheard_since_ = std::max(std::min(unheard_since_, context.now()), contacts_.running_since());
@@ -173,10 +187,13 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
     last_waited_at_ = context.now();
     office_.chronicle.remind(
         "most cannot be reached",
-        fmt::format("node {} reaches no more than half of the job's nodes, and the others may have "
+        fmt::format("node {} {}, and the others may have "
                     "the only copies of the last save. It waits {:.0f} s for them, and then goes "
                     "on from the last checkpoint",
-                    context.config().info.name(), tuning::kWaitForLastCopy));
+                    context.config().info.name(),
+                    has_majority ? "does not reach all of the job's nodes"
+                                 : "reaches no more than half of the job's nodes",
+                    tuning::kWaitForLastCopy));
   }
   return true;
 }
@@ -325,7 +342,12 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
   if (!contacts_.is_gone(node) && (!is_retired || is_needed))
     verdicts_.push_back({member, office_.context.now()});
+  const bool may_come_back =
+      is_needed && how == wire::Departure::LOST && !contacts_.is_dead(member);
   office_.changes.remove(node, how);
+  if (!may_come_back) return;
+  const Seconds waited = std::max(0.0, office_.context.now() - unheard_since_);
+  office_.changes.await(node, office_.context.job_time() + tuning::kWaitForLastCopy - waited);
 }
 
 /// If the ledger went away just as a verdict was given, it lapses, and the node is tried afresh.

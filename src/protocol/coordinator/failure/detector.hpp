@@ -60,7 +60,8 @@ class Detector {
   bool is_refused(NodeId node) const;
   const char* sign_of_loss(NodeId node) const;
   bool may_believe_refusal(const wire::Member& member, const Case& open_case) const;
-  bool is_save_safe_with_those_heard(Seconds since) const;
+  LastCopy::Stays those_heard(Seconds since) const;
+  bool would_take_the_save_along(const wire::Member& member, Seconds since) const;
   bool waits_for_the_save(const wire::Member& member, const Case& open_case);
   bool may_put_out(NodeId node);
   bool review_the_living(const wire::Member& member, const Case& open_case);

@@ -62,11 +62,26 @@ bool LastCopy::is_safe_with(const Stays& stays) const {
   }
   if (recovery_.is_save_listed_by(is_left)) return true;
   // Too many have died, and nothing is left to protect.
-  return recovery_.has_stock() && !recovery_.is_save_listed_by([](NodeId) { return true; });
+  return recovery_.has_stock() && !recovery_.is_save_listed_by([](NodeId) { return true; }) &&
+         recovery_.absentees().empty();
 }
 
 bool LastCopy::is_safe_without(NodeId node) const {
   return is_safe_with([node](NodeId other) { return other != node; });
+}
+
+bool LastCopy::may_need(NodeId node, const Stays& is_there) const {
+  const auto& record = office_.draft();
+  const auto needs_it = [&](const Holders& nodes) {
+    return nodes.contains(node) && std::ranges::none_of(nodes, is_there);
+  };
+  if (!is_at_stake()) return false;
+  if (record.has_restore() || !holders_.empty())
+    return std::ranges::any_of(record.has_restore() ? holders() : holders_, needs_it);
+  for (TileId tile = 0; tile < office_.context.tile_count() && record.has_layout(); ++tile) {
+    if (needs_it({owner_of(record.layout(), tile), keeper_of(record.layout(), tile)})) return true;
+  }
+  return false;
 }
 
 bool LastCopy::is_the_only_partner(NodeId node) const {

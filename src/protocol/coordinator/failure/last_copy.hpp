@@ -31,6 +31,8 @@ class LastCopy {
   /// Whether the last save would be no worse off if only these working members were left.
   bool is_safe_with(const Stays& stays) const;
   bool is_safe_without(NodeId node) const;
+  /// A guess, for when stock has yet to be taken: by the holders as they were last known.
+  bool may_need(NodeId node, const Stays& is_there) const;
   /// Whether the save would be left on one node, with no other for a repair to copy it to. That is
   /// only a risk, and so it counts for a limited time.
   bool is_the_only_partner(NodeId node) const;

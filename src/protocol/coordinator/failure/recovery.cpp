@@ -23,6 +23,12 @@ bool is_working(const wire::Member& member) {
   return member.working();
 }
 
+/// Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
+bool may_enlist(const wire::Record& record, const wire::Member& member) {
+  return !member.working() && !member.has_deadline() &&
+         retirement_of(record, member.info().id()) == nullptr && !is_distrusted(record, member);
+}
+
 struct Plan {
   std::optional<wire::Layout> layout;
   bool fits = true;
@@ -206,12 +212,48 @@ void Recovery::review() {
   office_.recovered_copies.clear();
   auto save = find_save(situation);
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
+  if (!save && waits_for_absentees()) return;
   if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
     restore_from_memory(std::move(situation), std::move(*save));
   } else if (!enlist_everyone()) {
     restore_from_disk(save ? save->cursor.step() : 0);
   }
+}
+
+/// Nodes that were put out may only be cut off or paused, and would come back with the copies that
+/// are missing. The wait costs less than the work. But leavers take their copies along, so it ends
+/// in time for them.
+std::vector<wire::Departure> Recovery::absentees() const {
+  const auto& record = office_.draft();
+  const Seconds now = office_.context.job_time();
+  if (office_.is_save_on_disk() || office_.is_a_leaver_due()) return {};
+  std::vector<wire::Departure> found;
+  for (const auto& departure : record.departures()) {
+    // Job time can jump when no coordinator has handed it on.
+    const Seconds left = departure.awaited_until() - now;
+    if (left <= 0 || left > 2 * tuning::kWaitForLastCopy) continue;
+    const auto* member = member_named(record, departure.name());
+    if (member == nullptr || may_enlist(record, *member)) found.push_back(departure);
+  }
+  return found;
+}
+
+bool Recovery::waits_for_absentees() {
+  const auto all = absentees();
+  for (const auto& absentee : all) {
+    if (const auto* member = member_named(office_.draft(), absentee.name())) {
+      office_.changes.set_working(member->info().id(), true);
+      continue;
+    }
+    office_.chronicle.remind(
+        "absentees",
+        fmt::format("nodes that were counted as lost, such as {}, may have the only copies of the "
+                    "last save. The job waits {:.0f} s for them, and then goes on from the last "
+                    "checkpoint",
+                    absentee.name(), absentee.awaited_until() - office_.context.job_time()));
+  }
+  return !all.empty();
 }
 
 /// What an earlier coordinator reported may have been found damaged since, or be gone.
@@ -276,12 +318,7 @@ void Recovery::say_that_it_waits(std::uint32_t nodes, bool has_run) {
 
 /// Returns whether there was anyone to enlist.
 bool Recovery::enlist_everyone() {
-  // Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
-  const auto is_wanted = [&](const wire::Member& member) {
-    return !member.working() && !member.has_deadline() &&
-           retirement_of(office_.draft(), member.info().id()) == nullptr &&
-           !is_distrusted(office_.draft(), member);
-  };
+  const auto is_wanted = [&](const auto& member) { return may_enlist(office_.draft(), member); };
   if (std::ranges::none_of(office_.draft().members(), is_wanted) ||
       enlisted_in_ == office_.draft().era()) {
     return false;
@@ -312,17 +349,21 @@ bool Recovery::knows_the_last_save() {
   return newest <= kept || office_.context.has_passed(began_at_ + tuning::kDiskPatience);
 }
 
-/// The last save, if every tile still has a copy of it. An older one that happens to be complete
-/// will not do: a checkpoint may be newer, and leavers are not held for its sake. A newer one
-/// will if leavers were freed for it, though the history could not be told that it was kept.
+/// The last save, if every tile still has a copy of it. A newer one will do if leavers were freed
+/// for it, though the history could not be told that it was kept. Failing those, any that a node
+/// keeps is better than an older checkpoint: a history that lacks a rollback names a save long
+/// gone.
 std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) const {
   std::map<Step, Save> saves;
   std::set<Step> has_cursor;
   std::vector<std::tuple<Step, TileId, plan::NodeIndex>> unreadable;
   Step last = office_.saved_step;
+  std::set<Step, std::greater<>> candidates;
   for (plan::NodeIndex node = 0; node < situation.ids.size(); ++node) {
     const auto& inventory = office_.report_of(situation.ids[node]).inventory();
     last = std::max(last, inventory.kept_step());
+    if (inventory.kept_step() > office_.order().checkpoint_step())
+      candidates.insert(inventory.kept_step());
     for (const auto& listed : inventory.saves()) {
       auto& save = saves[listed.step()];
       save.holders.resize(office_.context.tile_count());
@@ -337,7 +378,8 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
     if (auto& holders = saves[step].holders.at(tile); holders.size() > 1) std::erase(holders, node);
   }
   const auto is_lost = [](const auto& holders) { return holders.empty(); };
-  for (const Step step : {std::max(last, Step{office_.draft().freed_by_save()}), last}) {
+  candidates.insert({std::max(last, Step{office_.draft().freed_by_save()}), last});
+  for (const Step step : candidates) {
     if (has_cursor.contains(step) && std::ranges::none_of(saves[step].holders, is_lost))
       return saves[step];
   }

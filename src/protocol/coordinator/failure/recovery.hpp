@@ -49,6 +49,8 @@ class Recovery {
   bool has_stock() const;
   /// Whether these have between them listed every tile of the last save.
   bool is_save_listed_by(const std::function<bool(NodeId)>& counts) const;
+  /// Those who were put out, and may yet bring copies of it back.
+  std::vector<wire::Departure> absentees() const;
   bool has_read_failed() const { return has_read_failed_; }
 
   /// The job cannot go on with a node that has the last copy of a saved tile. So the save goes to
@@ -78,6 +80,7 @@ class Recovery {
   bool enlist_everyone();
   void check_restore();
   bool knows_the_last_save();
+  bool waits_for_absentees();
   std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();
   void restore_from_memory(Situation situation, Save save);

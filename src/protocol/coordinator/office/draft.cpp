@@ -169,6 +169,12 @@ void Draft::reinstate(const wire::Member& member) {
   *record_.add_members() = member;
 }
 
+void Draft::await(NodeId departed, Seconds until) {
+  for (auto& departure : *edit().mutable_departures()) {
+    if (departure.id() == departed) departure.set_awaited_until(until);
+  }
+}
+
 void Draft::refuse(NodeId departed) {
   for (auto& departure : *edit().mutable_departures()) {
     if (departure.id() == departed) departure.set_why(wire::Departure::REFUSED);

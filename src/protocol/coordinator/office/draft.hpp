@@ -41,6 +41,8 @@ class Draft {
   void remove(NodeId node, wire::Departure::Why why);
   /// Undoes remove().
   void reinstate(const wire::Member& member);
+  /// One that has gone may come back with its saved copies, until that job time.
+  void await(NodeId departed, Seconds until);
   /// One that has gone turns out to have been sick.
   void refuse(NodeId departed);
   void keep(wire::Receipt receipt);

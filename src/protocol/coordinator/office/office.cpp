@@ -131,6 +131,13 @@ Seconds Office::last_moments() const {
   return tuning::kTimeToTell * release_within(context.settings());
 }
 
+bool Office::is_a_leaver_due() const {
+  return std::ranges::any_of(draft().members(), [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() &&
+           member.last_deadline() < context.job_time() + last_moments();
+  });
+}
+
 const std::string& Office::name_of(NodeId member) const {
   const auto* found = find_member(draft(), member);
   BELLOWS_CHECK(found != nullptr);

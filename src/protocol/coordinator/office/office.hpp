@@ -108,6 +108,8 @@ class Office {
   bool is_save_on_disk() const { return order_.checkpoint_step() >= saved_step; }
   /// With less than this left, a deadline comes before all else.
   Seconds last_moments() const;
+  /// Some working member is that near to its last deadline.
+  bool is_a_leaver_due() const;
   /// No leaver's deadline is so near that waiting for an audit could make it late.
   bool has_time_for_audits() const;
 
