@@ -342,12 +342,17 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
   if (!contacts_.is_gone(node) && (!is_retired || is_needed))
     verdicts_.push_back({member, office_.context.now()});
-  const bool may_come_back =
-      is_needed && how == wire::Departure::LOST && !contacts_.is_dead(member);
+  const Seconds patience = is_needed && how == wire::Departure::LOST ? patience_for(member) : 0;
   office_.changes.remove(node, how);
-  if (!may_come_back) return;
-  const Seconds waited = std::max(0.0, office_.context.now() - unheard_since_);
-  office_.changes.await(node, office_.context.job_time() + tuning::kWaitForLastCopy - waited);
+  if (patience > 0) office_.changes.await(node, office_.context.job_time() + patience);
+}
+
+/// How much longer a recovery should wait for its copies. A refusal nearly always means a death.
+Seconds Detector::patience_for(const wire::Member& lost) const {
+  if (contacts_.is_dead(lost)) return 0;
+  const Seconds in_all = contacts_.is_gone(lost.info().id()) ? 2 * office_.context.failure_timeout()
+                                                             : tuning::kWaitForLastCopy;
+  return in_all - std::max(0.0, office_.context.now() - unheard_since_);
 }
 
 /// If the ledger went away just as a verdict was given, it lapses, and the node is tried afresh.
