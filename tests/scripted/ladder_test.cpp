@@ -230,6 +230,17 @@ TEST_P(Ladder, LeaversThatShareASaveGoOnTimeWithoutALedger) {
   EXPECT_LT(time_until_gone(first, first + 3), 120);
 }
 
+// No recovery can begin, and no superstep can end.
+TEST_P(Ladder, SoDoTheyIfAnotherNodeHasDied) {
+  begin(6);
+  run_for(0.3 * GetParam());
+  take_ledger_away(300);
+  GetParam() % 2 == 0 ? node(5).crash() : node(5).cut_power();
+  run_for(GetParam() < 3 ? 0.1 : 20);
+  reclaim(1, 5);
+  EXPECT_LT(time_until_gone(1, 5), 120);
+}
+
 // By the deadline the next save is overdue, and some of its tiles would have reached it.
 TEST_P(Ladder, SoDoTheyIfSuperstepsAreLong) {
   begin_with_supersteps(25, 10);

@@ -286,6 +286,7 @@ void Coordinator::review() {
   recovery_.review();
   if (may_change_record()) triage_.review();
   if (may_change_record() && office_.is_running()) review_disk_work();
+  if (may_change_record() && office_.is_stranded()) write_save_while_stranded();
   if (may_change_record()) {
     demands_.review();
     releaser_.review();
@@ -323,6 +324,17 @@ void Coordinator::review_disk_work() {
   if (replay.empty()) return;
   office_.chronicle.warn(replay);
   recovery_.begin(replay);
+}
+
+/// The wait may be long, with one copy of some tiles. And leavers go by their own clocks meanwhile,
+/// which they can do only if the disk has every save that they hold.
+void Coordinator::write_save_while_stranded() {
+  const auto& order = office_.order();
+  if (!office_.is_running()) {
+    saver_.drop_unless_kept();
+    checkpointer_.review();
+  }
+  if (order.kept().step() > order.checkpoint_step()) checkpointer_.write_kept(tuning::kExitMargin);
 }
 
 bool Coordinator::has_business() const {

@@ -66,6 +66,7 @@ class Coordinator {
   void review();
   void review_while_handing_over();
   void review_disk_work();
+  void write_save_while_stranded();
   bool has_business() const;
   bool is_time_to_hand_over() const;
   void hand_over_if_due();

@@ -92,6 +92,7 @@ void Detector::review() {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
   if (cases_.empty()) unheard_since_ = kNever;
+  note_the_silent();
   if (!std::exchange(is_anyone_kept_, false) || office_.is_running()) stuck_since_ = kNever;
   if (const auto sentence = links_.review(); sentence && may_put_out(sentence->node)) {
     links_.carried_out(*sentence);
@@ -99,6 +100,14 @@ void Detector::review() {
   }
   evict_the_sick();
   std::erase_if(verdicts_, [&](const Verdict& verdict) { return review(verdict); });
+}
+
+void Detector::note_the_silent() {
+  office_.silent.clear();
+  for (const auto& [node, open_case] : cases_) {
+    if (reached_at(node) <= open_case.opened_at && office_.context.has_passed(open_case.verdict_at))
+      office_.silent.insert(node);
+  }
 }
 
 /// Its connections are refused, and this node cannot tell for itself whether it is dead.

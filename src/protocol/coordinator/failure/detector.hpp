@@ -57,6 +57,7 @@ class Detector {
   void open(NodeId node, Seconds patience);
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
+  void note_the_silent();
   bool is_refused(NodeId node) const;
   const char* sign_of_loss(NodeId node) const;
   bool may_believe_refusal(const wire::Member& member, const Case& open_case) const;

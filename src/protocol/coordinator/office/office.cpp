@@ -60,8 +60,16 @@ std::uint64_t Office::next_id() {
 }
 
 const wire::Report& Office::report_of(NodeId node) const {
+  return report_in(draft().era(), node);
+}
+
+const wire::Report& Office::report_under_order(NodeId node) const {
+  return report_in(order_.era(), node);
+}
+
+const wire::Report& Office::report_in(std::uint64_t era, NodeId node) const {
   const auto found = reports_.find(node);
-  const bool is_current = found != reports_.end() && found->second.report.era() == draft().era();
+  const bool is_current = found != reports_.end() && found->second.report.era() == era;
   return is_current ? found->second.report : wire::Report::default_instance();
 }
 
@@ -105,6 +113,12 @@ void Office::forget_old_reports() {
 
 bool Office::is_running() const {
   return order_.has_cursor() && order_.era() == draft().era() && !has_ended(draft());
+}
+
+bool Office::is_stranded() const {
+  const auto is_needed = [&](NodeId node) { return context.view().is_working(node); };
+  return scribe.is_ledger_away() && order_.has_kept() && order_.era() == context.record().era() &&
+         (order_.era() != draft().era() || std::ranges::any_of(silent, is_needed));
 }
 
 bool Office::has_tree_formed() const {

@@ -44,6 +44,8 @@ class Office {
 
   /// A member's latest report of this era; an empty one if there is none.
   const wire::Report& report_of(NodeId node) const;
+  /// The same for the era of the order, which is behind that of the draft as a recovery begins.
+  const wire::Report& report_under_order(NodeId node) const;
   /// How a future owner is getting on with that resize; empty until it has said.
   const wire::Seeding& seeding_of(const wire::Resize& resize, NodeId node) const;
   /// Of its seeds, as far as they have been reported.
@@ -72,6 +74,8 @@ class Office {
   std::vector<std::vector<NodeId>> recovered_copies;
   /// Newcomers with a link that fails. They stay, but are given no tiles until it works.
   std::set<NodeId> cut_off;
+  /// Members that have not answered for a failure timeout, and on which there is no verdict yet.
+  std::set<NodeId> silent;
   /// The nodes that have said that they would compute something else, by name.
   std::set<std::string> unfit;
   /// No later step may become the one to go back to, or that snapshot could never be made again.
@@ -87,6 +91,8 @@ class Office {
 
   /// Tiles are live, and no recovery or end is on its way through the ledger.
   bool is_running() const;
+  /// It needs a recovery, or may, and the ledger is away. The nodes still follow the last order.
+  bool is_stranded() const;
   /// It has finished or is being suspended, and lacks only its last checkpoint.
   bool is_ending() const { return order_.cursor().finished() || draft().suspending(); }
   const std::string& name_of(NodeId member) const;
@@ -130,6 +136,8 @@ class Office {
   void end_job(wire::JobState state, const std::string& outcome, bool needs_mending = false);
 
  private:
+  const wire::Report& report_in(std::uint64_t era, NodeId node) const;
+
   wire::Order order_;
   bool order_edited_ = true;
   struct Filed {

@@ -251,6 +251,10 @@ void Saver::drop() {
   office_.context.again();
 }
 
+void Saver::drop_unless_kept() {
+  if (office_.order().has_save() && !is_kept(office_.order().save()) && !keeping_) drop();
+}
+
 // ---- The next save.
 
 bool Saver::has_leavers(std::uint64_t number) const {
@@ -409,8 +413,7 @@ void Saver::order_if_called_for(bool may_wait) {
   }
   if (held_back_until_ &&
       (office_.context.job_time() < *held_back_until_ || !budget_.is_overdue())) {
-    if (current.has_save() && !is_kept(save)) drop();
-    return;
+    return drop_unless_kept();
   }
   if (office_.are_saves_on() && has_leavers(in_force)) return review_in_drain();
   const bool holds_up_leavers =

@@ -28,6 +28,9 @@ class Saver {
   /// For a checkpoint that must be of the boundary where the job now stands.
   void review_at_boundary();
 
+  /// Gives up the save under way, unless it has been reported.
+  void drop_unless_kept();
+
   /// No save replaces the kept one before that job time, nor later unless it is overdue.
   void hold_back(std::optional<Seconds> until) { held_back_until_ = until; }
 

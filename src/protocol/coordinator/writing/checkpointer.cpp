@@ -21,7 +21,7 @@ void enclose_layout(const Context& context, wire::Writing& order) {
 
 bool works(const Office& office, NodeId node) {
   const auto* member = find_member(office.draft(), node);
-  return member != nullptr && member->working();
+  return member != nullptr && member->working() && !office.silent.contains(node);
 }
 
 /// Who is to write each tile of the kept save: its owner, or another holder if that has gone.
@@ -130,7 +130,9 @@ wire::Writing Checkpointer::writing_of(const wire::SaveOrder& save, Seconds with
 
 void Checkpointer::write_kept(Seconds within) {
   const auto& [kept, under_way] = std::tie(office_.order().kept(), office_.order().checkpoint());
-  if (under_way.is_of_kept_save() && under_way.step() < office_.saved_step) abandon();
+  const bool is_outdated = under_way.is_of_kept_save() && under_way.step() < office_.saved_step;
+  const auto is_writer = [&](NodeId node) { return is_written_by(node); };
+  if (is_outdated || std::ranges::any_of(office_.silent, is_writer)) abandon();
   const auto layout = office_.context.layout(kept.layout());
   if (attempt_ || room_ == Room::kBeingMade || kept.step() < office_.saved_step || !layout ||
       !office_.context.every(tuning::kProbeInterval, next_kept_at_))

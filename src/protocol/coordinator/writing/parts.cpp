@@ -32,7 +32,7 @@ Parts::Parts(Office& office, std::string name) : office_(office), name_(std::mov
 }
 
 const Report& Parts::report_of(NodeId node, NodeId part) const {
-  for (const auto& report : office_.report_of(node).parts()) {
+  for (const auto& report : office_.report_under_order(node).parts()) {
     if (report.part() == part && report.checkpoint() == name_ &&
         report.rewrites() == order().rewrites())
       return report;
@@ -62,7 +62,7 @@ int Parts::fetching(NodeId part) const {
 /// coordinator that died then. Those who keep it say so as an era begins.
 bool Parts::holds(NodeId node, NodeId part) const {
   const bool has_forgotten = order().is_carried_over() && !report_of(node, part).holds() &&
-                             office_.report_of(node).node() == node;
+                             office_.report_under_order(node).node() == node;
   return find_member(office_.draft(), node) != nullptr && !has_forgotten;
 }
 
@@ -103,7 +103,7 @@ void Parts::follow_fetch(NodeId part) {
   if (report.holds()) {
     edit_order().mutable_deputies(index)->set_stage(Deputy::HOLDS);
   } else if (report.state() != Report::BUSY || find_member(office_.draft(), node) == nullptr ||
-             office_.report_of(node).cannot_be_drained()) {
+             office_.report_under_order(node).cannot_be_drained()) {
     unfit_.insert(node);
     edit_order().mutable_deputies()->DeleteSubrange(index, 1);
   }
@@ -205,7 +205,8 @@ bool Parts::appoint_deputy(NodeId part, NodeId from) {
   // One that has written its own part has shown that it can. But a leaver cannot wait for that.
   const bool is_leaving = find_member(office_.draft(), from)->has_deadline();
   const auto rank = [&](NodeId node) {
-    return std::tuple(unwritten_.contains(node), !office_.report_of(node).disk_trouble().empty(),
+    return std::tuple(unwritten_.contains(node),
+                      !office_.report_under_order(node).disk_trouble().empty(),
                       report_of(node, node).state() == Report::SLOW);
   };
   bool may_come = false;
@@ -244,9 +245,10 @@ bool Parts::is_fit(const wire::Member& member) const {
   const bool stays = office_.is_ending() || office_.draft().restore().packed()
                          ? member.working() || !member.has_deadline()
                          : member.working() && !is_draining(member);
-  const bool is_sick = member.cannot_write() || office_.report_of(node).cannot_be_drained();
+  const bool is_sick =
+      member.cannot_write() || office_.report_under_order(node).cannot_be_drained();
   return stays && !is_sick && !unfit_.contains(node) &&
-         std::ranges::none_of(office_.report_of(node).parts(), has_failed);
+         std::ranges::none_of(office_.report_under_order(node).parts(), has_failed);
 }
 
 // ---- Standbys.
