@@ -5,6 +5,7 @@ import time
 
 import pytest
 from checker.answers import LONG_OUTAGE_S
+from rig.job import Job
 
 
 def data_of(job, member="first"):
@@ -50,6 +51,33 @@ def test_a_loss_while_it_is_away(new_job, victim):
     heal()
     assert job.client.wait("rollback")["source"] == "memory"
     job.settle()
+
+
+@pytest.fixture
+def unjudged_job(tmp_path):
+    """For leavers that go unreleased, with the exit code of exit-codes-where-promises-collide.md."""
+    job = Job(tmp_path, "reef", pace=0.05, failure_timeout=4)
+    job.wipes_released = False
+    yield job
+    job.close()
+
+
+def test_leavers_go_though_a_recovery_waits_for_it(unjudged_job):
+    job = unjudged_job
+    job.start(6, "--save-every", 2, "--checkpoint-every", 0, "--release-within", 30)
+    job.steps(20)
+    followers = job.followers()
+    leavers = next(pair for pair in job.layout()["holders"] if {*pair} <= {*followers})
+    heal = job.faults.kill_ledger()
+    job.faults.kill(next(name for name in followers if name not in leavers))
+    time.sleep(6)
+    saved, asked_at = job.client.events("saved")[-1]["step"], time.monotonic()
+    for name in leavers:
+        job.sigterm(name)
+    job.client.wait_until(lambda: not {*leavers} & {*job.alive()}, "the leavers to exit")
+    assert time.monotonic() - asked_at < 35
+    heal()
+    assert job.client.wait("rollback")["step"] >= saved
 
 
 @pytest.mark.parametrize("also", ["nothing", "coordinator", "everyone"])

@@ -67,6 +67,20 @@ def test_the_larger_side_of_a_partition_wins(new_job, victim):
     assert_goes_on_without(job, side, job.faults.partition(side))
 
 
+def test_the_larger_side_waits_for_the_only_copies_of_the_save(new_job):
+    job = new_job(pace=0.2, failure_timeout=TIMEOUT_S).start(5, "--checkpoint-every", 0)
+    job.client.wait("saved")
+    followers = job.followers()
+    pair = next(names for names in job.layout()["holders"] if {*names} <= {*followers})
+    heals = [job.faults.pause(name) for name in pair]
+    for name in pair:
+        job.client.wait("lost", node=name)
+    for heal in heals:
+        heal()
+    assert job.client.wait("rollback")["source"] == "memory"
+    job.settle()
+
+
 @pytest.mark.parametrize("victim", VICTIMS)
 @pytest.mark.parametrize("both_ways", [True, False], ids=["both-ways", "one-way"])
 def test_one_bad_link_starts_no_chain_of_evictions(new_job, victim, both_ways):

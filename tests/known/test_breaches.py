@@ -53,20 +53,6 @@ def test_a_node_that_is_lost_while_its_kernel_hangs_exits(job):
 
 
 @still_open("leavers-stay-if-the-save-cannot-be-written.md")
-def test_leavers_go_though_a_recovery_waits_for_the_ledger(job):
-    job.start(6, "--save-every", 2, "--checkpoint-every", 0, "--release-within", 30)
-    job.steps(20)
-    followers = job.followers()
-    leavers = next(pair for pair in job.layout()["holders"] if {*pair} <= {*followers})
-    job.faults.kill_ledger()
-    job.faults.kill(next(name for name in followers if name not in leavers))
-    time.sleep(6)
-    for name in leavers:
-        job.sigterm(name)
-    expect_exits(job, leavers, 35)
-
-
-@still_open("leavers-stay-if-the-save-cannot-be-written.md")
 def test_all_nodes_go_though_the_store_crawls(job):
     job.start(3, "--save-every", 2, "--checkpoint-every", 0, "--release-within", 20)
     job.faults.trouble("slow_store", 3e3)

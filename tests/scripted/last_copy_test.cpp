@@ -162,6 +162,7 @@ TEST_P(LastCopy, SoDoesOneThatIsBackBeforeItsCopiesHaveBeenMadeAgain) {
 // The first three are a majority, and the other two have both copies of some tiles.
 TEST_P(LastCopy, AMajorityWaitsForTheOnlyCopiesToComeBack) {
   begin(5);
+  run_for(120);
   const auto [near, far] = sides_with_partners_apart();
   const Step saved = saved_step();
   cut(near, far, 20 + 25 * GetParam());
@@ -172,6 +173,7 @@ TEST_P(LastCopy, AMajorityWaitsForTheOnlyCopiesToComeBack) {
 
 TEST_P(LastCopy, SoDoesItsNextCoordinator) {
   begin(7);
+  run_for(120);
   const auto [near, far] = sides_with_partners_apart();
   const Step saved = saved_step();
   cut(near, far, 60);
@@ -184,6 +186,7 @@ TEST_P(LastCopy, SoDoesItsNextCoordinator) {
 // A leaver that is put out does not come back.
 TEST_P(LastCopy, AMajorityDoesNotPutOutALeaverThatMayHaveThem) {
   begin_slowly(5, 0, 2);
+  run_for(120);
   const auto [near, far] = sides_with_partners_apart();
   ask_for(far, 120);
   run_until_event("resize_begin");
@@ -193,12 +196,14 @@ TEST_P(LastCopy, AMajorityDoesNotPutOutALeaverThatMayHaveThem) {
   expect_no_rollback_behind(saved);
 }
 
-TEST_P(LastCopy, NoMajorityWaitsForEver) {
+TEST_P(LastCopy, AMajorityWaitsNoLongerThanTheWorkIsWorth) {
   begin(5);
+  const Seconds work = 10 + 60 * GetParam();
+  run_for(work);
   const Seconds died_at = cluster().now();
   for (const int number : sides_with_partners_apart().second) node(number).cut_power();
   run_until_event("rollback");
-  EXPECT_LT(cluster().now() - died_at, 120 + 3 * kTimeout);
+  EXPECT_LT(cluster().now() - died_at, std::min(work, 120.0) + 4 * kTimeout);
 }
 
 // The history cannot be told that the job has gone back, so it ends with a save that is no more.

@@ -330,10 +330,8 @@ void Coordinator::review_disk_work() {
 /// which they can do only if the disk has every save that they hold.
 void Coordinator::write_save_while_stranded() {
   const auto& order = office_.order();
-  if (!office_.is_running()) {
-    saver_.drop_unless_kept();
-    checkpointer_.review();
-  }
+  saver_.drop_unless_kept();
+  checkpointer_.review();
   if (order.kept().step() > order.checkpoint_step()) checkpointer_.write_kept(tuning::kExitMargin);
 }
 

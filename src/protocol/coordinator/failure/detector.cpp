@@ -191,7 +191,8 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
     return !context.due(last_waited_at_ + context.failure_timeout());
   last_copy_.ask_everyone(since);
   unheard_since_ = std::max(std::min(unheard_since_, context.now()), contacts_.running_since());
-  if (context.due(unheard_since_ + tuning::kWaitForLastCopy)) return false;
+  const Seconds patience = has_majority ? worth_of_save() : tuning::kWaitForLastCopy;
+  if (context.due(unheard_since_ + patience)) return false;
   if (context.has_passed(unheard_since_ + tuning::kProbePatience)) {
     last_waited_at_ = context.now();
     office_.chronicle.remind(
@@ -202,7 +203,7 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
                     context.config().info.name(),
                     has_majority ? "does not reach all of the job's nodes"
                                  : "reaches no more than half of the job's nodes",
-                    tuning::kWaitForLastCopy));
+                    patience));
   }
   return true;
 }
@@ -356,12 +357,23 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   if (patience > 0) office_.changes.await(node, office_.context.job_time() + patience);
 }
 
+Seconds Detector::time_waited() const {
+  return std::max(0.0, office_.context.now() - unheard_since_);
+}
+
+/// A majority waits no longer for the save than it would take to do that work again.
+Seconds Detector::worth_of_save() const {
+  const Seconds work =
+      office_.context.job_time() - time_waited() - office_.order().checkpointed_at();
+  return std::min(tuning::kWaitForLastCopy, std::max(work, 2 * office_.context.failure_timeout()));
+}
+
 /// How much longer a recovery should wait for its copies. A refusal nearly always means a death.
 Seconds Detector::patience_for(const wire::Member& lost) const {
   if (contacts_.is_dead(lost)) return 0;
-  const Seconds in_all = contacts_.is_gone(lost.info().id()) ? 2 * office_.context.failure_timeout()
-                                                             : tuning::kWaitForLastCopy;
-  return in_all - std::max(0.0, office_.context.now() - unheard_since_);
+  const Seconds in_all =
+      contacts_.is_gone(lost.info().id()) ? 2 * office_.context.failure_timeout() : worth_of_save();
+  return in_all - time_waited();
 }
 
 /// If the ledger went away just as a verdict was given, it lapses, and the node is tried afresh.

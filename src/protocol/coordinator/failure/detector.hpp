@@ -61,6 +61,8 @@ class Detector {
   bool is_refused(NodeId node) const;
   const char* sign_of_loss(NodeId node) const;
   bool may_believe_refusal(const wire::Member& member, const Case& open_case) const;
+  Seconds time_waited() const;
+  Seconds worth_of_save() const;
   Seconds patience_for(const wire::Member& lost) const;
   LastCopy::Stays those_heard(Seconds since) const;
   bool would_take_the_save_along(const wire::Member& member, Seconds since) const;

@@ -116,9 +116,8 @@ bool Office::is_running() const {
 }
 
 bool Office::is_stranded() const {
-  const auto is_needed = [&](NodeId node) { return context.view().is_working(node); };
   return scribe.is_ledger_away() && order_.has_kept() && order_.era() == context.record().era() &&
-         (order_.era() != draft().era() || std::ranges::any_of(silent, is_needed));
+         order_.era() != draft().era();
 }
 
 bool Office::has_tree_formed() const {

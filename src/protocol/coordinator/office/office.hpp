@@ -91,7 +91,7 @@ class Office {
 
   /// Tiles are live, and no recovery or end is on its way through the ledger.
   bool is_running() const;
-  /// It needs a recovery, or may, and the ledger is away. The nodes still follow the last order.
+  /// A recovery waits for the ledger, and the nodes still follow the last order.
   bool is_stranded() const;
   /// It has finished or is being suspended, and lacks only its last checkpoint.
   bool is_ending() const { return order_.cursor().finished() || draft().suspending(); }
