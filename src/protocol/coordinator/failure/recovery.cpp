@@ -174,7 +174,11 @@ bool Recovery::is_save_listed_by(const std::function<bool(NodeId)>& counts) cons
   const auto is_counted = [&](const wire::Member& member) {
     return member.working() && counts(member.info().id());
   };
-  return find_save(survey_.situation(is_counted)).has_value();
+  const auto save = find_save(survey_.situation(is_counted));
+  if (!save || save->cursor.step() >= office_.saved_step) return save.has_value();
+  // An older one counts only once it is known that there is no better.
+  return has_stock() && find_save(survey_.situation(is_working)).value_or(*save).cursor.step() ==
+                            save->cursor.step();
 }
 
 /// A repair needs no superstep either, and does without the disk, if the node can still copy. But
@@ -212,7 +216,7 @@ void Recovery::review() {
   office_.recovered_copies.clear();
   auto save = find_save(situation);
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
-  if (!save && waits_for_absentees()) return;
+  if ((!save || save->cursor.step() < office_.saved_step) && waits_for_absentees()) return;
   if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
     restore_from_memory(std::move(situation), std::move(*save));

@@ -130,12 +130,12 @@ wire::Writing Checkpointer::writing_of(const wire::SaveOrder& save, Seconds with
 
 void Checkpointer::write_kept(Seconds within) {
   const auto& [kept, under_way] = std::tie(office_.order().kept(), office_.order().checkpoint());
-  const bool is_outdated = under_way.is_of_kept_save() && under_way.step() < office_.saved_step;
+  if (under_way.is_of_kept_save() && under_way.step() < office_.saved_step) abandon();
   const auto is_writer = [&](NodeId node) { return is_written_by(node); };
-  if (is_outdated || std::ranges::any_of(office_.silent, is_writer)) abandon();
+  const bool is_stuck = std::ranges::any_of(office_.silent, is_writer);
   const auto layout = office_.context.layout(kept.layout());
-  if (attempt_ || room_ == Room::kBeingMade || kept.step() < office_.saved_step || !layout ||
-      !office_.context.every(tuning::kProbeInterval, next_kept_at_))
+  if ((attempt_ && !is_stuck) || room_ == Room::kBeingMade || kept.step() < office_.saved_step ||
+      !layout || !office_.context.every(tuning::kProbeInterval, next_kept_at_))
     return;
   auto order = writing_of(kept, within);
   if (!std::ranges::all_of(layout->nodes(), [&](NodeId node) { return works(office_, node); })) {
@@ -143,6 +143,7 @@ void Checkpointer::write_kept(Seconds within) {
     if (!writers) return;
     *order.mutable_owners() = std::move(*writers);
   }
+  abandon();
   *order.mutable_cursor() = kept.cursor();
   order.set_is_of_kept_save(true);
   *office_.edit_order().mutable_checkpoint() = order;

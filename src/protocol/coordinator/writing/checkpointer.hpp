@@ -37,8 +37,8 @@ class Checkpointer {
   /// A stretch of supersteps could pass the one that it is waiting for.
   bool needs_every_boundary() const;
 
-  /// Has the kept save written, by those who hold it, unless a checkpoint is under way. That
-  /// needs no superstep and no new save. To be called for as long as it is wanted.
+  /// Has the kept save written, by those who hold it, unless a checkpoint is under way that can
+  /// end. That needs no superstep and no new save. To be called for as long as it is wanted.
   void write_kept(Seconds within);
 
   void ride_on(wire::SaveOrder& save);
