@@ -10,4 +10,4 @@ while the whole job was paused. The others came back with the whole save, found 
 **Test.** `LastCopy.ANodeThatIsCutOffWithTheLedgerWaitsForTheOthers` and `ANewcomerWaitsForAJobThatIsPaused`. `TheLossOfMostNodesNeedsNoOperator` shows that the wait ends.
 
 **Cost.** When half the nodes or more really die, the job stands idle for up to 150 s, where it took 2 s after crashes and 23 s after silences. There is no wait if they ran on the coordinator's machine,
-or are restarted on their own. A partition or a pause that outlasts the wait still costs the save, as does one that cuts both copies of a tile off from a majority: either counts as two losses.
+or are restarted on their own. A partition or a pause that outlasts the wait still costs the save, and counts as two losses. [A majority waits too](a-majority-gave-up-the-save.md).

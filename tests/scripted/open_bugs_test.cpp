@@ -39,5 +39,15 @@ TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
   require_release_without_rollback(3, 4);
 }
 
+TEST_P(OpenBugs, LeaversGoThoughTheCoordinatorAndTheLedgerAreGone) {
+  expect_to_fail("leavers-stay-if-the-save-cannot-be-written.md", "a leaver was late");
+  begin(6);
+  take_ledger_away(200);
+  node(0).crash();
+  reclaim(1, 5);
+  run_for(120);
+  for (int leaver = 1; leaver < 5; ++leaver) require(is_gone(leaver), "a leaver was late");
+}
+
 }  // namespace
 }  // namespace bellows::sim
