@@ -265,6 +265,35 @@ TEST_P(Ladder, TheSaveIsWrittenThoughOneOfItsOwnersHasGone) {
   if (machine(0).process != nullptr) node(0).scratch().set_full(false);
 }
 
+// The checkpoint that falls due waits for the end of a superstep that never ends.
+TEST_P(Ladder, TheSaveIsWrittenThoughAnotherCheckpointCannotBegin) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_checkpoint_every_s(30);
+    scenario.settings.set_kernel_timeout_s(200);
+  };
+  begin(7);
+  run_for(10 + 0.37 * GetParam());
+  node(2).ail(Ailment::kHang);
+  run_for(25);
+  reclaim(2, 7);
+  EXPECT_LT(time_until_gone(2, 7), 120);
+}
+
+// Each checkpoint that is tried rides on a save, and fails with it.
+TEST_P(Ladder, SoIsItThoughEveryNewSaveFails) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.shelf_bytes = 0;
+    scenario.settings.set_checkpoint_every_s(8);
+  };
+  begin(3);
+  fill_disk(60);
+  run_for(5 + 0.37 * GetParam());
+  node(0).scratch().set_full(true);
+  reclaim(1, 3);
+  EXPECT_LT(time_until_gone(1, 3), 120);
+  if (machine(0).process != nullptr) node(0).scratch().set_full(false);
+}
+
 TEST_P(Ladder, AWarningNamesEveryLeaver) {
   begin(4);
   take_ledger_away(130);

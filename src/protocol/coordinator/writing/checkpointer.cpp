@@ -128,14 +128,20 @@ wire::Writing Checkpointer::writing_of(const wire::SaveOrder& save, Seconds with
   return order;
 }
 
+/// It waits for a node that is silent, or for a superstep that may never end.
+bool Checkpointer::is_stuck(Seconds patience) const {
+  if (!attempt_->manifest.has_cursor())
+    return office_.context.job_time() > attempt_->began_at + patience;
+  return std::ranges::any_of(office_.silent, [&](NodeId node) { return is_written_by(node); });
+}
+
 void Checkpointer::write_kept(Seconds within) {
   const auto& [kept, under_way] = std::tie(office_.order().kept(), office_.order().checkpoint());
   if (under_way.is_of_kept_save() && under_way.step() < office_.saved_step) abandon();
-  const auto is_writer = [&](NodeId node) { return is_written_by(node); };
-  const bool is_stuck = std::ranges::any_of(office_.silent, is_writer);
   const auto layout = office_.context.layout(kept.layout());
-  if ((attempt_ && !is_stuck) || room_ == Room::kBeingMade || kept.step() < office_.saved_step ||
-      !layout || !office_.context.every(tuning::kProbeInterval, next_kept_at_))
+  if ((attempt_ && !is_stuck(within)) || room_ == Room::kBeingMade ||
+      kept.step() < office_.saved_step || !layout ||
+      !office_.context.every(tuning::kProbeInterval, next_kept_at_))
     return;
   auto order = writing_of(kept, within);
   if (!std::ranges::all_of(layout->nodes(), [&](NodeId node) { return works(office_, node); })) {
@@ -259,10 +265,11 @@ void Checkpointer::abandon() {
 void Checkpointer::fail(const std::string& error) {
   if (!attempt_ || is_publishing()) return;
   const auto waiting = std::exchange(attempt_->waiting, {});
+  failed_at_ = office_.context.now();
+  // One that has failed with its save says nothing about the disk.
+  if (attempt_->manifest.has_cursor()) next_kept_at_ = failed_at_ + tuning::kLongestRetry;
   abandon();
   room_ = Room::kAsItIs;
-  failed_at_ = office_.context.now();
-  next_kept_at_ = failed_at_ + tuning::kLongestRetry;
   office_.chronicle.warn("a checkpoint failed: " + error);
   const Seconds every = office_.context.settings().checkpoint_every_s();
   if (every > 0) office_.edit_order().set_checkpoint_due(office_.context.job_time() + every / 4);

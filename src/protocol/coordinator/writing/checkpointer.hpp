@@ -91,6 +91,7 @@ class Checkpointer {
   bool is_between_iterations() const;
   bool is_publishing() const { return attempt_ && attempt_->is_publishing; }
   Seconds time_allowed() const;
+  bool is_stuck(Seconds patience) const;
   bool is_left_behind() const;
   void lose();
   wire::Writing writing_of(const wire::SaveOrder& save, Seconds within);
