@@ -5,8 +5,8 @@ So it was if a node came back from a short cut, and its partner died before the 
 
 **Cause.** The last copy is judged when the decision is made, and a write that is on its way cannot be called back. A node that read that it was out dropped everything.
 
-**Fix.** It keeps its saved copies when it joins again, until it hears of a newer save. A recovery that lacks a tile puts such a node to work, and finds the copy there.
+**Fix.** It keeps its saved copies when it joins again, until it hears of a newer save. A recovery that lacks a tile puts such a node to work, even if it has since been asked for, and finds the copy there.
 
-**Test.** `LastCopy.ANodeThatIsPutOutJustAsItsPartnerDiesBringsTheSaveBack` and `SoDoesOneThatIsBackBeforeItsCopiesHaveBeenMadeAgain`.
+**Test.** `LastCopy.ANodeThatIsPutOutJustAsItsPartnerDiesBringsTheSaveBack` and the two after it.
 
 **Cost.** Such a node holds those copies for one more save, within its `--memory`.

@@ -159,6 +159,20 @@ TEST_P(LastCopy, SoDoesOneThatIsBackBeforeItsCopiesHaveBeenMadeAgain) {
   expect_no_rollback_behind(saved);
 }
 
+TEST_P(LastCopy, AndOneThatIsAskedForAsItComesBack) {
+  begin(3);
+  run_for(60 + 0.13 * GetParam());
+  const NodeId put_out = node(1).id();
+  cut({1}, {0, 2}, 2 * kTimeout);
+  run_until([&] { return cluster().member(put_out) == nullptr; });
+  const Step saved = saved_step();
+  node(2).cut_power();
+  run_until([&] { return protocol::member_named(cluster().record(), "n1") != nullptr; });
+  node(1).demand_release(120);
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+}
+
 // The first three are a majority, and the other two have both copies of some tiles.
 TEST_P(LastCopy, AMajorityWaitsForTheOnlyCopiesToComeBack) {
   begin(5);

@@ -1,6 +1,7 @@
 #include "protocol/coordinator/failure/recovery.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 #include <tuple>
@@ -25,8 +26,8 @@ bool is_working(const wire::Member& member) {
 
 /// Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
 bool may_enlist(const wire::Record& record, const wire::Member& member) {
-  return !member.working() && !member.has_deadline() &&
-         retirement_of(record, member.info().id()) == nullptr && !is_distrusted(record, member);
+  return !member.working() && retirement_of(record, member.info().id()) == nullptr &&
+         !is_distrusted(record, member);
 }
 
 struct Plan {
@@ -211,6 +212,8 @@ void Recovery::review() {
   if (record.has_restore()) return check_restore();
   if (busy_ || !office_.scribe.is_settled() || is_about_to_hand_over()) return;
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
+  // With their copies, the job may be able to do without one that it is waiting for.
+  if (!office_.silent.empty()) enlist_those_who_are_back();
   if (!has_stock() || !office_.safekeeping.collect() || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
   office_.recovered_copies.clear();
@@ -231,33 +234,42 @@ void Recovery::review() {
 std::vector<wire::Departure> Recovery::absentees() const {
   const auto& record = office_.draft();
   const Seconds now = office_.context.job_time();
-  if (office_.is_save_on_disk() || office_.is_a_leaver_due()) return {};
-  std::vector<wire::Departure> found;
-  for (const auto& departure : record.departures()) {
+  if (record.has_restore() || office_.is_save_on_disk()) return {};
+  const bool has_time = !office_.is_a_leaver_due();
+  const auto counts = [&](const wire::Departure& departure) {
+    if (departure.awaited_until() == 0) return false;
+    if (const auto* back = member_named(record, departure.name())) {
+      return may_enlist(record, *back) &&
+             (!back->has_deadline() || back->last_deadline() > now + office_.last_moments());
+    }
     // Job time can jump when no coordinator has handed it on.
     const Seconds left = departure.awaited_until() - now;
-    if (left <= 0 || left > 2 * tuning::kWaitForLastCopy) continue;
-    const auto* member = member_named(record, departure.name());
-    if (member == nullptr || may_enlist(record, *member)) found.push_back(departure);
-  }
+    return has_time && left > 0 && left < 2 * tuning::kWaitForLastCopy;
+  };
+  std::vector<wire::Departure> found;
+  std::ranges::copy_if(record.departures(), std::back_inserter(found), counts);
   return found;
 }
 
+void Recovery::enlist_those_who_are_back() {
+  for (const auto& absentee : absentees()) {
+    if (const auto* back = member_named(office_.draft(), absentee.name()))
+      office_.changes.set_working(back->info().id(), true);
+  }
+}
+
 bool Recovery::waits_for_absentees() {
-  const auto all = absentees();
-  for (const auto& absentee : all) {
-    if (const auto* member = member_named(office_.draft(), absentee.name())) {
-      office_.changes.set_working(member->info().id(), true);
-      continue;
-    }
+  if (absentees().empty()) return false;
+  enlist_those_who_are_back();
+  if (const auto still = absentees(); !still.empty()) {
     office_.chronicle.remind(
         "absentees",
         fmt::format("nodes that were counted as lost, such as {}, may have the only copies of the "
                     "last save. The job waits {:.0f} s for them, and then goes on from the last "
                     "checkpoint",
-                    absentee.name(), absentee.awaited_until() - office_.context.job_time()));
+                    still[0].name(), still[0].awaited_until() - office_.context.job_time()));
   }
-  return !all.empty();
+  return true;
 }
 
 /// What an earlier coordinator reported may have been found damaged since, or be gone.
@@ -322,7 +334,9 @@ void Recovery::say_that_it_waits(std::uint32_t nodes, bool has_run) {
 
 /// Returns whether there was anyone to enlist.
 bool Recovery::enlist_everyone() {
-  const auto is_wanted = [&](const auto& member) { return may_enlist(office_.draft(), member); };
+  const auto is_wanted = [&](const auto& member) {
+    return !member.has_deadline() && may_enlist(office_.draft(), member);
+  };
   if (std::ranges::none_of(office_.draft().members(), is_wanted) ||
       enlisted_in_ == office_.draft().era()) {
     return false;
@@ -382,6 +396,7 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
     if (auto& holders = saves[step].holders.at(tile); holders.size() > 1) std::erase(holders, node);
   }
   const auto is_lost = [](const auto& holders) { return holders.empty(); };
+  if (!office_.is_save_on_disk()) candidates.insert(office_.saved_step);
   candidates.insert({std::max(last, Step{office_.draft().freed_by_save()}), last});
   for (const Step step : candidates) {
     if (has_cursor.contains(step) && std::ranges::none_of(saves[step].holders, is_lost))

@@ -80,6 +80,7 @@ class Recovery {
   bool enlist_everyone();
   void check_restore();
   bool knows_the_last_save();
+  void enlist_those_who_are_back();
   bool waits_for_absentees();
   std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();

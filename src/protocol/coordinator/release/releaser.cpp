@@ -194,7 +194,11 @@ bool Releaser::leaves_tree_first(const wire::Member& leaver) {
 bool Releaser::may_go(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (node == office_.context.self()) return false;
-  if (!leaver.working()) return !leaver.queued() || !receives_in_drain(office_.draft(), node);
+  if (!leaver.working()) {
+    const bool may_have_copies =
+        std::ranges::count(recovery_.absentees(), leaver.info().name(), &wire::Departure::name) > 0;
+    return !may_have_copies && (!leaver.queued() || !receives_in_drain(office_.draft(), node));
+  }
   // The job is writing its last save to disk, and then lets every node go.
   if (office_.draft().has_halt()) return false;
   // A second node may be about to fail as the first did, and the job then needs every copy.
