@@ -55,7 +55,7 @@ def test_a_loss_while_it_is_away(new_job, victim):
 
 @pytest.fixture
 def unjudged_job(tmp_path):
-    """For leavers that go unreleased, with the exit code of exit-codes-where-promises-collide.md."""
+    """Leavers that go unreleased have the exit code of exit-codes-where-promises-collide.md."""
     job = Job(tmp_path, "reef", pace=0.05, failure_timeout=4)
     job.wipes_released = False
     yield job
