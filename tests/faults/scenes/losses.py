@@ -1,6 +1,7 @@
 """Losses of many nodes at once, and nodes that only seem to be lost."""
 
 import time
+from functools import partial
 
 from rig.programs import PROGRAMS
 
@@ -161,6 +162,46 @@ class Zombie(Scene):
             job.grant(self._draw.choice([0, 3]))
 
 
+class Hidden(Scene):
+    """Both holders of a tile are paused or cut off, while nodes or the ledger go and come."""
+
+    def play(self):
+        job, draw = self._job, self._draw
+        job.start(draw.choice([4, 5, 7]), *self._job_options())
+        for seconds in (draw.uniform(3, 8), draw.choice([5, 15, 40, 135])):
+            self.top_up(5)
+            job.settle(resume=lambda: job.grant(6))
+            self.comes_next("saved", 20)
+            hidden = {*draw.choice(job.layout()["holders"]), *self._victims()[: draw.randint(0, 1)]}
+            self._busy.update(hidden)
+            heals = self._hide(sorted(hidden), seconds)
+            for task in draw.sample(self._meanwhile(sorted(hidden)), 2):
+                self.after(draw.uniform(0, min(seconds, 8)), task)
+            time.sleep(seconds)
+            for heal in heals:
+                heal()
+            self._busy.difference_update(hidden)
+            self.join()
+            time.sleep(draw.uniform(0, 5))
+        self.end()
+
+    def _hide(self, names, seconds):
+        pause = ["pause"] * (seconds < 100)  # A leaver that sleeps through its deadline cannot go.
+        how = self._draw.choice([*pause, "refuse", {}, {"from_core": True}, {"mute": False}])
+        if how == "pause":
+            return [self._faults.pause(name) for name in names]
+        if how == "refuse":
+            return [self._faults.refuse(names)]
+        return [self._faults.partition(names, **how)]
+
+    def _meanwhile(self, hidden):
+        others = self._victims()
+        tasks = [partial(self._reclaim, names, True) for names in (hidden, hidden[:1], others[:1])]
+        tasks += [partial(self._faults.kill, *names[:1]) for names in (hidden, others)]
+        tasks += [partial(self._upset_ledger, None), partial(self._job.grant, 2)]
+        return tasks + [partial(self._client.command, "checkpoint"), *[lambda: None] * 2]
+
+
 class Options(Scene):
     """Ordinary faults, under job and node options that no campaign sets."""
 
@@ -183,4 +224,4 @@ class Options(Scene):
         node.options += ("--lanes", draw.choice([1, 3]))
 
 
-SCENES = (Refusals, Firewall, Masses, Hosts, Zombie, Options)
+SCENES = (Refusals, Firewall, Masses, Hosts, Zombie, Hidden, Options)
