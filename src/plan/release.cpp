@@ -45,10 +45,32 @@ double costliest_to_move(const Problem& problem) {
   return costliest;
 }
 
+/// Of the leavers' tiles, for one survivor. They go where there is time to spare, so under a skewed
+/// load a node that owns few bytes may still take none.
+double largest_share(const Problem& problem, double speed_after) {
+  const double total = std::accumulate(problem.work.begin(), problem.work.end(), 0.0);
+  std::vector<double> shares(problem.nodes.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    if (problem.owners[tile] == kNobody) continue;
+    shares[problem.owners[tile]] +=
+        total > 0 ? problem.work[tile] / total : 1.0 / problem.owners.size();
+  }
+  double wanted = 0;
+  double most_wanted = 0;
+  for (NodeIndex index = 0; index < shares.size(); ++index) {
+    if (problem.nodes[index].leaving) continue;
+    const double lacks = std::max(0.0, problem.nodes[index].speed / speed_after - shares[index]);
+    wanted += lacks;
+    most_wanted = std::max(most_wanted, lacks);
+  }
+  return wanted > 0 ? most_wanted / wanted : 0;
+}
+
 /// What the busiest nodes have to send and receive.
 struct Burden {
   double total = 0;
   double drained = 0;
+  double most_owned = 0;
   double most_sent = 0;
   double most_received = 0;
   int owners = 0;
@@ -81,17 +103,8 @@ Burden burden_of(const Problem& problem) {
   const double work = std::accumulate(problem.work.begin(), problem.work.end(), 0.0);
   if (work > 0) burden.costliest = costliest_to_move(problem) * burden.owners / work;
 
-  double wanted = 0;
-  double most_wanted = 0;
-  for (NodeIndex index = 0; index < owned.size(); ++index) {
-    const Node& node = problem.nodes[index];
-    if (node.leaving) continue;
-    const double lacks = burden.total * node.speed / speed_after - owned[index];
-    wanted += std::max(0.0, lacks);
-    most_wanted = std::max(most_wanted, lacks);
-  }
-  // Under a skewed load, bytes are uneven for good reason: only what the leavers own has to move.
-  if (wanted > 0) burden.most_received = most_wanted * std::min(1.0, burden.drained / wanted);
+  burden.most_owned = std::ranges::max(owned);
+  burden.most_received = burden.drained * largest_share(problem, speed_after);
   return burden;
 }
 
@@ -118,11 +131,15 @@ void allow_for_shared_links(const Problem& problem, Seconds save_s, Drain& drain
   }
   const Host busiest = std::ranges::max(hosts | std::views::values, {}, &Host::owned);
   if (busiest.owners < 2 || all.speed_after == 0) return;
-  const Seconds byte_s = save_s / busiest.owned;
+  // A save's slow start and its stragglers come only once, however many more bytes there are.
+  const auto time_for = [&](double bytes) {
+    const double saves = bytes / busiest.owned;
+    return save_s * std::min(saves, 1 + (saves - 1) / kUneven);
+  };
   for (const Host& host : hosts | std::views::values) {
     const double share = host.speed_after / all.speed_after;
-    drain.seeding_s = std::max(drain.seeding_s, byte_s * std::max(host.sent, share * all.sent));
-    if (drain.saving_s > 0) drain.saving_s = std::max(drain.saving_s, byte_s * share * all.owned);
+    drain.seeding_s = std::max(drain.seeding_s, time_for(std::max(host.sent, share * all.sent)));
+    if (drain.saving_s > 0) drain.saving_s = std::max(drain.saving_s, time_for(share * all.owned));
   }
 }
 
@@ -161,7 +178,10 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
     drain.new_step_s = pulse.step_s * (1 + burden.costliest);
     drain.debt_s = pulse.step_s * (1 + burden.costliest - burden.slowdown);
   }
-  drain.seeding_s = std::max(burden.most_sent, burden.most_received) / link + hindrance;
+  // Seeds that are fewer than a save's bytes on its busiest link lose that much less.
+  const double seeds = std::max(burden.most_sent, burden.most_received);
+  drain.seeding_s =
+      seeds / link + (seeds < burden.most_owned ? seeds / burden.most_owned : 1) * hindrance;
   // A save under way is dropped, but what it has queued at the uplinks crosses before any seed.
   if (pulse.is_saving && has_racks) drain.seeding_s += bare_save_s / 2;
   if (pulse.saves && burden.survivors > 1) {
