@@ -32,7 +32,6 @@ TEST_P(DeafNewcomers, ADrainGoesAroundThem) {
 }
 
 TEST_P(DeafNewcomers, ADrainGoesAroundAStreamOfThemWithNewNames) {
-  expect_to_fail("firewalled-newcomers-block-drains.md", "cost a rollback");
   begin(4, 80);
   grant_deaf_nodes(4, 6);
   reclaim(3, 4);
@@ -40,7 +39,7 @@ TEST_P(DeafNewcomers, ADrainGoesAroundAStreamOfThemWithNewNames) {
     grant_deaf_nodes(next, next + 1);
   time_until_gone(3, 4);
   run_for(5 * kTimeout);
-  require(events("rollback").empty(), "the release cost a rollback");
+  EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
 TEST_P(DeafNewcomers, ARecoveryGoesAroundThem) {
@@ -51,17 +50,17 @@ TEST_P(DeafNewcomers, ARecoveryGoesAroundThem) {
   EXPECT_FALSE(events("rollback").empty());
 }
 
-TEST_P(DeafNewcomers, OneIsLostOnceAndThenLeftOutUntilItCanBeCalled) {
+TEST_P(DeafNewcomers, OneIsWarnedOfAndJoinsOnceItCanBeCalled) {
   begin(4, 1);
   grant_deaf_nodes(4, 5);
   run_for(10 * kTimeout);
-  EXPECT_EQ(events("joined").size(), 5U);
+  EXPECT_EQ(events("joined").size(), 4U);
   EXPECT_EQ(events("warning").size(), 1U);
   for (const Machine& other : cluster().machines()) {
     if (&other != &machine(4)) cluster().network().mend(other.port, machine(4).port);
   }
   run_until([&] { return works(4); });
-  EXPECT_EQ(events("lost").size(), 1U);
+  EXPECT_THAT(events("lost"), IsEmpty());
 }
 
 }  // namespace

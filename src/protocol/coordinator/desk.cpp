@@ -10,15 +10,6 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-bool was_lost_before(const wire::Record& record, const std::string& name) {
-  return std::ranges::any_of(record.departures(), [&](const wire::Departure& departure) {
-    return departure.name() == name && departure.why() != wire::Departure::RELEASED;
-  });
-}
-
-}  // namespace
 
 void ask_to_retry(Context& context, const wire::Peer& client, const wire::Request& request) {
   wire::Message message;
@@ -44,7 +35,7 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   auto& applicant =
       applicants_.try_emplace(from.id, Applicant{now, now, join.info()}).first->second;
   applicant.started_by = std::min(applicant.started_by, now - join.age_s());
-  was_lost_before(draft, join.info().name()) ? call(from, applicant) : admit(from);
+  call(from, applicant);
 }
 
 void Desk::call(const wire::Peer& from, const Applicant& applicant) {

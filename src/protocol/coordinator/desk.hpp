@@ -27,7 +27,7 @@ class Desk {
 
   explicit Desk(Parts parts) : parts_(parts), office_(parts.office) {}
 
-  /// A node that the job has lost before is admitted only once it has answered a call.
+  /// A node is admitted once it has answered a call, since the job can use no other.
   void receive(const wire::Peer& from, const wire::Join& join);
   void hear_answer(const wire::Peer& from);
 
