@@ -2,10 +2,12 @@
 
 **How it showed.** On links of 4 Mbit/s, with no fault, 227 s passed without a save. The job was still `exposed` 80 s after a release.
 
-**Cause.** On those links a whole save took about 70 s, a grow 75 s, and a drain 93 s. A save was under way for most of the gap. It gave way to the grow until 90 s of work were at risk,
-and the drain then began before it had ended. A drain makes a save of its own, which counts only at its end.
+**Cause.** On those links a whole save took about 70 s, and a drain 93 s. A drain displaces the save under way, and makes one of its own, which counts only at its end.
+Grows are not to blame: in 24 scripted scenes on such links, every gap of over two minutes had a drain in it, and every grow ended.
 
-**Still open.** Three minutes cannot hold a save, a drain and another save on such links. To finish the first save would make the leavers late, and a leaver that is killed takes its copies with it, so the drain goes first.
-Nothing that was reported is lost by it, and a drain at risk writes the last save to disk. But a loss then takes back more than the three minutes that are promised. Kestrel's links are 6,000 times as fast.
+**Still open.** Saves are now [spaced so as to leave room for a drain](a-drain-put-more-than-three-minutes-at-risk.md), which keeps the three minutes while a save takes up to about 30 s and no more than half of the nodes go.
+At the rates above no order of work can keep them. Even with one save after another, 70 s are at risk when a save begins. Let a node be asked back 40 s into it.
+To finish the save and then drain takes 30 + 93 s, and the leaver is late, and is killed with its copies. To drain first puts 70 + 40 + 93 s at risk.
+So the drain goes first. Nothing that was reported is lost by it, and a drain at risk writes the last save to disk. Kestrel's links are 6,000 times as fast.
 
-**Test.** A round of `tests/known/test_rounds.py`, which is expected to fail when its processes race as they did. It showed on a very busy machine, and not in one repeat on a quieter one.
+**Test.** `Budget.NorOnLinksWhereADrainNeedsAllItsTime`, and a round of `tests/known/test_rounds.py`. Both are expected to fail.

@@ -26,6 +26,36 @@ class Budget : public Script {
     return interval;
   }
 
+  /// A tile takes so long to cross, and the job saves as seldom as it may. A node is asked back
+  /// just before a save would be done. Gives the most work that was at risk until the next.
+  Seconds at_risk_in_a_drain(Seconds crossing_s) {
+    adjust_ = [=](Scenario& scenario) {
+      scenario.fabric.chunk_scale *= crossing_s / 0.05;
+      scenario.kernel_s.assign(scenario.kernel_s.size(), 0.1);
+      scenario.settings.clear_save_every();
+      scenario.settings.set_save_budget_percent(1e-9);
+      scenario.settings.set_failure_timeout_s(15);
+    };
+    begin(4);
+    run_until_event("saved");
+    const Seconds since = cluster().now();
+    run_until_event("saved");
+    run_for(cluster().now() - since - 8 * GetParam());
+    node(3).demand_release(120);
+    run_until([&] { return machine(3).process == nullptr; });
+    run_for(60);
+    std::map<Step, Seconds> ended_at;
+    std::optional<Step> saved;
+    Seconds most = 0;
+    for (const auto& event : cluster().whole_history()) {
+      if (event.event() == "step") ended_at[event.step()] = event.t();
+      if (event.event() != "saved") continue;
+      if (saved) most = std::max(most, event.t() - ended_at.at(*saved));
+      saved = event.step();
+    }
+    return most;
+  }
+
  private:
   struct Burden : sim::Watcher {
     Burden(Machine& slowed, Seconds by) : machine(slowed), cost(by) {}
@@ -57,6 +87,17 @@ TEST_P(Budget, OrWhatTheJobAllows) {
 
 TEST_P(Budget, ButNoMoreThanThreeMinutesOfWorkAreAtRisk) {
   EXPECT_NEAR(interval_when_a_save_costs(3, 0.5), 175, 5);
+}
+
+// A save takes about 22 s, and the drain 50.
+TEST_P(Budget, NorWhenADrainDisplacesASave) {
+  EXPECT_LT(at_risk_in_a_drain(1), 180);
+}
+
+// A save takes about 65 s, and the drain nearly all of its 120.
+TEST_P(Budget, NorOnLinksWhereADrainNeedsAllItsTime) {
+  expect_to_fail("no-saves-on-thin-links.md", "were at risk");
+  require(at_risk_in_a_drain(3) < 180, "more than three minutes were at risk");
 }
 
 // Every 20 s a newcomer takes the place of one whose seeds are still crossing, so no link rests.

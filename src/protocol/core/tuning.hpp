@@ -450,6 +450,8 @@ inline constexpr std::uint64_t kFaceOverheadBytes = 128;
 /// Of the job's time, unless it says otherwise, and the most work that this may put at risk.
 inline constexpr double kSaveBudgetPercent = 2;
 inline constexpr Seconds kMostAtRisk = 180;
+/// To halve a job takes the links as long as so many saves: one for seeds, and two for its own.
+inline constexpr double kSavesInADrain = 3;
 /// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.
 inline constexpr Seconds kLongestGivingWay = 120;
 /// However cheap saves are, they are no closer than this, nor than so many supersteps.

@@ -71,9 +71,16 @@ Seconds SaveBudget::interval() const {
   const Seconds wanted = std::max({cost() * 100 / percent, 2 * took_,
                                    tuning::kLeastStepsBetweenSaves * office_.order().step_s(),
                                    tuning::kLeastSaveInterval});
-  // The last save counts until the next is whole. What it cost is not known until the superstep
-  // that it ended in is over.
-  return std::min(is_saving_ ? kNever : wanted, tuning::kMostAtRisk - took_);
+  // What a save cost is not known until the superstep that it ended in is over.
+  return std::min(is_saving_ ? kNever : wanted, longest_interval());
+}
+
+/// The last save counts until the next is whole, and a drain may displace that at the last moment.
+/// So there is room for one, unless saves would then take more than half of the time.
+Seconds SaveBudget::longest_interval() const {
+  const Seconds at_rest = tuning::kMostAtRisk - took_;
+  const Seconds drain = tuning::kSavesInADrain * std::max(0.0, took_ - cost());
+  return std::min(at_rest, std::max(at_rest - drain, 2 * took_));
 }
 
 }  // namespace bellows::protocol

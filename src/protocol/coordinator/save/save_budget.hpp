@@ -32,6 +32,7 @@ class SaveBudget {
  private:
   void superstep_ended(std::uint32_t phase, Seconds took, double supersteps);
   Seconds cost() const;
+  Seconds longest_interval() const;
 
   const Office& office_;
   wire::Cursor cursor_;
