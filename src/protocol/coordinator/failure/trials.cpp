@@ -287,6 +287,17 @@ int Trials::hear_second_opinion(const Suspect& suspect) {
 }
 
 /// Nothing waits for a newcomer, and its machine may be a slower one, so it is given twice as long.
+/// A recovery waits for a kernel of the era before it, and until it ends no save can be written.
+bool Trials::holds_up_last_resort(const Suspect& suspect) const {
+  const Seconds soon = office_.context.job_time() + 2 * office_.last_moments();
+  const auto is_due = [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() && member.last_deadline() < soon;
+  };
+  return office_.draft().state() == wire::RECOVERING && suspect.is_working &&
+         suspect.fault.has_tile() && suspect.fault.step() > 0 &&
+         std::ranges::any_of(office_.draft().members(), is_due);
+}
+
 Seconds Trials::timeout(const Suspect& suspect) const {
   const Seconds chosen = office_.context.settings().kernel_timeout_s();
   Seconds timeout = chosen > 0 ? chosen : tuning::kKernelTimeout;
@@ -297,6 +308,8 @@ Seconds Trials::timeout(const Suspect& suspect) const {
   const Seconds usual = busy_before_s_ > 0 ? std::min(last, busy_before_s_) : last;
   const Seconds longest =
       std::max(longest_busy_s_, suspect.fault.has_tile() ? 0 : office_.tempo.longest_decision_s());
+  if (holds_up_last_resort(suspect) && longest > 0)
+    return std::max(office_.context.failure_timeout(), 2 * longest);
   return std::max(
       {timeout, (suspect.is_working ? 1 : 2) * tuning::kStepsToDoubtCall * usual, 2 * longest});
 }

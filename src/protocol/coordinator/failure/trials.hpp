@@ -52,6 +52,7 @@ class Trials {
   void note_standstill(const std::vector<Suspect>& suspects);
   bool is_given_up(const Suspect& suspect) const;
   int hear_second_opinion(const Suspect& suspect);
+  bool holds_up_last_resort(const Suspect& suspect) const;
   Seconds timeout(const Suspect& suspect) const;
   void give_verdicts();
 
