@@ -255,6 +255,20 @@ TEST_P(LastCopy, ANodeThatIsCutOffIsWaitedForIfTheOtherHolderDiesMeanwhile) {
   expect_no_rollback_behind(saved);
 }
 
+// The first to answer gives the coordinator a majority. The others are a moment behind it.
+TEST_P(LastCopy, HalfOfAJobIsNotLostAsItsLinksHealOneByOne) {
+  begin_slowly(8, 0, 0.05);
+  const std::vector<int> far{4, 5, 6, 7};
+  cut({0, 1, 2, 3}, {4}, 5 * kTimeout);
+  cut({0, 1, 2, 3}, {5, 6, 7}, 5.5 * kTimeout);
+  for (const int number : far) {
+    ++machine(number).ledger_cuts;
+    cluster().timeline().after(5.5 * kTimeout, [=, this] { --machine(number).ledger_cuts; });
+  }
+  run_for(10 * kTimeout);
+  EXPECT_THAT(events("lost"), IsEmpty());
+}
+
 TEST_P(LastCopy, ANewcomerWaitsForAJobThatIsPaused) {
   begin(4, 1);
   const Step saved = saved_step();

@@ -206,6 +206,21 @@ TEST_P(Releases, ACommitNeverWaitsBehindAnotherWrite) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+// The same, but it dies so late that its last report is still believed when the ledger is back.
+TEST_P(Releases, NothingIsCommittedToANewcomerThatIsSuspected) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_max_waves(1); };
+  begin(3, 2);
+  start(3);
+  run_until_event("resize_begin");
+  take_ledger_away(6);
+  start(4);
+  run_for(5.5 + 0.05 * GetParam());
+  node(3).crash();
+  run_for(5 * kTimeout);
+  EXPECT_THAT(events("lost"), ElementsAre("n3"));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
 // The nodes are running ahead of the barrier when supersteps go from milliseconds to 10 s.
 TEST_P(Releases, ADeadlineIsKeptThoughSuperstepsSuddenlyGrowLong) {
   adjust_ = [](Scenario& scenario) {

@@ -91,6 +91,8 @@ void Detector::review() {
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
+  office_.suspects.clear();
+  for (const auto& [node, open_case] : cases_) office_.suspects.insert(node);
   if (cases_.empty()) unheard_since_ = kNever;
   note_the_silent();
   if (!std::exchange(is_anyone_kept_, false) || office_.is_running()) stuck_since_ = kNever;

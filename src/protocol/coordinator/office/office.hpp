@@ -76,6 +76,8 @@ class Office {
   std::set<NodeId> cut_off;
   /// Members that have not answered for a failure timeout, and on which there is no verdict yet.
   std::set<NodeId> silent;
+  /// Those, and any other that may have died, from the first sign until it answers.
+  std::set<NodeId> suspects;
   /// The nodes that have said that they would compute something else, by name.
   std::set<std::string> unfit;
   /// No later step may become the one to go back to, or that snapshot could never be made again.

@@ -110,6 +110,13 @@ std::optional<std::string> Resizer::find_flaw() {
   return std::nullopt;
 }
 
+/// To lose a newcomer costs nothing until the commit, and a rollback after it.
+bool Resizer::is_ready(const wire::Resize& resize) const {
+  return pace_.ruling_on(resize).commits && std::ranges::none_of(resize.nodes(), [&](NodeId node) {
+           return office_.suspects.contains(node) && !office_.context.view().is_working(node);
+         });
+}
+
 void Resizer::commit_if_ready() {
   // A commit changes the tree, and a switch needs it to hold still for a moment.
   if (!office_.has_tree_formed()) return;
@@ -118,7 +125,7 @@ void Resizer::commit_if_ready() {
   if (pace_.awaits_its_switch()) return;
   if (prepared_) return commit_prepared_wave();
   for (const auto& resize : office_.context.record().resizes()) {
-    if (!pace_.ruling_on(resize).commits || is_behind_a_drain(office_.draft(), resize)) continue;
+    if (!is_ready(resize) || is_behind_a_drain(office_.draft(), resize)) continue;
     if (!resize.wave()) return commit(resize, resize.target());
     busy_ = true;
     const auto work = [situation = survey_.situation(), resize] {
@@ -139,7 +146,7 @@ void Resizer::commit_if_ready() {
 void Resizer::commit_prepared_wave() {
   auto [resize, made_for, layout] = *std::exchange(prepared_, std::nullopt);
   if (made_for != Premise(office_.draft()) || !are_receivers_staying(office_.draft(), resize) ||
-      !pace_.ruling_on(resize).commits)
+      !is_ready(resize))
     return;
   commit(resize, std::move(layout));
 }

@@ -39,6 +39,7 @@ class Resizer {
   void try_again_later();
   void review_memory();
   std::optional<std::string> find_flaw();
+  bool is_ready(const wire::Resize& resize) const;
   void commit_if_ready();
   void commit_prepared_wave();
   void commit(const wire::Resize& resize, wire::Layout layout);
