@@ -36,6 +36,7 @@ struct Task {
   std::function<void()> work;
   /// Runs on the protocol's thread afterwards, with how long `work` took.
   std::function<void(Seconds)> done;
+  std::optional<Step> step;  ///< That a kernel begins from, for a simulator to price it.
 };
 
 /// Kernels that the compute threads take by themselves, with no word from the protocol's thread.

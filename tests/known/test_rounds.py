@@ -38,7 +38,6 @@ def test_saves_go_on_over_thin_links(tmp_path):
         pytest.fail(breaches[0])
 
 
-@open_at_times("a-standstill-after-a-long-kernel.md")
 def test_one_long_kernel_holds_no_later_superstep(tmp_path):
     record = play("campaign.py --sick --program marsh --seed 932200 --faults 5", tmp_path)
     if any(0 < later - first < 4 for first, later in pairwise(long_supersteps(record))):

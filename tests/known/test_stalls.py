@@ -90,7 +90,6 @@ def test_a_grow_leaves_the_halos_their_links(thin_links, job):
     judge(job, longest_s - statistics.median(step["took"] for step in at_rest))
 
 
-@still_open("a-light-phase-stalls-in-a-shrink.md")
 def test_a_light_phase_is_not_held_for_as_long_as_a_heavy_one(job):
     names, light_s = [f"n{number}" for number in range(8)], 0.4
     job.start(

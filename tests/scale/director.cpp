@@ -93,7 +93,7 @@ void Director::power_off(const std::string& name) {
 
 void Director::on_event(const wire::Event& event) {
   const std::string& kind = event.event();
-  if (story_.verbose && (!event.has_node() || kind == "released")) {
+  if (story_.verbose) {
     fmt::print(stderr, "{:9.3f} {}\n", cluster_.now(), event.ShortDebugString());
   }
   if (kind == "started") figures_["start"]["stepping_s"] = cluster_.now();
@@ -105,6 +105,7 @@ void Director::on_event(const wire::Event& event) {
   const auto count = [&](const char* name) { figures[name] = figures[name].get<int>() + 1; };
   if (kind == "resize_begin") count("resizes");
   if (kind == "resize_abort") count("aborts");
+  if (kind == "resize_abort" && event.why().ends_with("with its share")) count("too_slow");
   if (kind == "warning" && event.why().find("deadline") != std::string::npos) count("warnings");
   if (kind == "resize_begin" && !figures.contains("first_begun_s")) {
     figures["first_begun_s"] = cluster_.now() - scene_->began_at;

@@ -98,7 +98,7 @@ Scenario make_scenario(const Story& story) {
 }  // namespace
 
 nlohmann::json play(const Story& story) {
-  Cluster cluster(1, [&](Random&) { return make_scenario(story); }, Verbosity::kQuiet);
+  Cluster cluster(story.seed, [&](Random&) { return make_scenario(story); }, Verbosity::kQuiet);
   Director director(cluster, story);
   const std::array checks{check_answer(cluster), check_saves(cluster)};
   for (const auto& check : checks) cluster.add(*check);

@@ -38,6 +38,7 @@ struct Story {
   int rest_steps = 5;  ///< Before the first act, and after each.
   int save_every = 0;  ///< Zero: as the job sees fit.
   std::vector<Act> acts;
+  std::uint64_t seed = 1;
   bool verbose = false;
 };
 
@@ -46,7 +47,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
                                                 link_mbit, oversubscription, rack_nodes, host_nodes,
                                                 skew, latency_s, handshake_s, plan_s, rest_steps,
-                                                save_every, acts, verbose)
+                                                save_every, acts, seed, verbose)
 
 /// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that
 /// docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was lost.

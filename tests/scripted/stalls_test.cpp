@@ -104,6 +104,61 @@ TEST_P(Stalls, CostlyShadowsShareTheThreadsWithANodesOwnTiles) {
   EXPECT_THAT(events("warning"), IsEmpty());
 }
 
+TEST_P(Stalls, ALightPhaseIsNotHeldForAsLongAsAHeavyOne) {
+  begin_at({.kernel_s = 0.19, .crossing_s = 0.001, .tiles = 216, .heavy_every = 2}, 8, 0);
+  run_for(12 + 0.4 * GetParam());
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 60);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Stalls, NorWhileSeedsTakeSeveralSupersteps) {
+  begin_at({.kernel_s = 0.06, .crossing_s = 0.2, .tiles = 216, .heavy_every = 3}, 8, 0);
+  run_for(12);
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 100);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Stalls, NorWithLongKernelsOnSeveralThreads) {
+  begin_at({.kernel_s = 0.5, .crossing_s = 0.03, .threads = 4, .tiles = 216, .heavy_every = 2}, 8,
+           0);
+  run_for(12);
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 80);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Stalls, NorInAGrow) {
+  begin_at({.kernel_s = 0.4, .crossing_s = 0.3, .heavy_every = 2}, 4, 4);
+  run_for(12);
+  for (int number = 4; number < 8; ++number) start(number);
+  run_until([&] { return works(4) && works(5) && works(6) && works(7); });
+}
+
+// A drain commits while its shadows are still priced by that kernel, and a grow just after it.
+TEST_P(Stalls, OneLongKernelHoldsNoLaterSuperstep) {
+  adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 0.1; };
+  begin(5, 2);
+  run_for(1);
+  reclaim(4, 5);
+  run_for(0.03 * GetParam());
+  machine(4).next_kernel_delay = 12;
+  run_for(0.5);
+  start(5);
+  run_for(4);
+  start(6);
+  run_for(20);
+  std::vector<Seconds> long_ones;
+  std::optional<Seconds> last;
+  for (const auto& event : cluster().whole_history()) {
+    if (event.event() != "step") continue;
+    const Seconds took = event.t() - std::exchange(last, event.t()).value_or(event.t());
+    if (took > 0.5 + 2) long_ones.push_back(took);
+  }
+  EXPECT_THAT(long_ones, SizeIs(Le(1)));
+}
+
 TEST_P(Stalls, ABurstOfDemandsChangesTheCoordinatorOnce) {
   begin_at({}, 8, 0);
   for (int number = 0; number < 6; ++number) {

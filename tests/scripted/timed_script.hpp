@@ -14,13 +14,14 @@ class TimedScript : public Script {
     Seconds crossing_s = 0.05;  ///< For the cells of one tile.
     std::uint32_t threads = 1;
     TileId tiles = 64;
+    Step heavy_every = 0;  ///< See Workload.
     std::function<void(Scenario&)> more;
   };
 
   void begin_at(const Site& site, int nodes, int spare_machines) {
     is_timed_ = true;
     adjust_ = [site](Scenario& scenario) {
-      scenario.workload = Workload(site.tiles);
+      scenario.workload = Workload(site.tiles, site.heavy_every);
       *scenario.settings.mutable_schema() = scenario.workload.schema();
       scenario.kernel_s.assign(site.tiles, site.kernel_s);
       scenario.fabric.chunk_scale *= site.crossing_s / 0.05;

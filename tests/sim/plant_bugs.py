@@ -76,7 +76,7 @@ BUGS = {
         ),
         (
             "protocol/coordinator/resize/controller.cpp",
-            "BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);",
+            "BELLOWS_CHECK(ruling.longest_step_s < baseline.this_step.settled_s + budget);",
             "",
         ),
     ],

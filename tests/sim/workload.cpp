@@ -154,19 +154,20 @@ std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
       {.extent = {x * kTileSide, y * kTileSide, z * kTileSide}, .periodic = {true, true, true}});
   const auto wave = program.field<Cell>("wave");
   const auto total = program.sum<std::int64_t>();
-  const Phase flow = program.phase("flow")
-                         .reads(wave, Halo{1})
-                         .overwrites(wave)
-                         .reduces(total)
-                         .kernel([=](Tile<Globals>& tile) {
-                           const auto last = tile.read(wave);
-                           const auto next = tile.write(wave);
-                           tile.for_each([&](Index i, Index j, Index k) {
-                             next(i, j, k) = mix(mix_around(last, {i, j, k}, 3, false),
-                                                 tile.globals().salt + mix(mix(i, j), k));
-                             tile.reduce(total, next(i, j, k));
-                           });
-                         });
+  const auto kernel = [=](Tile<Globals>& tile) {
+    const auto last = tile.read(wave);
+    const auto next = tile.write(wave);
+    tile.for_each([&](Index i, Index j, Index k) {
+      next(i, j, k) =
+          mix(mix_around(last, {i, j, k}, 3, false), tile.globals().salt + mix(mix(i, j), k));
+      tile.reduce(total, next(i, j, k));
+    });
+  };
+  const auto declare = [&](const char* name) -> Phase {
+    return program.phase(name).reads(wave, Halo{1}).overwrites(wave).reduces(total).kernel(kernel);
+  };
+  const Phase flow = declare("flow");
+  const Phase light = plot->heavy_every > 0 ? declare("light") : flow;
   program.between([=](Superstep<Globals>& superstep) {
     superstep.globals().salt = mix(superstep.globals().salt, superstep.result(total));
     if (plot->wants_snapshot(superstep.number())) superstep.snapshot(wave);
@@ -175,7 +176,8 @@ std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
     if (plot->line_bytes > 0) {
       superstep.emit(fmt::format("{:<{}}", superstep.globals().salt, plot->line_bytes));
     }
-    return plot->ends_with(superstep.number()) ? stop : flow;
+    if (plot->ends_with(superstep.number())) return stop;
+    return plot->is_light(superstep.number()) ? light : flow;
   });
   return program.definition();
 }
@@ -239,7 +241,8 @@ Workload::Workload(Random& random, int nodes, bool seldom_reduces) {
                       shape.corners ? ", corners" : "", shape.phased ? ", two phases" : "");
 }
 
-Workload::Workload(TileId tiles) : name_("dense") {
+Workload::Workload(TileId tiles, Step heavy_every) : name_("dense") {
+  plot_->heavy_every = heavy_every;
   const auto definition = define_dense(tiles, plot_);
   schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
   engine_ = grid::make_engine(definition, schema_);

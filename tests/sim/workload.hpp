@@ -35,9 +35,11 @@ class Workload {
     std::size_t line_bytes = 0;  ///< What the dense program emits in each superstep.
     Step snapshot_every = 0;
     bool has_two_series = false;  ///< Of the dense program's snapshots.
+    Step heavy_every = 0;         ///< If set, the dense program's other supersteps are light.
     std::function<void(Step)> on_superstep;
 
     bool ends_with(Step decided);
+    bool is_light(Step from) const { return heavy_every > 0 && from % heavy_every != 0; }
     bool wants_snapshot(Step step) const {
       return snapshot_every > 0 && step % snapshot_every == 0;
     }
@@ -46,7 +48,8 @@ class Workload {
   /// Draws one with about enough tiles for so many nodes.
   Workload(Random& random, int nodes, bool seldom_reduces = false);
   /// A periodic cube of about so many tiles, in which every byte changes in every superstep.
-  explicit Workload(TileId tiles);
+  /// With `heavy_every`, all but one superstep in so many are of a second phase, a light one.
+  explicit Workload(TileId tiles, Step heavy_every = 0);
   /// A ring of tiles, through which nodes can run ahead of the barrier.
   static Workload without_reductions(TileId tiles);
 
@@ -60,6 +63,9 @@ class Workload {
   void snapshot_every(Step steps) { plot_->snapshot_every = steps; }
   void snapshot_in_two_series() { plot_->has_two_series = true; }
   bool takes_snapshots() const { return plot_->snapshot_every > 0; }
+  /// What the kernels of the superstep that begins from there cost, of their usual.
+  double weight_of(Step from) const { return plot_->is_light(from) ? 0.01 : 1; }
+  Step furthest() const { return plot_->furthest; }
   void end_at(Step step) { plot_->end = step; }
   bool has_end() const { return plot_->end.has_value(); }
   void end_soon() { plot_->end = plot_->end.value_or(plot_->furthest + 1); }

@@ -65,8 +65,8 @@ bool Stepper::pass_barrier(Seconds not_before) {
   if (!order.has_cursor()) return true;
   const Seconds elapsed = office_.context.job_time() - order.cursor().issued_at();
   if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at()) {
-    office_.tempo.barrier_reached(order.cursor().layout(), elapsed / steps_in(order),
-                                  total->step().busy_max_s());
+    office_.tempo.barrier_reached(order.cursor().layout(), order.cursor().phase(),
+                                  elapsed / steps_in(order), total->step().busy_max_s());
     time_phases(total->step());
   }
   if (deciding_ == std::pair(order.era(), awaited)) return true;

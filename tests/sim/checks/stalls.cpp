@@ -87,7 +87,8 @@ class StallCheck : public Watcher {
     if (excused_ || !last_end) return;
     // The job learns that a crawl is over from the superstep after it.
     const Seconds since = std::exchange(last_began_, *last_end);
-    const Seconds stall = at - *last_end - baseline_.with_crawlers(since);
+    const double weight = cluster_.scenario().workload.weight_of(ended - 1);
+    const Seconds stall = at - *last_end - weight * baseline_.with_crawlers(since);
     if (stall <= longest_stall_) return;
     // It stood still, and then took this superstep under the old layout, to check its seeds.
     if (stand_ && ended == stand_->after + 1 && announced_after_ != stand_->after) {

@@ -367,6 +367,7 @@ Seconds Process::price(const protocol::Task& task) {
   Random& random = cluster_.random();
   if (is_kernel(task)) {
     return scenario.kernel_s.at(*task.tile) / machine_.spec.speed * machine_.slowdown *
+               scenario.workload.weight_of(task.step.value_or(scenario.workload.furthest())) *
                random.uniform(0.98, 1.02) +
            std::exchange(machine_.next_kernel_delay, 0);
   }

@@ -15,7 +15,12 @@ struct Baseline {
   Seconds now_s = 0;         ///< With the shadows that there are so far.
   Seconds settled_s = 0;     ///< With no resize. A stall is measured from this, so it errs low.
   Seconds affordable_s = 0;  ///< The most that a newcomer may need, and not slow the job.
+  StepTimes this_step;       ///< The first two, which are averages, for the superstep under way.
 };
+
+StepTimes phase_of(const Conditions& job) {
+  return job.this_phase.value_or(StepTimes{job.step_s, job.busiest_s});
+}
 
 /// A second try at the seeds would take about as long as the first has so far.
 bool may_seed_again(const Conditions& job) {
@@ -33,6 +38,7 @@ bool sets_the_pace(const Conditions& job, const Follower& follower) {
 
 Baseline baseline_of(const Conditions& job, std::span<const Follower> followers) {
   Baseline baseline{job.step_s, job.busiest_s};
+  baseline.this_step = phase_of(job);
   bool is_timed = true;
   for (const auto& follower : followers) {
     if (!sets_the_pace(job, follower)) continue;
@@ -40,15 +46,28 @@ Baseline baseline_of(const Conditions& job, std::span<const Follower> followers)
     if (!follower.is_heard) continue;
     baseline.now_s = std::max(baseline.now_s, follower.load_s);
     baseline.settled_s = std::max(baseline.settled_s, follower.settled_load_s);
+    const auto [now_s, settled_s] = follower.this_step.value_or(
+        StepTimes{job.phase_weight * follower.load_s, job.phase_weight * follower.settled_load_s});
+    baseline.this_step.now_s = std::max(baseline.this_step.now_s, now_s);
+    baseline.this_step.settled_s = std::max(baseline.this_step.settled_s, settled_s);
   }
-  const Seconds planned = is_timed ? 0 : job.planned_step_s > 0 ? job.planned_step_s : kNever;
+  // The job's own times may be from before a drain, whose longer supersteps the plan counted on.
+  const bool goes_by_plan = !is_timed || job.is_layout_new;
+  const Seconds unplanned = is_timed ? 0 : kNever;
+  const Seconds planned = !goes_by_plan            ? 0
+                          : job.planned_step_s > 0 ? job.planned_step_s
+                                                   : unplanned;
   const Seconds expected = std::max({job.step_s, job.mean_busiest_s, baseline.settled_s, planned});
   baseline.affordable_s = (1 + 2 * kNoise) * expected + kUnnoticed * job.stall_budget_s;
   return baseline;
 }
 
+Seconds ceiling_over(const Conditions& job, Seconds settled_s) {
+  return (1 - kNoise) * settled_s + kMostWait * job.stall_budget_s;
+}
+
 Seconds ceiling_of(const Conditions& job, const Baseline& baseline) {
-  return (1 - kNoise) * baseline.settled_s + kMostWait * job.stall_budget_s;
+  return ceiling_over(job, baseline.settled_s);
 }
 
 /// A small share can hide this. But once the node works, the barrier waits for it, and for
@@ -108,15 +127,18 @@ Seconds moment_for_commit(const Conditions& job, const Baseline& baseline) {
 /// those after it, so leavers can spend the difference waiting for their seeds to be taken.
 void time_the_seeds(const Conditions& job, const Baseline& baseline, Ruling& ruling) {
   const bool is_drain = job.time_left_s < kNever;
-  const Seconds step_s = is_drain ? std::max(baseline.settled_s, job.planned_step_s) : job.step_s;
+  const Seconds settled_s = baseline.this_step.settled_s;
+  const Seconds step_s =
+      is_drain ? std::max(settled_s, job.phase_weight * job.planned_step_s) : phase_of(job).now_s;
   const Seconds left = job.seeding_left_s < kNever ? job.seeding_left_s : job.least_seeding_left_s;
   // Every tile of a leaver is to move, so it has run some in the superstep of the plan.
   ruling.seeding_outlasts_step = left > 0 && (job.elapsed_s + kHope * left > step_s ||
                                               (is_drain && job.age_s < job.elapsed_s));
   if (!is_drain || left == 0 || ruling.seeding_outlasts_step) return;
   // The receivers' loads are known only once their first seeds have come.
-  const Seconds at_first = std::min(step_s, job.busiest_s + kMostWaitForSeeds * job.stall_budget_s);
-  ruling.seeds_first_s = std::max((1 - 2 * kNoise) * baseline.settled_s, at_first);
+  const Seconds at_first =
+      std::min(step_s, phase_of(job).settled_s + kMostWaitForSeeds * job.stall_budget_s);
+  ruling.seeds_first_s = std::max((1 - 2 * kNoise) * settled_s, at_first);
 }
 
 /// One that the budget cannot absorb in the supersteps on either side of a switch.
@@ -137,12 +159,18 @@ bool should_start_afresh(const Conditions& job, const Baseline& baseline, const 
          to_pay > 2 * follower.seeding_s + baseline.now_s;
 }
 
+/// An average superstep that waits as long as this one may.
+Seconds next_step_s(const Baseline& baseline, const Ruling& ruling) {
+  return baseline.now_s + (ruling.longest_step_s - baseline.this_step.now_s);
+}
+
 /// Whether letting one more boundary pass would make a leaver late. Until its seeds have come, a
 /// debt only grows; but the stop is to be about as long as the stall that it replaces.
 bool must_stand_still(const Conditions& job, const Baseline& baseline, const Ruling& ruling,
                       Seconds debt) {
-  const Seconds step_s = ruling.longest_step_s;
-  const Seconds to_boundary_after_next = std::max(0.0, step_s - job.elapsed_s) + step_s;
+  const Seconds step_s = next_step_s(baseline, ruling);
+  const Seconds to_boundary_after_next =
+      std::max(0.0, ruling.longest_step_s - job.elapsed_s) + step_s;
   const Seconds paid_by_then = job.seeding_left_s > 0 ? 0 : 2 * (step_s - baseline.now_s);
   const Seconds to_compare = job.seeding_left_s > 0 ? baseline.now_s : 0;
   const Seconds needed = std::max(to_boundary_after_next, job.seeding_left_s) +
@@ -152,9 +180,8 @@ bool must_stand_still(const Conditions& job, const Baseline& baseline, const Rul
 }
 
 /// A node that crawls may yet recover, so it is put to work only when time runs short.
-bool may_commit_to(const Conditions& job, const Ruling& ruling, const Follower& follower) {
-  const Seconds needed =
-      kTimeInHand * job.release_within_s + (kStepsToLeave + 1) * ruling.longest_step_s;
+bool may_commit_to(const Conditions& job, Seconds step_s, const Follower& follower) {
+  const Seconds needed = kTimeInHand * job.release_within_s + (kStepsToLeave + 1) * step_s;
   return !crawls(job, follower) || job.time_left_s < needed;
 }
 
@@ -167,12 +194,13 @@ bool is_waited_for(const Conditions& job, const Baseline& baseline, const Follow
 Seconds time_the_step(const Conditions& job, const Baseline& baseline,
                       std::span<const Follower> followers, Ruling& ruling) {
   const Seconds budget = job.stall_budget_s;
+  const auto [now_s, settled_s] = baseline.this_step;
   const double steps = steps_to_pay(job, baseline);
   const bool is_seeded = std::ranges::all_of(followers, &Follower::is_seeded);
   Seconds wait = 0;
   for (const auto& follower : followers) {
     if (!is_waited_for(job, baseline, follower)) continue;
-    const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, steps);
+    const Seconds debt = debt_after(job, baseline, follower, now_s, steps);
     const Seconds most = job.is_wave && !follower.is_seeded ? kMostWaitForSeeds * budget : kNever;
     wait = std::max(wait, std::min(instalment(job, debt, steps), most));
     const bool is_done = follower.is_current && follower.is_caught_up && debt == 0;
@@ -182,12 +210,10 @@ Seconds time_the_step(const Conditions& job, const Baseline& baseline,
   // Faces that lag are short of the link, and every superstep adds more, however short it is.
   const Seconds lag_s = std::min(job.recent_lag_s, kStepsOfLag * kMostWaitForSeeds * budget);
   const Seconds for_faces = lag_s / kStepsOfLag;
-  ruling.waits |= for_faces > baseline.now_s;
-  ruling.longest_step_s =
-      std::min(std::max(baseline.now_s + wait, for_faces), ceiling_of(job, baseline));
-  ruling.longest_work_s =
-      std::min(ruling.longest_step_s, baseline.settled_s + kMostHoldUp * budget);
-  return std::clamp(std::max(wait, for_faces > baseline.now_s ? lag_s : 0), kLeastLeftOver * budget,
+  ruling.waits |= for_faces > now_s;
+  ruling.longest_step_s = std::min(std::max(now_s + wait, for_faces), ceiling_over(job, settled_s));
+  ruling.longest_work_s = std::min(ruling.longest_step_s, settled_s + kMostHoldUp * budget);
+  return std::clamp(std::max(wait, for_faces > now_s ? lag_s : 0), kLeastLeftOver * budget,
                     kMostLeftOver * budget);
 }
 
@@ -235,18 +261,19 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
   const Seconds left_over = time_the_step(job, baseline, followers, ruling);
   time_the_seeds(job, baseline, ruling);
 
-  const Seconds boundary = std::max({ruling.longest_step_s, job.step_s, job.elapsed_s});
+  const Seconds boundary = std::max({ruling.longest_step_s, phase_of(job).now_s, job.elapsed_s});
   Seconds deepest = 0;
   bool may_stand_still = true;
   ruling.commits = true;
   for (const auto& follower : followers) {
     const Seconds stall = debt_after(job, baseline, follower, boundary, 1);
-    const Seconds debt = debt_after(job, baseline, follower, baseline.now_s, 1);
+    const Seconds debt = debt_after(job, baseline, follower, baseline.this_step.now_s, 1);
     const Verdict verdict = verdict_on(job, baseline, follower, stall <= left_over);
     const bool starts_afresh =
         verdict == Verdict::kBehind && should_start_afresh(job, baseline, follower, stall);
     ruling.followers.push_back({verdict, debt, starts_afresh});
-    ruling.commits &= verdict == Verdict::kReady && may_commit_to(job, ruling, follower);
+    ruling.commits &=
+        verdict == Verdict::kReady && may_commit_to(job, next_step_s(baseline, ruling), follower);
     ruling.stall_s = std::max(ruling.stall_s, stall);
     may_stand_still &= may_stand_still_for(job, baseline, follower);
     if (!starts_afresh) deepest = std::max(deepest, debt);
@@ -254,7 +281,7 @@ Ruling rule(const Conditions& job, std::span<const Follower> followers) {
   ruling.waits |= ruling.commits;
   ruling.needs_a_step = needs_a_step(job, followers);
   ruling.stands_still = may_stand_still && must_stand_still(job, baseline, ruling, deepest);
-  BELLOWS_CHECK(ruling.longest_step_s < baseline.settled_s + budget);
+  BELLOWS_CHECK(ruling.longest_step_s < baseline.this_step.settled_s + budget);
   return ruling;
 }
 

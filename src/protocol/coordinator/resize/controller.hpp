@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,6 +13,12 @@
 // pays that for nothing. Without any, the job must wait at a boundary, and nothing else lengthens a
 // superstep.
 namespace bellows::protocol {
+
+/// Phases differ, so the superstep under way may be far from an average one.
+struct StepTimes {
+  Seconds now_s = 0;      ///< With the shadows that there are so far.
+  Seconds settled_s = 0;  ///< With no resize: before it or after it, whichever is longer.
+};
 
 /// How one future owner is getting on. Times of a superstep count from its beginning.
 struct Follower {
@@ -32,6 +39,8 @@ struct Follower {
   Seconds one_seed_s = 0;
   Seconds missed_s = 0;      ///< The debt of the seeds that are still on their way.
   bool has_matched = false;  ///< Enough shadows have, for a shortcut.
+  /// Its two loads in the superstep under way, once any of that has been timed.
+  std::optional<StepTimes> this_step;
 };
 
 /// The job and the resize, as far as the rule needs to know them.
@@ -54,6 +63,9 @@ struct Conditions {
   Seconds time_left_s = kNever;      ///< Until a leaver whose tiles these are is due.
   bool stands_still = false;         ///< The job has stopped at a boundary for this resize.
   Seconds recent_lag_s = 0;          ///< The most that any follower has had of late.
+  /// `step_s` and `busiest_s` for the phase under way, if they may be another's.
+  std::optional<StepTimes> this_phase;
+  double phase_weight = 1;  ///< Of an average superstep: what can be counted on for this one.
 };
 
 enum class Verdict : std::uint8_t {

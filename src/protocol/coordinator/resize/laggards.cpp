@@ -61,7 +61,9 @@ bool Laggards::stays_too_slow(const wire::Resize& resize, NodeId node, const Rul
 std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Ruling& ruling) {
   const Seconds now = office_.context.job_time();
   const Seconds budget = stall_budget(office_.context.settings());
-  auto& best = races_[resize.id()].best;
+  auto& race = races_[resize.id()];
+  race.longest_step_s = std::max(race.longest_step_s, ruling.longest_step_s);
+  auto& best = race.best;
   const auto& all = ruling.followers;
   if (std::ranges::count(all, Verdict::kSeeding, &Ruling::Each::verdict) > 0) best = {kNever, now};
   const auto worst = std::ranges::max_element(all, {}, [](const Ruling::Each& it) {
@@ -73,7 +75,8 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   const bool is_timed = office_.seeding_of(resize, node).checked();
   if (best.at == 0 || (is_timed && worst->debt_s < best.debt_s - tuning::kUnnoticed * budget))
     best = {is_timed ? worst->debt_s : kNever, now};
-  const Seconds patience = tuning::kStepsWithoutGain * (office_.order().step_s() + budget);
+  const Seconds step_s = std::max(office_.order().step_s(), race.longest_step_s);
+  const Seconds patience = tuning::kStepsWithoutGain * (step_s + budget);
   return now > best.at + patience ? std::optional(node) : std::nullopt;
 }
 

@@ -43,6 +43,7 @@ class Laggards {
     Best best;
     std::map<NodeId, Doubt> doubts;
     std::optional<Seconds> half_ready_after;
+    Seconds longest_step_s = 0;  ///< So far, since phases differ.
   };
   struct Aside {
     Seconds until = 0;

@@ -11,6 +11,12 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+constexpr const char* kStandsStill =
+    "a deadline is near, so the job stands still until its shadows are ready";
+
+}  // namespace
 
 void Pace::review() {
   const auto& resizes = office_.context.record().resizes();
@@ -20,6 +26,8 @@ void Pace::review() {
   });
   if (order.cursor().layout() == office_.draft().layout().number()) promise_ = {};
   if (stop_ && stop_->layout != order.cursor().layout()) stop_.reset();
+  stand_again_if_replaced();
+  renew_promise();
 
   Seconds waited = is_promise_open() ? promise_.longest_step_s : 0;
   bool wants_stop = false;
@@ -27,7 +35,7 @@ void Pace::review() {
     const Ruling& ruling = rule_on(resize);
     if (is_behind_a_drain(office_.context.record(), resize)) continue;
     if (ruling.waits) waited = std::max(waited, ruling.longest_step_s);
-    if (ruling.needs_a_step && !resize.wave()) let_one_step_pass();
+    if (ruling.needs_a_step && !resize.wave()) let_one_step_pass(resize);
     wants_stop |= ruling.stands_still && office_.has_switched();
   }
   const Seconds not_before = order.cursor().issued_at() + waited;
@@ -81,6 +89,11 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   if (std::ranges::all_of(followers, &Follower::is_seeded))
     course.seeded_at = std::min(course.seeded_at, now);
   Conditions conditions = conditions_of(resize);
+  // A boundary may pass between the plan and the moment when nodes are told of it.
+  const Seconds job_time = office_.context.job_time();
+  course.published_at =
+      std::min({course.published_at, job_time, resize.began_at() + tuning::kReportLife});
+  conditions.age_s = job_time - course.published_at;
   // Short supersteps outrun the reports, so a lag that has just gone is forgotten only by degrees.
   const Step step = office_.order().cursor().step();
   if (std::exchange(course.step, step) != step) {
@@ -144,6 +157,9 @@ Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
   // A node that wakes from a pause repeats what it said before, until it has caught up on news.
   const bool is_informed = seeding.as_of() > issued_at - tuning::kReportLife;
   const bool is_heard = seeding.resize() != 0 && office_.has_just_reported(node);
+  std::optional<StepTimes> this_step;
+  if (seeding.as_of() == issued_at && seeding.has_step_load_s())
+    this_step = {seeding.step_load_s(), seeding.step_settled_s()};
   return {.is_newcomer = !office_.context.view().is_working(node),
           .is_heard = is_heard,
           .is_current = seeding.as_of() == issued_at,
@@ -159,7 +175,8 @@ Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
           .seeding_s = seeding.seeding_s(),
           .one_seed_s = seeding.seeding_s() / std::max(1U, seeding.shadows()),
           .missed_s = seeding.missed_s(),
-          .has_matched = seeding.has_matched()};
+          .has_matched = seeding.has_matched(),
+          .this_step = this_step};
 }
 
 Conditions Pace::conditions_of(const wire::Resize& resize) const {
@@ -170,6 +187,7 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
   const double bytes_per_s = resize.nodes_size() * survey_.pulse().link_bytes_per_s;
   const Seconds due_at =
       resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
+  const auto phase = office_.tempo.of_phase(order.cursor().phase());
   return {.stall_budget_s = stall_budget(context.settings()),
           .release_within_s = release_within(context.settings()),
           .step_s = office_.tempo.usual_s(),
@@ -184,7 +202,9 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
           .least_seeding_left_s = bytes_left / bytes_per_s,
           .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
           .time_left_s = due_at - context.job_time(),
-          .stands_still = stop_ && office_.next_cursor && holds_the_job()};
+          .stands_still = stop_ && office_.next_cursor && holds_the_job(),
+          .this_phase = StepTimes{phase.usual_s, phase.busiest_s},
+          .phase_weight = phase.weight};
 }
 
 /// Suspects are taken on, the fastest first, until the tiles fit. Before them come all the members
@@ -237,11 +257,28 @@ void Pace::committed(const wire::Resize& resize) {
   const Ruling& ruling = ruling_on(resize);
   promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
-  promise_.nodes.insert(promise_.nodes.end(), resize.nodes().begin(), resize.nodes().end());
+  promise_.step = office_.order().cursor().step();
+  promise_.resizes.push_back(resize);
   if (!stop_) return;
   auto& event = office_.changes.announce("warning");
   event.set_layout(office_.draft().layout().number());
   event.set_why("a deadline cannot be met gently, so the next superstep may stall");
+}
+
+/// A commit may miss its boundary, and the next superstep may be of a far heavier or lighter phase.
+void Pace::renew_promise() {
+  if (promise_.step == office_.order().cursor().step()) return;
+  promise_.longest_step_s = promise_.longest_work_s = 0;
+  for (const auto& resize : promise_.resizes) {
+    std::vector<Follower> followers;
+    for (const NodeId node : resize.nodes())
+      followers.push_back(follower_of(node, office_.report_of(node).seeding()));
+    Conditions conditions = conditions_of(resize);
+    conditions.seeded_for_s = kNever;  // No later superstep is left to pay a debt in.
+    const Ruling ruling = rule(conditions, followers);
+    promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
+    promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
+  }
 }
 
 bool Pace::is_promise_open() const {
@@ -249,8 +286,9 @@ bool Pace::is_promise_open() const {
     const auto follower = follower_of(node, office_.report_of(node).seeding());
     return follower.is_current && follower.is_caught_up;
   };
-  return !promise_.nodes.empty() &&
-         (!office_.can_switch() || !std::ranges::all_of(promise_.nodes, is_done));
+  return std::ranges::any_of(promise_.resizes, [&](const wire::Resize& resize) {
+    return !office_.can_switch() || !std::ranges::all_of(resize.nodes(), is_done);
+  });
 }
 
 // ---- When the budget and the deadline cannot both be kept.
@@ -264,12 +302,23 @@ void Pace::stand_still() {
   // Seeds that never come must not end the job.
   const Seconds until = office_.context.after(release_within(office_.context.settings()));
   stop_ = {office_.order().cursor().layout(), until};
-  office_.chronicle.warn("a deadline is near, so the job stands still until its shadows are ready");
+  office_.chronicle.warn(kStandsStill);
 }
 
-void Pace::let_one_step_pass() {
+void Pace::let_one_step_pass(const wire::Resize& drain) {
   stop_.value().passes_after = office_.order().cursor().step();
+  stop_.value().checked = drain.id();
   office_.context.again();
+}
+
+/// A stop that goes on for another plan, after a superstep, is a second stall.
+void Pace::stand_again_if_replaced() {
+  const auto& record = office_.context.record();
+  if (!stop_ || stop_->checked == 0 || !has_target(record) ||
+      record.resizes(0).id() == stop_->checked || !office_.next_cursor || !holds_the_job())
+    return;
+  stop_->checked = 0;
+  office_.chronicle.warn(kStandsStill);
 }
 
 bool Pace::holds_the_job() const {

@@ -40,6 +40,7 @@ class Pace {
     Ruling ruling;
     Shortcut shortcut = Shortcut::kNone;
     std::optional<bool> can_spare_newcomers;
+    Seconds published_at = kNever;  ///< In job time.
     Seconds seeded_at = kNever;
     Step step = 0;
     Seconds issued_at = 0;  ///< Of that superstep.
@@ -50,12 +51,14 @@ class Pace {
   struct Promise {
     Seconds longest_step_s = 0;
     Seconds longest_work_s = 0;
-    std::vector<NodeId> nodes;
+    Step step = 0;  ///< In which those times were promised.
+    std::vector<wire::Resize> resizes;
   };
   struct Stop {
     std::uint64_t layout = 0;  ///< That was in force.
     Seconds until = 0;
     Step passes_after = kNoStep;  ///< The cursor whose successor is let through, for a check.
+    std::uint64_t checked = 0;    ///< The drain whose seeds that was for.
   };
 
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
@@ -69,10 +72,12 @@ class Pace {
                          Course& course) const;
   void tell_the_nodes();
   Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
+  void renew_promise();
   bool is_promise_open() const;
   bool may_stand_still() const;
   void stand_still();
-  void let_one_step_pass();
+  void let_one_step_pass(const wire::Resize& drain);
+  void stand_again_if_replaced();
 
   Office& office_;
   const Survey& survey_;

@@ -38,6 +38,7 @@ void Comparisons::add_owners(TileId tile, Step step, Outcome outcome) {
   const int samples = entry.owners_cost > 0 ? tuning::kAveragedSteps : 1;
   entry.owners_cost = averaged(entry.owners_cost, samples, outcome.took,
                                std::exchange(entry.owners_latest, outcome.took));
+  entry.owners_step = step;
   compare(tile, step);
 }
 
@@ -73,6 +74,14 @@ void Comparisons::compare(TileId tile, Step step) {
 
 void Comparisons::diverged(TileId tile, std::string what) {
   if (!mismatch_) mismatch_ = {tile, std::move(what)};
+}
+
+std::optional<Seconds> Comparisons::owners_time(TileId tile, Step step) const {
+  const auto& entry = tiles_.at(tile);
+  if (entry.owners_step == step + 1) return entry.owners_latest;
+  const auto open = entry.open.find(step + 1);
+  if (open == entry.open.end() || !open->second.owners) return std::nullopt;
+  return open->second.owners->took;
 }
 
 std::size_t Comparisons::open_before(TileId tile, Step step) const {

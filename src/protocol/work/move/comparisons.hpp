@@ -28,6 +28,7 @@ class Comparisons {
     Seconds tried_at = 0;      ///< When its last replay began.
     Seconds owners_cost = 0;   ///< Averaged over phases; zero until the owner has said.
     Seconds owners_latest = 0;
+    Step owners_step = 0;  ///< That the latest led to.
     /// Of the last superstep that it replayed; zero before the first. An average would hide a crawl
     /// as it begins, and remember it long after it has ended.
     Seconds took_here = 0;
@@ -59,6 +60,8 @@ class Comparisons {
   const Standing& of(TileId tile) const { return tiles_.at(tile); }
   const std::optional<Mismatch>& mismatch() const { return mismatch_; }
   bool is_open(TileId tile) const { return !tiles_.at(tile).open.empty(); }
+  /// What the superstep from `step` took the owner, if it has said, and that is still known.
+  std::optional<Seconds> owners_time(TileId tile, Step step) const;
   /// How many supersteps before `step` only one side has run.
   std::size_t open_before(TileId tile, Step step) const;
 

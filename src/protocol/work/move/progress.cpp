@@ -15,7 +15,8 @@ namespace {
 bool matters(const wire::Seeding& news, const wire::Seeding& sent, Seconds unnoticed) {
   const auto key = [](const wire::Seeding& it) {
     return std::tuple(it.resize(), it.seeded(), it.checked(), it.caught_up(), it.as_of(),
-                      it.has_matched(), it.lag_s() > 0, it.mismatch(), it.committed());
+                      it.has_matched(), it.lag_s() > 0, it.mismatch(), it.committed(),
+                      it.has_step_load_s());
   };
   return key(news) != key(sent) || std::abs(news.load_s() - sent.load_s()) > unnoticed;
 }
@@ -69,6 +70,10 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   seeding.set_slowdown(workload.slowdown());
   seeding.set_load_s(workload.load());
   seeding.set_settled_load_s(workload.settled_load());
+  if (const auto loads = workload.loads_at(latest_.step())) {
+    seeding.set_step_load_s(loads->now);
+    seeding.set_step_settled_s(loads->settled);
+  }
   seeding.set_missed_s(workload.missed_by_seeds(latest_.step()));
   if (!seeding.caught_up()) {
     const Seconds elapsed = std::max(0.0, context_.job_time() - latest_.issued_at());

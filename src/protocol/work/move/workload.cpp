@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <vector>
 
 #include "protocol/core/tuning.hpp"
 #include "protocol/work/tiles/load.hpp"
@@ -24,9 +25,11 @@ Workload::Workload(const Context& context, const ShadowMap& shadows, const Compa
     const Replica* replica = replicas.find(tile);
     if (replica != nullptr && replica->is_running()) {
       const Seconds so_far = context.now() - replica->running_since;
-      const Seconds expected = std::max(standing.owners_cost, standing.took_here);
+      const Seconds there =
+          std::max(standing.owners_cost, comparisons.owners_time(tile, replica->step).value_or(0));
+      const Seconds expected = std::max(there, standing.took_here);
       if (so_far > tuning::kSuspectSlowdown * expected + unnoticed) {
-        timing = {so_far, standing.owners_cost};
+        timing = {so_far, there};
         is_overrunning_ = true;
       }
     }
@@ -52,34 +55,90 @@ Seconds Workload::load() const {
 
 /// It excuses a longer superstep, so it errs low: an average remembers a crawl for long.
 Seconds Workload::settled_load() const {
+  return settled_load([&](TileId tile) {
+    const Replica* replica = replicas_.find(tile);
+    return std::min(cost_of(tile), replica != nullptr ? std::ranges::max(replica->latest) : kNever);
+  });
+}
+
+Seconds Workload::settled_load(const std::function<Seconds(TileId)>& cost) const {
   const auto& target = next_layout(context_.record());
   Load before(context_.threads());
   Load after(context_.threads());
   replicas_.for_each([&](const Replica& replica) {
     const bool is_shadow = shadows_.contains(replica.id);
-    const Seconds cost = std::min(cost_of(replica.id), std::ranges::max(replica.latest));
-    if (!is_shadow) before.add(cost);
-    if (is_shadow || owner_of(target, replica.id) == context_.self()) after.add(cost);
+    if (!is_shadow) before.add(cost(replica.id));
+    if (is_shadow || owner_of(target, replica.id) == context_.self()) after.add(cost(replica.id));
   });
   for (const auto& [tile, shadow] : shadows_) {
-    if (replicas_.find(tile) == nullptr) after.add(cost_of(tile));
+    if (replicas_.find(tile) == nullptr) after.add(cost(tile));
   }
   return std::max(before.seconds(), after.seconds());
+}
+
+// ---- One superstep, which may be of a phase far heavier or lighter than the average.
+
+/// What the tile costs here in that superstep, by what its owner took for it.
+std::optional<Seconds> Workload::timed_cost(TileId tile, Step step) const {
+  if (!shadows_.contains(tile)) {
+    const Replica& replica = *replicas_.find(tile);
+    if (replica.step != step + 1 || replica.latest[0] == kNever) return std::nullopt;
+    return replica.latest[0];
+  }
+  const auto there = comparisons_.owners_time(tile, step);
+  const Seconds average = comparisons_.of(tile).owners_cost;
+  if (!there || average == 0) return std::nullopt;
+  return cost_of(tile) * *there / average;
+}
+
+/// That superstep's cost over the average, by the tiles that have been timed in it. It is the
+/// median, since one kernel that was held up says nothing of the others.
+std::optional<double> Workload::weight_of(Step step) const {
+  std::vector<double> weights;
+  const auto add = [&](TileId tile) {
+    const auto timed = timed_cost(tile, step);
+    if (timed && cost_of(tile) > 0) weights.push_back(*timed / cost_of(tile));
+  };
+  replicas_.for_each([&](const Replica& replica) { add(replica.id); });
+  if (weights.empty()) return std::nullopt;
+  const auto median = weights.begin() + (std::ssize(weights) - 1) / 2;
+  std::ranges::nth_element(weights, median);
+  return *median;
+}
+
+Seconds Workload::cost_at(TileId tile, Step step, double weight) const {
+  return timed_cost(tile, step).value_or(weight * cost_of(tile));
+}
+
+std::optional<Workload::Loads> Workload::loads_at(Step step) const {
+  const auto weight = weight_of(step);
+  if (!weight) return std::nullopt;
+  Load now(context_.threads());
+  replicas_.for_each([&](const Replica& replica) { now.add(cost_at(replica.id, step, *weight)); });
+  const Seconds settled = settled_load([&](TileId tile) {
+    const Replica* replica = replicas_.find(tile);
+    const bool has_run = replica != nullptr && replica->step == step + 1;
+    return std::min(cost_at(tile, step, *weight), has_run ? replica->latest[0] : kNever);
+  });
+  return Loads{now.seconds(), settled};
 }
 
 /// Each replica needs its neighbours' faces, so they go through the supersteps together.
 Seconds Workload::backlog(Step step) const {
   std::set<Step> stages{step + 1};
   replicas_.for_each([&](const Replica& replica) {
-    if (replica.step <= step)
-      stages.insert({replica.step, replica.step + (replica.is_running() ? 1 : 0)});
+    if (replica.step <= step) stages.insert({replica.step, replica.step + 1});
   });
+  // The last few are priced one by one.
+  for (Step back = 0; back < tuning::kAveragedSteps && *stages.begin() + back <= step; ++back)
+    stages.insert(step - back);
   Seconds sum = 0;
   for (auto stage = stages.begin(); std::next(stage) != stages.end(); ++stage) {
     Load load(context_.threads());
+    const double weight = weight_of(*stage).value_or(1);
     replicas_.for_each([&](const Replica& replica) {
       if (replica.step > *stage) return;
-      const Seconds cost = cost_of(replica.id);
+      const Seconds cost = cost_at(replica.id, *stage, weight);
       if (replica.step < *stage || !replica.is_running()) return load.add(cost);
       load.add_running(std::max(0.0, replica.running_since + cost - context_.now()));
     });

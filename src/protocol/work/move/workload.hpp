@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 
 #include "protocol/work/move/comparisons.hpp"
 #include "protocol/work/move/shadow.hpp"
@@ -24,6 +26,12 @@ class Workload {
   Seconds load() const;
   /// A superstep without any resize: before this one or after it, whichever is longer.
   Seconds settled_load() const;
+  /// The same two for the superstep that begins at `step`, if any of it has been timed.
+  struct Loads {
+    Seconds now = 0;
+    Seconds settled = 0;
+  };
+  std::optional<Loads> loads_at(Step step) const;
   /// Until every replica has run the superstep that begins at `step`.
   Seconds backlog(Step step) const;
   /// The supersteps before that one which the seeds on their way have missed already.
@@ -36,6 +44,11 @@ class Workload {
     void add(const Timing& more) { *this = {here + more.here, there + more.there}; }
     double ratio() const { return there > 0 ? here / there : 0; }
   };
+
+  std::optional<Seconds> timed_cost(TileId tile, Step step) const;
+  std::optional<double> weight_of(Step step) const;
+  Seconds cost_at(TileId tile, Step step, double weight) const;
+  Seconds settled_load(const std::function<Seconds(TileId)>& cost) const;
 
   const Context& context_;
   const ShadowMap& shadows_;

@@ -205,7 +205,9 @@ void Replicas::compute(Slot& slot, const Run& run) {
     returned->lent = false;
     reconsider(*returned);
   };
-  tasks_.run(Pool::kCompute, "compute", id, std::move(work), std::move(done));
+  Task task = tasks_.make(Pool::kCompute, "compute", id, std::move(work), std::move(done));
+  task.step = slot.replica.step;
+  context_.world().run(std::move(task));
 }
 
 // ---- Lending all at once.
