@@ -6,8 +6,9 @@
 
 **Fix.** An empty type's byte is zeroed with any compiler. Under clang++ a mask of each type's values is worked out once, member by member, and the rest is zeroed.
 A bit-field's bits are found by setting one at a time. From version 15 on, clang++ lists the members of any class or union. Version 14 can take apart only arrays and a plain struct of up to 16 members,
-or tell which bytes of a constant are constant. A type that yields to neither, and may have padding, does not compile, with a message that names the cure.
+or tell which bytes of a constant are constant. Any other struct, with bases or up to 1,024 values, is initialised from its members' masks.
+At first a type that yielded to none of these did not compile, which refused correct programs. Now it is taken to have no padding, with a warning from the compiler that names the cure.
 
 **Test.** `Padding.AnEmptyTypeIsZeroWithAnyCompiler`, and `test_padding_is_cleared_under_clang` in `tests/e2e/test_one_computation.py`.
 
-**Cost.** clang++ 14 refuses a few types that may have no padding at all, such as a class with private members of `std::complex`.
+**Cost.** clang++ 14 has no way to look into a class with private members or constructors that also holds a pointer, a union, a bit-field or a complex number. Such a type must have no padding, as a union must have no unused bytes.

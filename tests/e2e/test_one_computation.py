@@ -607,6 +607,11 @@ def test_padding_is_cleared_under_clang(version):
         "lists": 4 * "x...xxxxxx.." + 16 * "x",
         "huge": 100_000 * "x...xxxxxx.." + "xxxx",
         "hidden": "x...xxxxxx..xx..xxxxxxxx",
+        "derived": "x...xxxxxx..x..." + 16 * "x",
+        "wide": 17 * "x" + 7 * "." + "xxxxxxxxxxxxxxx.xxxx....xxxxxxxxxx......",
+        "perhaps": "x.......xxxxxxxxx.......",
+        "sealed": 16 * "x",
+        "greedy": 16 * "x",
     }
     left = dict(map(str.split, lines))
     assert [kind for kind in expected if left[kind] != 2 * expected[kind]] == []

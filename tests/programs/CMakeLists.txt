@@ -67,6 +67,7 @@ foreach(version 14 19)
     set(padded ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/padded-${version})
     add_custom_command(OUTPUT ${padded}
       COMMAND ${CLANG_${version}} -std=c++20 -I${PROJECT_SOURCE_DIR}/include
+              -Wno-deprecated-declarations
               ${CMAKE_CURRENT_SOURCE_DIR}/padded.cpp -o ${padded}
       DEPENDS padded.cpp ${PROJECT_SOURCE_DIR}/include/bellows/detail/padding.hpp)
     add_custom_target(padded_by_clang_${version} ALL DEPENDS ${padded})

@@ -4,6 +4,7 @@
 #include <array>
 #include <complex>
 #include <cstdio>
+#include <optional>
 
 #include "bellows/detail/bytes.hpp"
 
@@ -54,6 +55,43 @@ class Hidden : Plain {
   [[maybe_unused]] double value_ = 0;
 };
 
+struct Derived : Plain {
+  bool flag;
+  std::complex<double> wave;
+};
+
+struct Wide {
+  char a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q;
+  const char* name;
+  short few[3];
+  unsigned bits : 8;
+  Either last;
+  long double wide;
+};
+
+struct Perhaps {
+  char kind;
+  std::optional<double> value;
+};
+
+class Sealed {
+  [[maybe_unused]] std::complex<float> wave_;
+  [[maybe_unused]] const char* name_ = nullptr;
+};
+
+/// Made from anything, and so from what is to find the padding.
+struct Greedy {
+  Greedy() = default;
+  template <class Any>
+  Greedy(Any&&) : value(0) {}  // NOLINT
+  int value;
+};
+
+struct WithGreedy : Greedy {
+  Greedy other;
+  std::complex<float> wave;
+};
+
 template <class T>
 void show(const char* name) {
   alignas(T) static std::array<std::byte, 2 * sizeof(T)> bytes;
@@ -74,4 +112,9 @@ int main() {
   show<Lists>("lists");
   show<Huge>("huge");
   show<Hidden>("hidden");
+  show<Derived>("derived");
+  show<Wide>("wide");
+  show<Perhaps>("perhaps");
+  show<Sealed>("sealed");
+  show<WithGreedy>("greedy");
 }

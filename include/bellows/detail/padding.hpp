@@ -10,9 +10,11 @@
 #include <limits>
 #include <memory>
 #include <new>
+#include <optional>
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "bellows/detail/cell_type.hpp"
@@ -30,6 +32,8 @@ template <class T>
 void mark_values(std::byte* mask, std::type_identity<std::complex<T>>);
 template <class T, std::size_t kSize>
 void mark_values(std::byte* mask, std::type_identity<std::array<T, kSize>>);
+template <class T>
+void mark_values(std::byte* mask, std::type_identity<std::optional<T>>);
 
 template <class T, std::size_t kSize>
 void mark_values(std::byte* mask, std::type_identity<T[kSize]>) {
@@ -46,6 +50,14 @@ void mark_values(std::byte* mask, std::type_identity<std::complex<T>>) {
 template <class T, std::size_t kSize>
 void mark_values(std::byte* mask, std::type_identity<std::array<T, kSize>>) {
   if constexpr (kSize > 0) mark_values(mask, std::type_identity<std::remove_cv_t<T>[kSize]>());
+}
+
+/// Its flag follows its value.
+template <class T>
+void mark_values(std::byte* mask, std::type_identity<std::optional<T>>) {
+  mark_values(mask, std::type_identity<std::remove_cv_t<T>>());
+  const std::size_t flag = std::is_empty_v<T> ? 0 : sizeof(T);
+  std::memset(mask + flag, 0xff, std::is_empty_v<T> ? sizeof(std::optional<T>) : 1);
 }
 
 #if __clang_major__ >= 15
@@ -128,6 +140,71 @@ constexpr std::array<std::byte, sizeof(T)> constant_mask() {
   return mask;
 }
 
+/// Initialises a member or a base of any type with that type's mask. A value that is returned in
+/// registers would get other padding.
+template <std::size_t>
+struct Filler {
+  template <class Member>
+  operator const Member&() && {
+    // NOLINTNEXTLINE(bugprone-sizeof-expression)
+    mask.resize(sizeof(Member) / sizeof(std::max_align_t) + 1);
+    auto* const bytes = reinterpret_cast<std::byte*>(mask.data());
+    std::memset(bytes, 0, mask.size() * sizeof(std::max_align_t));
+    mark_values(bytes, std::type_identity<std::remove_cv_t<Member>>());
+    if constexpr (std::is_same_v<std::remove_cv_t<Member>, bool>) *bytes = std::byte{1};
+    return *std::launder(reinterpret_cast<const Member*>(bytes));
+  }
+
+  std::vector<std::max_align_t> mask;
+};
+
+template <class T, std::size_t... kEach>
+constexpr bool takes(std::index_sequence<kEach...>) {
+  return requires { T{Filler<0 * kEach>()...}; };
+}
+
+/// How many an aggregate takes, with one for each element of an array.
+template <class T, std::size_t kLeast = 0, std::size_t kTooMany = 1025>
+constexpr std::size_t filler_count() {
+  constexpr std::size_t kMiddle = (kLeast + kTooMany) / 2;
+  if constexpr (kMiddle == kLeast) {
+    return kLeast;
+  } else if constexpr (takes<T>(std::make_index_sequence<kMiddle>())) {
+    return filler_count<T, kMiddle, kTooMany>();
+  } else {
+    return filler_count<T, kLeast, kMiddle>();
+  }
+}
+
+/// A member that was left without would be taken for padding.
+template <class T, std::size_t... kEach>
+constexpr bool is_filled_by(std::index_sequence<kEach...> each) {
+  return takes<T>(each) && !requires { T{Filler<0 * kEach>()..., {}}; };
+}
+
+template <class T>
+concept Fillable =
+    std::is_aggregate_v<T> && is_filled_by<T>(std::make_index_sequence<filler_count<T>()>());
+
+template <class T, std::size_t... kEach>
+void mark_by_filling(std::byte* mask, std::index_sequence<kEach...>) {
+  std::vector<std::max_align_t> storage(sizeof(T) / sizeof(std::max_align_t) + 1);
+  std::memset(static_cast<void*>(storage.data()), 0, sizeof(T));
+#pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Wmissing-braces"
+  ::new (storage.data()) T{Filler<0 * kEach>()...};
+#pragma clang diagnostic pop
+  std::memcpy(mask, storage.data(), sizeof(T));
+}
+
+template <class T>
+[[deprecated(
+    "this compiler cannot find this type's padding, so give it none, or use g++, or "
+    "clang++ 15 or later")]] void
+mark_all_unseen(std::byte* mask) {
+  std::memset(mask, 0xff, sizeof(T));  // NOLINT(bugprone-sizeof-expression)
+}
+
 template <class T>
 void mark_values(std::byte* mask, std::type_identity<T>) {
   if constexpr (std::is_same_v<T, long double> && std::numeric_limits<long double>::digits == 64) {
@@ -141,10 +218,12 @@ void mark_values(std::byte* mask, std::type_identity<T>) {
   } else if constexpr (requires { typename std::bool_constant<!constant_mask<T>().empty()>; }) {
     static constexpr auto kMask = constant_mask<T>();
     std::memcpy(mask, kMask.data(), sizeof(T));
-  } else {
-    static_assert(std::has_unique_object_representations_v<T>,
-                  "this compiler cannot find the type's padding: use g++, or clang++ 15 or later");
+  } else if constexpr (std::has_unique_object_representations_v<T>) {
     std::memset(mask, 0xff, sizeof(T));  // NOLINT(bugprone-sizeof-expression)
+  } else if constexpr (Fillable<T>) {
+    mark_by_filling<T>(mask, std::make_index_sequence<filler_count<T>()>());
+  } else {
+    mark_all_unseen<T>(mask);
   }
 }
 
