@@ -6,4 +6,4 @@
 
 **Fix.** Its want of memory is now reported as any other is.
 
-**Test.** None yet shows it reliably. It came twice in the promise check's `sickending` and `sicksmall` scenes.
+**Test.** `Compress.AWantOfMemoryIsNotTakenForABug`. It first came twice in the promise check's `sickending` and `sicksmall` scenes.
