@@ -2,13 +2,16 @@
 
 **How it showed.** If the hidden folder of a half-made snapshot was deleted, or its parts rotted, the job went on without that snapshot. If a node was lost just then, it did not even say so.
 
-**Cause.** Saves may go ahead once a snapshot's parts are on disk. From then until the file was put together, usually seconds, the parts were the only copy of those cells.
+**Cause.** Saves went ahead once a snapshot's parts were on disk. From then until the file was put together, usually seconds, the parts were the only copy of those cells.
 
-**Fix.** Owners keep their cells until the file is published, and write the parts again if those are spoilt. A snapshot that was under way at a rollback, and has vanished, is named by a `snapshot_lost` event.
+**Fix.** Owners keep their cells until the file is published, and write the parts again if those are spoilt. And a later save waits for the file, so that if an owner is lost as well, the rollback comes by that superstep again.
+A snapshot that was under way at a rollback, and has vanished, is named by a `snapshot_lost` event.
 
-**Still open.** It takes two faults now: the parts are spoilt, and before they are written again an owner leaves or the job rolls back. Nobody then has the cells.
-To hold saves until the file is published would close that, but would leave the job without saves for as long as the disk refuses the file, and one lost save costs more than one lost picture.
+**Still open.** Saves stop waiting 45 s after the snapshot was taken, or as soon as a node is to leave. If the disk then destroys the parts that it had made durable, and an owner goes before they are written again, nobody has the cells.
+No mend is left that breaks no promise. To wait for longer would make leavers late, or leave the job without saves, for as long as the disk refuses the file. To replay from a checkpoint would take the job back behind a save that it has reported.
+The snapshot has been reported to nobody by then, and such a disk could as well have destroyed the finished file.
 
-**Test.** `Snapshots.OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten` and `SoIsOneWhosePartRots`. `SnapshotsExpectedToFail.OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten` shows what stands.
+**Test.** `Snapshots.OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten`, `SoIsOneWhosePartRots`, `OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten` and `AFileThatTheDiskRefusesHoldsUpNoLeaver`.
+`SnapshotsExpectedToFail.OneThatSavesNoLongerWaitForOutlivesItsPartsAndAnOwner` shows what stands.
 
-**Cost.** The cells are held for longer, within the same bound, so a job whose snapshots are large waits for the file and not only for the parts. `Writing`, `PartReport` and `Order` have new fields.
+**Cost.** The cells are held for longer, within the same bound, so a job whose snapshots are large waits for the file and not only for the parts. A save that follows a snapshot counts up to 45 s later. `Writing`, `PartReport` and `Order` have new fields.

@@ -38,7 +38,7 @@ struct Snapshots : Script {
     return std::ranges::count(cluster().whole_history(), file, &wire::Event::file);
   }
 
-  void hold_one_up_until_a_later_save() {
+  void hold_one_up() {
     adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
     begin(3);
     set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});
@@ -60,6 +60,12 @@ struct Snapshots : Script {
       });
     });
     run_for(time);
+  }
+
+  void hold_one_up_until_a_later_save() {
+    hold_one_up();
+    const Step step = std::stoull(unfinished().at(0).substr(1));
+    run_until([&] { return store::summarise(cluster().job_disk()).saved > step; });
   }
 
   bool is_one_unfinished() {
@@ -250,6 +256,23 @@ TEST_P(Snapshots, SoIsOneWhosePartRots) {
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("are being written again")));
 }
 
+TEST_P(Snapshots, OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten) {
+  hold_one_up();
+  cluster().job_disk().remove("snapshots/" + unfinished().at(0));
+  node(GetParam() == 1 ? 2 : GetParam() % 3).crash();
+  set_mounts({});
+  run_for(20);
+}
+
+TEST_P(Snapshots, AFileThatTheDiskRefusesHoldsUpNoLeaver) {
+  hold_one_up();
+  const Seconds asked_at = cluster().now();
+  node(GetParam() % 3).demand_release(120);
+  run_until([&] { return machine(GetParam() % 3).process == nullptr; });
+  EXPECT_LT(cluster().now() - asked_at, 15);
+  set_mounts({});
+}
+
 TEST_P(Snapshots, ADraftThatIsSpoiltAfterItsSharesWereWrittenIsNotPublished) {
   adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(25); };
   begin(3);
@@ -311,7 +334,7 @@ struct SnapshotsExpectedToFail : Snapshots {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
 
 // That it is named is required already.
-TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten) {
+TEST_P(SnapshotsExpectedToFail, OneThatSavesNoLongerWaitForOutlivesItsPartsAndAnOwner) {
   expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");
   hold_one_up_until_a_later_save();
   cluster().job_disk().remove("snapshots/" + unfinished().at(0));

@@ -357,6 +357,8 @@ inline constexpr Seconds kDiskPatience = 60;
 /// How long a job waits for snapshots that cannot be written, before it gives its nodes back.
 inline constexpr Seconds kLeastSnapshotPatience = 120;
 inline constexpr Seconds kMostSnapshotPatience = 3600;
+/// Later saves wait for a snapshot's file until this long after it was taken.
+inline constexpr Seconds kSavesWaitForFile = 45;
 /// In lengths of the call: how long it shows that the store is slow. A deputy's may begin as it
 /// ends.
 inline constexpr double kSlowCallRemembered = 4;

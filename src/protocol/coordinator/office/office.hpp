@@ -82,6 +82,8 @@ class Office {
   std::set<std::string> unfit;
   /// No later step may become the one to go back to, or that snapshot could never be made again.
   Step first_unsafe_snapshot = kNoStep;
+  /// No later save should count yet, as the disk has the only other copy of that snapshot's cells.
+  Step first_unpublished_snapshot = kNoStep;
   bool has_snapshots_to_finish = false;  ///< Before the job ends.
   /// The disk has refused a stopped job's checkpoint, and the next try waits for the save under
   /// way.

@@ -111,8 +111,9 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
     const bool is_disputed = save.step() >= first_step_to_repeat(office_.draft());
-    is_held_up_ = save.step() > office_.first_unsafe_snapshot ||
-                  (is_disputed && office_.has_time_for_audits());
+    is_held_up_ =
+        save.step() > std::min(office_.first_unsafe_snapshot, office_.first_unpublished_snapshot) ||
+        (is_disputed && office_.has_time_for_audits());
     if (is_held_up_) return;
     pinned_ = save.id();
     const bool is_safe = tally.level() >= wire::SAVE_SAFE && !awaits_checkpoint(save.layout());

@@ -29,7 +29,7 @@ void Snapshotter::new_era() {
   task_.emplace(office_);
   has_looked_ = false;
   trouble_.clear();
-  office_.first_unsafe_snapshot = kNoStep;
+  office_.first_unsafe_snapshot = office_.first_unpublished_snapshot = kNoStep;
   office_.has_snapshots_to_finish = false;
 }
 
@@ -120,7 +120,7 @@ Snapshotter::Needs Snapshotter::review() {
     const auto& [kind, trouble] = headway;
     const auto& order = making.order();
     const bool is_gone = headway.is_gone() || kind == Headway::kDamaged;
-    if (is_gone && !can_replay(order.step()) && making.can_rewrite_parts()) {
+    if (is_gone && making.can_rewrite_parts()) {
       office_.chronicle.warn("a snapshot's parts are being written again: " + trouble);
       making.rewrite_parts();
       next = makings_.emplace(next, office_, order.name());
@@ -197,7 +197,19 @@ std::string Snapshotter::judge_failure(const std::string& failure) {
   return "its snapshots cannot be written, so make room in its folder or mend the disk: " + failure;
 }
 
+/// So that a loss replays it, should the disk spoil its parts too. But it has been promised to
+/// nobody yet, unlike the time between saves and a leaver's deadline.
+bool Snapshotter::holds_up_saves(const wire::Writing& snapshot) const {
+  return snapshot.step() >= office_.order().kept().step() && !office_.is_ending() &&
+         office_.context.job_time() < snapshot.began_at() + tuning::kSavesWaitForFile &&
+         std::ranges::none_of(office_.draft().members(), &wire::Member::has_deadline);
+}
+
 void Snapshotter::tell_office() {
+  const auto awaited = std::ranges::find_if(
+      makings_, [this](const auto& making) { return holds_up_saves(making.order()); });
+  office_.first_unpublished_snapshot =
+      awaited == makings_.end() ? kNoStep : awaited->order().step();
   const auto unsafe = std::ranges::find_if(
       makings_, [](const auto& making) { return !making.order().has_manifest(); });
   office_.first_unsafe_snapshot = unsafe == makings_.end() ? kNoStep : unsafe->order().step();

@@ -18,9 +18,9 @@ namespace bellows::protocol {
 /// None is lost in a crash: until its parts are on disk, no later save or checkpoint counts, so a
 /// rollback comes by its superstep again. If the disk is slow the job waits, once a few are under
 /// way. If it keeps failing the job is suspended. Nothing comes before a snapshot, not even a
-/// leaver's deadline. If the disk spoils its parts after a later save has counted, the owners write
-/// them again. Only if they have rolled back or left since is it lost, and a `snapshot_lost` event
-/// then names the file.
+/// leaver's deadline. If the disk spoils its parts, the owners write them again. In case an owner
+/// is lost just then, saves wait for the file too, for a while. Only if one has counted all the
+/// same is the snapshot lost, and a `snapshot_lost` event then names the file.
 class Snapshotter {
  public:
   /// What only a recovery can do. Each has a reason, if it is called for.
@@ -52,6 +52,7 @@ class Snapshotter {
   bool has_room_for(const wire::Cursor& cursor) const;
   bool is_pressed() const;
   bool can_replay(Step step) const;
+  bool holds_up_saves(const wire::Writing& snapshot) const;
   bool may_have_leftovers() const;
   bool is_superseded(const wire::Manifest& manifest) const;
   void look_for_unfinished();
