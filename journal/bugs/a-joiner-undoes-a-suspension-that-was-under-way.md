@@ -1,9 +1,12 @@
-# A joining node undoes `suspend` if the job was already suspending itself
+# A joining node undid `suspend` if the job was already suspending itself
 
 **How it showed.** All working nodes were asked back, so the job began to suspend itself. A user's `suspend` came in the same second, and succeeded. A node that had been trying to join through a firewall then resumed the job.
 
-**Cause.** A node that is still joining leaves if a user has suspended the job, but resumes one that stopped for want of nodes. The history gives only the second reason, so the user's request seems not to be recorded.
+**Cause.** A node that is still joining leaves if a user has suspended the job, but resumes one that stopped for want of nodes. A job kept only the first reason that it was given, and a job that had stopped heard no request at all.
 
-**Still open.** It was found too late to try a fix. That would be to record a request that meets a suspension under way. Nothing is lost. If `suspend` says that the job "does not fit", look at `bellows status`, and suspend again.
+**Fix.** A user's request is recorded beside the reason. If the job has stopped already, the command writes that into its final status. It then looks again, and starts over if a node has been quicker.
+A node that has read the old status, and has yet to take office when the command looks, still wins. The two are then concurrent.
 
-**Test.** A round of `tests/known/test_rounds.py`, which is expected to fail when its processes race as they did. It has shown once.
+**Test.** `Joiners.ANodeDoesNotUndoASuspensionThatTheJobHadBegunByItself`, and `test_a_joining_node_does_not_resume_a_job_that_had_suspended_itself_first` in `tests/e2e/test_exits.py`.
+
+**Cost.** `Record` and `JobStatus` have a new field.

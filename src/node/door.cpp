@@ -20,13 +20,13 @@ namespace {
 constexpr Seconds kAskTimeout = 1;
 constexpr Seconds kRetryGap = 0.2;
 
-/// A job that is starting would otherwise wait for this node. It may not have a coordinator yet.
+}  // namespace
+
 void tell_coordinator(const store::Folder& folder, const wire::Settings& settings,
-                      const Options& options, const std::string& why) {
+                      const wire::Request::Unfit& unfit) {
   wire::Request request;
   request.set_id(1);
-  request.mutable_unfit()->set_node(options.name);
-  request.mutable_unfit()->set_why(grid::one_line(why));
+  *request.mutable_unfit() = unfit;
   net::Client client(net::load_credentials(folder.way()), settings);
   const auto job = store::posix_disk(folder);
   const Seconds give_up = steady_seconds() + settings.failure_timeout_s();
@@ -38,8 +38,6 @@ void tell_coordinator(const store::Folder& folder, const wire::Settings& setting
   }
 }
 
-}  // namespace
-
 wire::Settings pass_the_door(const grid::Definition& definition, const Options& options,
                              const store::Folder& folder) {
   const auto job = store::posix_disk(folder);
@@ -49,7 +47,11 @@ wire::Settings pass_the_door(const grid::Definition& definition, const Options& 
   if (settings->computation().folder() != options.computation) throw replaced_error(options.job);
   const std::optional<std::string> difference = find_difference(definition, *settings, job);
   if (!difference) return *settings;
-  tell_coordinator(folder, *settings, options, *difference);
+  wire::Request::Unfit unfit;
+  unfit.set_node(options.name);
+  unfit.set_why(grid::one_line(*difference));
+  // A job that is starting would otherwise wait for this node.
+  tell_coordinator(folder, *settings, unfit);
   throw Error("{}", *difference);
 }
 

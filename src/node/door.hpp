@@ -6,9 +6,15 @@
 #include "node/options.hpp"
 #include "store/disk/disk.hpp"
 #include "store/disk/folder.hpp"
+#include "wire/client.pb.h"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
+
+/// For a node that is no member. It tries for a while, as there may be no coordinator yet. Throws
+/// Error if JOB fails.
+void tell_coordinator(const store::Folder& folder, const wire::Settings& settings,
+                      const wire::Request::Unfit& unfit);
 
 /// Gives the job's settings if this process computes what they say. Otherwise it throws Error with
 /// the difference, having told the coordinator if there is one. So a node that differs never even

@@ -30,7 +30,7 @@
 #include "node/timed_calls.hpp"
 #include "node/watchdog.hpp"
 #include "protocol/core/view.hpp"
-#include "store/history/history.hpp"
+#include "store/history/history_reader.hpp"
 #include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
 
@@ -222,8 +222,38 @@ class Process {
       if (retirement != nullptr && !retirement->has_on_trial())
         return "this node was retired: " + retirement->evidence();
       if (has_job_ended()) return kHangsWhenFenced;
+      // One that is on trial gets its verdict from the coordinator.
+      const auto call = world.watch_calls();
+      if (call && record && retirement == nullptr && hangs_only_here(*call)) return confess(*call);
     }
     return std::nullopt;
+  }
+
+  /// A call may only be long, so it is given up once others have got through its superstep.
+  bool hangs_only_here(const wire::Fault& call) const try {
+    const Seconds chosen = settings_.kernel_timeout_s();
+    if (call.running_s() < (chosen > 0 ? chosen : protocol::tuning::kKernelTimeout)) return false;
+    const auto history = std::make_shared<store::Summary>();
+    job_calls_([history, disk = folder_.disk()] { *history = store::summarise(*disk); });
+    return history->reached > call.step();
+  } catch (const Error&) {
+    return false;
+  }
+
+  /// The job does not watch a node that it has lost. Gives what the node exits with.
+  std::string confess(const wire::Fault& call) const {
+    wire::Request::Unfit unfit;
+    unfit.set_node(options_.name);
+    unfit.set_why(call.what() + ", which did not happen on another node");
+    unfit.set_is_sick(true);
+    std::string why = "this node is sick: " + unfit.why();
+    watchdog::must_move_on(settings_.failure_timeout_s() + kPatienceAtExit, EXIT_FAILURE, why);
+    try {
+      tell_coordinator(job_, settings_, unfit);
+    } catch (const Error& error) {
+      log_->info("the job cannot be told that this node is sick: {}", error.what());
+    }
+    return why;
   }
 
   /// Throws Error if JOB fails or hangs.

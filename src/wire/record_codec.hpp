@@ -41,6 +41,13 @@ bool is_resumable(const Job& job) {
   return (job.state() == SUSPENDED || job.state() == FAILED) && !is_over(job);
 }
 
+/// Whether a user or a fault has stopped it, so that a node which is only just joining must not
+/// resume it.
+template <class Job>
+bool awaits_user(const Job& job) {
+  return job.is_held() || job.outcome() == kSuspendedOnRequest || job.needs_mending();
+}
+
 /// A line of the program's output, or the `step` event without which such lines do not count.
 inline bool is_for_output(const Event& event) {
   return event.event() == "output" || event.event() == "step";

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import program, wait_until
+from harness import GAUNTLET, program, wait_until
 
 
 @pytest.fixture
@@ -105,3 +105,46 @@ def test_a_released_node_exits_though_its_metrics_hang(running, tmp_path):
     node.signal(signal.SIGTERM)
     job.events.wait("released")
     assert node.wait() == 0
+
+
+def launch_paused(job, name):
+    """It is stopped before any code of `bellows` has run."""
+    node = job.node(name, launcher=("sh", "-c", 'kill -STOP $$; exec "$@"', "sh"))
+    wait_until(lambda: ") T" in Path(f"/proc/{node.pid}/stat").read_text(), "it to be paused")
+    return node
+
+
+def test_a_node_that_is_paused_at_its_launch_does_not_undo_a_later_suspension(job):
+    job.start(["a"], GAUNTLET.command())
+    early = launch_paused(job, "early")
+    job.events.wait("step")
+    time.sleep(0.2)  # More than the clocks' slack.
+    job.command("suspend")
+    late = launch_paused(job, "late")
+    early.signal(signal.SIGCONT)
+    wait_until(lambda: not early.running or job.events.all("joined", node="early"), "its choice")
+    assert not early.running and early.wait() == 0
+    late.signal(signal.SIGCONT)
+    job.events.wait("rollback")
+
+
+def test_a_script_may_suspend_a_job_and_then_become_the_node_that_resumes_it(job):
+    job.start(["a"], GAUNTLET.command())
+    job.events.wait("step")
+    job.node("b", launcher=("sh", "-c", 'sleep 0.3; "$1" suspend "$3"; exec "$@"', "sh"))
+    job.events.wait("rollback")
+
+
+def test_a_joining_node_does_not_resume_a_job_that_had_suspended_itself_first(job):
+    job.start(["a"], GAUNTLET.command())
+    joiner = launch_paused(job, "joiner")
+    job.events.wait("step")
+    time.sleep(0.2)  # More than the clocks' slack.
+    job.nodes["a"].signal(signal.SIGTERM)
+    assert job.nodes["a"].wait() == 0
+    assert "on request" not in job.command("suspend")
+    joiner.signal(signal.SIGCONT)
+    wait_until(lambda: not joiner.running or job.events.all("joined", node="joiner"), "its choice")
+    assert not joiner.running and joiner.wait() == 0
+    job.node("b")
+    job.events.wait("rollback")

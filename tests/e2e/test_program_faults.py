@@ -45,6 +45,26 @@ def test_a_node_on_which_a_kernel_hangs_is_retired(job, reference, sick):
     assert job.nodes[sick].wait() != 0
 
 
+def test_a_node_that_is_lost_while_its_kernel_hangs_is_named_and_exits(job):
+    job.create(
+        3,
+        program("fickle", "--in", "all", "--steps", 10**9),
+        tile="32,32",
+        kernel_timeout=8,
+        failure_timeout=3,
+    )
+    job.ledger()
+    for name in "abc":
+        job.node(name, env={"FICKLE": "hang"} if name == "c" else None)
+        job.events.wait("joined", node=name)
+    job.events.wait("warning", why=lambda why: "has not returned" in why)
+    job.nodes["c"].signal(signal.SIGSTOP)
+    job.events.wait("lost", node="c")
+    job.nodes["c"].signal(signal.SIGCONT)
+    assert job.nodes["c"].wait() != 0
+    assert named(job, "sick") == ["c"]
+
+
 @pytest.mark.parametrize(
     "place, how, cause",
     [

@@ -41,17 +41,6 @@ def code_of(job, name):
     return job.nodes[name].process.code
 
 
-@still_open("a-lost-node-with-a-hung-kernel-stays.md")
-def test_a_node_that_is_lost_while_its_kernel_hangs_exits(job):
-    job.start(4, *OFTEN, "--kernel-timeout", 20)
-    name = job.followers()[0]
-    job.client.wait_until(job.faults.sicken(name, "hung_kernels").has_landed, "a kernel to hang")
-    heal = job.faults.partition([name])
-    job.client.wait("lost", node=name)
-    heal()
-    expect_exits(job, [name], 125)
-
-
 @still_open("leavers-stay-if-the-save-cannot-be-written.md")
 def test_all_nodes_go_though_the_store_crawls(job):
     job.start(3, "--save-every", 2, "--checkpoint-every", 0, "--release-within", 20)
@@ -81,19 +70,3 @@ def test_sigterm_finds_a_node_ready_at_once(job):
             node.terminate()
         if node.returncode == -signal.SIGTERM:
             pytest.fail("the signal killed it")
-
-
-@still_open("a-false-gap-in-the-history.md")
-def test_a_whole_history_is_not_said_to_have_a_gap(job):
-    job.start(4, "--save-every", 1000, "--checkpoint-every", 0)
-    job.steps(300)
-    step, now = job.checkpoint(), time.time()
-    job.faults.kill(job.followers()[0])
-    assert job.resumed_from(now)[1] <= step
-    job.faults.kill(*job.alive())
-    now = time.time()
-    job.grant(4)
-    job.resumed_from(now)
-    job.steps(20)
-    if gaps := [e["why"] for e in job.client.events("warning") if "history lacks" in e["why"]]:
-        pytest.fail(gaps[0])

@@ -42,10 +42,3 @@ def test_one_long_kernel_holds_no_later_superstep(tmp_path):
     record = play("campaign.py --sick --program marsh --seed 932200 --faults 5", tmp_path)
     if any(0 < later - first < 4 for first, later in pairwise(long_supersteps(record))):
         pytest.fail(f"these supersteps took over 10 s: {long_supersteps(record)}")
-
-
-@open_at_times("a-joiner-undoes-a-suspension-that-was-under-way.md")
-def test_a_job_stays_suspended_though_it_was_suspending_itself(tmp_path):
-    record = play("promise_check.py --scenes stops --seed 960000", tmp_path)
-    if breaches := [text for promise, text in strict.judge(record) if promise == "D50"]:
-        pytest.fail(breaches[0])

@@ -2,6 +2,7 @@
 
 #include "script.hpp"
 #include "store/history/history.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -51,6 +52,23 @@ TEST_P(Joiners, ANodeThatWasStartedForOneSuspensionDoesNotUndoTheNext) {
   run_until_event("step");
   suspend();
   run_for(40);
+  EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
+  EXPECT_THAT(cluster().alive(), SizeIs(0));
+  start(0);
+}
+
+TEST_P(Joiners, ANodeDoesNotUndoASuspensionThatTheJobHadBegunByItself) {
+  begin(2, 1);
+  start(2);
+  node(2).pause(40);
+  for (const int number : {0, 1}) {
+    machine(number).mount.slowdown = 10;
+    node(number).demand_release(120);
+  }
+  run_until([&] { return cluster().record().suspending(); });
+  suspend();
+  EXPECT_NE(cluster().record().outcome(), wire::kSuspendedOnRequest);
+  run_for(60);
   EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
   EXPECT_THAT(cluster().alive(), SizeIs(0));
   start(0);

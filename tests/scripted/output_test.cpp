@@ -114,6 +114,27 @@ TEST_P(MuchOutput, SuperstepsThatAreLostWithAllNodesAreNamed) {
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("lacks `step` events from")));
 }
 
+TEST_P(MuchOutput, ACheckpointAheadOfAReplayLeavesNoGap) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(10'000);
+    scenario.settings.set_checkpoint_every_s(0);
+  };
+  begin(4);
+  run_for(5);
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_until_event("checkpoint");
+  node(2).crash();
+  run_until_event("rollback");
+  run_until_event("step");
+  for (Process* process : cluster().alive()) process->crash();
+  for (const int number : {0, 1, 2, 3}) start(number);
+  run_until_event("rollback");
+  run_for(5);
+  EXPECT_THAT(warnings(), ::testing::Not(::testing::Contains(::testing::HasSubstr("lacks"))));
+}
+
 TEST_P(MuchOutput, ASaveThatNeitherDiskNorLedgerTookIsLogged) {
   begin(4);
   take_ledger_away(32);

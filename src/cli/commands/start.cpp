@@ -6,6 +6,7 @@
 #include "base/clock.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/launch_time.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
 #include "cli/local/opening.hpp"
@@ -98,11 +99,11 @@ void watch_over_node_start() {
 
 void start_node(const std::string& folder, node::Options node) {
   watch_over_node_start();
+  node.resumes_term = term_of_stop_at_launch(Job::open_to_run(folder));
   const Job job = open_to_start(folder);
   const auto last = job.final_status();
   if (last && last->state() == wire::FAILED && is_over(*last))
     throw Error("{}", job.explain_end(*last));
-  if (last) node.resumes_term = last->term();
   become_node(job, std::move(node));
 }
 

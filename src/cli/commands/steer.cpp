@@ -16,6 +16,7 @@
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
+#include "protocol/coordinator/office/chronicle.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
 
@@ -109,9 +110,36 @@ void wait_for_leavers(const Job& job, CoordinatorClient& coordinator, store::His
   }
 }
 
+wire::JobStatus suspend_and_wait(const Job& job) {
+  wire::Request request;
+  request.mutable_suspend();
+  CoordinatorClient coordinator(job);
+  coordinator.request(request);
+  wire::JobStatus last = wait_for_end(job, coordinator, [&](const wire::JobStatus& status) {
+    if (status.suspending()) return;
+    throw Error("the job could not be suspended, and goes on; `bellows events {}` says why",
+                job.name);
+  });
+  if (last.state() != wire::SUSPENDED || last.needs_mending())
+    throw Error("{}", job.explain_end(last));
+  return last;
+}
+
+/// For a job that had suspended itself before it heard the request, and that any node which is
+/// joining would resume. Returns false if one has been quicker.
+bool hold(const Job& job, const wire::JobStatus& last) try {
+  store::hold_suspension(*job.disk, last);
+  const auto now = job.final_status();
+  return now && now->term() == last.term();
+} catch (const Error& error) {
+  complain(
+      fmt::format("warning: a node that is still joining could resume the job: {}", error.what()));
+  return true;
+}
+
 /// For a job with no node to ask. Taking the next term deposes a coordinator that was only slow,
 /// and any node that comes later reads the final status and leaves.
-void cancel_in_history(const Job& job, wire::JobStatus status) {
+void cancel_in_history(const Job& job, wire::JobStatus status, const wire::Record& record) {
   const store::Head head = store::read_head(*job.disk).value_or(store::Head());
   status.set_term(std::max(status.term(), head.term) + 1);
   const auto history = store::open_history(job.disk, {.term = status.term()});
@@ -119,12 +147,15 @@ void cancel_in_history(const Job& job, wire::JobStatus status) {
   status.set_state(wire::FAILED);
   status.set_outcome(wire::kCancelled);
   status.clear_needs_mending();
-  wire::Event event;
+  // What the last coordinator could not write is in the ledger alone, and no successor will come.
+  auto events = protocol::not_yet_logged({record.events().begin(), record.events().end()},
+                                         history->inherited());
+  wire::Event& event = events.emplace_back();
   event.set_t(unix_seconds());
   event.set_event("failed");
   event.set_step(status.step());
   event.set_why(status.outcome());
-  history->append({&event, 1}, true);
+  history->append(events, true);
   history->write_final_status(status);
   ledger::Etcd(job.folder.way(), job.settings).erase();
 }
@@ -133,7 +164,12 @@ wire::JobStatus cancel_and_wait(const Job& job) {
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
   if (!sighting.nodes_answer && !is_over(sighting.status)) {
-    cancel_in_history(job, sighting.status);
+    // Of a job that has stopped, the history is whole. An earlier program's output is not the
+    // job's.
+    const bool may_lack_events = !has_ended(sighting.status) && !sighting.status.ledger_away();
+    auto record = may_lack_events ? coordinator.read_record() : std::nullopt;
+    if (!record || record->amendments() != job.settings.amendments()) record.emplace();
+    cancel_in_history(job, sighting.status, *record);
   }
   wire::Request request;
   request.mutable_cancel();
@@ -206,22 +242,13 @@ void checkpoint_job(const Job& job) {
 
 void suspend_job(const Job& job) {
   slurm::withdraw(job);
-  suspend_running_job(job);
+  wire::JobStatus last = suspend_and_wait(job);
+  while (!wire::awaits_user(last) && !hold(job, last)) last = suspend_and_wait(job);
+  print_line(job.explain_end(last));
 }
 
 void suspend_running_job(const Job& job) {
-  wire::Request request;
-  request.mutable_suspend();
-  CoordinatorClient coordinator(job);
-  coordinator.request(request);
-  const wire::JobStatus last = wait_for_end(job, coordinator, [&](const wire::JobStatus& status) {
-    if (status.suspending()) return;
-    throw Error("the job could not be suspended, and goes on; `bellows events {}` says why",
-                job.name);
-  });
-  if (last.state() != wire::SUSPENDED || last.needs_mending())
-    throw Error("{}", job.explain_end(last));
-  print_line(job.explain_end(last));
+  print_line(job.explain_end(suspend_and_wait(job)));
 }
 
 void cancel_job(const Job& job) {

@@ -96,6 +96,7 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
   if (request.has_release()) {
     reply_when_published(from, id, parts_.demands.request(id, request.release()));
   } else if (request.has_suspend()) {
+    office_.changes.hold();
     office_.suspend(wire::kSuspendedOnRequest);
     reply_when_published(from, id, {});
   } else if (request.has_cancel()) {
@@ -128,7 +129,7 @@ void Desk::ask_for_checkpoint(const wire::Peer& from, std::uint64_t id, bool bet
 void Desk::note_unfit(const wire::Request::Unfit& unfit) {
   if (office_.unfit.size() >= tuning::kMaxWaiting || !office_.unfit.insert(unfit.node()).second)
     return;
-  office_.changes.announce("refused", unfit.node(), unfit.why());
+  office_.changes.announce(unfit.is_sick() ? "sick" : "refused", unfit.node(), unfit.why());
   office_.needs_review = true;
 }
 

@@ -10,15 +10,6 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
-namespace {
-
-/// Given the record or the status of a job that has stopped.
-template <class Job>
-bool awaits_user(const Job& job) {
-  return job.outcome() == wire::kSuspendedOnRequest || job.needs_mending();
-}
-
-}  // namespace
 
 Election::Election(Context& context, Contacts& contacts, Hooks hooks)
     : context_(context), contacts_(contacts), hooks_(std::move(hooks)), tasks_(context.world()) {
@@ -158,7 +149,7 @@ bool Election::is_over(const Files& files) const {
   if (!files.final_status || files.final_status->term() < hearsay_.record().term()) return false;
   const auto& last = *files.final_status;
   if (!is_joining() || wire::is_over(last)) return true;
-  return awaits_user(last) && last.term() > context_.config().resumes_term;
+  return wire::awaits_user(last) && last.term() > context_.config().resumes_term;
 }
 
 /// The final status may never be written, as on a full disk. A node that was lost needs none to
@@ -167,7 +158,7 @@ bool Election::has_outlived_the_job() const {
   const auto& record = hearsay_.record();
   const bool is_current = !is_blind_ && record.term() >= hearsay_.highest_term();
   return context_.config().is_rejoining && is_joining() && is_current &&
-         wire::is_resumable(record) && awaits_user(record);
+         wire::is_resumable(record) && wire::awaits_user(record);
 }
 
 void Election::ask() {

@@ -77,6 +77,7 @@ bool Hearsay::learn_coordinator(const std::optional<store::Head>& in_history) {
 void Hearsay::learn_end(const wire::JobStatus& final_status) {
   record_.set_state(final_status.state());
   record_.set_outcome(final_status.outcome());
+  record_.set_is_held(final_status.is_held());
   record_.set_needs_mending(final_status.needs_mending());
 }
 
@@ -111,6 +112,7 @@ wire::Record Hearsay::claim() const {
   if (is_amended ||
       (is_stopping && !context_.has_view() && !wire::is_in_doubt(record.halt().why()))) {
     record.clear_suspending();
+    record.clear_is_held();
     record.clear_outcome();
     record.clear_halt();
   }
@@ -119,6 +121,7 @@ wire::Record Hearsay::claim() const {
     record.set_state(wire::STARTING);
     record.clear_outcome();
     record.clear_needs_mending();
+    record.clear_is_held();
     // Whoever resumes the job has had the chance to mend its nodes.
     record.clear_retirements();
     for (auto& dispute : *record.mutable_disputes()) dispute.clear_challenger_id();

@@ -237,7 +237,7 @@ void include(Summary& summary, const wire::Event& event) {
   if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
   // What lies beyond the checkpoint will be computed by another program, which has its own output.
   if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
-  summary.reached = reached_after(summary.reached, event);
+  summary.reached = reached_after(summary.reached, summary.last_step, event);
   summary.saved = saved_after(summary.saved, event);
   summary.snapshot = snapshot_after(summary.snapshot, event);
   // Any checkpoint beyond the one that the job goes on from was of no use.
@@ -258,9 +258,11 @@ std::optional<Step> saved_after(std::optional<Step> before, const wire::Event& e
   return event.event() == "saved" ? event.step() : before;
 }
 
-std::optional<Step> reached_after(std::optional<Step> before, const wire::Event& event) {
-  const bool goes_back = event.event() == "rollback" && before > event.step();
-  return goes_back || event.event() == "step" ? event.step() : before;
+std::optional<Step> reached_after(std::optional<Step> before, std::optional<Step> last_step,
+                                  const wire::Event& event) {
+  // A checkpoint may lie ahead of the replay that the job was in.
+  if (event.event() == "rollback") return std::min(last_step, std::optional(event.step()));
+  return event.event() == "step" ? event.step() : before;
 }
 
 std::uint64_t microseconds_of(const wire::Event& event) {
@@ -329,6 +331,12 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
   // It is written ahead of the events that end the job, so that both take effect at one moment.
   if (status.closing_version() > summarise(job).version) return std::nullopt;
   return status;
+}
+
+void hold_suspension(Disk& job, wire::JobStatus status) {
+  status.set_is_held(true);
+  const std::string path = final_status_path(status.term());
+  replace_file(job, path, "held", with_checksum(status.SerializeAsString(), path));
 }
 
 void clear_final_status(Disk& job) {

@@ -34,7 +34,7 @@ struct Summary {
   Step checkpoint = 0;            ///< The last that was reported, or gone back to.
   std::optional<SnapshotMark> snapshot;  ///< The highest of any `snapshot` event.
   std::uint64_t microseconds = 0;        ///< The highest `t`.
-  std::optional<Step> reached;  ///< Of the last `step` event, or a later `rollback` below it.
+  std::optional<Step> reached;  ///< Of the last `step` event, or of a later `rollback` among them.
 
   bool operator==(const Summary&) const = default;
 };
@@ -46,7 +46,8 @@ std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
                                            const wire::Event& event);
 std::optional<Step> saved_after(std::optional<Step> before, const wire::Event& event);
 void include(Summary& summary, const wire::Event& event);
-std::optional<Step> reached_after(std::optional<Step> before, const wire::Event& event);
+std::optional<Step> reached_after(std::optional<Step> before, std::optional<Step> last_step,
+                                  const wire::Event& event);
 
 /// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.
 struct Head {
@@ -59,6 +60,9 @@ std::optional<Head> read_head(Disk& job);
 /// The status that the last coordinator left, if the job ended or was suspended in the newest term.
 /// If its file is damaged, what the history says of it.
 std::optional<wire::JobStatus> read_final_status(Disk& job);
+
+/// Notes in it that a user wants the job to stay suspended, whatever it was that stopped it.
+void hold_suspension(Disk& job, wire::JobStatus status);
 
 /// Takes it back, for a job that is about to be resumed. One that is over stays so, even if it is
 /// cancelled meanwhile.

@@ -22,7 +22,23 @@ bool is_note(const wire::Event& event) {
   return !event.has_version() && !is_for_output(event) && !is_progress(event);
 }
 
-/// Those that a predecessor left, less those that the history has.
+/// Gives those that fail, and the last error.
+std::pair<std::vector<Chronicle::Extra>, std::string> try_each(
+    const std::vector<Chronicle::Extra>& extras, store::HistoryWriter& writer) {
+  std::pair<std::vector<Chronicle::Extra>, std::string> failed;
+  for (const auto& extra : extras) {
+    try {
+      extra(writer);
+    } catch (const Error& error) {
+      failed.first.push_back(extra);
+      failed.second = error.what();
+    }
+  }
+  return failed;
+}
+
+}  // namespace
+
 std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeathed,
                                         const store::Summary& history) {
   // Times will do only for the rest: the history may have a later decision, and yet lack these.
@@ -44,23 +60,6 @@ std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeath
   }
   return events;
 }
-
-/// Gives those that fail, and the last error.
-std::pair<std::vector<Chronicle::Extra>, std::string> try_each(
-    const std::vector<Chronicle::Extra>& extras, store::HistoryWriter& writer) {
-  std::pair<std::vector<Chronicle::Extra>, std::string> failed;
-  for (const auto& extra : extras) {
-    try {
-      extra(writer);
-    } catch (const Error& error) {
-      failed.first.push_back(extra);
-      failed.second = error.what();
-    }
-  }
-  return failed;
-}
-
-}  // namespace
 
 Chronicle::Chronicle(Context& context, const wire::Record& record, const wire::Arrears& arrears)
     : context_(context),
@@ -336,7 +335,7 @@ void Chronicle::drop_repeats() {
       is_replay = last_step_ && event.step() <= *last_step_;
       last_step_ = std::max(last_step_.value_or(0), event.step());
     }
-    reached_ = store::reached_after(reached_, event);
+    reached_ = store::reached_after(reached_, last_step_, event);
     return (is_replay && event.event() == "output") || repeats_snapshot(event);
   };
   std::size_t kept = vetted_;

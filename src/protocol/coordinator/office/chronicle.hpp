@@ -15,6 +15,10 @@
 
 namespace bellows::protocol {
 
+/// The events that a coordinator left, less those that the history has.
+std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeathed,
+                                        const store::Summary& history);
+
 /// Writes the coordinator's events to the history, in the background. A failing disk delays the job
 /// by a bounded time, unless megabytes of the program's output are waiting for it.
 class Chronicle {

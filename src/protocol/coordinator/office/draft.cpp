@@ -279,6 +279,7 @@ void Draft::set_halt(wire::JobState state, const std::string& why, bool is_for_d
 void Draft::set_suspending(const std::string& why) {
   edit().set_suspending(!why.empty());
   record_.set_outcome(why);
+  if (why.empty()) record_.clear_is_held();
 }
 
 void Draft::end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending) {

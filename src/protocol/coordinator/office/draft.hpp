@@ -71,6 +71,7 @@ class Draft {
   void set_running() { edit().set_state(wire::RUNNING); }
   void set_halt(wire::JobState state, const std::string& why, bool is_for_disk = false);
   void clear_halt() { edit().clear_halt(); }
+  void hold() { edit().set_is_held(true); }
   /// With no reason, the job goes on after all.
   void set_suspending(const std::string& why);
   void end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending);
