@@ -6,7 +6,8 @@
 **Cause.** `step` and `saved` events waited only in the coordinator's memory. The bound on that queue was applied to decisions as well.
 
 **Fix.** Decisions are never dropped. While the disk fails, each save puts the waiting `step` and `saved` events into the ledger, abridged to first and last step and the saves
-between. A successor writes them out, with evenly spread times. They are still missing, with a warning, if the ledger was away as well, or beyond 100,000 waiting events.
+between. A successor writes them out, with evenly spread times. Beyond 100,000 waiting events, a coordinator abridges its own in the same way, where it used to drop them.
+They are missing, with a warning, only if all nodes die while the ledger is away as well, since nothing then has them.
 
 **Test.** `MuchOutput.ACoordinatorThatDiesLeavesThemInTheLedger`, `ACoordinatorThatLeavesHandsOnTheSuperstepsThatTheDiskRefused` and `ManyEvents.ADecisionIsLoggedHoweverManyEventsAreWaiting`.
 

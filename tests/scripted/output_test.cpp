@@ -262,6 +262,12 @@ TEST_P(ManyEvents, ADecisionIsLoggedHoweverManyEventsAreWaiting) {
   cluster().job_volume()->set_full(false);
   run_for(2);
   EXPECT_EQ(events("joined").size(), 4);
+  Step last = 0;
+  for (const auto& event : cluster().whole_history()) {
+    if (event.event() != "step") continue;
+    ASSERT_EQ(event.step(), ++last);
+  }
+  EXPECT_THAT(warnings(), ::testing::Not(::testing::Contains(::testing::HasSubstr("lacks"))));
 }
 
 TEST_P(MuchOutput, TheEndIsWrittenThoughTheDiskRefusesItAtFirst) {

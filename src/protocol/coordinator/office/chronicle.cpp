@@ -22,6 +22,28 @@ bool is_note(const wire::Event& event) {
   return !event.has_version() && !is_for_output(event) && !is_progress(event);
 }
 
+/// Writes abridgements out, in batches that bound the memory. If it throws, `events` is left with
+/// those that are still to be written.
+void append_in_full(store::HistoryWriter& writer, std::vector<wire::Event>& events, bool sync) {
+  while (std::ranges::any_of(events, &wire::Event::has_abridgement)) {
+    std::vector<wire::Event> batch;
+    auto next = events.begin();
+    for (; next != events.end(); ++next) {
+      if (!next->has_abridgement()) {
+        batch.push_back(*next);
+      } else if (batch.size() < 2 * tuning::kMaxPendingEvents) {
+        std::ranges::move(unabridge(*next, {}), std::back_inserter(batch));
+      } else {
+        break;
+      }
+    }
+    writer.append(batch, true);
+    events.erase(events.begin(), next);
+  }
+  writer.append(events, sync);
+  events.clear();
+}
+
 /// Gives those that fail, and the last error.
 std::pair<std::vector<Chronicle::Extra>, std::string> try_each(
     const std::vector<Chronicle::Extra>& extras, store::HistoryWriter& writer) {
@@ -101,25 +123,24 @@ Seconds Chronicle::backdate(Seconds at) const {
 
 void Chronicle::log(wire::Event event) {
   latest_t_ = std::max(latest_t_, event.t());
-  // Output is bounded by holding the job instead. It counts only after its `step` event.
-  // So are saves and snapshots. Decisions are few, and clients wait for them.
-  const bool is_output = event.event() == "output";
-  const bool is_owed =
-      is_output || event.has_version() || event.event() == "saved" || event.event() == "snapshot";
-  if (!is_owed && failing_ &&
-      pending_.size() >= (is_note(event) ? 2 : 1) * tuning::kMaxPendingEvents) {
-    if (event.event() == "step") skipped_step_ = std::move(event);
+  // Supersteps are bounded by abridging them, and output, saves and snapshots by holding the job.
+  // Decisions are few, and clients wait for them.
+  const bool is_crowded = failing_ && pending_.size() >= tuning::kMaxPendingEvents;
+  if (is_crowded && event.event() == "step") abridge_silent_step();
+  if (is_crowded && is_note(event) && event.event() != "snapshot" &&
+      pending_.size() >= 2 * tuning::kMaxPendingEvents)
     return;
-  }
-  if (event.event() == "step") skipped_step_.reset();
-  if (is_output && skipped_step_) enqueue(*std::exchange(skipped_step_, std::nullopt));
-  enqueue(std::move(event));
-}
-
-void Chronicle::enqueue(wire::Event event) {
   ++logged_;
   remember(event);
   pending_.push_back(std::move(event));
+}
+
+/// What has been tried before may be on the disk, and must come again as it was.
+void Chronicle::abridge_silent_step() {
+  const std::size_t untried = pending_.size() - vetted_;
+  if (untried == 0 || pending_.back().event() != "step") return;
+  if (untried > 1 && extend(pending_.end()[-2], pending_.back())) return pending_.pop_back();
+  pending_.back() = abridge(std::move(pending_.back()));
 }
 
 void Chronicle::remember(const wire::Event& event) {
@@ -328,14 +349,16 @@ void Chronicle::drop_repeats() {
   bool is_replay = false;
   std::optional<std::pair<Step, Step>> missing;
   const auto is_repeated = [&](const wire::Event& event) {
-    if (event.event() == "step") {
-      if (reached_ && event.step() > *reached_ + 1)
-        missing = {std::min(missing ? missing->first : event.step(), *reached_ + 1),
-                   std::max(missing ? missing->second : 0, event.step() - 1)};
+    if (event.event() == "step" || event.has_abridgement()) {
+      const Step first = event.has_abridgement() ? event.abridgement().first_step() : event.step();
+      if (reached_ && first > *reached_ + 1)
+        missing = {std::min(missing ? missing->first : first, *reached_ + 1),
+                   std::max(missing ? missing->second : 0, first - 1)};
       is_replay = last_step_ && event.step() <= *last_step_;
       last_step_ = std::max(last_step_.value_or(0), event.step());
     }
-    reached_ = store::reached_after(reached_, last_step_, event);
+    reached_ =
+        event.has_abridgement() ? event.step() : store::reached_after(reached_, last_step_, event);
     return (is_replay && event.event() == "output") || repeats_snapshot(event);
   };
   std::size_t kept = vetted_;
@@ -363,8 +386,7 @@ void Chronicle::write() {
   const auto left = std::make_shared<std::pair<std::vector<Extra>, std::string>>();
   const auto work = [writer = writer_, events, sync, left, extras = std::exchange(extras_, {})] {
     *left = try_each(extras, *writer);
-    writer->append(*events, sync);
-    events->clear();
+    append_in_full(*writer, *events, sync);
     // What is written after a successor's seal is never read, so nothing may rest on it.
     return sync && writer->is_deposed();
   };

@@ -105,7 +105,7 @@ class Chronicle {
   void call_back(bool hangs);
   void remember_progress(const wire::Event& event);
   void remember_silent_step();
-  void enqueue(wire::Event event);
+  void abridge_silent_step();
   void remember(const wire::Event& event);
   void failed(const std::string& error);
   bool repeats_snapshot(const wire::Event& event);
@@ -129,8 +129,6 @@ class Chronicle {
   std::ptrdiff_t syncing_ = 0;              ///< So many of them are in the write under way.
   std::optional<wire::Event> silent_step_;  ///< The last `step` event, until output follows it.
   std::size_t vetted_ = 0;                  ///< This many of them have been tried before.
-  std::optional<wire::Event>
-      skipped_step_;  ///< The last `step` event, if there was no room for it.
   std::size_t unsynced_output_bytes_ = 0;
   std::map<std::string, Seconds> silent_until_;  ///< By topic.
   std::vector<Extra> extras_;
