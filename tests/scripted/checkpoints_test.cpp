@@ -75,6 +75,18 @@ TEST_P(Checkpoints, ABadWriterIsRetiredAndItsPartIsWrittenByAnother) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+TEST_P(Checkpoints, SoIsOneThatTakesSmallFilesButNoPart) {
+  begin(4);
+  machine(1 + GetParam() % 3).mount = {.kind = MountHealth::kFailsWrites, .paths = "checkpoints/0"};
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_THAT(events("sick"), IsEmpty());
+    checkpoint();
+    run_for(32);
+  }
+  EXPECT_THAT(events("sick"), ElementsAre("n" + std::to_string(1 + GetParam() % 3)));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
 TEST_P(Checkpoints, TheFinalStateIsWrittenDespiteABadWriter) {
   begin(4);
   sicken(victim(), bad_writing());

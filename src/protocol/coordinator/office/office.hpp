@@ -80,6 +80,14 @@ class Office {
   std::set<NodeId> suspects;
   /// The nodes that have said that they would compute something else, by name.
   std::set<std::string> unfit;
+  /// A node's parts that have failed and that others have then written, since it last wrote one.
+  struct Outdone {
+    int times = 0;
+    Seconds first_at = 0;
+    Seconds last_at = 0;
+    std::string trouble;
+  };
+  std::map<NodeId, Outdone> outdone;
   /// No later step may become the one to go back to, or that snapshot could never be made again.
   Step first_unsafe_snapshot = kNoStep;
   /// No later save should count yet, as the disk has the only other copy of that snapshot's cells.

@@ -13,6 +13,7 @@ namespace bellows::protocol {
 
 void Triage::review() {
   review_disk();
+  review_parts();
   review_chores();
 }
 
@@ -89,6 +90,22 @@ void Triage::review_disk() {
     if (trouble.empty() && member.cannot_write()) trouble = "it could not write to the shared disk";
     if (!trouble.empty() && is_to_be_tried(node)) return trial_.open({}, node, std::move(trouble));
   }
+}
+
+/// A mount may take the small file of a trial, and no part. Those who wrote the parts in its place
+/// are then the second opinion, if that goes on for longer than a fault of the site would.
+void Triage::review_parts() {
+  std::erase_if(office_.outdone, [&](const auto& entry) {
+    const auto& [node, outdone] = entry;
+    if (find_member(office_.draft(), node) == nullptr) return true;
+    if (outdone.times < tuning::kTrials || office_.is_ending() || !office_.is_running() ||
+        office_.draft().restore().packed() ||
+        outdone.last_at < outdone.first_at + tuning::kDiskPatience)
+      return false;
+    retire_writer(node, fmt::format("others have had to write {} of its parts in a row: {}",
+                                    outdone.times, outdone.trouble));
+    return true;
+  });
 }
 
 /// A job that is ending has deputies for its parts. Only a coordinator that is to write a manifest,

@@ -26,6 +26,7 @@ class Triage {
  private:
   void review_chores();
   void review_disk();
+  void review_parts();
   bool is_to_be_tried(NodeId node) const;
   void retire_writer(NodeId node, const std::string& evidence);
   void keep(NodeId node, const std::string& evidence);

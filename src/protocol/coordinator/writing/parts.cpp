@@ -135,6 +135,7 @@ void Parts::note_if_written(NodeId part) {
   unwritten_.erase(part);
   last_written_at_ = office_.context.job_time();
   for (const NodeId node : nodes) {
+    note_outcome(node, report_of(node, part));
     const auto& [name, trouble] = troubles_[{part, node}];
     if (trouble.empty()) continue;
     unfit_.insert(node);
@@ -149,6 +150,16 @@ void Parts::note_if_written(NodeId part) {
     deputy.set_stage(Deputy::DONE);
     deputy.clear_tiles();
   }
+}
+
+/// For a part that has been written. To be slow, or to find no room, says nothing about a node.
+void Parts::note_outcome(NodeId node, const Report& report) {
+  if (report.state() == Report::WRITTEN) office_.outdone.erase(node);
+  if (report.state() != Report::FAILED || report.is_out_of_room()) return;
+  auto& outdone = office_.outdone[node];
+  outdone.last_at = office_.context.now();
+  if (outdone.times++ == 0) outdone.first_at = outdone.last_at;
+  outdone.trouble = report.trouble();
 }
 
 Headway Parts::review(NodeId part) {

@@ -57,6 +57,7 @@ class Parts {
   std::vector<NodeId> carriers(NodeId part) const;
   int fetching(NodeId part) const;
   void note_if_written(NodeId part);
+  void note_outcome(NodeId node, const wire::PartReport& report);
   void follow_fetch(NodeId part);
   void take_back_if_dropped(NodeId part);
   Headway review(NodeId part);
