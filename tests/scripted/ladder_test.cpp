@@ -6,6 +6,7 @@ namespace bellows::sim {
 namespace {
 
 using ::testing::IsEmpty;
+using ::testing::Not;
 using ::testing::SizeIs;
 
 class Ladder : public TimedScript {
@@ -292,6 +293,32 @@ TEST_P(Ladder, SoIsItThoughEveryNewSaveFails) {
   reclaim(1, 3);
   EXPECT_LT(time_until_gone(1, 3), 120);
   if (machine(0).process != nullptr) node(0).scratch().set_full(false);
+}
+
+TEST_P(Ladder, ARecoveryGivesNoTilesToALeaverThatWentWhileItWasPlanned) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(200); };
+  begin(5);
+  node(1).ail(Ailment::kHang);
+  run_for(2);
+  reclaim(2, 3);
+  run_for(115 + 0.2 * GetParam());
+  node(0).hang_tasks(protocol::Pool::kPlan);
+  node(1).crash();
+  time_until_gone(2, 3);
+  node(0).hang_tasks(std::nullopt);
+  run_until_event("rollback");
+}
+
+// It is late already, and a moment more lets it tell the history of the checkpoint that frees it.
+TEST_P(Ladder, ACoordinatorThatHadToStayIsReleasedInTheEnd) {
+  begin(2);
+  fill_disk(150 + 1.3 * GetParam());
+  node(0).ail(Ailment::kHang);
+  reclaim(0, 2);
+  time_until_gone(0, 2);
+  EXPECT_THAT(events("checkpoint"), Not(IsEmpty()));
+  EXPECT_THAT(events("released"), SizeIs(2));
+  start(0);
 }
 
 TEST_P(Ladder, AWarningNamesEveryLeaver) {

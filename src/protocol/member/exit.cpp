@@ -50,8 +50,13 @@ void Exit::hold_deadline(const std::function<wire::Inventory()>& list_copies) {
   }
   const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies()) : std::nullopt;
   if (!context_.has_passed(last_moment)) return;
-  if (!reason) return context_.stop(Outcome::Kind::kFailed, kLeftUnreleased);
-  if (!std::exchange(has_said_why_it_stays_, true))
+  if (!reason) {
+    // One that is late already can spare a moment, in which the job will usually release it.
+    if (context_.due(needed_at_ + tuning::kExitMargin))
+      context_.stop(Outcome::Kind::kFailed, kLeftUnreleased);
+    return;
+  }
+  if (std::exchange(needed_at_, context_.now()) == -kNever)
     context_.world().log("this node stays past its deadline, since " + *reason);
 }
 

@@ -41,7 +41,7 @@ class Exit {
   Seconds leave_by_ = kNever;
   Seconds asked_at_ = kNever;
   Seconds next_look_ = 0;
-  bool has_said_why_it_stays_ = false;
+  Seconds needed_at_ = -kNever;  ///< When it last had to stay, past its deadline.
 };
 
 }  // namespace bellows::protocol

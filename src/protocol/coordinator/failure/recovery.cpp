@@ -415,6 +415,12 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
     if (era != office_.draft().era() || has_ended(office_.draft())) return;
     Plan& plan = planned.value.value();
     if (!plan.layout) return cannot_fit();
+    // A leaver may have been let go meanwhile.
+    const auto works = [&](NodeId node) {
+      const auto* member = find_member(office_.draft(), node);
+      return member != nullptr && member->working();
+    };
+    if (!std::ranges::all_of(plan.layout->nodes(), works)) return;
     const Step step = restore.cursor().step();
     if (!plan.fits && std::exchange(overflowed_at_, step) != step) {
       office_.chronicle.warn(
