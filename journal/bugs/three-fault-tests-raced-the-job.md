@@ -4,7 +4,7 @@
 
 **Cause.** The tests were wrong. Each node has a session of its own, and Linux shares the processors between sessions, so a test can stand still for seconds while its nodes run on.
 The tests made the newcomers' links while the clock was running. And they killed a rack node by node, so that the job could get over each death before the next.
-A delay of three seconds after each signal brings that failure about every time.
+Two hundred busy loops on the same three cores, in the session of the tests, brought the first and the last about again. A delay of three seconds after each signal did the other.
 
 **Fix.** Links are made before the first newcomer starts, or the pause begins. A timer ends the pause. A newcomer is held while its cut is made. Nodes that are to die together are all stopped first.
 No limit, workload or assertion has changed.
