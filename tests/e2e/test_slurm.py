@@ -77,7 +77,12 @@ def signal_machine(job, slurm, allocation, number):
 
 
 def etcd_among(pids):
-    (etcd,) = (pid for pid in pids if Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    def is_etcd(pid):
+        """A call to Slurm may have ended since they were listed."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return Path(f"/proc/{pid}/comm").read_text() == "etcd\n"
+
+    (etcd,) = filter(is_etcd, pids)
     return etcd
 
 

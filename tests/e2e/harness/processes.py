@@ -1,5 +1,6 @@
 """Processes that a test owns. Each is ended by its id, and none outlives the test."""
 
+import contextlib
 import subprocess
 import time
 from pathlib import Path
@@ -26,8 +27,13 @@ def is_alive(pid):
 
 
 def children_of(pid):
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for path in lists for child in path.read_text().split()]
+    """The process, or any of its threads, may end meanwhile."""
+    children = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in list(Path(f"/proc/{pid}/task").iterdir()):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                children += map(int, (thread / "children").read_text().split())
+    return children
 
 
 class Process:
