@@ -21,6 +21,14 @@ INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
 
 // ---- Releases.
 
+// Its seed needs 110 s. To stand still from the first would be in time.
+TEST_P(OpenBugs, AJobOfOneHugeTileMovesWithNoRollback) {
+  expect_to_fail("one-huge-seed-is-waited-for-too-late.md", "rollback");
+  begin_at({.kernel_s = 0.5, .crossing_s = 100, .tiles = 1}, 1, 1);
+  start(1);
+  require_release_without_rollback(0, 1);
+}
+
 // The nodes are running ahead of the barrier when supersteps go from milliseconds to 40 s.
 TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
   expect_to_fail("a-stretch-cannot-be-cut-short.md", "cost a rollback");
