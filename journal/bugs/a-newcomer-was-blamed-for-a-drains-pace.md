@@ -6,4 +6,4 @@
 
 **Fix.** Until a new layout has been timed, a newcomer is judged against the superstep that was planned.
 
-**Test.** `Scale.ANewcomerIsNotJudgedByTheSuperstepsBeforeADrain`.
+**Test.** `Controller.ANewcomerIsNotJudgedByTheSuperstepsBeforeADrain`.

@@ -105,7 +105,6 @@ void Director::on_event(const wire::Event& event) {
   const auto count = [&](const char* name) { figures[name] = figures[name].get<int>() + 1; };
   if (kind == "resize_begin") count("resizes");
   if (kind == "resize_abort") count("aborts");
-  if (kind == "resize_abort" && event.why().ends_with("with its share")) count("too_slow");
   if (kind == "warning" && event.why().find("deadline") != std::string::npos) count("warnings");
   if (kind == "resize_begin" && !figures.contains("first_begun_s")) {
     figures["first_begun_s"] = cluster_.now() - scene_->began_at;

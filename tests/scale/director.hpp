@@ -40,8 +40,7 @@ class Director : public Watcher {
     std::map<const Process*, Seconds> signalled_at;
     std::vector<Seconds> releases;    ///< Each from when that node was asked for.
     std::vector<Process*> newcomers;  ///< Those that own nothing yet.
-    nlohmann::json figures = {
-        {"resizes", 0}, {"aborts", 0}, {"too_slow", 0}, {"warnings", 0}, {"rollbacks", 0}};
+    nlohmann::json figures = {{"resizes", 0}, {"aborts", 0}, {"warnings", 0}, {"rollbacks", 0}};
   };
 
   void begin(const Act& act, const Superstep& before);

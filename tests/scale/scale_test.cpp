@@ -143,23 +143,6 @@ TEST(Scale, NewcomersAmongLeaversAreSoonInUse) {
   }
 }
 
-// The drain lengthens supersteps from 4 s to 7, and the grows beside it are planned for those.
-TEST(Scale, ANewcomerIsNotJudgedByTheSuperstepsBeforeADrain) {
-  for (const std::uint64_t seed : {2, 4}) {
-    const auto figures = play({.nodes = 32,
-                               .tiles = 1024,
-                               .state_bytes = 32.0 * (64 << 20),
-                               .link_mbit = 72,
-                               .skew = true,
-                               .plan_s = 0.03,
-                               .rest_steps = 12,
-                               .acts = {{.grant = 16, .sigterm = 8, .over_s = 90}},
-                               .seed = seed});
-    ASSERT_EQ(figures["failure"], "");
-    EXPECT_EQ(figures["acts"][0]["too_slow"], 0) << seed;
-  }
-}
-
 TEST(Scale, TheEstimateForARequestThatIsQueuedCountsItsWait) {
   const auto figures = play({.nodes = 32,
                              .tiles = 1024,

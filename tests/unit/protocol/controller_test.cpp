@@ -259,5 +259,29 @@ TEST(Controller, WhateverIsReportedTheBudgetHolds) {
   }));
 }
 
+// A drain has just made supersteps of 4 s into ones of 7, and the grow was planned for those.
+TEST(Controller, ANewcomerIsNotJudgedByTheSuperstepsBeforeADrain) {
+  Conditions job{.stall_budget_s = 2,
+                 .release_within_s = 120,
+                 .step_s = 4,
+                 .busiest_s = 4,
+                 .mean_busiest_s = 4,
+                 .is_layout_new = true,
+                 .is_wave = true,
+                 .planned_step_s = 7};
+  const std::vector<Follower> newcomer{{.is_newcomer = true,
+                                        .is_heard = true,
+                                        .is_current = true,
+                                        .is_seeded = true,
+                                        .is_checked = true,
+                                        .is_caught_up = true,
+                                        .slowdown = 1,
+                                        .load_s = 5,
+                                        .settled_load_s = 5}};
+  EXPECT_EQ(rule(job, newcomer).followers[0].verdict, Verdict::kReady);
+  job.is_layout_new = false;
+  EXPECT_EQ(rule(job, newcomer).followers[0].verdict, Verdict::kTooSlow);
+}
+
 }  // namespace
 }  // namespace bellows::protocol
