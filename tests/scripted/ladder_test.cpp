@@ -295,6 +295,22 @@ TEST_P(Ladder, SoIsItThoughEveryNewSaveFails) {
   if (machine(0).process != nullptr) node(0).scratch().set_full(false);
 }
 
+// A save on one node is never reported, but the job has nothing newer to go back to.
+TEST_P(Ladder, AndThoughItWasNeverReported) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(200); };
+  begin(1, 2);
+  run_for(10 + 0.37 * GetParam());
+  fill_disk(60);
+  start(1);
+  start(2);
+  reclaim(0, 1);
+  const Seconds asked_at = cluster().now();
+  run_until([&] { return works(1); });
+  node(1).ail(Ailment::kHang);
+  time_until_gone(0, 1);
+  EXPECT_LT(cluster().now() - asked_at, 120);
+}
+
 TEST_P(Ladder, ARecoveryGivesNoTilesToALeaverThatWentWhileItWasPlanned) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(200); };
   begin(5);

@@ -286,7 +286,6 @@ int Trials::hear_second_opinion(const Suspect& suspect) {
   return earlier;
 }
 
-/// Nothing waits for a newcomer, and its machine may be a slower one, so it is given twice as long.
 /// A recovery waits for a kernel of the era before it, and until it ends no save can be written.
 bool Trials::holds_up_last_resort(const Suspect& suspect) const {
   const Seconds soon = office_.context.job_time() + 2 * office_.last_moments();
@@ -298,6 +297,7 @@ bool Trials::holds_up_last_resort(const Suspect& suspect) const {
          std::ranges::any_of(office_.draft().members(), is_due);
 }
 
+/// Nothing waits for a newcomer, and its machine may be a slower one, so it is given twice as long.
 Seconds Trials::timeout(const Suspect& suspect) const {
   const Seconds chosen = office_.context.settings().kernel_timeout_s();
   Seconds timeout = chosen > 0 ? chosen : tuning::kKernelTimeout;

@@ -73,7 +73,8 @@ void Releaser::prepare_last_resort() {
   // The leavers' save cannot wait for a dispute, which may then need this one to be settled.
   const Step disputed = first_step_to_repeat(office_.draft());
   const bool predates_dispute = disputed != kNoStep && order.kept().step() < disputed;
-  if (may_be_late || predates_dispute || (is_at_risk && !office_.is_save_on_disk()))
+  if (may_be_late || office_.is_a_leaver_due() || predates_dispute ||
+      (is_at_risk && !office_.is_save_on_disk()))
     checkpointer_.write_kept(std::max(tuning::kExitMargin, within));
 }
 
