@@ -14,6 +14,7 @@
 #include "net/doorbell.hpp"
 #include "net/transport.hpp"
 #include "node/call_timer.hpp"
+#include "node/contention.hpp"
 #include "node/export_writer.hpp"
 #include "node/kernel_server.hpp"
 #include "node/spot_checks.hpp"
@@ -64,6 +65,7 @@ class ProcessWorld final : public protocol::World {
   void with_source_locked(const std::function<void()>& change) override {
     server_.with_lock(change);
   }
+  Seconds time_taken_from_kernels() override { return contention_.lost_s(); }
   std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
@@ -101,6 +103,7 @@ class ProcessWorld final : public protocol::World {
   bool has_rung_ = false;
 
   KernelServer server_;
+  Contention contention_{pools_.front(), process_.threads};
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
   std::array<ThreadPool, 10> pools_;

@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <fstream>
 #include <utility>
 
 namespace bellows::node {
@@ -51,6 +52,20 @@ bool ThreadPool::wait_until_idle(Seconds timeout) {
                             [this] { return running_ == 0 && jobs_.empty(); });
 }
 
+ThreadPool::Times ThreadPool::times() {
+  std::unique_lock lock(mutex_);
+  const std::vector<int> ids = thread_ids_;
+  lock.unlock();
+  Times sum;
+  for (const int id : ids) {
+    double ran_ns = 0;
+    double waited_ns = 0;
+    std::ifstream(fmt::format("/proc/self/task/{}/schedstat", id)) >> ran_ns >> waited_ns;
+    sum = {sum.ran_s + 1e-9 * ran_ns, sum.waited_s + 1e-9 * waited_ns};
+  }
+  return sum;
+}
+
 std::uint32_t ThreadPool::own_number() {
   return thread_number;
 }
@@ -69,6 +84,7 @@ void ThreadPool::work(std::uint32_t number) {
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
 
   std::unique_lock lock(mutex_);
+  thread_ids_.push_back(gettid());
   while (true) {
     posted_.wait(lock, [this] { return cancelled_ || !jobs_.empty(); });
     if (cancelled_) return;

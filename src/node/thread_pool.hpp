@@ -40,6 +40,13 @@ class ThreadPool {
   bool has_backlog() const { return queued_ > max_threads_; }
   bool has_queued() const { return queued_ > 0; }
 
+  /// Of all its threads together, as the scheduler has counted. Zero where that is not known.
+  struct Times {
+    Seconds ran_s = 0;
+    Seconds waited_s = 0;  ///< For a core.
+  };
+  Times times();
+
   /// Drops the jobs that have not begun, and any that are posted later.
   void cancel();
 
@@ -60,6 +67,7 @@ class ThreadPool {
   std::atomic<std::size_t> queued_ = 0;  ///< Their number, for those who do not hold the lock.
   std::size_t running_ = 0;
   bool cancelled_ = false;
+  std::vector<int> thread_ids_;
   std::vector<std::jthread> threads_;
 };
 

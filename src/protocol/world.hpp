@@ -120,6 +120,10 @@ class World {
   /// Calls `change` at once, under the source's lock, and then wakes threads if tiles are ready.
   virtual void with_source_locked(const std::function<void()>& change) = 0;
 
+  /// The time that this node's own other threads have taken from its compute threads so far, for
+  /// each of those. It stays zero where there are cores to spare, or if that cannot be told.
+  virtual Seconds time_taken_from_kernels() { return 0; }
+
   /// A call of the program's code that has crashed; or else the one that has been running longest.
   /// A task that has crashed never ends.
   virtual std::optional<wire::Fault> watch_calls() = 0;

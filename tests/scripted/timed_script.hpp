@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "script.hpp"
 
@@ -16,10 +17,11 @@ class TimedScript : public Script {
     TileId tiles = 64;
     Step heavy_every = 0;  ///< See Workload.
     std::function<void(Scenario&)> more;
+    bool is_timed = true;  ///< Unless the test judges stalls and deadlines by itself.
   };
 
   void begin_at(const Site& site, int nodes, int spare_machines) {
-    is_timed_ = true;
+    is_timed_ = site.is_timed;
     adjust_ = [site](Scenario& scenario) {
       scenario.workload = Workload(site.tiles, site.heavy_every);
       *scenario.settings.mutable_schema() = scenario.workload.schema();
@@ -48,6 +50,20 @@ class TimedScript : public Script {
     for (int number = first; number < last; ++number)
       run_until([&] { return machine(number).process == nullptr; });
     return cluster().now() - began;
+  }
+
+  /// Counting from now, if one is under way.
+  Seconds longest_step_until(const std::function<bool()>& done) {
+    Seconds longest = 0;
+    Seconds began = cluster().now();
+    Step step = cluster().scenario().workload.furthest();
+    run_until([&] {
+      longest = std::max(longest, cluster().now() - began);
+      const Step furthest = cluster().scenario().workload.furthest();
+      if (std::exchange(step, furthest) != furthest) began = cluster().now();
+      return done();
+    });
+    return longest;
   }
 
   void crawl(int number, double slowdown, Seconds lasts) {

@@ -80,6 +80,9 @@ struct Scenario {
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.
   std::optional<Seconds> copy_s;  ///< The same for packing, checking or unpacking a tile.
   std::optional<Seconds> part_s;  ///< The same for writing a part of a checkpoint.
+  /// For each byte that is spilled. Tasks take turns at the disk.
+  Seconds scratch_s_per_byte = 0;
+  bool are_cores_full = false;    ///< Kernels stand still while tiles are copied.
   bool parts_take_turns = false;  ///< The store takes one at a time.
   Seconds busy_s = 0;             ///< Requests and faults come for this long.
   Seconds request_gap_s = 0;      ///< The mean time between two requests.

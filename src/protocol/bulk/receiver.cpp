@@ -52,7 +52,8 @@ void Receiver::view_changed() {
   may_start_ = true;
 }
 
-void Receiver::advance() {
+void Receiver::advance(Restraint restraint) {
+  if (std::exchange(restraint_, restraint) > restraint) may_start_ = true;
   pacer_.advance();
   limit_waiting();
   if (std::exchange(may_start_, false) || context_.due(next_start_)) start_pulls();
@@ -64,6 +65,7 @@ void Receiver::advance() {
 void Receiver::start_pulls() {
   next_start_ = kNever;
   for (auto& [purpose, queue] : queued_) {
+    if (restraint_ == Restraint::kOnlyRepairs && purpose != wire::REPAIR) return;
     // The queue is long and its sources are few, so each is found to be full only once.
     std::vector<NodeId> full;
     for (auto next = queue.begin(); next != queue.end();) {

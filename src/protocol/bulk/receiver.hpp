@@ -7,6 +7,7 @@
 
 #include "protocol/bulk/cargo.hpp"
 #include "protocol/bulk/pacer.hpp"
+#include "protocol/bulk/restraint.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -42,7 +43,7 @@ class Receiver {
   void receive(NodeId from, const wire::Offer& offer);
   void receive(NodeId from, const wire::Chunk& chunk);
   void view_changed();
-  void advance();
+  void advance(Restraint restraint);
 
   std::size_t transfers() const { return transfers_.size(); }
   std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
@@ -96,6 +97,7 @@ class Receiver {
   Transfers transfers_;
   std::size_t delivering_ = 0;
   bool may_start_ = false;
+  Restraint restraint_ = Restraint::kNone;
   Seconds next_start_ = kNever;
   std::map<NodeId, Seconds> waited_s_;  ///< For granted chunks, since any last came.
   Seconds last_wait_s_ = 0;  ///< For the last that did, which shows how slow the link is.

@@ -36,7 +36,7 @@ void Sender::chunks_lost(NodeId receiver) {
   context_.send(receiver, wire::Lane::kBulk, std::move(message));
 }
 
-void Sender::advance() {
+void Sender::advance(Restraint restraint) {
   const auto& sent = context_.sent();
   load_.note(sent.halo_bytes() + sent.follow_bytes() + sent.seed_bytes() + sent.save_bytes(),
              context_.now());
@@ -44,7 +44,7 @@ void Sender::advance() {
     next = serve_grants(next->first, next->second) ? std::next(next) : transfers_.erase(next);
   }
   for (auto next = waiting_.begin();
-       next != waiting_.end() && context_.due(next_slot_for(next->second.purpose()));) {
+       next != waiting_.end() && context_.due(next_slot_for(next->second.purpose(), restraint));) {
     const auto& [receiver, pull] = *next;
     const auto stock = supply(pull).stock(receiver, pull);
     if (stock == Supply::Stock::kComing) {
@@ -61,7 +61,9 @@ void Sender::advance() {
 }
 
 /// When to start one, or to look again. A transfer that has long been idle gives up its slot.
-Seconds Sender::next_slot_for(wire::Purpose purpose) const {
+Seconds Sender::next_slot_for(wire::Purpose purpose, Restraint restraint) const {
+  if (purpose == wire::REPAIR) restraint = Restraint::kNone;
+  if (restraint == Restraint::kOnlyRepairs) return kNever;
   std::size_t busy = 0;
   Seconds first_idle = kNever;
   for (const auto& [key, transfer] : transfers_) {
@@ -71,7 +73,8 @@ Seconds Sender::next_slot_for(wire::Purpose purpose) const {
     first_idle = std::min(first_idle, idle_at);
   }
   const auto slots = tuning::kTransfers + load_.tiles_in_a_moment(tile_bytes_);
-  const bool has_slot = busy < slots && transfers_.size() < 2 * slots;
+  const auto at_once = restraint == Restraint::kFewAtOnce ? tuning::kFromOneSource : slots;
+  const bool has_slot = busy < at_once && transfers_.size() < 2 * slots;
   return std::max(right_of_way_.waits_until(purpose), has_slot ? 0 : first_idle);
 }
 

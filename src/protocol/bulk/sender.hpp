@@ -9,6 +9,7 @@
 
 #include "protocol/bulk/cargo.hpp"
 #include "protocol/bulk/link_load.hpp"
+#include "protocol/bulk/restraint.hpp"
 #include "protocol/bulk/right_of_way.hpp"
 #include "protocol/core/context.hpp"
 
@@ -38,7 +39,7 @@ class Sender {
   void receive(NodeId from, const wire::Grant& grant);
   void chunks_lost(NodeId receiver);
   void view_changed();
-  void advance();
+  void advance(Restraint restraint);
 
   std::size_t transfers() const { return transfers_.size(); }
 
@@ -57,7 +58,7 @@ class Sender {
   Supply& supply(const wire::Pull& pull) const {
     return is_for_seed(pull) ? seeds_ : pull.has_step() ? saves_ : specimens_;
   }
-  Seconds next_slot_for(wire::Purpose purpose) const;
+  Seconds next_slot_for(wire::Purpose purpose, Restraint restraint) const;
   void start(NodeId receiver, const wire::Pull& pull);
   void offer(const Key& key, std::optional<Cargo> cargo);
   bool serve_grants(const Key& key, Transfer& transfer);

@@ -48,6 +48,10 @@ inline constexpr double kUnnoticed = 0.1;
 /// What each superstep may give to making room for a save: as a rule, and when leavers wait for it.
 inline constexpr double kMakingRoom = 0.15;
 inline constexpr double kMakingRoomInDrain = 0.35;
+/// What a resize may take from a node's kernels in one superstep before no more transfers start.
+/// The rest is for those under way. They always get the second, so that every resize ends.
+inline constexpr double kFromKernels = 0.55;
+inline constexpr double kLeastFromKernels = 0.15;
 
 // ---- In release deadlines.
 
@@ -74,6 +78,8 @@ inline constexpr double kCrawlingSlowdown = 2.5;
 /// Of its owner's cost: what a shadow is taken to cost until one from that owner has been timed.
 /// Too high a guess would excuse a stall.
 inline constexpr double kUntimedCost = 0.5;
+/// Of a kernel's time: the most that is put down to transfers, whose toll is known only roughly.
+inline constexpr double kMostTaken = 0.9;
 /// Of the time that seeds should need: they are expected this soon. Hoping in vain costs a little
 /// debt, where giving up too early costs a whole superstep.
 inline constexpr double kHope = 0.75;
@@ -120,6 +126,8 @@ inline constexpr double kStepsWithoutGain = 8;
 
 // ---- In seconds. These follow from the speed of messages and of people, not from the promises.
 
+/// The least over which a node measures what its kernels lose at rest.
+inline constexpr Seconds kCalmSample = 1;
 /// Between a future owner's reports of mere progress.
 inline constexpr Seconds kProgressInterval = 0.25;
 /// The least between any two of its reports, and more for each member and for each of its tiles:

@@ -50,14 +50,25 @@ std::optional<wire::Tally> Work::advance() {
   if (specimens_.shed()) make_room();
   make_room_to_judge();
   judge_.advance();
-  sender_.advance();
-  receiver_.advance();
+  move_bytes();
   replicas_.advance(saves_.has_tiles_to_pin());
+  if (allowance_.restraint() != Restraint::kNone && !is_computing()) move_bytes();
   outbox_.flush();
   if (share_.can_close()) share_.close();
   report_costs();
   report_idleness();
   return tally();
+}
+
+bool Work::is_computing() const {
+  return replicas_.are_all_lent() ? !share_.has_all_tiles() : replicas_.has_kernels_to_run();
+}
+
+void Work::move_bytes() {
+  allowance_.advance({.computes = is_computing(),
+                      .pins = saves_.has_tiles_to_pin()});
+  sender_.advance(allowance_.restraint());
+  receiver_.advance(allowance_.restraint());
 }
 
 // ---- Following the coordinator.
@@ -190,6 +201,7 @@ void Work::start_step() {
   duties_.began_at = context_.now();
   if (!duties_.owned.empty()) context_.note_work(duties_.step);
   if (!replicas_.are_all_lent()) agenda_.begin();
+  allowance_.start_step();
   if (!cursor.finished()) share_.begin(duties_.step + 1, duties_.horizon, duties_.owned.size());
   for_each_cursor(context_.order(), [&](const wire::Cursor& each) {
     learn(each);
@@ -276,7 +288,7 @@ void Work::computed(const Replica& replica, Computed computed) {
 void Work::count(TileId tile, const Computed& computed) {
   BELLOWS_CHECK(owner_of(*duties_.layout, tile) == context_.self());
   const Step step = computed.run.cursor->step() + 1;
-  share_.add(step, computed.partial, computed.took);
+  share_.add(step, computed.partial, computed.took - computed.hashing);
   if (computed.run.hashed) feeds_.forward_hash(tile, step, computed);
   if (computed.run.look) specimens_.computed(computed);
   route(computed.faces, true);

@@ -8,6 +8,7 @@
 #include "protocol/bulk/sender.hpp"
 #include "protocol/core/gauges.hpp"
 #include "protocol/work/agenda.hpp"
+#include "protocol/work/allowance.hpp"
 #include "protocol/work/audit/judge.hpp"
 #include "protocol/work/audit/specimens.hpp"
 #include "protocol/work/move/feeds.hpp"
@@ -48,6 +49,7 @@ class Work : private Replicas::Rules {
   }
   void computed(const Replica& replica, Computed computed) override;
   void threw(TileId tile, const Run& run, const std::string& error) override;
+  std::optional<Seconds> taken_s() const override { return allowance_.taken_if_bounded(); }
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
   void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
@@ -68,6 +70,8 @@ class Work : private Replicas::Rules {
   void make_room(const std::function<void()>& then = nullptr);
   void make_room_for_seeds();
   void make_room_to_judge();
+  bool is_computing() const;
+  void move_bytes();
 
   void count(TileId tile, const Computed& computed);
   void receive(NodeId from, wire::Inputs& inputs);
@@ -98,6 +102,7 @@ class Work : private Replicas::Rules {
   Share share_;
   Duties duties_;
   Agenda agenda_{context_, duties_, replicas_, feeds_, shadows_, share_};
+  Allowance allowance_{context_, replicas_};
   Tasks tasks_;
 
   std::shared_ptr<const View> seen_view_;

@@ -330,7 +330,6 @@ void Process::start_tasks(Pool& pool) {
       std::erase_if(kernels_, [&](const Kernel& kernel) { return kernel.task == &*running; });
       const protocol::Task task = std::move(*running);
       pool.running.erase(running);
-      timed(task.name, [&] { task.work(); });
       cluster_.tell(&Watcher::on_task_done, task);
       if (task.pool == protocol::Pool::kHistory) cluster_.read_history();
       start_tasks(pool);
@@ -338,10 +337,37 @@ void Process::start_tasks(Pool& pool) {
       // The decision belongs to the batch that asked for it, and is not charged for a second.
       if (task.pool == protocol::Pool::kDecide) advance();
     };
-    cluster_.timeline().after(took, [=, this] {
-      if (alive_) finish_when_free(*running, took, finish);
+    if (takes_a_core(*running)) taken_s_ += took;
+    cluster_.timeline().after(took, [=, this, taken_before = taken_s_] {
+      if (alive_) make_up_for_copies(*running, took, taken_before, finish);
     });
   }
+}
+
+bool Process::takes_a_core(const protocol::Task& task) const {
+  return cluster_.scenario().are_cores_full && !kernels_.empty() &&
+         (task.pool == protocol::Pool::kCopy || task.pool == protocol::Pool::kPin);
+}
+
+void Process::make_up_for_copies(const protocol::Task& task, Seconds took, Seconds taken_before,
+                                 const std::function<void(Seconds)>& finish) {
+  const Seconds lost = is_kernel(task) ? taken_s_ - taken_before : 0;
+  if (lost == 0) return finish_when_free(task, took, finish);
+  cluster_.timeline().after(lost, [=, this, &task, taken = taken_s_] {
+    if (alive_) make_up_for_copies(task, took + lost, taken, finish);
+  });
+}
+
+/// What a task spills is known only once it has run, so its thread waits for the disk afterwards.
+void Process::wait_for_scratch(const protocol::Task& task, Seconds took,
+                               const std::function<void(Seconds)>& finish) {
+  const auto before = scratch_->bytes_written();
+  timed(task.name, [&] { task.work(); });
+  const Seconds writing = cluster_.scenario().scratch_s_per_byte *
+                          static_cast<double>(scratch_->bytes_written() - before);
+  if (writing == 0) return finish(took);
+  const Seconds wait = scratch_->take_turn(cluster_.now(), writing);
+  cluster_.timeline().after(wait, [=, this] { enter([=] { finish(took + wait); }); });
 }
 
 void Process::finish_when_free(const protocol::Task& task, Seconds took,
@@ -352,7 +378,7 @@ void Process::finish_when_free(const protocol::Task& task, Seconds took,
         1, [=, this, &task] { finish_when_free(task, took + 1, finish); });
   }
   const bool wakes = task.pool != protocol::Pool::kCompute || task.done != nullptr;
-  enter([finish, took] { finish(took); }, wakes);
+  enter([=, this, &task] { wait_for_scratch(task, took, finish); }, wakes);
 }
 
 bool Process::is_held_up(const protocol::Task& task) const {

@@ -91,6 +91,7 @@ class Process : public protocol::World, public Endpoint {
   void run(protocol::Task task) override;
   void serve(std::shared_ptr<protocol::KernelSource> source) override;
   void with_source_locked(const std::function<void()>& change) override;
+  Seconds time_taken_from_kernels() override { return taken_s_; }
   std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
@@ -129,6 +130,11 @@ class Process : public protocol::World, public Endpoint {
   bool is_held_up(const protocol::Task& task) const;
   void finish_when_free(const protocol::Task& task, Seconds took,
                         const std::function<void(Seconds)>& finish);
+  bool takes_a_core(const protocol::Task& task) const;
+  void make_up_for_copies(const protocol::Task& task, Seconds took, Seconds taken_before,
+                          const std::function<void(Seconds)>& finish);
+  void wait_for_scratch(const protocol::Task& task, Seconds took,
+                        const std::function<void(Seconds)>& finish);
   bool begin_kernel(const protocol::Task& task);
   void die_in_mid_task();
   void end();
@@ -142,6 +148,7 @@ class Process : public protocol::World, public Endpoint {
   double clock_rate_;
   bool alive_ = true;
   Crawl crawl_;
+  Seconds taken_s_ = 0;  ///< From kernels, by copies.
   struct Kernel {
     const protocol::Task* task;
     Seconds began_at;

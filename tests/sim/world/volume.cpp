@@ -97,7 +97,8 @@ class Volume::Mount::FileWriter : public Writer, public Patcher {
     mount_.spend_call();
     if (mount_.suffers(MountHealth::kFailsWrites, path_))
       throw Error("cannot write {}: stale file handle", path_);
-    const Volume& volume = *mount_.volume_;
+    Volume& volume = *mount_.volume_;
+    volume.bytes_written_ += bytes.size();
     const bool is_over_quota = volume.quota_ && path_.starts_with("checkpoints") &&
                                volume.bytes_of_checkpoints() + bytes.size() > *volume.quota_;
     if (rewound_to_) {

@@ -55,6 +55,8 @@ class Volume {
     return busy_until_ - now;
   }
 
+  std::uint64_t bytes_written() const { return bytes_written_; }
+
   /// Checkpoints may take up this much in all.
   void set_quota(std::size_t bytes) { quota_ = bytes; }
   std::size_t bytes_of_checkpoints() const;
@@ -87,6 +89,7 @@ class Volume {
   std::vector<FreshName> fresh_names_;
   bool full_ = false;
   double busy_until_ = 0;
+  std::uint64_t bytes_written_ = 0;
   std::optional<std::size_t> quota_;
   std::optional<std::string> failing_;
 };

@@ -84,7 +84,9 @@ void Deadline::review(bool are_more_coming) {
     std::erase_if(warned_of_,
                   [&](NodeId node) { return find_member(office_.draft(), node) == nullptr; });
   } else if (!expected_at_ && !are_more_coming) {
-    expected_at_ = office_.context.job_time() + time_to_drain().value_or(0);
+    drain_s_ = time_to_drain().value_or(0);
+    seeded_s_ = new_step_s_ = 0;
+    expected_at_ = office_.context.job_time() + drain_s_;
   }
   // Signals that were sent together are heard of one by one.
   if (!are_more_coming) warn_if_at_risk();
@@ -93,6 +95,39 @@ void Deadline::review(bool are_more_coming) {
   const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
   if (release_by != office_.order().release_by()) office_.edit_order().set_release_by(release_by);
   if (hurry != office_.order().hurry()) office_.edit_order().set_hurry(hurry);
+  review_stalls(leaver);
+}
+
+/// A node that must stall says so while most of the budget is left, so the warning comes first.
+void Deadline::review_stalls(const wire::Member* leaver) {
+  if (leaver == nullptr) {
+    if (office_.order().may_stall()) office_.edit_order().set_may_stall(false);
+    has_warned_of_stalls_ = false;
+    return;
+  }
+  if (has_target(office_.draft())) {
+    const auto& drain = office_.draft().resizes(0);
+    new_step_s_ = drain.step_s();
+    seeded_s_ = static_cast<double>(office_.bytes_done(drain)) /
+                (std::max(1, drain.nodes_size()) * survey_.pulse().link_bytes_per_s);
+  }
+  const bool must_end_slowing =
+      !office_.order().may_stall() && !has_time_to_spare(leaver->deadline());
+  for (const auto& member : office_.draft().members()) {
+    const auto& report = office_.report_of(member.info().id());
+    if (must_end_slowing && report.slows_drain()) office_.edit_order().set_may_stall(true);
+    if (report.stall().empty() || std::exchange(has_warned_of_stalls_, true)) continue;
+    office_.chronicle.warn(fmt::format("to meet a deadline, supersteps may stall: node {} {}",
+                                       member.info().name(), report.stall()));
+  }
+}
+
+/// Whether the rest of the drain could be done at full speed, with time in hand. Seeds that come
+/// only a little later can put the commit off by whole supersteps.
+bool Deadline::has_time_to_spare(Seconds deadline) const {
+  const Seconds needed = std::max(0.0, drain_s_ - seeded_s_) + tuning::kStepsToLeave * new_step_s_ +
+                         tuning::kTimeInHand * release_within(office_.context.settings());
+  return !office_.order().hurry() && office_.context.job_time() + needed < deadline;
 }
 
 void Deadline::warn_if_at_risk() {

@@ -30,10 +30,16 @@ class Deadline {
   bool is_at_risk(Seconds deadline) const;
   void warn_if_at_risk();
   void warn(const wire::Member& leaver);
+  void review_stalls(const wire::Member* leaver);
+  bool has_time_to_spare(Seconds deadline) const;
 
   Office& office_;
   Survey& survey_;
   std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
+  Seconds drain_s_ = 0;                 ///< What all of the drain was then expected to take.
+  Seconds seeded_s_ = 0;                ///< What the seeds that have come since would take of that.
+  Seconds new_step_s_ = 0;              ///< As planned, until the drain is committed and after.
+  bool has_warned_of_stalls_ = false;
   std::set<NodeId> warned_of_;
 };
 

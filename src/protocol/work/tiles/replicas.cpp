@@ -185,10 +185,13 @@ void Replicas::compute(Slot& slot, const Run& run) {
     for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
     auto partial =
         tile->compute(run.cursor->phase(), run.cursor->globals(), run.cursor->is_debut());
+    const Seconds computed_at = world.now();
     const std::uint64_t hash = run.hashed ? hash_of_result(*tile, partial) : 0;
-    return Computed{run, std::move(partial), tile->faces(), hash, -copying};
+    const Seconds hashing = run.hashed ? world.now() - computed_at : 0;
+    return Computed{run, std::move(partial), tile->faces(), hash, 0, 0, copying, hashing};
   };
-  auto done = [this, id, tile = slot.tile, run, expected](Result<Computed> result) {
+  auto done = [this, id, tile = slot.tile, run, expected,
+               taken = rules_.taken_s()](Result<Computed> result) {
     --running_;
     running_cost_ -= expected;
     auto* returned = slot_of(id, tile);
@@ -196,7 +199,10 @@ void Replicas::compute(Slot& slot, const Run& run) {
     const Seconds began_at = std::exchange(returned->replica.running_since, kNever);
     if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
     auto& replica = returned->replica;
-    result.value->took += result.took;
+    const double own_share = 1 - share_taken(began_at, taken);
+    result.value->took = own_share * (result.took - result.value->copying);
+    result.value->hashing *= own_share;
+    overhead_s_ += (own_share * result.value->copying + result.value->hashing) / context_.threads();
     replica.advance(result.value->took, context_.now());
     BELLOWS_CHECK(replica.step == tile->step());
     result.value->began_at = began_at;
@@ -208,6 +214,14 @@ void Replicas::compute(Slot& slot, const Run& run) {
   Task task = tasks_.make(Pool::kCompute, "compute", id, std::move(work), std::move(done));
   task.step = slot.replica.step;
   context_.world().run(std::move(task));
+}
+
+/// If that counted as a tile's cost, it would excuse the stall that it causes, and a newcomer that
+/// seeds pour into would seem to crawl.
+double Replicas::share_taken(Seconds since, std::optional<Seconds> taken_by_then) const {
+  const auto by_now = rules_.taken_s();
+  const Seconds taken = by_now && taken_by_then ? *by_now - *taken_by_then : 0;
+  return taken > 0 ? std::min(tuning::kMostTaken, taken / (context_.now() - since)) : 0;
 }
 
 // ---- Lending all at once.

@@ -32,8 +32,10 @@ struct Computed {
   grid::Partial partial;
   std::vector<grid::Face> faces;
   std::uint64_t hash = 0;
-  Seconds took = 0;      ///< Not counting copies for a save or a seed.
+  Seconds took = 0;      ///< Not counting copies for a save or a seed, nor what transfers took.
   Seconds began_at = 0;  ///< When it was handed to a thread.
+  Seconds copying = 0;
+  Seconds hashing = 0;  ///< A part of `took`.
 };
 
 /// Of all that a kernel produced: fields and lists, and reductions and output too.
@@ -55,6 +57,9 @@ class Replicas {
     virtual Seconds earliest_start(const Replica& replica, const Run& run) const = 0;
     virtual void computed(const Replica& replica, Computed computed) = 0;
     virtual void threw(TileId tile, const Run& run, const std::string& error) = 0;
+    /// A clock that runs while transfers keep a compute thread from its core. Nothing if that is
+    /// to count as the kernels' own time.
+    virtual std::optional<Seconds> taken_s() const = 0;
 
     // Of owned tiles, in the dataflow or coming back from it.
     virtual void reached_horizon(const Replica& replica) = 0;
@@ -114,6 +119,9 @@ class Replicas {
 
   /// `wants_each` if reached_horizon() should not wait for the end of the superstep.
   void advance(bool wants_each);
+  bool has_kernels_to_run() const { return running_ > 0 || !runnable_.empty(); }
+  /// What each compute thread has spent so far on copies for saves and seeds, and on hashes.
+  Seconds overhead_s() const { return overhead_s_; }
   bool has_orphans() const { return orphans_ > 0; }
 
  private:
@@ -134,6 +142,7 @@ class Replicas {
   bool start_visit(Slot& slot);
   bool has_free_thread() const;
   void compute(Slot& slot, const Run& run);
+  double share_taken(Seconds since, std::optional<Seconds> taken_by_then) const;
   bool begin_loan(Step step);
   void hear(Dataflow::News news);
   void take_back(Dataflow::Returned returned);
@@ -147,6 +156,7 @@ class Replicas {
   std::size_t running_ = 0;
   std::size_t orphans_ = 0;  ///< Those of them whose replica has been removed.
   Seconds running_cost_ = 0;
+  Seconds overhead_s_ = 0;
   std::optional<Loan> loan_;
   std::vector<Slot*> on_loan_;  ///< By their index there.
   std::size_t to_take_back_ = 0;

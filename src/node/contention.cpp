@@ -1,0 +1,34 @@
+#include "node/contention.hpp"
+
+#include <algorithm>
+#include <ctime>
+#include <utility>
+
+#include "base/clock.hpp"
+
+namespace bellows::node {
+namespace {
+
+// The scheduler's counts move by ticks, and there is a file to read for each thread.
+constexpr Seconds kLeastInterval = 0.01;
+constexpr Seconds kIntervalForEach = 0.001;
+
+Seconds processor_time_of_this_process() {
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return static_cast<Seconds>(used.tv_sec) + 1e-9 * static_cast<Seconds>(used.tv_nsec);
+}
+
+}  // namespace
+
+Seconds Contention::lost_s() {
+  if (steady_seconds() < read_at_ + kLeastInterval + kIntervalForEach * threads_) return lost_s_;
+  read_at_ = steady_seconds();
+  const auto [ran_s, waited_s] = pool_.times();
+  const Seconds others_ran_s = std::max(others_ran_s_, processor_time_of_this_process() - ran_s);
+  const Seconds waited = waited_s - std::exchange(waited_s_, waited_s);
+  const Seconds others_ran = others_ran_s - std::exchange(others_ran_s_, others_ran_s);
+  return lost_s_ += std::max(0.0, std::min(waited, others_ran)) / threads_;
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,94 @@
+#include "protocol/work/allowance.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/core/tuning.hpp"
+#include "protocol/work/tiles/load.hpp"
+
+namespace bellows::protocol {
+
+void Allowance::start_step() {
+  taken_before_.reset();
+  last_overhead_s_ =
+      replicas_.overhead_s() - std::exchange(overhead_before_, replicas_.overhead_s());
+}
+
+void Allowance::advance(const Doing& doing) {
+  watch_calm();
+  if (!is_resizing()) {
+    taken_before_.reset();
+  } else if (!taken_before_) {
+    taken_before_ = taken_s();
+  }
+  const Seconds budget = stall_budget(context_.settings());
+  const Seconds lost_s = taken_before_ && doing.computes ? taken_s() - *taken_before_ : 0;
+  const auto has_lost = [&](Seconds time) { return lost_s > time && lost_s > time + slack_s(); };
+  const bool may_stall = context_.order().may_stall();
+  const Seconds allowed = allowed_s(doing.pins);
+  restraint_ = Restraint::kNone;
+  if (!may_stall && has_lost(allowed / 3))
+    restraint_ = has_lost(allowed) ? Restraint::kOnlyRepairs : Restraint::kFewAtOnce;
+
+  if (context_.order().release_by() == 0) return clear_report();
+  const Seconds noticed_s = tuning::kLeastFromKernels * budget;
+  if (lost_s > noticed_s && !context_.report().slows_drain())
+    context_.edit_report().set_slows_drain(true);
+  if (may_stall && has_lost(2 * noticed_s))
+    report_stall("moves tiles with time that its kernels need");
+}
+
+/// The first reason stands until the drain is over.
+void Allowance::report_stall(const char* why) {
+  if (context_.report().stall().empty()) context_.edit_report().set_stall(why);
+}
+
+void Allowance::clear_report() {
+  if (context_.report().slows_drain()) context_.edit_report().clear_slows_drain();
+  if (!context_.report().stall().empty()) context_.edit_report().clear_stall();
+}
+
+/// A drain lasts until its leavers have gone, since its save is part of it.
+bool Allowance::is_resizing() const {
+  return context_.is_stepping() &&
+         (context_.order().release_by() > 0 || !context_.record().resizes().empty());
+}
+
+void Allowance::watch_calm() {
+  if (!context_.is_stepping() || is_resizing() || context_.order().has_save() ||
+      context_.order().save_is_near())
+    return calm_since_.reset();
+  const Seconds least_s = std::max<Seconds>(tuning::kCalmSample, context_.order().step_s());
+  if (calm_since_ && context_.now() < calm_since_->at + least_s) return;
+  const Mark mark{context_.now(), context_.world().time_taken_from_kernels()};
+  if (const auto last = std::exchange(calm_since_, mark))
+    calm_share_ = (mark.taken_s - last->taken_s) / (mark.at - last->at);
+}
+
+std::optional<Seconds> Allowance::taken_if_bounded() const {
+  return is_resizing() && !context_.order().may_stall() ? std::optional(taken_s()) : std::nullopt;
+}
+
+Seconds Allowance::taken_s() const {
+  return context_.world().time_taken_from_kernels() - calm_share_ * context_.now();
+}
+
+/// Copies for a save and hashes for shadows cannot be put off, so transfers get what those leave.
+Seconds Allowance::allowed_s(bool pins) const {
+  const Seconds budget = stall_budget(context_.settings());
+  const Seconds overhead_s = std::max(last_overhead_s_, replicas_.overhead_s() - overhead_before_);
+  return std::max(tuning::kLeastFromKernels * budget,
+                  pins ? 0 : tuning::kFromKernels * budget - overhead_s);
+}
+
+/// What it can lose without holding anyone up. Nobody waits for a grow's newcomers, and a drain
+/// may slow the job to the speed that it will have afterwards.
+Seconds Allowance::slack_s() const {
+  const auto& record = context_.record();
+  if (!has_target(record)) return context_.view().is_working(context_.self()) ? 0 : kNever;
+  Load load(context_.threads());
+  replicas_.for_each([&](const Replica& replica) { load.add(replica.cost); });
+  return (1 - 2 * tuning::kNoise) * record.resizes(0).step_s() - load.seconds();
+}
+
+}  // namespace bellows::protocol

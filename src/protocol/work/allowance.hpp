@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/bulk/restraint.hpp"
+#include "protocol/core/context.hpp"
+#include "protocol/work/tiles/replicas.hpp"
+
+namespace bellows::protocol {
+
+/// Bounds what a resize's transfers take from this node's kernels in each superstep. It goes by
+/// what they have been seen to lose, so a node with a core to spare is never slowed. It tells the
+/// coordinator when it slows a drain, and stops doing so when that has no time for it.
+class Allowance {
+ public:
+  /// What the node is doing just now.
+  struct Doing {
+    bool computes = false;
+    bool pins = false;
+  };
+
+  Allowance(Context& context, const Replicas& replicas) : context_(context), replicas_(replicas) {}
+
+  void start_step();
+  void advance(const Doing& doing);
+
+  Restraint restraint() const { return restraint_; }
+
+  /// What each compute thread has lost to the resize, from any origin. Nothing once a drain may
+  /// stall, since boundaries must then allow for it.
+  std::optional<Seconds> taken_if_bounded() const;
+
+ private:
+  struct Mark {
+    Seconds at = 0;
+    Seconds taken_s = 0;
+  };
+
+  bool is_resizing() const;
+  void watch_calm();
+  Seconds taken_s() const;
+  Seconds allowed_s(bool pins) const;
+  Seconds slack_s() const;
+  void report_stall(const char* why);
+  void clear_report();
+
+  Context& context_;
+  const Replicas& replicas_;
+  std::optional<Mark> calm_since_;
+  double calm_share_ = 0;  ///< Of the kernels' time: what halos and the protocol take at rest.
+  std::optional<Seconds> taken_before_;  ///< This superstep, or the resize if that began later.
+  Seconds overhead_before_ = 0;
+  Seconds last_overhead_s_ = 0;
+  Restraint restraint_ = Restraint::kNone;
+};
+
+}  // namespace bellows::protocol
