@@ -1,10 +1,13 @@
-# In a shrink, a save that spills stalls a superstep for as long as the disk takes
+# In a shrink, a save that spilled stalled a superstep for as long as the disk took
 
-**How it showed.** Eight nodes shrank to two, each with memory for 2.2 times its new share, and a slow local disk. One superstep took 26 s, where 4 s is normal, with no warning.
+**How it showed.** Eight nodes shrank to two, each with memory for 2.2 times its new share, and a slow local disk. One superstep took 25 s, where 4 s is normal, with no warning.
 
-**Cause.** The save that ends a drain copies every tile in one superstep. A tile that finds no room for its copy is not computed until that, or an older one, has been written to the disk.
+**Cause.** The save that ends a drain copied every tile in one superstep. A tile that found no room for its copy was not computed until that, or an older one, had been written to the disk.
 
-**Still open.** In commit `4afae933` a new owner without room fetched its copy from the leaver in the background, and the stall went. It was undone with [the bound on transfers](moving-bytes-stalls-supersteps.md), which it was part of.
-The cost is time alone. It does not happen if the survivors have memory for about 2.5 times their new share, or a disk much faster than their link.
+**Fix.** A new owner with no room fetches its copy from the leaver, in the background, and keeps what room it has for the tiles that only it can copy. The commit waits until that save has been ordered,
+since afterwards the leavers compute nothing to fetch. The worst superstep above now takes 4.2 s. If the deadline leaves no time for this, or a survivor has no room to copy even the tiles that it had
+before, [the superstep still waits, and a warning says so](a-deadline-can-force-stalls.md).
 
-**Test.** `test_no_superstep_waits_for_a_save_to_spill`, in `tests/known/test_stalls.py`, which is expected to fail.
+**Test.** `Transfers.NoSuperstepWaitsForADrainsSaveToSpill`, in `tests/scripted/transfers_test.cpp`. On real processes, in a minute: `test_no_superstep_waits_for_a_save_to_spill`, in `tests/known/test_stalls.py`.
+
+**Cost.** Those tiles cross the link twice. The release above took 60 s, as it did before.

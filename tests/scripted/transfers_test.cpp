@@ -55,6 +55,37 @@ TEST_P(Transfers, ADeadlineThatLeavesNoTimeToSpareTheKernelsIsKeptAndSaysSoFirst
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+// Each survivor has memory for 2.2 times its new share, and a disk that takes 24 s for one.
+TEST_P(Transfers, NoSuperstepWaitsForADrainsSaveToSpill) {
+  const auto more = [](Scenario& scenario) {
+    const grid::Engine& engine = scenario.workload.engine();
+    const auto share = static_cast<double>(32 * engine.packed_bytes(0));
+    scenario.memory_bytes = scenario.shelf_bytes =
+        48 * engine.live_bytes(0) + static_cast<std::uint64_t>(0.5 * share);
+    scenario.scratch_s_per_byte = 24 / share;
+    scenario.settings.set_save_every(40);
+  };
+  begin_at({.kernel_s = 0.125, .crossing_s = 0.005, .more = more}, 8, 0);
+  reclaim(2, 8);
+  EXPECT_LT(time_until_gone(2, 8), 80);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+// No node has memory for copies, so the new owners would rather fetch theirs. But the leaver has
+// none.
+TEST_P(Transfers, NoSaveWaitsForCopiesThatALeaverWithAFullDiskCannotHold) {
+  const auto more = [](Scenario& scenario) {
+    scenario.shelf_bytes = 1;
+    scenario.settings.set_save_every(40);
+  };
+  begin_at({.kernel_s = 0.125, .crossing_s = 0.005, .more = more}, 4, 0);
+  node(2).scratch().set_full(true);
+  reclaim(2, 3);
+  EXPECT_LT(time_until_gone(2, 3), 15);
+  EXPECT_THAT(warnings(), SizeIs(Le(1)));
+  EXPECT_THAT(events("lost"), IsEmpty());
+}
+
 TEST_P(Transfers, NoDeadlineForcesAStall) {
   expect_to_fail("a-deadline-can-force-stalls.md", "stalled for");
   begin_at({.kernel_s = 0.08,

@@ -20,6 +20,7 @@ void Allowance::advance(const Doing& doing) {
     taken_before_.reset();
   } else if (!taken_before_) {
     taken_before_ = taken_s();
+    spilling_before_ = doing.spilling_s;
   }
   const Seconds budget = stall_budget(context_.settings());
   const Seconds lost_s = taken_before_ && doing.computes ? taken_s() - *taken_before_ : 0;
@@ -32,10 +33,12 @@ void Allowance::advance(const Doing& doing) {
 
   if (context_.order().release_by() == 0) return clear_report();
   const Seconds noticed_s = tuning::kLeastFromKernels * budget;
-  if (lost_s > noticed_s && !context_.report().slows_drain())
+  if ((lost_s > noticed_s || doing.lacks_room) && !context_.report().slows_drain())
     context_.edit_report().set_slows_drain(true);
   if (may_stall && has_lost(2 * noticed_s))
     report_stall("moves tiles with time that its kernels need");
+  if (doing.spilling_s - spilling_before_ > tuning::kFromKernels * budget)
+    report_stall("has no memory for a save, and waits for its scratch disk");
 }
 
 /// The first reason stands until the drain is over.

@@ -17,6 +17,8 @@ class Allowance {
   struct Doing {
     bool computes = false;
     bool pins = false;
+    bool lacks_room = false;  ///< To pin a drain's save, so it will fetch that at its leisure.
+    Seconds spilling_s = 0;   ///< How long tiles have waited for a save to spill, ever.
   };
 
   Allowance(Context& context, const Replicas& replicas) : context_(context), replicas_(replicas) {}
@@ -49,6 +51,7 @@ class Allowance {
   std::optional<Mark> calm_since_;
   double calm_share_ = 0;  ///< Of the kernels' time: what halos and the protocol take at rest.
   std::optional<Seconds> taken_before_;  ///< This superstep, or the resize if that began later.
+  Seconds spilling_before_ = 0;
   Seconds overhead_before_ = 0;
   Seconds last_overhead_s_ = 0;
   Restraint restraint_ = Restraint::kNone;

@@ -66,7 +66,9 @@ bool Work::is_computing() const {
 
 void Work::move_bytes() {
   allowance_.advance({.computes = is_computing(),
-                      .pins = saves_.has_tiles_to_pin()});
+                      .pins = saves_.has_tiles_to_pin(),
+                      .lacks_room = saves_.lacks_room_for_drain(),
+                      .spilling_s = saves_.spilling_s()});
   sender_.advance(allowance_.restraint());
   receiver_.advance(allowance_.restraint());
 }

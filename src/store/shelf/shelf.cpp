@@ -80,12 +80,17 @@ class Shelf::Store {
     is_kept ? keep(next_save_, pin_bytes_) : keep({}, 0);
   }
 
-  std::uint64_t lacking_bytes() const {
-    const std::uint64_t room = excess(room_for_spares(), buffer_pool().spare_bytes());
+  std::uint64_t bytes_to_spill() const {
     const std::lock_guard lock(mutex_);
     const std::uint64_t wanted = memory_bytes_ + live_bytes_ + claimed_bytes_ + pin_bytes_;
-    return std::min(memory_bytes_, excess(wanted, budget_bytes_)) +
-           std::min(room, buffer_pool().shortfall(next_save_));
+    return std::min(memory_bytes_, excess(wanted, budget_bytes_));
+  }
+
+  std::uint64_t lacking_bytes() const {
+    const std::uint64_t to_spill = bytes_to_spill();
+    const std::uint64_t room = excess(room_for_spares(), buffer_pool().spare_bytes());
+    const std::lock_guard lock(mutex_);
+    return to_spill + std::min(room, buffer_pool().shortfall(next_save_));
   }
 
   /// What is spilled leaves memory that needs no touching, so that comes first.
@@ -102,10 +107,15 @@ class Shelf::Store {
     }
   }
 
+  bool has_room_for(std::uint64_t bytes) const {
+    const std::lock_guard lock(mutex_);
+    return fits(bytes);
+  }
+
   bool claim(std::uint64_t bytes) {
     const std::lock_guard lock(mutex_);
     expected_bytes_ = excess(expected_bytes_, bytes);
-    if (memory_bytes_ + live_bytes_ + claimed_bytes_ + bytes > budget_bytes_) return false;
+    if (!fits(bytes)) return false;
     claimed_bytes_ += bytes;
     return true;
   }
@@ -179,6 +189,10 @@ class Shelf::Store {
     ++disk_calls_;
     const std::shared_ptr<void> ends(nullptr, [this](void*) { --disk_calls_; });
     caller_(std::move(call));
+  }
+
+  bool fits(std::uint64_t bytes) const {
+    return memory_bytes_ + live_bytes_ + claimed_bytes_ + bytes <= budget_bytes_;
   }
 
   std::uint64_t staying_bytes() const {
@@ -346,6 +360,10 @@ std::uint64_t Shelf::lacking_bytes() const {
   return store_->lacking_bytes();
 }
 
+std::uint64_t Shelf::bytes_to_spill() const {
+  return store_->bytes_to_spill();
+}
+
 void Shelf::make_some_room() {
   store_->make_some_room();
 }
@@ -357,6 +375,10 @@ void Shelf::keep_room(bool is_kept) {
 std::shared_ptr<void> Shelf::claim(std::uint64_t bytes) {
   if (!store_->claim(bytes)) return nullptr;
   return {store_.get(), [store = store_, bytes](void*) { store->drop_claim(bytes); }};
+}
+
+bool Shelf::has_room_for(std::uint64_t bytes) const {
+  return store_->has_room_for(bytes);
 }
 
 void Shelf::reserve(std::uint64_t live_bytes) {

@@ -76,12 +76,15 @@ class Shelf {
   void expect(BlockCounts copies, std::uint64_t pin_bytes);
   /// How much has yet to be spilled or touched for them, as far as the budget allows.
   std::uint64_t lacking_bytes() const;
+  /// The first of those two.
+  std::uint64_t bytes_to_spill() const;
   /// Does a few megabytes of that. May block, and throws if the disk or the memory fails.
   void make_some_room();
   /// While this is set, memory that is ready for them does not go back to the system.
   void keep_room(bool is_kept);
   /// Holds room for a pin, for as long as the claim is kept. Null if there is none. Never blocks.
   std::shared_ptr<void> claim(std::uint64_t bytes);
+  bool has_room_for(std::uint64_t bytes) const;
 
   /// Frees the disk space of blobs that have gone, or of so many. May block. Each spill frees a
   /// little too.

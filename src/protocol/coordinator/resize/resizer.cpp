@@ -117,6 +117,15 @@ bool Resizer::is_ready(const wire::Resize& resize) const {
          });
 }
 
+/// A drain's save is to be of a superstep that the leavers compute too, so that a new owner with no
+/// room for a copy can take theirs at its leisure. They could go no sooner than that save anyway.
+bool Resizer::awaits_its_save(const wire::Resize& drain) const {
+  const auto slows = [&](NodeId node) { return office_.report_of(node).slows_drain(); };
+  const auto& order = office_.order();
+  return office_.total != nullptr && office_.total->lacks_room() && order.save_is_near() &&
+         !order.may_stall() && !pace_.holds_the_job() && std::ranges::any_of(drain.nodes(), slows);
+}
+
 void Resizer::commit_if_ready() {
   // A commit changes the tree, and a switch needs it to hold still for a moment.
   if (!office_.has_tree_formed()) return;
@@ -126,6 +135,7 @@ void Resizer::commit_if_ready() {
   if (prepared_) return commit_prepared_wave();
   for (const auto& resize : office_.context.record().resizes()) {
     if (!is_ready(resize) || is_behind_a_drain(office_.draft(), resize)) continue;
+    if (!resize.wave() && awaits_its_save(resize)) return;
     if (!resize.wave()) return commit(resize, resize.target());
     busy_ = true;
     const auto work = [situation = survey_.situation(), resize] {

@@ -40,6 +40,7 @@ class Resizer {
   void review_memory();
   std::optional<std::string> find_flaw();
   bool is_ready(const wire::Resize& resize) const;
+  bool awaits_its_save(const wire::Resize& drain) const;
   void commit_if_ready();
   void commit_prepared_wave();
   void commit(const wire::Resize& resize, wire::Layout layout);

@@ -14,7 +14,10 @@ void Headroom::advance(bool awaits_copies) {
   if (std::exchange(expected_for_, now_for) != now_for) expect_copies();
   const std::uint32_t threads = context_.threads();
   shelf->keep_room(order.save_is_near() || awaits_copies);
-  is_lacking_ = !has_failed_ && shelf->lacking_bytes() > threads * tuning::kRoomAtOnceBytes;
+  // What is a trifle in fresh memory may take a slow disk seconds.
+  const bool must_spill = order.release_by() > 0 && shelf->bytes_to_spill() > 0;
+  is_lacking_ =
+      !has_failed_ && (must_spill || shelf->lacking_bytes() > threads * tuning::kRoomAtOnceBytes);
 
   if (std::exchange(step_, order.cursor().step()) != step_) spent_ = 0;
   if (!is_lacking_ || !order.save_is_near()) return;
@@ -29,6 +32,13 @@ void Headroom::advance(bool awaits_copies) {
           has_failed_ = has_failed_ || !result.value;
         });
   }
+}
+
+bool Headroom::lacks_room_for_drain() const {
+  if (!has_target(context_.record())) return false;
+  const auto& receivers = context_.record().resizes(0).nodes();
+  return std::ranges::find(receivers, context_.self()) != receivers.end() &&
+         !context_.config().shelf->has_room_for(pin_bytes_);
 }
 
 /// In a drain the next save is of the layout to come. A field that has never changed is saved once.
@@ -55,6 +65,7 @@ void Headroom::expect_copies() {
     }
   }
   context_.config().shelf->expect(std::move(copies), pin_bytes);
+  pin_bytes_ = pin_bytes;
   has_failed_ = false;
 }
 

@@ -21,6 +21,8 @@ class Headroom {
 
   void advance(bool awaits_copies);
   bool is_lacking() const { return is_lacking_; }
+  /// Whether it could not pin, as things are, all that the drain under way will give it.
+  bool lacks_room_for_drain() const;
 
  private:
   void expect_copies();
@@ -29,6 +31,7 @@ class Headroom {
   const Copies& copies_;
   Tasks tasks_;
   std::tuple<std::shared_ptr<const View>, std::uint64_t, std::uint64_t> expected_for_;
+  std::uint64_t pin_bytes_ = 0;
   bool is_lacking_ = false;
   bool has_failed_ = false;  ///< Then the pins will too, and the save will say so.
   Step step_ = kNoStep;

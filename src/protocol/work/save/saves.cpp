@@ -218,9 +218,26 @@ void Saves::pin_if_wanted(const Replica& replica) {
     if (at_rest->step != duty_->order.step() || duty_->to_pin.erase(at_rest->id) == 0) {
       return std::nullopt;
     }
-    return pin_visit(at_rest->id);
+    if (!should_pull_instead(at_rest->id)) return pin_visit(at_rest->id);
+    pulled_instead_ = {duty_->order.layout(), save};
+    pull(at_rest->id);
+    return std::nullopt;
   };
   replicas_.visit(replica.id, pin);
+}
+
+/// A shadow's owner holds the same copy, and to fetch that makes no superstep wait for the disk.
+/// What room there is goes first to the tiles that only this node can pin.
+bool Saves::should_pull_instead(TileId tile) const {
+  const auto is_own = [&](TileId it) { return owner_of(*duty_->source, it) == context_.self(); };
+  if (is_own(tile) || !duty_->order.replicate() || context_.order().may_stall()) return false;
+  // If this is a second try, the owner may be what failed the first.
+  if (pulled_instead_.layout == duty_->order.layout() && pulled_instead_.save != duty_->order.id())
+    return false;
+  std::uint64_t bytes = context_.engine().packed_bytes(tile);
+  for (const TileId other : duty_->to_pin)
+    bytes += is_own(other) ? context_.engine().packed_bytes(other) : 0;
+  return !context_.config().shelf->has_room_for(bytes);
 }
 
 /// A tile is pinned in no time and shelved later, while it computes on. Until then its old values
@@ -244,12 +261,24 @@ Replicas::Visit Saves::pin_visit(TileId tile) {
     snapshot->emplace(tile, at_rest, fields, earlier).room = room;
     if (!has_room) *copy = to_shelf();
   };
+  if (!has_room) count_spilling(1);
   auto done = [=, this, save = duty_->order.id()](const std::string& error) {
+    if (!has_room) count_spilling(-1);
     if (!has_room || !error.empty()) return hold(save, tile, {std::move(*copy), error});
     tasks_.run(Pool::kPin, "pin", tile, to_shelf,
                [=, this](auto shelved) { hold(save, tile, std::move(shelved)); });
   };
   return {"pin", std::move(work), std::move(done), has_room};
+}
+
+void Saves::count_spilling(int more_tiles) {
+  spilling_s_ = spilling_s();
+  spilling_counted_at_ = context_.now();
+  tiles_spilling_ += more_tiles;
+}
+
+Seconds Saves::spilling_s() const {
+  return spilling_s_ + (tiles_spilling_ > 0 ? context_.now() - spilling_counted_at_ : 0);
 }
 
 /// A shadow may have been seeded, or have run on, past the step.
@@ -325,15 +354,29 @@ void Saves::receive(const wire::Kept& kept) {
 
 Supply::Stock Saves::stock(NodeId receiver, const wire::Pull& pull) const {
   if (!pull.part_of().empty()) return disk_work_.stock(receiver, pull);
-  if (copies_.find(pull.step(), pull.tile()) != nullptr) return Stock::kHere;
+  if (copies_.find(pull.step(), pull.tile()) != nullptr || is_only_hope(receiver, pull))
+    return Stock::kHere;
   const bool is_coming = duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
                          duty_->missing.contains(pull.tile()) &&
                          !duty_->given_up.contains(pull.tile());
   return is_coming ? Stock::kComing : Stock::kMissing;
 }
 
+/// A new owner asks for a tile only if it has not pinned it, so nobody has one that was given up
+/// here. To load that fails the save at once, since leavers are waiting for the next.
+bool Saves::is_only_hope(NodeId receiver, const wire::Pull& pull) const {
+  return duty_ && duty_->order.step() == pull.step() && duty_->error.empty() &&
+         duty_->given_up.contains(pull.tile()) && owner_of(*duty_->target, pull.tile()) == receiver;
+}
+
 void Saves::load(NodeId receiver, const wire::Pull& pull, Loaded loaded) {
   if (!pull.part_of().empty()) return disk_work_.load(receiver, pull, std::move(loaded));
+  if (copies_.find(pull.step(), pull.tile()) == nullptr) {
+    BELLOWS_CHECK(is_only_hope(receiver, pull));
+    duty_->error =
+        fmt::format("it could not hold tile {}, which the new owner asks for", pull.tile());
+    return loaded(std::nullopt);
+  }
   const auto work = [pull, copy = *copies_.find(pull.step(), pull.tile())] {
     return fetch(copy, pull);
   };

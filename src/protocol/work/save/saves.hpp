@@ -28,6 +28,9 @@ class Saves : public Supply {
   /// To be called whenever a replica reaches a step.
   void pin_if_wanted(const Replica& replica);
   bool has_tiles_to_pin() const { return duty_ && !duty_->to_pin.empty(); }
+  bool lacks_room_for_drain() const { return headroom_.lacks_room_for_drain(); }
+  /// How long tiles have waited so far, before they could compute, for their copies to be spilled.
+  Seconds spilling_s() const;
 
   Stock stock(NodeId receiver, const wire::Pull& pull) const override;
   void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
@@ -59,18 +62,25 @@ class Saves : public Supply {
     std::uint64_t digest = 0;
     std::string error;
   };
+  struct Attempt {
+    std::uint64_t layout = 0;
+    std::uint64_t save = 0;
+  };
 
   void begin(const wire::SaveOrder& order);
   std::optional<wire::SaveLevel> level_needing(TileId tile) const;
   void pull_in_order(std::vector<TileId> tiles);
   std::vector<NodeId> sources_of(TileId tile, bool frees_old_owner) const;
   void pull(TileId tile);
+  bool should_pull_instead(TileId tile) const;
   Replicas::Visit pin_visit(TileId tile);
+  void count_spilling(int more_tiles);
   void pull_what_cannot_be_pinned();
   void hold(std::uint64_t save, TileId tile, Result<store::Copy> copy);
   void count_as_held(const store::Copy& copy);
   void cross_off(TileId tile);
   void give_up(TileId tile);
+  bool is_only_hope(NodeId receiver, const wire::Pull& pull) const;
   void fail(const std::string& error, bool is_out_of_room = false);
   void limit_waiting();
   wire::SaveLevel level() const;
@@ -86,6 +96,10 @@ class Saves : public Supply {
   Seconds next_review_ = 0;
   std::uint64_t bytes_received_ = 0;
   int waits_in_vain_ = 0;
+  Attempt pulled_instead_;  ///< The last in which a tile was fetched for lack of room to pin it.
+  Seconds spilling_s_ = 0;
+  Seconds spilling_counted_at_ = 0;
+  int tiles_spilling_ = 0;
   Headroom headroom_;
   DiskWork disk_work_;
 };
