@@ -1,11 +1,14 @@
-# Moving tiles takes the kernels' processor time, and nothing bounds that
+# Moving tiles took the kernels' processor time, and nothing bounded that
 
-**How it showed.** On nodes with no idle core, one superstep of a resize took 2 to 7 s longer than at rest, with no warning. It begins at about a GB moved for each core in one superstep, in a grow as in a shrink.
+**How it showed.** On nodes with no idle core, one superstep of a resize took 2 to 7 s longer than at rest, with no warning. It began at about a GB moved for each core in one superstep, in a grow as in a shrink.
 
-**Cause.** The threads that copy, hash and send tiles outrank the kernels, and only the link paces them. The time that they take is then counted as the kernels' own, which raises what the job allows itself.
+**Cause.** The threads that copy, hash and send tiles outrank the kernels, and only the link paced them. The time that they took was then counted as the kernels' own, which raised what the job allowed itself.
 
-**Still open.** Commit `4afae933` gave transfers a share of each superstep, which a near deadline lifted. It held in the simulator. It was undone, because five tests of estimates and of newcomers' waits then failed,
-and one grow on thin links had not ended after 148 s, where 75 to 97 s was usual. On real processes it was tried only on a crowded machine, where supersteps still stalled for up to 2.8 s.
-The cost is time alone. A core more than `--threads` on each node should lessen it.
+**Fix.** Each node measures how long its own other threads have kept its kernels from a core in this superstep, beyond what is usual at rest. Once that and its hashes come to 55% of the stall budget, plus any time that it has to spare,
+it starts no more transfers until its kernels are done. They always get 15%, so every resize ends, and repairs are never held back. The lost time no longer counts as a tile's cost.
+A drain is slowed only [while its deadline leaves time](a-deadline-can-force-stalls.md).
 
-**Test.** The first two tests of `tests/known/test_stalls.py`, which are expected to fail. They use a small `--stall-budget`, so that a fast machine shows it too.
+**Test.** `Transfers.AGrowLeavesTheKernelsTheirCore` and the two after it, in `tests/scripted/transfers_test.cpp`. On real processes, and idle cores: the first two tests of `tests/known/test_stalls.py`.
+
+**Cost.** One node of 4 GiB and one core, with a budget of 1 s, grew to four in nine supersteps, or 85 s, where it took two, or 21 s. Its longest stall fell from 3.7 s to about 1 s.
+A node with a core to spare is not slowed. The order has one more field, and the report two. Without Linux's `/proc/PID/task/TID/schedstat` nothing is measured, and so nothing is bounded.

@@ -1,6 +1,11 @@
-"""No superstep should outlast one at rest, on the smaller size, by more than the stall budget."""
+"""No superstep should outlast one at rest, on the smaller size, by more than the stall budget.
+
+Those with no mark are of bugs that have been mended. They take minutes or idle cores, so CI runs
+their likes in tests/scripted.
+"""
 
 import itertools
+import math
 import statistics
 import time
 
@@ -32,14 +37,17 @@ def shrink(job, leavers):
 
 def judge(job, stall_s, budget_s=BUDGET_S):
     assert not job.events.all("lost")
-    is_announced = job.events.all(
-        "warning", why=lambda why: "stall" in why or "stands still" in why
-    )
-    if stall_s > budget_s and not is_announced:
+    if stall_s > budget_s:
         pytest.fail(f"a superstep stalled for {stall_s:.2f} s")
 
 
-@still_open("moving-bytes-stalls-supersteps.md")
+def unannounced(job, steps, longest_s):
+    """Only a deadline excuses a stall, and only if the job says so before that has begun."""
+    warnings = job.events.all("warning", why=lambda why: why.startswith("to meet a deadline"))
+    warned_at = min((warning["t"] for warning in warnings), default=math.inf)
+    return [step for step in steps if step["t"] - step["took"] + longest_s < warned_at]
+
+
 def test_a_grow_leaves_the_kernels_their_core(job, cores):
     step_s = 8
     command = program("toil", "--size", 16000, "--pace", step_s, "--computes")
@@ -55,7 +63,6 @@ def test_a_grow_leaves_the_kernels_their_core(job, cores):
     judge(job, max(step["took"] for step in supersteps(job)[2:]) - at_rest_s, SMALL_BUDGET_S)
 
 
-@still_open("moving-bytes-stalls-supersteps.md")
 def test_a_shrink_leaves_the_kernels_their_core(job, cores):
     """The two that stay compute. The leavers sleep in their kernels, so they can share cores."""
     step_s, leavers = 2.5, [f"leaver{number}" for number in range(6)]
@@ -69,7 +76,8 @@ def test_a_shrink_leaves_the_kernels_their_core(job, cores):
     job.events.wait("step", step=job.events.wait("saved")["step"] + 4)
     at_rest_s = min(step["took"] for step in supersteps(job))
     assert at_rest_s < 1.25 * step_s, "the cores are not idle"
-    judge(job, max(step["took"] for step in shrink(job, leavers)) - 4 * at_rest_s, SMALL_BUDGET_S)
+    steps = unannounced(job, shrink(job, leavers), 4 * at_rest_s + SMALL_BUDGET_S)
+    judge(job, max((step["took"] for step in steps), default=0) - 4 * at_rest_s, SMALL_BUDGET_S)
 
 
 @still_open("a-grow-on-full-links-stalls.md")
@@ -101,7 +109,6 @@ def test_a_light_phase_is_not_held_for_as_long_as_a_heavy_one(job):
     judge(job, max(light) - light_s / 2)
 
 
-@still_open("a-save-that-spills-stalls-a-shrink.md")
 def test_no_superstep_waits_for_a_save_to_spill(job):
     """Each survivor has memory for 2.2 times its new share, and a disk that takes 24 s for one."""
     names, pace = [f"n{number}" for number in range(8)], 8
