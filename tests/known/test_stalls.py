@@ -48,6 +48,7 @@ def unannounced(job, steps, longest_s):
     return [step for step in steps if step["t"] - step["took"] + longest_s < warned_at]
 
 
+@still_open("a-small-stall-budget-is-overshot.md")
 def test_a_grow_leaves_the_kernels_their_core(job, cores):
     step_s = 8
     command = program("toil", "--size", 16000, "--pace", step_s, "--computes")

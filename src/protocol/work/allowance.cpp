@@ -25,13 +25,16 @@ void Allowance::advance(const Doing& doing) {
   const Seconds budget = stall_budget(context_.settings());
   const Seconds lost_s = taken_before_ && doing.computes ? taken_s() - *taken_before_ : 0;
   const auto has_lost = [&](Seconds time) { return lost_s > time && lost_s > time + slack_s(); };
+  const bool drains = context_.order().release_by() > 0;
   const bool may_stall = context_.order().may_stall();
   const Seconds allowed = allowed_s(doing.pins);
+  // A grow is in no hurry, so it is not given the chance to overshoot again.
+  const bool stays_slow = restraint_ != Restraint::kNone && is_resizing() && !drains;
   restraint_ = Restraint::kNone;
-  if (!may_stall && has_lost(allowed / 3))
+  if (!may_stall && (stays_slow || has_lost(allowed / 3)))
     restraint_ = has_lost(allowed) ? Restraint::kOnlyRepairs : Restraint::kFewAtOnce;
 
-  if (context_.order().release_by() == 0) return clear_report();
+  if (!drains) return clear_report();
   const Seconds noticed_s = tuning::kLeastFromKernels * budget;
   if ((lost_s > noticed_s || doing.lacks_room) && !context_.report().slows_drain())
     context_.edit_report().set_slows_drain(true);
