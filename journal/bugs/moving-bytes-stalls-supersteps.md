@@ -4,7 +4,7 @@
 
 **Cause.** The threads that copy, hash and send tiles outrank the kernels, and only the link paced them. The time that they took was then counted as the kernels' own, which raised what the job allowed itself.
 
-**Fix.** Each node measures how long its own other threads have kept its kernels from a core in this superstep, beyond what is usual at rest. Once that and its hashes come to 55% of the stall budget, plus any time that it has to spare,
+**Fix.** Each node measures how long its own other threads have kept its kernels from a core in this superstep, beyond what is usual at rest. Once that and its hashes come to 45% of the stall budget, plus any time that it has to spare,
 it starts no more transfers until its kernels are done. They always get 15%, so every resize ends, and repairs are never held back. The lost time no longer counts as a tile's cost.
 A drain is slowed only [while its deadline leaves time](a-deadline-can-force-stalls.md).
 

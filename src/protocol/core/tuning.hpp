@@ -50,7 +50,7 @@ inline constexpr double kMakingRoom = 0.15;
 inline constexpr double kMakingRoomInDrain = 0.35;
 /// What a resize may take from a node's kernels in one superstep before no more transfers start.
 /// The rest is for those under way. They always get the second, so that every resize ends.
-inline constexpr double kFromKernels = 0.55;
+inline constexpr double kFromKernels = 0.45;
 inline constexpr double kLeastFromKernels = 0.15;
 
 // ---- In release deadlines.
