@@ -8,6 +8,8 @@ module bellows
   public :: bellows_program, bellows_field, bellows_reduction, bellows_phase, bellows_halo
   public :: bellows_tile, bellows_loop, bellows_fail, c_f_pointer
 
+  integer, parameter :: seed_words = 40  ! gfortran has 8, and had 33.
+
   ! Add them to name several.
   integer, parameter, public :: bellows_low_x = 1, bellows_high_x = 2, bellows_low_y = 4, &
                                 bellows_high_y = 8, bellows_low_z = 16, bellows_high_z = 32, &
@@ -298,6 +300,9 @@ contains
   subroutine run(program, body)
     class(bellows_program), intent(in) :: program
     procedure(body_type) :: body
+    integer :: state(seed_words)
+    ! The first look may ask the system for a seed, which a confined copy of the process cannot.
+    call look_at_generator(state)
     call add_callback()
     latest%body => body
     call c_exit(bellows_run(program%handle, c_funloc(call_body), c_loc(latest)))
@@ -313,8 +318,19 @@ contains
   subroutine call_kernel(tile, data) bind(c, name='')
     type(c_ptr), value :: tile, data
     type(callback), pointer :: given
+    integer :: before(seed_words), after(seed_words)
     call c_f_pointer(data, given)
+    call look_at_generator(before)
     call given%kernel(tile_of(tile))
+    call look_at_generator(after)
+    if (any(after /= before)) call bellows_note_draw()
+  end subroutine
+
+  ! A kernel that moves RANDOM_NUMBER's generator on is most likely impure, and is checked at once.
+  subroutine look_at_generator(state)
+    integer, intent(out) :: state(seed_words)
+    state = 0
+    call random_seed(get=state)
   end subroutine
 
   subroutine call_edge(tile, ghosts, edge, data) bind(c, name='')

@@ -111,6 +111,8 @@ module bellows_c
       type(c_ptr), value :: program
       integer(c_int64_t), intent(in) :: least(*), most(*), multiple_of(*)
     end subroutine
+    subroutine bellows_note_draw() bind(c)
+    end subroutine
     subroutine bellows_add_start(program, kernel, data) bind(c)
       import
       type(c_ptr), value :: program, data

@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "bellows/tile.hpp"
 #include "bindings/c_program.hpp"
+#include "node/draws.hpp"
 
 namespace bellows::bindings {
 
@@ -124,6 +125,11 @@ void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reductio
 
 void bellows_tile_emit(const bellows_tile* tile, const char* line) {
   call_of(tile).context.emit(line);
+}
+
+/// For the Fortran module alone.
+extern "C" void bellows_note_draw() {
+  bellows::node::note_draw();
 }
 
 void bellows_fail(const char* message) {

@@ -26,6 +26,10 @@ BELLOWS_COUNTS(drand48, double)
 BELLOWS_COUNTS(lrand48, long)
 BELLOWS_COUNTS(mrand48, long)
 
+void note_draw() {
+  ++draws;
+}
+
 std::uint64_t own_draws() {
   return draws;
 }

@@ -7,5 +7,7 @@ namespace bellows::node {
 /// How often this thread has called rand(), or another of the C library's generators whose state
 /// belongs to the process. A kernel that does is most likely impure.
 std::uint64_t own_draws();
+/// For a generator that is watched in another way.
+void note_draw();
 
 }  // namespace bellows::node

@@ -106,6 +106,11 @@ def test_a_slip_that_no_sample_meets_stops_the_run(slip):
     assert "in doubt" in alone.stderr
 
 
+def test_a_fortran_kernel_that_seldom_draws_a_random_number_stops_the_run():
+    alone = subprocess.run(program("gambler"), capture_output=True, text=True)
+    assert alone.returncode == 1 and "in doubt" in alone.stderr
+
+
 def test_a_private_count_that_seldom_matters_stops_a_job_that_is_resumed(job, reference):
     command = program("slipper", "own-rare-count", 10**6)
     job.run(1, command, tile="32,32")

@@ -75,6 +75,8 @@ foreach(version 14 19)
 endforeach()
 
 if(TARGET Bellows::fortran)
+  add_executable(gambler gambler.f90)
+  target_link_libraries(gambler Bellows::fortran)
   add_executable(labels labels.f90)
   target_link_libraries(labels Bellows::fortran)
   add_executable(logbook logbook.f90)
