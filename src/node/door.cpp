@@ -62,6 +62,7 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
   Inputs* const inputs = watched_inputs();
   if (inputs == nullptr) return checked;
   const auto watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings);
+  inputs->recall_with(std::bind_front(&InputWatch::find_other_answer, watch));
   // With no kernels, which may hold large tables.
   const auto declared = std::make_shared<const grid::Definition>(grid::Definition{
       .grid = definition.grid, .fields = definition.fields, .reductions = definition.reductions});

@@ -434,7 +434,9 @@ def test_a_deck_that_a_fortran_kernel_reads_is_held_to_its_first_version(job, tm
         "optional",
         "thread",
         "pool",
-        pytest.param("late-switch", marks=still_open("opened-only-inside-a-kernel.md")),
+        "late-switch",
+        "late-thread",
+        pytest.param("rare-switch", marks=still_open("opened-only-inside-a-kernel.md")),
     ],
 )
 def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
@@ -442,7 +444,7 @@ def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
     expect_the_first_answer_or_a_stop(job, command, lambda: write(tmp_path / "table", "0.6"))
 
 
-@pytest.mark.parametrize("way", ["exists", "optional"])
+@pytest.mark.parametrize("way", ["exists", "optional", "switch", "late-switch"])
 def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path, way):
     table = write(tmp_path / "table", "0.5")
     expect_the_first_answer_or_a_stop(
@@ -450,22 +452,45 @@ def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path, way):
     )
 
 
+@pytest.mark.parametrize("way", ["exists", "brief"])
+@pytest.mark.parametrize("change", ["comes", "goes"])
+def test_main_hears_the_first_answer_of_a_file_that_it_only_asks_for(job, tmp_path, way, change):
+    switch = tmp_path / "switch"
+    if change == "goes":
+        switch.touch()
+    command = program("recipe", 5, way, switch)
+    expected = solo(command)
+    job.create(1, command)
+    switch.unlink() if change == "goes" else switch.touch()
+    assert solo(command) != expected
+    job.run(1)
+    assert job.digest() == expected
+
+
 @pytest.mark.parametrize(
     "way", ["exists", pytest.param("brief", marks=still_open("main-only-asked-for-a-file.md"))]
 )
-def test_a_file_that_main_only_asks_for_may_not_appear(job, tmp_path, way, monkeypatch):
+def test_a_folder_that_main_only_asks_for_may_not_vanish(job, tmp_path, way, monkeypatch):
     monkeypatch.setenv("RECIPE_HURRY", "1")  # A kernel that sleeps cannot be probed.
+    (tmp_path / "switch").mkdir()
     command = program("recipe", 5, way, tmp_path / "switch")
     expected = solo(command)
     job.create(1, command)
-    write(tmp_path / "switch", "")
+    (tmp_path / "switch").rmdir()
     run = job.attempt("run", nodes=1)
     if run.returncode == 0 and job.digest() != expected:
         pytest.fail("it finished with another answer")
     assert f"{tmp_path / 'switch'} has come or gone" in run.stderr
-    (tmp_path / "switch").unlink()
+    (tmp_path / "switch").mkdir()
     job.run(1)
     assert job.digest() == expected
+
+
+def test_main_hears_the_truth_of_a_log_that_the_loop_has_begun(job, tmp_path):
+    suspend_midway(job, program("recipe", 300, "continued", tmp_path / "log"))
+    job.run(2)
+    job.digest()
+    assert set((tmp_path / "log").read_text().split()) == {"begun", "continued"}
 
 
 def test_what_a_thread_reads_as_the_node_starts_is_held_fixed(job, tmp_path):

@@ -89,6 +89,8 @@ int main(int argc, char** argv) {
   int held = -1;           // And this one, which stays open.
   int diary = -1;          // Opened as Fortran does, and written by the loop.
   FILE* record = nullptr;  // The loop adds lines, and stops if it cannot.
+  std::string log;         // The loop begins it, or continues it if main() has found it.
+  bool has_log = false;
   bool is_brief = false;
   const char* mapped = "0";
   std::array<std::string, 2> lazy;  // The way and the file, of what only the kernel takes.
@@ -99,6 +101,7 @@ int main(int argc, char** argv) {
     if (way == "appended" || way == "updated")
       record = std::fopen(argv[at + 1], way == "updated" ? "r+" : "a");
     if (way == "brief") is_brief = std::filesystem::exists(argv[at + 1]);
+    if (way == "continued") has_log = std::filesystem::exists(log = argv[at + 1]);
     if (way == "mapped") mapped = map(argv[at + 1]);
     spice = spice / 2 + take(way, argv[at + 1]);
     if (way == "late") late = argv[at + 1];
@@ -139,8 +142,11 @@ int main(int argc, char** argv) {
     if (lazy[0] == "cue" && write(STDOUT_FILENO, "", 0) != 0) return;
     const bool is_switched =
         (lazy[0] == "switch" || lazy[0] == "hesitant") && access(lazy[1].c_str(), F_OK) == 0;
-    static const bool is_switched_late =
-        lazy[0] == "late-switch" && access(lazy[1].c_str(), F_OK) == 0;
+    const auto is_there = [&] { return access(lazy[1].c_str(), F_OK) == 0; };
+    static const bool was_there =
+        (lazy[0] == "late-switch" && is_there()) ||
+        (lazy[0] == "late-thread" && std::async(std::launch::async, is_there).get());
+    const bool is_switched_late = was_there || (lazy[0] == "rare-switch" && is_there());
     const double shift = spice + table + (is_switched_late && tile.step() == steps ? 1 : 0) +
                          (is_switched ? 1 : 0) + (*mapped - '0');
     const auto in = tile.read(u);
@@ -153,6 +159,10 @@ int main(int argc, char** argv) {
   });
   program.between([=](auto& step) {
     if (diary >= 0 && step.number() == 1) dprintf(diary, "begun\n");
+    if (!log.empty() && (step.number() == 1 || step.number() == steps)) {
+      std::ofstream(log, has_log ? std::ios::app : std::ios::trunc)
+          << (has_log ? "continued\n" : "begun\n");
+    }
     if (record != nullptr && (std::fputs("step\n", record) < 0 || std::fflush(record) != 0))
       return bellows::stop;
     return step.number() < steps - (is_brief ? 1 : 0) ? stir : bellows::stop;

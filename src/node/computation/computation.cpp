@@ -59,8 +59,8 @@ std::optional<std::string> find_edited_input(const Contents& contents) {
   return std::nullopt;
 }
 
-/// A file that main() has only asked for may be the program's own output, or a mere cue. So the
-/// probe decides whether it matters that one has come or gone.
+/// Where main() has not heard the first answers, it has asked for a folder or for the program's own
+/// output. The probe decides whether it matters that one has come or gone.
 std::optional<std::string> find_other_behaviour(const grid::Definition& definition,
                                                 const wire::Settings& job,
                                                 const Contents& contents) {
@@ -177,8 +177,13 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
 }
 
 void note_what_main_found(const wire::Settings& job, std::shared_ptr<store::Disk> disk) {
-  if (Inputs* const inputs = watched_inputs())
-    Contents(std::move(disk), job.computation()).note_answers(inputs->asked_by_main());
+  Inputs* const inputs = watched_inputs();
+  if (inputs == nullptr) return;
+  auto steady = inputs->steady_answers();
+  std::erase_if(steady,
+                [&](const auto& entry) { return is_exempt(input_named(entry.first), job); });
+  FirstAnswers::write(*disk, job.computation().folder(), steady);
+  Contents(std::move(disk), job.computation()).note_answers(inputs->asked_by_main());
 }
 
 }  // namespace bellows::node

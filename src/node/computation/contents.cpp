@@ -118,6 +118,24 @@ bool Contents::contradicts(const std::string& name, bool exists) const {
          0;
 }
 
+std::optional<Answer> Contents::find_other_answer(const std::string& name, bool exists) const {
+  if (job_->list(record_of(input_named(name))) != std::vector{text_of_presence(!exists)})
+    return std::nullopt;
+  if (exists) return Answer{};
+  const std::vector<std::string> sizes = job_->list(sizes_of(name));
+  const auto size = sizes.size() == 1 ? store::numbers_in(sizes[0]) : std::vector<std::uint64_t>();
+  if (size.size() != 1) return std::nullopt;
+  return Answer{true, size[0], true};
+}
+
+void Contents::note_size(const std::string& name, std::uint64_t size) const {
+  if (job_->list(sizes_of(name)).empty()) job_->create(fmt::format("{}/{}", sizes_of(name), size));
+}
+
+std::string Contents::sizes_of(const std::string& name) const {
+  return fmt::format("{}/sized/{:016x}", folder_, hash_bytes(name));
+}
+
 std::string Contents::record_of(const Ingredient& ingredient) const {
   return fmt::format("{}/opened/{:016x}", folder_,
                      hash_bytes(ingredient.name(), ingredient.kind()));

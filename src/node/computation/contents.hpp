@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "node/computation/first_answers.hpp"
 #include "node/computation/inputs.hpp"
 #include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
@@ -29,6 +30,10 @@ class Contents {
 
   /// Whether the job has had the other answer.
   bool contradicts(const std::string& name, bool exists) const;
+  /// That answer, if it can be given again: the job has had no other, and has not read the file.
+  std::optional<Answer> find_other_answer(const std::string& name, bool exists) const;
+  /// Of a plain file that has been asked for, and found.
+  void note_size(const std::string& name, std::uint64_t size) const;
 
   /// The file, with a hash of all its bytes; or nothing if it no longer looks like `version`. A
   /// large one is read by the first process that meets it with this stamp, which tells the others.
@@ -49,6 +54,7 @@ class Contents {
  private:
   bool admit(const wire::Ingredient& ingredient, const std::string& ours) const;
   std::string record_of(const wire::Ingredient& ingredient) const;
+  std::string sizes_of(const std::string& name) const;
   std::string folder_of(const std::string& name, const Version& version) const;
   std::optional<std::uint64_t> recall(const std::string& name, const Version& version) const;
   void remember(const std::string& name, const Version& version, std::uint64_t hash) const;

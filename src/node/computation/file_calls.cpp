@@ -30,11 +30,28 @@ Function* next(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-void make_up(int /*rights*/) {}
-void make_up(void* status) {
+void make_up(int /*rights*/, const Answer& /*answer*/) {}
+void make_up(void* status, const Answer& answer) {
   struct stat file{};
   file.st_mode = S_IFREG | S_IRUSR;
+  file.st_size = static_cast<off_t>(answer.size);
   std::memcpy(status, &file, sizeof file);
+}
+
+Answer describe_found(int folder, const char* path) {
+  const Inside inside;
+  struct stat file{};
+  if (fstatat(folder, path, &file, 0) != 0) return {true};
+  return {true, static_cast<std::uint64_t>(file.st_size), S_ISREG(file.st_mode)};
+}
+
+Answer answer_kernel(Inputs& inputs, const std::string& name, bool exists) {
+  Twin* const twin = Twin::of_thread();
+  // A twin may not touch the job's folder.
+  if (twin == nullptr || !twin->has_split()) {
+    if (const auto first = inputs.answer_first_question(name, exists)) return *first;
+  }
+  return {twin != nullptr ? twin->answer(name, exists) : exists};
 }
 
 /// `ask` takes the path to ask about. `detail` is where its answer goes, if not a number.
@@ -42,15 +59,23 @@ template <class Detail, class Ask>
 int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return ask(path);
-  const int answer = ask(inputs->substitute(folder, path));
-  if (answer != 0 && errno != ENOENT) return answer;
+  const char* const place = inputs->substitute(folder, path);
+  const bool exists = ask(place) == 0;
+  if (!exists && errno != ENOENT) return -1;
   const int error = errno;
-  bool exists = answer == 0;
+  Answer answer{exists};
+  if (inputs->is_in_main())
+    answer = inputs->answer_main(folder, path, exists ? describe_found(folder, place) : answer);
   const auto name = inputs->looked_for(folder, path, exists ? kFound : kNotFound);
-  if (name && Twin::of_thread() != nullptr) exists = Twin::of_thread()->answer(*name, exists);
-  if (exists && answer != 0) make_up(detail);
-  errno = exists ? error : ENOENT;
-  return exists ? 0 : -1;
+  if (name) answer = answer_kernel(*inputs, *name, exists);
+  if (answer.exists && !exists) make_up(detail, answer);
+  errno = answer.exists ? error : ENOENT;
+  return answer.exists ? 0 : -1;
+}
+
+void before_changing(int folder, const char* path) {
+  if (Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process())
+    inputs->changing(folder, path);
 }
 
 void before_writing(int descriptor) {
@@ -91,6 +116,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return open(path);
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
+  if (overwrites || (flags & O_CREAT) != 0) inputs->changing(folder, path);
   auto file = open(overwrites ? path : inputs->substitute(folder, path));
   if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites && (flags & O_CREAT) == 0) {
     inputs->looked_for(folder, path, kAbsent);
@@ -186,6 +212,27 @@ BELLOWS_ASKS(lstat64, void*)
 BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
+
+BELLOWS_STANDS_IN(mkdir, int, const char* path, mode_t mode) {
+  before_changing(AT_FDCWD, path);
+  return next_mkdir()(path, mode);
+}
+
+BELLOWS_STANDS_IN(rename, int, const char* from, const char* to) {
+  before_changing(AT_FDCWD, from);
+  before_changing(AT_FDCWD, to);
+  return next_rename()(from, to);
+}
+
+BELLOWS_STANDS_IN(unlink, int, const char* path) {
+  before_changing(AT_FDCWD, path);
+  return next_unlink()(path);
+}
+
+BELLOWS_STANDS_IN(remove, int, const char* path) {
+  before_changing(AT_FDCWD, path);
+  return next_remove()(path);
+}
 
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
   Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;

@@ -89,6 +89,13 @@ void InputWatch::check() {
   is_at_ease_ = watched_.empty();
 }
 
+std::optional<Answer> InputWatch::find_other_answer(const std::string& name, bool exists) try {
+  if (is_exempt(input_named(name), settings_)) return std::nullopt;
+  return contents_.find_other_answer(name, exists);
+} catch (const Error&) {
+  return std::nullopt;  // It cannot pass through the C library's callers. check() will meet it too.
+}
+
 bool InputWatch::is_worth_a_twin(const std::string& name, bool exists) try {
   const std::lock_guard lock(mutex_);
   auto known = contradictions_.find({name, exists});
@@ -129,6 +136,9 @@ void InputWatch::take_file(const std::string& name, const Version& opened) {
   if (is_only_asked_for(opened)) {
     if (known != files_.end() && known->second == opened) return;
     if (!contents_.admit_presence(name, opened == kFound)) fail(input, kChangedSinceUse);
+    std::error_code is_no_plain_file;
+    const std::uint64_t size = fs::file_size(name, is_no_plain_file);
+    if (opened == kFound && !is_no_plain_file) contents_.note_size(name, size);
     if (known == files_.end() || is_only_asked_for(known->second)) files_[name] = opened;
     // Another node may have put the other answer on record since this one looked.
     const auto asked = contradictions_.find({name, opened == kFound});

@@ -33,6 +33,8 @@ class InputWatch {
   /// it may have read something else than other nodes, and from then on.
   void check();
 
+  /// What the job first heard of a file, if that was otherwise.
+  std::optional<Answer> find_other_answer(const std::string& name, bool exists);
   /// A kernel has asked whether a file exists. Gives true if the job has had the other answer: the
   /// first time, and then ever more seldom. See Twin.
   bool is_worth_a_twin(const std::string& name, bool exists);

@@ -41,6 +41,7 @@ constexpr std::array kMachineFolders{"/proc/",
 
 thread_local bool is_inside = false;
 thread_local std::map<std::string, Version> opened_here;
+thread_local std::set<std::string> asked_here;
 thread_local Work inherited_work = Work::kRuntime;
 
 /// Threads that libraries have started before this, a profiler's for one, are not the program's.
@@ -163,7 +164,8 @@ Inputs* Inputs::of_process() {
   return inputs;
 }
 
-Inputs::Inputs(const std::string& kept_folder) {
+Inputs::Inputs(const std::string& kept_folder)
+    : first_answers_(fs::path(kept_folder).parent_path()) {
   std::error_code error;  // What cannot be listed is read from the original, and checked.
   for (fs::recursive_directory_iterator at(kept_folder, error), end; !error && at != end;
        at.increment(error)) {
@@ -223,7 +225,6 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
 
 std::optional<std::string> Inputs::looked_for(int folder, const char* path,
                                               const Version& outcome) {
-  if (is_noting_ && is_only_asked_for(outcome)) note_question(folder, path, outcome == kFound);
   const Work work = own_work();
   if ((is_noting_ && !is_closed_) || work == Work::kRuntime || work == Work::kLoop ||
       path[0] == '\0')
@@ -234,21 +235,70 @@ std::optional<std::string> Inputs::looked_for(int folder, const char* path,
   const bool is_settled = kept_.contains(name) || not_kept_.contains(name);
   if (is_settled || is_the_machines(name + "/") || written_.contains(name)) return std::nullopt;
   note_here(name, outcome);
+  if (asked_by_kernels_.size() < kMaxFiles) asked_by_kernels_.insert(name);
   return name;
 }
 
-void Inputs::note_question(int folder, const char* path, bool exists) {
-  if (path[0] == '\0') return;
+Answer Inputs::answer_main(int folder, const char* path, const Answer& truth) {
+  if (path[0] == '\0') return truth;
   const Inside inside;
   const std::string name = name_of(folder, path);
+  if (is_the_machines(name + "/")) return truth;
   const std::lock_guard lock(mutex_);
-  if (!is_the_machines(name + "/") && asked_by_main_.size() < kMaxFiles)
-    asked_by_main_.try_emplace(name, exists);
+  const Answer answer = changed_.contains(name)
+                            ? truth
+                            : first_answers_.find_other(name, truth.exists).value_or(truth);
+  if (asked_by_main_.size() >= kMaxFiles) return answer;
+  if (asked_by_main_.try_emplace(name, answer).first->second.exists != answer.exists)
+    changed_.insert(name);
+  return answer;
+}
+
+void Inputs::recall_with(Recall recall) {
+  const std::lock_guard lock(mutex_);
+  recall_ = std::move(recall);
+}
+
+std::optional<Answer> Inputs::answer_first_question(const std::string& name, bool exists) {
+  const Inside inside;
+  std::unique_lock lock(mutex_);
+  auto& asked = grid::own_call() ? asked_here : asked_by_threads_;
+  if (!recall_ || asked.size() >= kMaxFiles || !asked.insert(name).second) return std::nullopt;
+  const Recall recall = recall_;
+  lock.unlock();
+  const std::optional<Answer> first = recall(name, exists);
+  return first && !first_answers_.is_owned(name) ? first : std::nullopt;
+}
+
+void Inputs::changing(int folder, const char* path) {
+  if (own_work() == Work::kRuntime) return;
+  const Inside inside;
+  const std::string name = name_of(folder, path);
+  std::unique_lock lock(mutex_);
+  const bool may_be_replayed = first_answers_.has(name) || asked_by_kernels_.contains(name);
+  if (!may_be_replayed && !asked_by_main_.contains(name)) return;
+  const bool is_news = changed_.insert(name).second;
+  lock.unlock();
+  if (is_news && may_be_replayed) first_answers_.mark_as_owned(name);
 }
 
 std::map<std::string, bool> Inputs::asked_by_main() {
   const std::lock_guard lock(mutex_);
-  return asked_by_main_;
+  std::map<std::string, bool> answers;
+  for (const auto& [name, answer] : asked_by_main_) answers[name] = answer.exists;
+  return answers;
+}
+
+std::map<std::string, Answer> Inputs::steady_answers() {
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, Answer> answers = asked_by_main_;
+  std::erase_if(answers, [&](const auto& entry) {
+    const auto& [name, answer] = entry;
+    return changed_.contains(name) || written_.contains(name) || read_.contains(name) ||
+           answer.exists != answer.is_plain_file || answer.exists == (version_of(name) == kAbsent);
+  });
+  return answers;
 }
 
 void Inputs::note_here(const std::string& name, const Version& version) {

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -12,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "node/computation/first_answers.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
@@ -82,6 +84,18 @@ class Inputs {
   /// an address in the code that opened it.
   bool opened(int folder, const char* path, int flags, int descriptor, const void* caller);
 
+  bool is_in_main() const { return is_noting_; }
+  /// main() has asked for a file, and this is the truth. Gives what it is to hear.
+  Answer answer_main(int folder, const char* path, const Answer& truth);
+  /// Gives what the job first heard of a file, if it has had another answer than this.
+  using Recall = std::function<std::optional<Answer>(const std::string& name, bool exists)>;
+  void recall_with(Recall recall);
+  /// A kernel, or a thread of the program's, has asked. It may keep the answer, so its first
+  /// question gets what the job first heard: for each thread of kernels, and once for all others.
+  std::optional<Answer> answer_first_question(const std::string& name, bool exists);
+  /// The program is about to make, write or remove a file. See FirstAnswers.
+  void changing(int folder, const char* path);
+
   /// The program has asked for a file, or failed to open it and may have carried on without.
   /// `outcome` is one of the three constants. Gives the file's name, if it counts as a kernel's.
   std::optional<std::string> looked_for(int folder, const char* path, const Version& outcome);
@@ -104,6 +118,9 @@ class Inputs {
 
   /// The files for which main() has asked, and whether each was there at first.
   std::map<std::string, bool> asked_by_main();
+  /// Those of them that are fit to be first answers: main() has not touched or waited for them, and
+  /// they are plain files or absent.
+  std::map<std::string, Answer> steady_answers();
 
   /// What is opened from now on is the runtime's business, unless a kernel or the loop opens it.
   void stop_noting();
@@ -143,7 +160,6 @@ class Inputs {
 
   explicit Inputs(const std::string& kept_folder);
   std::string place_of(const std::string& name) const;
-  void note_question(int folder, const char* path, bool exists);
   void note_here(const std::string& name, const Version& version);
   void note_copy(int descriptor, const Copy& copy);
   void leave_copy(int descriptor);
@@ -156,7 +172,12 @@ class Inputs {
   std::mutex mutex_;
   std::map<std::string, Read> read_;
   std::set<std::string> written_;
-  std::map<std::string, bool> asked_by_main_;
+  const FirstAnswers first_answers_;
+  std::map<std::string, Answer> asked_by_main_;
+  std::set<std::string> asked_by_kernels_;
+  std::set<std::string> asked_by_threads_;
+  Recall recall_;
+  std::set<std::string> changed_;        ///< Of those that were asked for.
   std::map<int, Copy> writable_copies_;  ///< By descriptor, which may have been closed since.
   std::atomic<std::uint64_t> writable_bits_ = 0;  ///< Those modulo 64, for a look with no lock.
   std::map<int, std::string> made_to_append_;     ///< By descriptor too, with the original's name.

@@ -14,7 +14,7 @@ namespace bellows::node {
 /// mere cue, to pause or to print more, and then the job must go on.
 ///
 /// So the process splits at the question. A confined copy hears what the job first heard, and both
-/// run the kernel to its end. A rehearsal would not do, since a kernel may ask once and keep the
+/// run the kernel to its end. A rehearsal would not do, since a kernel may keep the
 /// answer. One of these lives on its thread's stack for one run of a kernel.
 class Twin {
  public:
@@ -25,6 +25,8 @@ class Twin {
 
   /// Null outside a kernel.
   static Twin* of_thread();
+
+  bool has_split() const { return copy_.has_value(); }
 
   /// The kernel has asked whether a file exists. Gives what it is to be told.
   bool answer(const std::string& name, bool exists);
