@@ -5,7 +5,7 @@ The node turned wrong, and a fault then halted the job, whose save could be resu
 
 **Cause.** Another program cannot repeat a superstep. A halt leaves no superstep for a last audit. And a full node took no specimen, though each save makes it copy as much.
 
-**Fix.** `amend` first has the earlier program compute the deposited specimens again, and refuses if one differs, or if a node left a difference that nobody heard of.
+**Fix.** `amend` first has the earlier program compute the deposited specimens again, and refuses if one differs, or if a node left a difference that nobody heard of. It also refuses if that program can no longer run, unless it is given `--unchecked audits`.
 In a halt, once the save is on disk, each node computes its own specimen again. If that differs, the job stops in doubt. A full node takes a specimen if the job has saves.
 [Narrower cases stand](wrong-node-that-no-audit-meets.md).
 

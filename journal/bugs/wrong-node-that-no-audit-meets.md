@@ -15,9 +15,8 @@ with probability (1 - p)^k. So the first three have no fix short of [computing e
 - The node turns wrong after one audit, and is put out for a kernel that throws, just before that fault stops the job. Its save is then taken for a good one. No fix has been tried.
 - The node turns wrong after one audit, and leaves by [the shortcut](shortcut-let-wrong-nodes-through.md), with all its tiles computed before they were copied and no time for another superstep.
   Leaving a specimen of each leaver on disk would close this, and has not been tried.
-- `bellows amend` [judges what is owed](amend-halts-and-full-nodes-escaped-the-audit.md), but only warns if the earlier program can no longer run. Nothing else can repeat the superstep.
 - No audit is owed by a node that can reach neither its judge nor the disk, or that has no memory for one more tile in a job without saves.
 - A halt only has each node check itself, and not even that within 20 s of a deadline. That misses a node which was wrong from the start, if the halt comes before the first audit.
 
 **Test.** These are expected to fail, and only with a wrong digest: the three of `AuditsExpectedToFail` in `tests/scripted/disputes_test.cpp`, and
-the three in `tests/e2e/test_audits.py`. So is `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`.
+the two in `tests/e2e/test_audits.py`. So is `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`.

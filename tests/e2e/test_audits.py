@@ -97,12 +97,38 @@ def test_amend_judges_what_a_suspension_has_left_unaudited(job, is_wrong):
     assert not list(job.path.glob("audits/*"))
 
 
-@UNAUDITED
 def test_amend_lets_no_wrong_node_pass_though_the_earlier_program_cannot_run(job):
     amend = suspend_unaudited(job, is_wrong=True)
     next(job.path.glob("program/*/bin/ballast")).unlink()
-    if job.attempt(*amend).returncode == 0:
-        raise WrongAnswer
+    assert "--unchecked audits" in job.refused(*amend)
+    job.command("amend", "--unchecked", "audits", *amend[1:])
+
+
+def is_difference(abort):
+    return "differs from its owner's" in abort["why"]
+
+
+@pytest.mark.parametrize("passes", [False, True])
+def test_a_working_node_from_which_a_newcomer_has_differed_is_not_forgiven(job, passes):
+    """The kernels are too long for routine audits, so only the move can see the difference."""
+    endless = program("fickle", "--steps", 10**6, "--pace", 1, "--in", "nowhere")
+    job.create(2, endless, tile="64,64", save_every=1, no_balancing=True)
+    job.ledger()
+    job.node("a")
+    odd = job.node("b")
+    job.events.wait("saved")
+    odd.signal(signal.SIGUSR2)
+    for name in "cd":
+        job.node(name)
+    wait_until(
+        lambda: any(map(is_difference, job.events.all("resize_abort"))), "a shadow to differ"
+    )
+    if passes:
+        odd.signal(signal.SIGUSR2)
+    assert odd.wait() != 0
+    # If a save has overtaken the difference, the job is suspended with its dispute open.
+    assert "computed different results" in job.status()["outcome"]
+    assert not job.events.all("sick")
 
 
 @pytest.mark.parametrize("meanwhile", ["amended", "ledger was lost"])

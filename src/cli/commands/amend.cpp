@@ -25,6 +25,9 @@ namespace {
 
 using wire::Ingredient;
 
+/// For `--unchecked`. It is the user's word for one amendment, and so is not kept.
+constexpr const char* kAudits = "audits";
+
 std::string field_text(const wire::FieldSchema& field) {
   std::string layout = field.width_last() ? ", width last" : "";
   if (!field.staggered().empty())
@@ -122,7 +125,9 @@ std::optional<wire::Manifest> choose_checkpoint(const Job& job) {
 wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   wire::Settings amended = job.settings;
   *amended.mutable_command() = options.settings.command();
-  amended.mutable_unchecked()->MergeFrom(options.settings.unchecked());
+  for (const std::string& pattern : options.settings.unchecked()) {
+    if (pattern != kAudits) amended.add_unchecked(pattern);
+  }
   if (options.settings.portable_math()) amended.set_portable_math(true);
   amended.set_amendments(amended.amendments() + 1);
   adopt_program(amended, {});
@@ -150,7 +155,7 @@ void refuse_if_nodes_may_hide(const Job& job) {
 
 /// Another program could not repeat what the job still owes an audit for, so this one does it now.
 /// To amend a job that has stopped in doubt is the user's word for all of that.
-void settle_debts(const Job& job) {
+void settle_debts(const Job& job, const JobOptions& options) {
   const auto last = job.final_status();
   if (last && wire::is_in_doubt(last->outcome())) return;
   const auto list = [&] { return protocol::list_deposits(*job.disk, job.settings.amendments()); };
@@ -170,9 +175,12 @@ void settle_debts(const Job& job) {
   try {
     judge_deposits(job.folder, job.settings);
   } catch (const Error& error) {
-    return complain(fmt::format(
-        "warning: some of the earlier program's work stays unaudited, as it cannot be repeated: {}",
-        error.what()));
+    if (std::ranges::count(options.settings.unchecked(), kAudits) > 0) return;
+    throw Error(
+        "some nodes' work has yet to be audited, and the earlier program cannot repeat it ({}); "
+        "mend "
+        "that, or if you trust those nodes, pass `--unchecked {}`",
+        error.what(), kAudits);
   }
   if (!list().specimens.empty()) throw refusal();
 }
@@ -240,7 +248,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   if (const auto last = job.final_status(); last && is_cancelled(*last))
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
   refuse_if_nodes_may_hide(job);
-  settle_debts(job);
+  settle_debts(job, options);
 
   // Once the job is amended, no failure of the disk may say otherwise.
   const std::string resume_command = job.resume_command();
