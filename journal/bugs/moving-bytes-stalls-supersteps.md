@@ -10,5 +10,5 @@ A drain is slowed only [while its deadline leaves time](a-deadline-can-force-sta
 
 **Test.** `Transfers.AGrowLeavesTheKernelsTheirCore` and the two after it, in `tests/scripted/transfers_test.cpp`. On real processes, [a very small budget is still overshot](a-small-stall-budget-is-overshot.md).
 
-**Cost.** One node of 4 GiB and one core, with a budget of 1 s, grew to four in ten supersteps, or 92 s, where it took two, or 21 s. Its longest stall fell from 3.7 s to 0.95 s.
+**Cost.** One node of 4 GiB and one core, with a budget of 1 s, grew to four in ten or eleven supersteps, or 92 to 102 s, where it took two, or 21 s. Its longest stall fell from 3.7 s to 0.85, 0.95 and 1.2 s in three runs.
 A node with a core to spare is not slowed. The order has one more field, and the report two. Without Linux's `/proc/PID/task/TID/schedstat` nothing is measured, and so nothing is bounded.
