@@ -2,14 +2,15 @@
 
 **How it showed.** Two nodes of five, with both copies of a tile, were cut off for 20 s. The other three went back to the last checkpoint, or to step 0.
 In the simulator the save was also lost just as a partition healed, when all but one of the far side had answered.
+And on real processes, a newcomer took over a wiped ledger while the others were paused for 19 s, and went back to a checkpoint at once.
 
 **Cause.** A coordinator that heard a majority took every silence for a death. And once a healing link had given it a majority, it gave no more time to the last node.
 
 **Fix.** The majority still puts silent nodes out, but they [come back with their copies](an-eviction-landed-as-the-other-holder-died.md), and a recovery that lacks a tile warns and waits for them.
 It waits for as long as the work since the last checkpoint took, from two failure timeouts up to 120 s, and never into a leaver's last moments.
-A leaver would not come back, so one that may have the only copy is not put out meanwhile. After a link heals, every node gets a failure timeout to answer.
+A leaver would not come back, so one that may have the only copy is not put out meanwhile. Nodes that only the history remembers are waited for too. After a link heals, every node gets a failure timeout to answer.
 
-**Test.** `LastCopy.AMajorityWaitsForTheOnlyCopiesToComeBack` and the three after it, and `test_the_larger_side_waits_for_the_only_copies_of_the_save`.
+**Test.** `LastCopy.AMajorityWaitsForTheOnlyCopiesToComeBack` and the three after it, `ANewcomerThatTakesOverAnEmptyLedgerWaitsForTheOthers`, and `test_the_larger_side_waits_for_the_only_copies_of_the_save`.
 
 **Cost.** When both holders of a tile really die, the job stands idle for that long before it goes back to its checkpoint. It is two failure timeouts if their machines refuse connections,
 and nothing if they are restarted, or ran on the coordinator's machine. A longer partition still counts as two losses. `Departure` has a new field.

@@ -220,6 +220,18 @@ TEST_P(LastCopy, AMajorityWaitsNoLongerThanTheWorkIsWorth) {
   EXPECT_LT(cluster().now() - died_at, std::min(work, 120.0) + 4 * kTimeout);
 }
 
+// It knows of the others only by their names in the history.
+TEST_P(LastCopy, ANewcomerThatTakesOverAnEmptyLedgerWaitsForTheOthers) {
+  begin(4, 1);
+  run_for(120);
+  const Step saved = saved_step();
+  for (int number = 0; number < 4; ++number) node(number).pause(40 + 10 * GetParam());
+  cluster().ledger().wipe();
+  start(4);
+  run_until_event("rollback");
+  expect_no_rollback_behind(saved);
+}
+
 // The history cannot be told that the job has gone back, so it ends with a save that is no more.
 TEST_P(LastCopy, AForgottenSaveDoesNotHideTheOneThatIsKept) {
   begin(4);

@@ -159,10 +159,17 @@ std::vector<std::string> find_damage(Disk& job) {
 
 LooseEnds loose_ends(Disk& job) {
   LooseEnds ends;
+  double on_disk_at = 0;
   HistoryReader(job, Extent::kWritten).read_new([&](std::string_view line) {
-    const auto event = line.find("\"version\"") == line.npos ? std::nullopt : parse_event(line);
+    const auto has = [&](std::string_view word) { return line.find(word) != line.npos; };
+    const bool matters = has("\"version\"") || has("\"checkpoint\"") || has("\"saved\"");
+    const auto event = matters ? parse_event(line) : std::nullopt;
     if (!event) return;
     const auto& name = event->event();
+    if (on_disk_at == 0 || name == "checkpoint" || event->source() == "checkpoint")
+      on_disk_at = event->t();
+    if (name == "saved") ends.work_s = event->t() - on_disk_at;
+    if (!event->has_version()) return;
     if (name == "resize_begin") ends.resizes.insert(event->resize());
     if (name == "resize_commit" || name == "resize_abort") ends.resizes.erase(event->resize());
     if (name == "joined") ends.nodes.insert(event->node());

@@ -79,6 +79,7 @@ struct LooseEnds {
   std::set<std::string> released;               ///< Of the names that are not in `nodes`.
   std::vector<wire::Event> receipts;            ///< The `receipt` events, oldest first.
   std::map<std::string, std::string> disputes;  ///< What each is about, by challenger.
+  double work_s = 0;  ///< From the last checkpoint, or the start, to the last save.
 };
 LooseEnds loose_ends(Disk& job);
 

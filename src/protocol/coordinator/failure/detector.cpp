@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 
 namespace bellows::protocol {
@@ -367,7 +368,7 @@ Seconds Detector::time_waited() const {
 Seconds Detector::worth_of_save() const {
   const Seconds work =
       office_.context.job_time() - time_waited() - office_.order().checkpointed_at();
-  return std::min(tuning::kWaitForLastCopy, std::max(work, 2 * office_.context.failure_timeout()));
+  return worth_waiting_for(work, office_.context.failure_timeout());
 }
 
 /// How much longer a recovery should wait for its copies. A refusal nearly always means a death.

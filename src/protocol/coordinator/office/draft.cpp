@@ -328,7 +328,14 @@ void Draft::catch_up(const wire::Record& inherited, const store::Summary& histor
                   was_released ? wire::Departure::RELEASED : wire::Departure::LOST);
   }
   for (const auto& name : ends.nodes) {
-    if (!is_name_in_use(record_, name)) announce("lost", name);
+    if (is_name_in_use(record_, name)) continue;
+    announce("lost", name);
+    // Nobody has even asked it. If it lives, it joins again with its copies.
+    auto& forgotten = *record_.add_departures();
+    forgotten.set_name(name);
+    forgotten.set_why(wire::Departure::LOST);
+    forgotten.set_awaited_until(context_.job_time() +
+                                worth_waiting_for(ends.work_s, context_.failure_timeout()));
   }
   for (const auto resize : ends.resizes) {
     auto& event = announce("resize_abort");

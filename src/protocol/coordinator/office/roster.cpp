@@ -24,6 +24,10 @@ wire::Member* find_member(wire::Record& record, NodeId node) {
   return nullptr;
 }
 
+Seconds worth_waiting_for(Seconds work_s, Seconds failure_timeout) {
+  return std::min(tuning::kWaitForLastCopy, std::max(work_s, 2 * failure_timeout));
+}
+
 void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why) {
   auto& departure = *record.add_departures();
   departure.set_id(node.id());

@@ -11,6 +11,9 @@ wire::Member* find_member(wire::Record& record, NodeId node);
 
 wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node);
 void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why);
+/// How long a job waits for nodes that may bring back the save of so many seconds of work.
+Seconds worth_waiting_for(Seconds work_s, Seconds failure_timeout);
+
 void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Departure::Why why);
 
 /// Whether a request was meant for this node, which is joining. It may have been released before it
