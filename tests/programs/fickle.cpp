@@ -1,11 +1,13 @@
 // Diffusion whose kernel, or whose decision between supersteps, misbehaves once. It does so only on
 // a node that has FICKLE set, to one of the words in `misbehave`, so the answer is always the same.
-// The exception is `odd`, which makes every kernel on that node compute wrongly.
+// The exception is `odd`, which makes every kernel on that node compute wrongly. SIGUSR2 turns that
+// on and off.
 
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <bellows/bellows.hpp>
 #include <chrono>
 #include <csignal>
@@ -17,6 +19,8 @@
 namespace {
 
 using bellows::Index;
+
+std::atomic<bool> is_odd = false;
 
 void sleep_for(double seconds) {
   std::this_thread::sleep_for(std::chrono::duration<double>(seconds));
@@ -60,6 +64,8 @@ int main(int argc, char** argv) {
   app.add_option("--pace", pace, "Seconds that a superstep takes on one thread");
   CLI11_PARSE(app, argc, argv);
   const std::string how = std::getenv("FICKLE") != nullptr ? std::getenv("FICKLE") : "";
+  is_odd = how == "odd";
+  std::signal(SIGUSR2, [](int) { is_odd = !is_odd; });
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
 
@@ -75,7 +81,7 @@ int main(int argc, char** argv) {
         if (is_here && tile.step() == 60) misbehave(how);
         sleep_for((how == "sluggish" ? 1.6 : 1) * pace * static_cast<double>(tile.box().cells()) /
                   (128 * 128));
-        const bool errs = how == "odd" || (how == "odd_once" && is_here && tile.step() == 10);
+        const bool errs = is_odd || (how == "odd_once" && is_here && tile.step() == 10);
         const double bias = how == "odd_here" && is_here ? 1e-9 * getpid() : 0;
         const auto in = tile.read(u);
         const auto out = tile.write(u);
