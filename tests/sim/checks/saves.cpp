@@ -4,7 +4,6 @@
 #include <set>
 
 #include "sim/checks/checks.hpp"
-#include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -89,7 +88,7 @@ class SaveCheck : public Watcher {
     if (kind == "exposed") is_exposed_ = true;
     if (kind == "checkpoint") on_disk_ = event.step();
     if (kind == "suspended" || kind == "failed") {
-      if (saved_ > on_disk_ && one_loss_at_most() && !has_checkpoint_of(*saved_))
+      if (saved_ > on_disk_ && one_loss_at_most())
         cluster_.fail("saves: the job stopped without writing step {} to disk", *saved_);
       saved_.reset();
     }
@@ -97,13 +96,6 @@ class SaveCheck : public Watcher {
   }
 
  private:
-  /// A coordinator that leaves as soon as it has published one may not have logged it.
-  bool has_checkpoint_of(Step step) const {
-    const store::Checkpoints checkpoints(std::make_shared<Volume::Mount>(cluster_.job_volume(), 0));
-    return std::ranges::any_of(checkpoints.list().manifests,
-                               [&](const auto& listed) { return listed.cursor().step() == step; });
-  }
-
   void check_holders_are_not_released(const wire::JobStatus& status, Seconds asked_at) {
     for (const auto& holders : status.holders()) {
       for (const auto index : holders.nodes()) {
