@@ -7,9 +7,10 @@ When two of four hung together, the second was set aside only after six minutes.
 In the last audit no machine judged its own specimen unless it was the only one, though the other could not read it.
 
 **Fix.** If a working node is well, and no long call has returned for ten minutes and for three quarters of its time, the nodes that hang are set aside, however many they are. Those past the bound are not named as sick.
+They must also have taken four times as long as any call that has returned in that superstep. At first they need not, and sound kernels of a quarter of an hour cost three nodes of four, once the fourth had run out of tiles.
 A node on trial is counted once. At the end, a machine judges its own specimen if no other can.
 
-**Test.** `Trial.AJobGoesOnThoughMostOfItsNodesHangAtOnce`, `SoDoesOneInWhichANodeHangsAfterHalfWereSetAside` and `Dispute.NorDoesTheOnlyOtherJudge`.
+**Test.** `Trial.AJobGoesOnThoughMostOfItsNodesHangAtOnce`, `SoDoesOneInWhichANodeHangsAfterHalfWereSetAside`, `SoAreThoseThatTakeNoLongerThanOnesThatHaveReturned` and `Dispute.NorDoesTheOnlyOtherJudge`.
 
 **Cost.** A sound program whose kernel suddenly takes over ten minutes, on most nodes but not all, is rolled back, and the rest compute that superstep.
 A machine that judges its own specimen shows a fault that has passed, but not one that lasts.

@@ -244,6 +244,23 @@ TEST_P(Trial, KernelsThatAreLongOnMostNodesAreWaitedForWhileAnyReturns) {
   EXPECT_THAT(events("set_aside"), IsEmpty());
 }
 
+TEST_P(Trial, SoAreThoseThatTakeNoLongerThanOnesThatHaveReturned) {
+  begin(4);
+  const Step step = node(0).gauges().step + 3;
+  // One node has a tile less, so it looks well while the others are at their last.
+  for (int number = 0; number < 4; ++number) {
+    const int long_ones =
+        static_cast<int>(machine(number).spec.threads) * (number == GetParam() % 4 ? 1 : 2);
+    machine(number).poison = [=, this, begun = 0](TileId, Step at) mutable {
+      if (at == step && begun++ < long_ones) machine(number).next_kernel_delay = 900;
+      return std::nullopt;
+    };
+  }
+  for (int minute = 0; minute < 40 && node(0).gauges().step <= step; ++minute) run_for(60);
+  EXPECT_THAT(events("set_aside"), IsEmpty());
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
 TEST_P(Trial, AKernelThatIsLongOnEveryNodeIsWaitedFor) {
   begin(4);
   lengthen(100, [](TileId) { return true; });

@@ -224,8 +224,14 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
 void Trials::note_standstill(const std::vector<Suspect>& suspects) {
   decltype(long_calls_) calls;
   for (const auto& [node, fault, is_working] : suspects) {
-    if (is_working) calls.emplace(node.id(), fault.step(), fault.tile());
+    if (!is_working) continue;
+    const Call call{node.id(), fault.step(), fault.tile()};
+    calls.insert(call);
+    ran_for_[call] = fault.running_s();
   }
+  std::erase_if(ran_for_, [&](const auto& entry) {
+    return std::get<1>(entry.first) < office_.order().cursor().step();
+  });
   for (const auto& call : long_calls_) {
     const auto* retirement = retirement_of(office_.draft(), std::get<0>(call));
     if (retirement != nullptr && retirement->has_on_trial()) calls.insert(call);
@@ -233,9 +239,19 @@ void Trials::note_standstill(const std::vector<Suspect>& suspects) {
   if (std::exchange(long_calls_, calls) != calls) long_calls_since_ = office_.context.now();
 }
 
+Seconds Trials::longest_returned(Step step) const {
+  Seconds longest = 0;
+  for (const auto& [call, time] : ran_for_) {
+    if (std::get<1>(call) == step && !long_calls_.contains(call) &&
+        find_member(office_.draft(), std::get<0>(call)) != nullptr)
+      longest = std::max(longest, time);
+  }
+  return longest;
+}
+
 /// However many hang, the job does not wait for good beside a node that is well. But no long call
-/// may have returned for ten minutes, nor for most of this one's time. And before a superstep has
-/// ended, nothing says that the others have had as much to do.
+/// may have returned for ten minutes, nor for most of this one's time, and it must far outlast any
+/// that has. And before a superstep has ended, nothing says that the others have had as much to do.
 bool Trials::is_given_up(const Suspect& suspect) const {
   const Seconds still_for =
       office_.context.now() - std::max(long_calls_since_, contacts_.running_since());
@@ -246,6 +262,8 @@ bool Trials::is_given_up(const Suspect& suspect) const {
   };
   return still_for > tuning::kLongestStandstill &&
          still_for > (1 - tuning::kShareThatAcquits) * suspect.fault.running_s() &&
+         tuning::kShareThatAcquits * suspect.fault.running_s() >
+             longest_returned(suspect.fault.step()) &&
          furthest_ > Step{0} && std::ranges::any_of(office_.draft().members(), is_well);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <tuple>
@@ -36,6 +37,7 @@ class Trials {
   };
 
   /// A superstep in which no node is set aside for a call that is no longer than this.
+  using Call = std::tuple<NodeId, Step, TileId>;
   struct KnownLong {
     std::optional<Step> step;
     Seconds up_to = 0;
@@ -50,6 +52,7 @@ class Trials {
   void hear_long_calls(const std::vector<Suspect>& suspects);
   void compare_long_calls(std::vector<Suspect> suspects);
   void note_standstill(const std::vector<Suspect>& suspects);
+  Seconds longest_returned(Step step) const;
   bool is_given_up(const Suspect& suspect) const;
   int hear_second_opinion(const Suspect& suspect);
   bool holds_up_last_resort(const Suspect& suspect) const;
@@ -65,10 +68,11 @@ class Trials {
   Seconds failures_settle_at_ = kNever;
   std::uint64_t read_in_era_ = 0;
   KnownLong known_long_;
-  std::set<std::tuple<NodeId, Step, TileId>> long_calls_;  ///< Of working members.
-  Seconds long_calls_since_ = 0;                           ///< When one last began or returned.
-  std::optional<Step> seconded_;  ///< One that the node now trying it has found long too.
-  Seconds busy_s_ = 0;            ///< The most work that a node had in the last superstep.
+  std::set<Call> long_calls_;        ///< Of working members.
+  std::map<Call, Seconds> ran_for_;  ///< Those, and the ones before them in their superstep.
+  Seconds long_calls_since_ = 0;     ///< When one last began or returned.
+  std::optional<Step> seconded_;     ///< One that the node now trying it has found long too.
+  Seconds busy_s_ = 0;               ///< The most work that a node had in the last superstep.
   Seconds busy_before_s_ = 0;
   Seconds seen_busy_s_ = 0;
   Seconds longest_busy_s_ = 0;
