@@ -7,6 +7,7 @@ Another was paused as it was launched, and woke after the job had been suspended
 
 **Fix.** A node compares its own age with that of the job's final status, which it takes from two of the file server's times. It does not undo a suspension that is younger than itself, by 0.1 s or more (1.1 s where files have whole seconds).
 A process that has run other programs first, as a script that ends with `exec bellows node` has, counts as launched just now.
+One that has only waited, as a shell does in `read`, cannot be told from one that was paused. It says that the job is suspended, and exits. Leave out the `exec`, and it resumes the job.
 
 **Still open.** SIGTERM is blocked from `.preinit_array`, before any library's constructor. What is left is the 10 ms or so that the loader takes. A smaller program would shorten that, but none can close it,
 since a signal that is waiting at `exec` kills before the first instruction. Only whoever starts the node can, by blocking the signal. Such a node holds nothing, so nothing is lost.
