@@ -11,7 +11,7 @@ A snapshot that was under way at a rollback, and has vanished, is named by a `sn
 No mend is left that breaks no promise. To wait for longer would make leavers late, or leave the job without saves, for as long as the disk refuses the file. To replay from a checkpoint would take the job back behind a save that it has reported.
 The snapshot has been reported to nobody by then, and such a disk could as well have destroyed the finished file.
 
-**Test.** `Snapshots.OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten`, `SoIsOneWhosePartRots`, `OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten` and `AFileThatTheDiskRefusesHoldsUpNoLeaver`.
+**Test.** `Snapshots.OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten`, `SoIsOneWhosePartRots`, `OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten`, `AFileThatTheDiskRefusesHoldsUpNoLeaver` and `AFileThatTheDiskRefusesPutsNoMoreThanThreeMinutesAtRisk`.
 `SnapshotsExpectedToFail.OneThatSavesNoLongerWaitForOutlivesItsPartsAndAnOwner` shows what stands.
 
-**Cost.** The cells are held for longer, within the same bound, so a job whose snapshots are large waits for the file and not only for the parts. A save that follows a snapshot counts up to 45 s later. `Writing`, `PartReport` and `Order` have new fields.
+**Cost.** The cells are held for longer, within the same bound, so a job whose snapshots are large waits for the file and not only for the parts. A save that follows a snapshot counts up to 45 s later. So that no more than three minutes of work are at risk even then, a job that has taken a snapshot begins a save at least every 135 s. `Writing`, `PartReport` and `Order` have new fields.

@@ -264,6 +264,41 @@ TEST_P(Snapshots, OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten) {
   run_for(20);
 }
 
+TEST_P(Snapshots, AFaultOfTheSiteThatKeepsComingBackRetiresNobody) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload.snapshot_every(25);
+    for (Seconds& each : scenario.kernel_s) each *= 4;
+  };
+  begin(4);
+  for (int round = 0; round < 5; ++round) {
+    set_mounts({.kind = MountHealth::kFailsWrites, .paths = "snapshots/.0"});
+    run_until([&] { return cluster().alive().front()->gauges().step >= 25U * (round + 1); });
+    // It ends for one node after another.
+    for (int nth = 0; nth < 4; ++nth) {
+      run_for(2);
+      machine((GetParam() + nth) % 4).mount = {};
+    }
+    run_for(5);
+  }
+  EXPECT_THAT(events("sick"), ::testing::IsEmpty());
+}
+
+TEST_P(Snapshots, AFileThatTheDiskRefusesPutsNoMoreThanThreeMinutesAtRisk) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload.snapshot_every(3);
+    for (Seconds& each : scenario.kernel_s) each *= 4;
+    scenario.settings.clear_save_every();
+    scenario.settings.set_save_budget_percent(1e-9);
+  };
+  begin(3);
+  const Seconds saved_at = cluster().now();
+  run_for(95 + 12 * GetParam());
+  set_mounts({.kind = MountHealth::kFailsWrites, .paths = "draft"});
+  run_until([&] { return events("saved").size() > 1; });
+  EXPECT_LT(cluster().now() - saved_at, 182);
+  set_mounts({});
+}
+
 TEST_P(Snapshots, AFileThatTheDiskRefusesHoldsUpNoLeaver) {
   hold_one_up();
   const Seconds asked_at = cluster().now();

@@ -76,11 +76,13 @@ Seconds SaveBudget::interval() const {
 }
 
 /// The last save counts until the next is whole, and a drain may displace that at the last moment.
-/// So there is room for one, unless saves would then take more than half of the time.
+/// So there is room for one, or for the wait for a snapshot's file, which a drain would end, unless
+/// saves would then take more than half of the time.
 Seconds SaveBudget::longest_interval() const {
   const Seconds at_rest = tuning::kMostAtRisk - took_;
   const Seconds drain = tuning::kSavesInADrain * std::max(0.0, took_ - cost());
-  return std::min(at_rest, std::max(at_rest - drain, 2 * took_));
+  const Seconds file = office_.order().cursor().follows_snapshot() ? tuning::kSavesWaitForFile : 0;
+  return std::min(at_rest, std::max(at_rest - std::max(drain, file), 2 * took_));
 }
 
 }  // namespace bellows::protocol

@@ -72,6 +72,9 @@ bool Parts::depend_on(NodeId node) const {
 }
 
 Headway Parts::review() {
+  for (const NodeId part : unwritten_) {
+    if (report_of(part, part).state() == Report::FAILED) refused_.insert(part);
+  }
   for (const NodeId part : std::set(unwritten_)) {
     follow_fetch(part);
     take_back_if_dropped(part);
@@ -152,10 +155,12 @@ void Parts::note_if_written(NodeId part) {
   }
 }
 
-/// For a part that has been written. To be slow, or to find no room, says nothing about a node.
+/// For a part that has been written. To be slow, to find no room, or to fail when most do says
+/// nothing about a node. As a fault of the site ends, a deputy's try may just come before its own.
 void Parts::note_outcome(NodeId node, const Report& report) {
   if (report.state() == Report::WRITTEN) office_.outdone.erase(node);
-  if (report.state() != Report::FAILED || report.is_out_of_room()) return;
+  if (report.state() != Report::FAILED || report.is_out_of_room() || 2 * refused_.size() > count_)
+    return;
   auto& outdone = office_.outdone[node];
   outdone.last_at = office_.context.now();
   if (outdone.times++ == 0) outdone.first_at = outdone.last_at;

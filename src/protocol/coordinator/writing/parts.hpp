@@ -79,6 +79,7 @@ class Parts {
   std::map<std::pair<NodeId, NodeId>, std::pair<std::string, std::string>> troubles_;
   std::size_t count_ = 0;
   std::set<NodeId> unwritten_;
+  std::set<NodeId> refused_;          ///< The parts that their own nodes have failed to write.
   std::set<NodeId> unfit_;            ///< To be deputies.
   Seconds half_written_at_ = kNever;  ///< Job time.
   Seconds last_written_at_ = kNever;
