@@ -289,6 +289,23 @@ def test_a_colleague_who_has_read_the_settings_has_no_code_run(public, tmp_path,
         assert job.node("b").wait() == 0
 
 
+@pytest.mark.parametrize("resolve", ["readlink -f", "readlink -e", "realpath"])
+def test_a_script_takes_no_project_folder_for_its_own(public, tmp_path, monkeypatch, resolve):
+    """If the path of a script cannot be resolved, `dirname` gives the working folder."""
+    project, proof, script = public("project", 0o2770), tmp_path / "proof", tmp_path / "start.sh"
+    script.write_text(
+        f'#!/bin/sh\nhere=$(dirname "$({resolve} "$0")")\n'
+        '[ -f "$here/local.sh" ] && . "$here/local.sh"\nexec "$@"\n'
+    )
+    script.chmod(0o700)
+    (project / "local.sh").write_text(f"touch {proof}\n")
+    monkeypatch.chdir(project)
+    with Job(tmp_path, project / "job") as job:
+        job.create(1, (str(script), *program("recipe", 5)))
+        assert job.run(1).wait() == 0
+    assert not proof.exists()
+
+
 def abstract_names_of(pid):
     owned = set()
     for path in Path(f"/proc/{pid}/fd").iterdir():

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <fstream>
 #include <limits>
+#include <regex>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
@@ -124,6 +125,16 @@ bool looks_beside_itself(const fs::path& program) {
   return is_script(program) || !paths_from_origin(program).empty();
 }
 
+/// `readlink -e` gives nothing for a copy in memory, and `dirname` makes the working folder of
+/// that.
+void check_needs_no_name(const fs::path& script) {
+  const std::regex strictly(R"((readlink|realpath)( +-\S+)* +(-[a-z]*e|--canonicalize-e))");
+  std::ifstream file(script);
+  for (std::string line; std::getline(file, line);) {
+    if (std::regex_search(line, strictly)) throw Error("it may need to find its own file by name");
+  }
+}
+
 void copy_into(const store::Folder& job, const fs::path& from, const fs::path& to) {
   std::error_code error;
   fs::create_directories((job.way() / to).parent_path(), error);
@@ -217,6 +228,8 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
       for (const fs::path& copy : fs::directory_iterator(job.way() / folder / part))
         check_search_stays_inside(copy);
     }
+    if (const fs::path copy = job.way() / binary_in(settings); job.is_pinned() && is_script(copy))
+      check_needs_no_name(copy);
     try_as_node(job, settings);
   } catch (const Error& error) {
     // It may look for files beside itself, or JOB's file system may not run programs.
@@ -264,8 +277,9 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   const fs::path binary = binary_in(settings);
   launch.file = job.path() / binary;
   launch.way = copies / binary.lexically_relative(folder);
-  if (job.is_pinned() && looks_beside_itself(job.way() / binary))
-    launch.way = launch.heirlooms.emplace_back(Heirloom::homeless_copy(job.way() / binary)).way();
+  if (const fs::path copy = job.way() / binary; job.is_pinned() && looks_beside_itself(copy))
+    launch.way =
+        launch.heirlooms.emplace_back(Heirloom::homeless_copy(copy, is_script(copy))).way();
   if (fs::exists(job.way() / folder / "lib")) {
     const std::string others = variable(kLibraryPath);
     launch.set(kLibraryPath, (copies / "lib").string() + (others.empty() ? "" : ":" + others));

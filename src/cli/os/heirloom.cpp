@@ -36,10 +36,12 @@ Heirloom Heirloom::folder(const fs::path& path) {
   return {open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), kFolderNumber, path};
 }
 
-Heirloom Heirloom::homeless_copy(const fs::path& program) {
+Heirloom Heirloom::homeless_copy(const fs::path& program, bool is_script) {
   constexpr std::size_t kPieceBytes = 16 << 20;
   // The kernel puts "/memfd:" before this, so even a path with ".." from there leads nowhere.
-  const std::string name = "job/" + program.filename().string().substr(0, 200);
+  // But a script that cannot resolve its path takes the working folder for its own, and colleagues
+  // may write there. So a script seems to be in the root folder.
+  const std::string name = (is_script ? "" : "job/") + program.filename().string().substr(0, 200);
   const Heirloom original(open(program.c_str(), O_RDONLY | O_CLOEXEC), kCopyNumber, program);
   const Heirloom copy(memfd_create(name.c_str(), MFD_CLOEXEC), kCopyNumber, program);
   while (const ssize_t sent =

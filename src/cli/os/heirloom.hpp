@@ -12,7 +12,7 @@ class Heirloom {
   static Heirloom folder(const std::filesystem::path& path);
 
   /// A copy in memory, of a program. It is in no folder, so nothing is ever found beside it.
-  static Heirloom homeless_copy(const std::filesystem::path& program);
+  static Heirloom homeless_copy(const std::filesystem::path& program, bool is_script);
 
   /// In this process. It is closed on exec, and is no heirloom's number().
   int descriptor() const { return *descriptor_; }
