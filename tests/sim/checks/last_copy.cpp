@@ -2,12 +2,14 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/check.hpp"
 #include "protocol/core/view.hpp"
 #include "sim/checks/checks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::sim {
@@ -64,8 +66,9 @@ class Partings {
                                cluster_.network().are_parted(a->machine().port, b->machine().port);
         if (a == b || !is_parted) continue;
         Span& span = spans_.try_emplace({a->id(), b->id()}, Span{now, now}).first->second;
-        if (span.until < previous_look_ - kJustHealed) span.since = now;
+        if (span.until < previous_look_ - kJustHealed) span = {now, now};
         span.until = now;
+        span.may_be_refused = span.may_be_refused || cluster_.network().has_refusals();
       }
     }
     previous_look_ = now;
@@ -83,10 +86,13 @@ class Partings {
     return parted_for(a, b) > kSameMoment && spans_.at({a, b}).until == looked_at_;
   }
 
+  bool may_be_refused(NodeId a, NodeId b) const { return spans_.at({a, b}).may_be_refused; }
+
  private:
   struct Span {
     Seconds since = 0;
     Seconds until = 0;
+    bool may_be_refused = false;
   };
 
   Cluster& cluster_;
@@ -137,12 +143,16 @@ class LastCopyCheck : public Watcher {
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    job_time_ = written.written_at();
     if (saved_ == 0) return;
     auto had = members_of(before);
     const auto has = members_of(written);
     std::erase_if(had, [&](const Process* process) {
-      return std::ranges::count(has, process) == 0 &&
-             is_as_good_as_dead(*process, before, written.coordinator());
+      if (std::ranges::count(has, process) > 0 ||
+          !is_as_good_as_dead(*process, before, written.coordinator()))
+        return false;
+      awaited_until_[&process->shelf()] = end_of_wait(*process, written.coordinator());
+      return true;
     });
     if (is_surely_held(has)) blame_.clear();
     std::string gone;
@@ -154,7 +164,8 @@ class LastCopyCheck : public Watcher {
     if (!written.has_restore() || (before.has_restore() && before.era() == written.era())) return;
     const Step step = written.restore().cursor().step();
     if (step >= saved_) return;
-    if (is_surely_held(has)) blame_ = fmt::format("the job went back to step {}", step);
+    if (is_surely_held(with_absentees(has, before)))
+      blame_ = fmt::format("the job went back to step {}", step);
     give_up_save();
   }
 
@@ -167,7 +178,8 @@ class LastCopyCheck : public Watcher {
   };
 
   /// Nobody can tell a partition from a death, and the job must outlive both. So a node that is out
-  /// of reach is a loss like any other, if the coordinator reaches a majority or has waited long.
+  /// of reach may be put out, if the coordinator reaches a majority or has waited long. A leaver
+  /// would not come back, so that one is waited for first.
   bool is_as_good_as_dead(const Process& process, const wire::Record& record, NodeId judge) const {
     const auto parted_for = partings_.parted_for(judge, process.id());
     if (!parted_for) return false;
@@ -178,13 +190,43 @@ class LastCopyCheck : public Watcher {
       const bool is_heard = other.alive() && !partings_.are_surely_parted(judge, other.id());
       lead += is_heard ? 1 : -1;
     }
-    return lead > 0 || *parted_for >= kLongWait - kJustHealed;
+    const bool must_wait = protocol::find_member(record, process.id())->has_deadline() &&
+                           cluster_.now() < end_of_wait(process, judge) && !is_a_leaver_due(record);
+    return (lead > 0 && !must_wait) || *parted_for >= kLongWait - kJustHealed;
+  }
+
+  /// Until then a majority waits for the copies of a node that is out of its reach.
+  Seconds end_of_wait(const Process& process, NodeId judge) const {
+    const Seconds parted_at = cluster_.now() - partings_.parted_for(judge, process.id()).value();
+    const Seconds least = 2 * cluster_.scenario().settings.failure_timeout_s();
+    const Seconds work = partings_.may_be_refused(judge, process.id()) ? 0 : parted_at - based_at_;
+    return parted_at + std::min(kLongWait, std::max(least, work)) - kJustHealed;
+  }
+
+  bool is_a_leaver_due(const wire::Record& record) const {
+    const Seconds margin = wire::release_within(cluster_.scenario().settings) / 8 + kJustHealed;
+    return std::ranges::any_of(record.members(), [&](const wire::Member& member) {
+      return member.has_deadline() && member.last_deadline() < job_time_ + margin;
+    });
+  }
+
+  Processes with_absentees(Processes holders, const wire::Record& record) const {
+    if (is_a_leaver_due(record)) return holders;
+    for (const Process* process : cluster_.alive()) {
+      const auto until = awaited_until_.find(&process->shelf());
+      if (until != awaited_until_.end() && cluster_.now() < until->second)
+        holders.push_back(process);
+    }
+    return holders;
   }
 
   void on_order(const wire::Order& order) {
     const std::pair serial(order.term(), order.serial());
     if (serial <= newest_order_ || order.era() != cluster_.record().era()) return;
     newest_order_ = serial;
+    const Step on_disk = order.checkpoint_step();
+    if (std::exchange(checkpoint_step_, on_disk) != on_disk || saved_ == 0)
+      based_at_ = cluster_.now();
     if (order.saved_step() <= saved_ || order.saved_step() != order.kept().step()) return;
     if (!order.kept().repair()) expect_two_holders(order.saved_step(), "reported");
     set_saved(order.saved_step());
@@ -316,6 +358,10 @@ class LastCopyCheck : public Watcher {
   std::vector<Lost> lost_;  ///< What died with processes that were not released.
   std::set<const store::Shelf*> damaged_;
   Step damaged_on_disk_ = 0;
+  std::map<const store::Shelf*, Seconds> awaited_until_;
+  Step checkpoint_step_ = 0;
+  Seconds based_at_ = 0;  ///< All work since then would be lost with the save.
+  Seconds job_time_ = 0;
 };
 
 }  // namespace

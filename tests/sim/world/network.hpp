@@ -79,6 +79,7 @@ class Network {
 
   /// Whether a cut, a refusal or a crawl comes between the two, either way.
   bool are_parted(Port a, Port b) const;
+  bool has_refusals() const { return !refusals_.empty(); }
   std::vector<NodeId> senders_in_mid_chunk(NodeId to) const;
 
   /// Each face then takes a connection to this port so long, as behind a thin link.

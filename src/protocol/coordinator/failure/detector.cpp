@@ -80,6 +80,7 @@ void Detector::open(NodeId node, Seconds patience) {
 }
 
 void Detector::review() {
+  if (office_.draft().has_restore()) awaited_until_.clear();
   const auto is_ripe = [&](const auto& entry) {
     return is_refused(entry.first) ||
            office_.context.due(entry.second.verdict_at - tuning::kProbePatience);
@@ -342,14 +343,15 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   const auto& member = *find_member(office_.draft(), node);
   const bool is_retired = retirement_of(office_.draft(), node) != nullptr;
   const bool may_rejoin = is_set_aside(office_.draft(), node);
-  office_.changes.announce(may_rejoin ? "set_aside" : "lost", member.info().name(), why);
+  const std::string name = member.info().name();
+  office_.changes.announce(may_rejoin ? "set_aside" : "lost", name, why);
   const bool is_needed = !recovery_.can_do_without(member);
   if (!is_needed) {
     if (checkpointer_.is_written_by(node)) checkpointer_.abandon();
   } else {
     if (contacts_.is_gone(node) || contacts_.is_overdue(contacts_.heard_at(node)))
       recovery_.count_setback();
-    recovery_.begin(fmt::format("node {} was lost", member.info().name()));
+    recovery_.begin(fmt::format("node {} was lost", name));
   }
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;
   if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
@@ -357,7 +359,13 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
     verdicts_.push_back({member, office_.context.now()});
   const Seconds patience = is_needed && how == wire::Departure::LOST ? patience_for(member) : 0;
   office_.changes.remove(node, how);
-  if (patience > 0) office_.changes.await(node, office_.context.job_time() + patience);
+  if (patience > 0) await(node, name, patience);
+}
+
+/// Once in a recovery, or nodes that come and go could keep it waiting for good.
+void Detector::await(NodeId node, const std::string& name, Seconds patience) {
+  const Seconds until = office_.context.job_time() + patience;
+  office_.changes.await(node, awaited_until_.try_emplace(name, until).first->second);
 }
 
 Seconds Detector::time_waited() const {
@@ -390,6 +398,7 @@ bool Detector::review(const Verdict& verdict) {
   };
   if (!office_.scribe.retract(is_its_loss)) return false;
   office_.changes.reinstate(verdict.member);
+  awaited_until_.erase(info.name());
   probe(info.id());
   return true;
 }

@@ -76,6 +76,7 @@ class Detector {
   void resign_if_cut_from_ledger();
   void stand_down(const wire::Retirement& retirement);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
+  void await(NodeId node, const std::string& name, Seconds patience);
   /// Returns whether the verdict is done with.
   bool review(const Verdict& verdict);
 
@@ -87,6 +88,7 @@ class Detector {
   RollCall roll_call_{office_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
+  std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.
   Links links_{office_, contacts_};
   Seconds resigns_at_ = kNever;
   Seconds unheard_since_ = kNever;  ///< Since then, verdicts have waited only for the save's sake.

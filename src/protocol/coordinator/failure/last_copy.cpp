@@ -76,6 +76,13 @@ bool LastCopy::may_need(NodeId node, const Stays& is_there) const {
     return nodes.contains(node) && std::ranges::none_of(nodes, is_there);
   };
   if (!is_at_stake()) return false;
+  // A layout may name holders that a repair had yet to reach, but the stock cannot be wrong.
+  const auto has_listed = [&](const wire::Member& member) {
+    const NodeId other = member.info().id();
+    return !member.working() || !is_there(other) || office_.report_of(other).has_inventory();
+  };
+  if (!record.has_restore() && std::ranges::all_of(record.members(), has_listed))
+    return !recovery_.is_save_listed_by(is_there);
   if (record.has_restore() || !holders_.empty())
     return std::ranges::any_of(record.has_restore() ? holders() : holders_, needs_it);
   for (TileId tile = 0; tile < office_.context.tile_count() && record.has_layout(); ++tile) {

@@ -16,6 +16,8 @@
 namespace bellows::protocol {
 namespace {
 
+const char* const kAllReleased = "all its nodes were released";
+
 bool has_working_members(const wire::Record& record) {
   return std::ranges::any_of(record.members(), &wire::Member::working);
 }
@@ -297,7 +299,11 @@ void Recovery::start_when_enough_have_joined() {
     if (!member.has_deadline() && !is_challenger(record, member)) ++staying;
     last_arrival = std::max(last_arrival, member.joined_at());
   }
-  if (staying == 0) return office_.end_job(wire::SUSPENDED, "all its nodes were released");
+  // The job is about to stop, and a node that is back may have the save.
+  if (staying == 0) enlist_those_who_are_back();
+  if (has_working_members(record) || (staying > 0 && record.suspending() && waits_for_absentees()))
+    return;
+  if (staying == 0) return office_.end_job(wire::SUSPENDED, kAllReleased);
   if (record.suspending()) return office_.end_job(wire::SUSPENDED, std::string(record.outcome()));
   const auto may_work = [&](const wire::Member& member) {
     return !member.has_deadline() && !is_distrusted(record, member);
@@ -510,6 +516,8 @@ void Recovery::lay_out_afresh(wire::Restore restore) {
 }
 
 void Recovery::cannot_fit() {
+  if (std::ranges::all_of(office_.draft().members(), &wire::Member::has_deadline))
+    return office_.end_job(wire::SUSPENDED, kAllReleased);
   office_.end_job(
       wire::SUSPENDED,
       "it does not fit in the memory of its nodes; start it on more, or raise --memory");

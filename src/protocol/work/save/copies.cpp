@@ -76,6 +76,7 @@ void Copies::keep_only(std::optional<Step> kept, std::optional<Step> under_way) 
 }
 
 void Copies::hold_in_reserve() {
+  if (std::exchange(is_under_way_unchecked_, false)) keep_only(kept_, std::nullopt);
   kept_.reset();
   under_way_.reset();
   distrust();

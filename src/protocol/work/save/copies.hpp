@@ -39,8 +39,12 @@ class Copies {
   /// Drops all but these two saves.
   void keep_only(std::optional<Step> kept, std::optional<Step> under_way);
 
+  /// Until the switch, the save under way may have copies of shadows that were never checked.
+  void set_unchecked(bool is_unchecked) { is_under_way_unchecked_ = is_unchecked; }
+
   /// For a node that joins again, since the other holders may have died just as it was put out.
-  /// It no longer knows which save is kept, and builds on none.
+  /// It no longer knows which save is kept, and builds on none. It drops one that is unchecked,
+  /// since the job may have made another of the same step meanwhile.
   void hold_in_reserve();
 
   wire::Inventory inventory() const;
@@ -57,6 +61,7 @@ class Copies {
   std::map<Step, Save> saves_;
   std::optional<Step> kept_;
   std::optional<Step> under_way_;
+  bool is_under_way_unchecked_ = false;
 };
 
 }  // namespace bellows::protocol

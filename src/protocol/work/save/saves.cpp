@@ -49,6 +49,7 @@ void Saves::order_changed() {
     if (order.has_save()) begin(order.save());
   }
   copies_.keep_only(kept, step_of(order.has_save(), order.save()));
+  copies_.set_unchecked(order.save().layout() > order.cursor().layout());
   disk_work_.order_changed();
   if (order.save().has_cursor()) copies_.set_cursor(order.save().cursor());
   if (order.kept().has_cursor()) copies_.set_cursor(order.kept().cursor());
