@@ -485,6 +485,20 @@ TEST_P(Dispute, ANodeThatHasWorkedIsNoHarmlessNewcomerWhenItComesBack) {
   run_until_in_doubt();
 }
 
+TEST_P(Dispute, NorIsItAfterTheLossOfTheLedger) {
+  begin_with(1, 4, 0, 2);
+  run_for(20);
+  node(1).crash();
+  run_until_event("rollback");
+  checkpoint();
+  lose_all_nodes_and_the_ledger();
+  for (const int number : {0, 2, 3}) start(number);
+  run_until_event("rollback");
+  errors_ = kAlways;
+  start(1);
+  run_until_in_doubt();
+}
+
 TEST_P(Dispute, ANewcomerThatWasFoundWrongGetsNoTilesAfterAResume) {
   errors_ = kAlways;
   begin_with(3, 3, 1, 2);

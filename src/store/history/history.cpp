@@ -69,6 +69,7 @@ class SegmentWriter final : public HistoryWriter {
     wire::Record kept;
     *kept.mutable_layout() = record.layout();
     *kept.mutable_members() = record.members();
+    *kept.mutable_workers() = record.workers();
     write_whole(layout_path(record.layout().number()), wire::pack_record(kept));
   }
 

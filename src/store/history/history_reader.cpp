@@ -92,6 +92,20 @@ std::optional<std::uint64_t> find_damaged_batch(Disk& job, const Span& file, boo
   return was_vouched_for(rest) && !was_cut_off ? std::optional(end) : std::nullopt;
 }
 
+/// From the newest layout that can be read.
+std::vector<std::string> last_known_workers(Disk& job) {
+  const auto layouts = list_layouts(job);
+  for (const std::uint64_t number : layouts | std::views::reverse) {
+    try {
+      const wire::Record record = read_layout(job, number);
+      return {record.workers().begin(), record.workers().end()};
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void HistoryReader::read_new(const LineHandler& handle) {
@@ -185,6 +199,7 @@ LooseEnds loose_ends(Disk& job) {
     if (name == "warning" && why.starts_with(kSettled)) ends.disputes.erase(event->node());
     if (name == "failed" && wire::is_in_doubt(why)) ends.disputes.clear();
   });
+  ends.workers = last_known_workers(job);
   return ends;
 }
 

@@ -79,14 +79,15 @@ struct LooseEnds {
   std::set<std::string> released;               ///< Of the names that are not in `nodes`.
   std::vector<wire::Event> receipts;            ///< The `receipt` events, oldest first.
   std::map<std::string, std::string> disputes;  ///< What each is about, by challenger.
-  double work_s = 0;  ///< From the last checkpoint, or the start, to the last save.
+  double work_s = 0;                 ///< From the last checkpoint, or the start, to the last save.
+  std::vector<std::string> workers;  ///< Every name that has had a hand in the answer.
 };
 LooseEnds loose_ends(Disk& job);
 
 /// The numbers of the layouts that were kept, ascending.
 std::vector<std::uint64_t> list_layouts(Disk& job);
 
-/// A record with only `layout` and `members` set. Throws Error if it is missing or damaged.
+/// A record with only `layout`, `members` and `workers`. Throws Error if it is missing or damaged.
 wire::Record read_layout(Disk& job, std::uint64_t number);
 
 }  // namespace bellows::store

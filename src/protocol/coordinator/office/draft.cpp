@@ -24,6 +24,13 @@ bool is_name_in_use(const wire::Record& record, const std::string& name) {
   });
 }
 
+void note_worker(wire::Record& record, const std::string& name) {
+  auto& workers = *record.mutable_workers();
+  if (std::ranges::count(workers, name) > 0) return;
+  if (std::cmp_greater_equal(workers.size(), tuning::kMaxWaiting)) workers.DeleteSubrange(0, 1);
+  record.add_workers(name);
+}
+
 /// What every version keeps to, and every step from one to the next.
 void check(const wire::Record& record, const wire::Record& previous) {
   BELLOWS_CHECK(record.version() > previous.version() && record.term() >= previous.term());
@@ -131,10 +138,7 @@ void Draft::admit(const wire::NodeInfo& node, Seconds age_s) {
 void Draft::set_working(NodeId node, bool is_working) {
   auto& member = edit_member(edit(), node);
   member.set_working(is_working);
-  auto& workers = *record_.mutable_workers();
-  if (!is_working || std::ranges::count(workers, member.info().name()) > 0) return;
-  if (std::cmp_greater_equal(workers.size(), tuning::kMaxWaiting)) workers.DeleteSubrange(0, 1);
-  record_.add_workers(member.info().name());
+  if (is_working) note_worker(record_, member.info().name());
 }
 
 void Draft::set_deadline(NodeId node, Seconds deadline, Seconds last_deadline, bool is_queued) {
@@ -342,6 +346,7 @@ void Draft::catch_up(const wire::Record& inherited, const store::Summary& histor
     event.set_resize(resize);
     event.set_why("the ledger has forgotten it");
   }
+  for (const auto& name : ends.workers) note_worker(record_, name);
   doubt_forgotten_disputes(ends);
 }
 
