@@ -256,6 +256,22 @@ TEST_P(Dispute, AWrongNodeWithLongKernelsIsCaughtByASuspension) {
   run_until_in_doubt();
 }
 
+TEST_P(Dispute, AWrongNodeThatWasLeftAloneIsCaughtByThoseWhoResume) {
+  begin_with(1, 2, 2, 2);
+  run_for(20);
+  node(0).crash();
+  run_until_event("rollback");
+  run_for(20);  // The replay would be compared.
+  errors_ = kAlways;
+  run_for(5 + GetParam());
+  ask_to_suspend();
+  run_until_stopped();
+  for (const int number : {2, 3}) start(number);
+  run_until_event("rollback");
+  cluster().scenario().workload.end_soon();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
 TEST_P(Dispute, AWrongNodeIsCaughtThoughTheLastAuditTimesOut) {
   make_kernels_long();
   errors_ = kAlways;

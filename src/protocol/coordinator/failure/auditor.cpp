@@ -60,16 +60,19 @@ void Auditor::begin_last() {
   debts_.look_again();
   last_ = {office_.draft().era(), office_.context.now()};
   const auto layout = office_.context.layout(office_.order().cursor().layout());
-  if (layout && layout->nodes_size() > 1)
+  const bool may_meet_others =
+      !office_.order().cursor().finished() && office_.draft().workers_size() > 1;
+  if (layout && (layout->nodes_size() > 1 || may_meet_others))
     last_->awaited = {layout->nodes().begin(), layout->nodes().end()};
 }
 
 void Auditor::follow_last() {
   if (!is_open(Kind::kLast)) open(Kind::kLast, {});
+  std::erase_if(last_->awaited,
+                [&](NodeId node) { return office_.report_of(node).deposited_for() == round_.id; });
   bool have_all_answered = true;
   for (const NodeId node : round_.judges) {
     const auto& report = office_.report_of(node);
-    if (report.deposited_for() == round_.id) last_->awaited.erase(node);
     have_all_answered = have_all_answered && report.opinion().audit() == round_.id;
     if (report.opinion().audit() != round_.id || !report.opinion().has_comparison()) continue;
     last_->awaited.erase(report.opinion().comparison().owner());

@@ -39,11 +39,11 @@ void Specimens::choose() {
   if (!layout || order.cursor().finished()) return;
   for_each_cursor(order, [&](const auto& cursor) { taken_of_phase_.try_emplace(cursor.phase()); });
   if (choose_disputed(*layout) || !is_fresh_one_wanted()) return;
-  if (!order.has_audit() && (layout->nodes_size() == 1 || !takes_part(*layout, context_.self())))
-    return;
+  const bool has_been_alone = context_.record().workers_size() <= 1;
+  if (!order.has_audit() && (has_been_alone || !takes_part(*layout, context_.self()))) return;
   const auto cursor = choose_superstep();
   if (!cursor) return;
-  taken_for_ = order.audit().id();
+  taken_for_ = occasion();
   if (const auto tile = choose_tile(*layout, cursor->phase()))
     taking_ = std::make_shared<Taking>(Taking{*tile, cursor->step()});
 }
@@ -71,7 +71,14 @@ bool Specimens::is_fresh_one_wanted() const {
     return has_room_to_take_ && kept_.number == 0 && !taken_for_;
   if (!taken_for_) return true;
   const bool is_felt = context_.engine().packed_bytes(0) > tuning::kLargestUnfeltSpecimenBytes;
-  return audit.id() != 0 && audit.id() != taken_for_ && (!is_felt || audit.has_disputed());
+  return occasion() != 0 && occasion() != taken_for_ && (!is_felt || audit.has_disputed());
+}
+
+/// A node that was left alone has no audits, but those who resume the job may judge it.
+std::uint64_t Specimens::occasion() const {
+  const auto& order = context_.order();
+  const bool is_alone = context_.record().layout().nodes_size() == 1 && !order.has_audit();
+  return is_alone ? order.kept().id() : order.audit().id();
 }
 
 /// A fault may show in one phase only, so they take turns. None, if that is worth waiting for.

@@ -67,6 +67,7 @@ class Specimens : public Supply {
   bool choose_disputed(const wire::Layout& layout);
   bool keeps_disputed() const;
   bool is_fresh_one_wanted() const;
+  std::uint64_t occasion() const;
   std::optional<wire::Cursor> choose_superstep();
   std::optional<TileId> choose_tile(const wire::Layout& layout, std::uint32_t phase);
   bool is_too_long_for_routine() const;
@@ -85,7 +86,7 @@ class Specimens : public Supply {
   std::uint64_t taken_ = 0;
   Rota rota_;
   std::pair<TileId, Step> last_;                 ///< The superstep that was taken last.
-  std::optional<std::uint64_t> taken_for_;       ///< An audit, or zero for the first.
+  std::optional<std::uint64_t> taken_for_;       ///< An occasion, or zero for the first.
   std::map<std::uint32_t, int> taken_of_phase_;  ///< For each that has run.
   Step passed_over_ = 0;                         ///< Supersteps, in waiting for a phase.
 };
