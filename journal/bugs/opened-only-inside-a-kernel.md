@@ -15,12 +15,12 @@ To fail on another answer was tried first, and stopped a correct program, which 
 both run the kernel to its end, and the kernel fails if their results differ. That is done at the first such question in a process, and at the second, fourth, eighth and so on. A file that the job has read may not go, nor may one be read that was absent.
 A node looks again once it has put its own answer on record, since two may ask at once. Files that the program makes itself are left out. And a thread that `main()`, the loop or a kernel has started is watched as its parent is, also between `run()` and the door.
 
-A kernel may also ask once, and keep the answer for a later superstep. So each thread's first question gets the job's first answer, as does the first of any thread that the program has started. A cue is asked for again, and is heard then.
+A kernel may also ask once, and keep the answer for a later superstep. So each thread's first question gets the job's first answer, as does the first of any thread that the program has started. The next eight in that run of the kernel get it too, since one `INQUIRE` is several questions, and only a later one gives its result. A cue is asked for again, and is heard then.
 
 **Still open.** A file's mere presence is missed if kernels ask again and again, and it bears only on other runs than those that are split. Until that run it cannot be told from a cue, and to split at every question costs a `fork` for each kernel.
 The case `rare-switch` is expected to fail.
 
-**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` `...found_may_not_vanish` and `test_nodes_that_ask_at_once_may_not_find_otherwise`, in `tests/e2e/test_one_computation.py`.
+**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` `...found_may_not_vanish`, `test_a_fortran_kernel_that_inquires_once...` and `test_nodes_that_ask_at_once_may_not_find_otherwise`, in `tests/e2e/test_one_computation.py`.
 
 **Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
 open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must [a changing file that one of the program's threads keeps reading](a-watching-thread-stops-the-job.md).

@@ -425,6 +425,18 @@ def test_a_deck_that_a_fortran_kernel_reads_is_held_to_its_first_version(job, tm
     assert f"{deck} has changed since" in job.events.wait("failed")["why"]
 
 
+@pytest.mark.parametrize("change", ["comes", "goes"])
+def test_a_fortran_kernel_that_inquires_once_hears_the_first_answer(job, tmp_path, change):
+    """One INQUIRE is several questions to the C library."""
+    switch = tmp_path / "switch"
+    if change == "goes":
+        switch.touch()
+    command = program("logbook", 300, "switch", switch)
+    expect_the_first_answer_or_a_stop(
+        job, command, switch.unlink if change == "goes" else switch.touch
+    )
+
+
 @pytest.mark.parametrize(
     "way",
     [
@@ -486,8 +498,9 @@ def test_a_folder_that_main_only_asks_for_may_not_vanish(job, tmp_path, way, mon
     assert job.digest() == expected
 
 
-def test_main_hears_the_truth_of_a_log_that_the_loop_has_begun(job, tmp_path):
-    suspend_midway(job, program("recipe", 300, "continued", tmp_path / "log"))
+@pytest.mark.parametrize("call", ["", "-creat", "-renameat", "-link", "-symlink"])
+def test_main_hears_the_truth_of_a_log_that_the_loop_has_begun(job, tmp_path, call):
+    suspend_midway(job, program("recipe", 300, f"continued{call}", tmp_path / "log"))
     job.run(2)
     job.digest()
     assert set((tmp_path / "log").read_text().split()) == {"begun", "continued"}

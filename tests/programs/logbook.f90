@@ -5,7 +5,8 @@
 !   early:  the main program opens it, and the loop adds lines;
 !   greeting: the main program opens and closes it, and the loop does as for append;
 !   latest: the main program opens it, and the loop puts a line in place of the last;
-!   deck:   the kernel reads a number from it, if it has one.
+!   deck:   the kernel reads a number from it, if it has one;
+!   switch: the kernel inquires once whether it exists, which bears on the last superstep.
 module logbook
   use, intrinsic :: iso_c_binding, only: c_int
   use bellows
@@ -35,7 +36,11 @@ contains
     real(8), pointer :: old(:), new(:)
     real(8) :: source
     integer :: deck, status
+    logical, save :: has_inquired = .false., is_there = .false.
     source = 0
+    if (way == 'switch' .and. .not. has_inquired) inquire (file=path, exist=is_there)
+    has_inquired = .true.
+    if (is_there .and. t%step == steps) source = 1
     if (way == 'deck') then
       open (newunit=deck, file=path)
       read (deck, *, iostat=status) source
@@ -54,7 +59,7 @@ contains
     logical :: is_open
     call loop%run(diffuse)
     iterate = loop%step() < steps
-    if (way == 'deck') return
+    if (way == 'deck' .or. way == 'switch') return
     inquire (log, opened=is_open)
     if (.not. is_open) open (log, file=path, position='append')
     if (way == 'latest') rewind (log)

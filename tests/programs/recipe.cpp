@@ -72,6 +72,20 @@ const char* map(const char* path) {
   return static_cast<const char*>(bytes);
 }
 
+void begin_log(const std::string& call, const std::string& log) {
+  const bool is_direct = call.empty() || call == "creat";
+  const std::string draft = is_direct ? log : log + std::to_string(getpid());
+  if (call == "creat") {
+    dprintf(creat(log.c_str(), 0666), "begun\n");
+  } else {
+    std::ofstream(draft) << "begun\n";
+  }
+  if (call == "renameat") renameat(AT_FDCWD, draft.c_str(), AT_FDCWD, log.c_str());
+  std::error_code is_there;
+  if (call == "link") std::filesystem::create_hard_link(draft, log, is_there);
+  if (call == "symlink") std::filesystem::create_symlink(draft, log, is_there);
+}
+
 bool is_node_before_run() {
   return std::getenv("BELLOWS_NODE") != nullptr;
 }
@@ -90,6 +104,7 @@ int main(int argc, char** argv) {
   int diary = -1;          // Opened as Fortran does, and written by the loop.
   FILE* record = nullptr;  // The loop adds lines, and stops if it cannot.
   std::string log;         // The loop begins it, or continues it if main() has found it.
+  std::string log_maker;   // The call by which it begins that.
   bool has_log = false;
   bool is_brief = false;
   const char* mapped = "0";
@@ -101,7 +116,8 @@ int main(int argc, char** argv) {
     if (way == "appended" || way == "updated")
       record = std::fopen(argv[at + 1], way == "updated" ? "r+" : "a");
     if (way == "brief") is_brief = std::filesystem::exists(argv[at + 1]);
-    if (way == "continued") has_log = std::filesystem::exists(log = argv[at + 1]);
+    if (way.starts_with("continued")) has_log = std::filesystem::exists(log = argv[at + 1]);
+    if (way.starts_with("continued-")) log_maker = way.substr(10);
     if (way == "mapped") mapped = map(argv[at + 1]);
     spice = spice / 2 + take(way, argv[at + 1]);
     if (way == "late") late = argv[at + 1];
@@ -160,8 +176,8 @@ int main(int argc, char** argv) {
   program.between([=](auto& step) {
     if (diary >= 0 && step.number() == 1) dprintf(diary, "begun\n");
     if (!log.empty() && (step.number() == 1 || step.number() == steps)) {
-      std::ofstream(log, has_log ? std::ios::app : std::ios::trunc)
-          << (has_log ? "continued\n" : "begun\n");
+      if (has_log) std::ofstream(log, std::ios::app) << "continued\n";
+      if (!has_log) begin_log(log_maker, log);
     }
     if (record != nullptr && (std::fputs("step\n", record) < 0 || std::fflush(record) != 0))
       return bellows::stop;

@@ -234,6 +234,47 @@ BELLOWS_STANDS_IN(remove, int, const char* path) {
   return next_remove()(path);
 }
 
+BELLOWS_STANDS_IN(creat, int, const char* path, mode_t mode) {
+  before_changing(AT_FDCWD, path);
+  return next_creat()(path, mode);
+}
+
+BELLOWS_STANDS_IN(creat64, int, const char* path, mode_t mode) {
+  before_changing(AT_FDCWD, path);
+  return next_creat64()(path, mode);
+}
+
+BELLOWS_STANDS_IN(mkdirat, int, int folder, const char* path, mode_t mode) {
+  before_changing(folder, path);
+  return next_mkdirat()(folder, path, mode);
+}
+
+BELLOWS_STANDS_IN(renameat, int, int source, const char* from, int folder, const char* to) {
+  before_changing(source, from);
+  before_changing(folder, to);
+  return next_renameat()(source, from, folder, to);
+}
+
+BELLOWS_STANDS_IN(unlinkat, int, int folder, const char* path, int flags) {
+  before_changing(folder, path);
+  return next_unlinkat()(folder, path, flags);
+}
+
+BELLOWS_STANDS_IN(link, int, const char* from, const char* to) {
+  before_changing(AT_FDCWD, to);
+  return next_link()(from, to);
+}
+
+BELLOWS_STANDS_IN(linkat, int, int source, const char* from, int folder, const char* to, int flags) {
+  before_changing(folder, to);
+  return next_linkat()(source, from, folder, to, flags);
+}
+
+BELLOWS_STANDS_IN(symlink, int, const char* target, const char* path) {
+  before_changing(AT_FDCWD, path);
+  return next_symlink()(target, path);
+}
+
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
   Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;
   if (inputs != nullptr) inputs->reading(descriptor);

@@ -26,6 +26,8 @@ namespace fs = std::filesystem;
 // Every node hashes what is kept, each time that it starts.
 constexpr std::uint64_t kMaxKeptBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxFiles = 20'000;
+/// One INQUIRE is several questions. But a kernel that waits for a cue must soon hear the truth.
+constexpr int kMostRepeats = 8;
 
 /// These describe the machine, and rightly differ from one to the next.
 constexpr std::array kMachineFolders{"/proc/",
@@ -42,6 +44,8 @@ constexpr std::array kMachineFolders{"/proc/",
 thread_local bool is_inside = false;
 thread_local std::map<std::string, Version> opened_here;
 thread_local std::set<std::string> asked_here;
+/// How often a first answer has been given again, in this run of a kernel.
+thread_local std::map<std::string, int> repeats_here;
 thread_local Work inherited_work = Work::kRuntime;
 
 /// Threads that libraries have started before this, a profiler's for one, are not the program's.
@@ -263,11 +267,16 @@ std::optional<Answer> Inputs::answer_first_question(const std::string& name, boo
   const Inside inside;
   std::unique_lock lock(mutex_);
   auto& asked = grid::own_call() ? asked_here : asked_by_threads_;
-  if (!recall_ || asked.size() >= kMaxFiles || !asked.insert(name).second) return std::nullopt;
+  if (!recall_) return std::nullopt;
+  const bool is_first = asked.size() < kMaxFiles && asked.insert(name).second;
+  const auto repeats = repeats_here.extract(name);
+  if (!is_first && (!repeats || repeats.mapped() == kMostRepeats)) return std::nullopt;
   const Recall recall = recall_;
   lock.unlock();
   const std::optional<Answer> first = recall(name, exists);
-  return first && !first_answers_.is_owned(name) ? first : std::nullopt;
+  if (!first || first_answers_.is_owned(name)) return std::nullopt;
+  repeats_here[name] = repeats ? repeats.mapped() + 1 : 0;
+  return first;
 }
 
 void Inputs::changing(int folder, const char* path) {
@@ -349,6 +358,7 @@ std::map<std::string, Version> Inputs::take_opened_late() {
 }
 
 std::map<std::string, Version> Inputs::take_opened_here() {
+  repeats_here.clear();
   if (opened_here.empty() && !have_threads_opened_) return {};
   const Inside inside;
   const std::lock_guard lock(mutex_);
