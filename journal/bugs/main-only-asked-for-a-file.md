@@ -5,7 +5,7 @@
 **Cause.** The door knew only of files that were opened.
 
 **Fix.** `create` notes in JOB what `main()` asked for, and what it heard. On every node it hears the same again, with the file's size, just as it reads the job's copy of a file that it opens. So it runs as it did at `create`, and nobody is refused.
-The program's own output is the exception, or it would write over its log: before it makes, writes, renames or removes such a file, it leaves a mark in JOB, and from then on all hear the truth.
+The program's own output is the exception, or it would write over its log: before it makes, writes, links, renames or removes such a file, it leaves a mark in JOB, and from then on all hear the truth.
 Where the answer is then another, the node must run [the probe](door-never-compared-a-result.md), and is refused, with the file's name, if its kernels give other results.
 
 **Still open.** A *folder* that has gone, or the program's own output, is missed as a switch if the probe cannot see it: if only the loop uses it, or a kernel only in some tiles or supersteps.

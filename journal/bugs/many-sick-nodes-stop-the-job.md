@@ -8,9 +8,9 @@ In the last audit no machine judged its own specimen unless it was the only one,
 
 **Fix.** If a working node is well, and no long call has returned for ten minutes and for three quarters of its time, the nodes that hang are set aside, however many they are. Those past the bound are not named as sick.
 They must also have taken four times as long as any call that has returned in that superstep. At first they need not, and sound kernels of a quarter of an hour cost three nodes of four, once the fourth had run out of tiles.
-A node on trial is counted once. At the end, a machine judges its own specimen if no other can.
+A node on trial is counted once. At the end, a machine judges its own specimen if no other can for two minutes, in which the other mounts are tried again and again. At first it did so at once, and a wrong machine passed while a sound judge's mount hung for ten seconds.
 
-**Test.** `Trial.AJobGoesOnThoughMostOfItsNodesHangAtOnce`, `SoDoesOneInWhichANodeHangsAfterHalfWereSetAside`, `SoAreThoseThatTakeNoLongerThanOnesThatHaveReturned` and `Dispute.NorDoesTheOnlyOtherJudge`.
+**Test.** `Trial.AJobGoesOnThoughMostOfItsNodesHangAtOnce`, `SoDoesOneInWhichANodeHangsAfterHalfWereSetAside`, `SoAreThoseThatTakeNoLongerThanOnesThatHaveReturned`, `Dispute.NorDoesTheOnlyOtherJudge` and `AWrongMachineDoesNotJudgeItselfWhileAnotherIsBrieflyUnable`.
 
 **Cost.** A sound program whose kernel suddenly takes over ten minutes, on most nodes but not all, is rolled back, and the rest compute that superstep.
-A machine that judges its own specimen shows a fault that has passed, but not one that lasts.
+A machine that judges its own specimen shows a fault that has passed, but not one that lasts, and such a job ends two minutes late.

@@ -20,6 +20,21 @@ using ::testing::IsEmpty;
 using ::testing::SizeIs;
 using ::testing::StartsWith;
 
+/// A fault that goes by the values: the machine errs again only if it is given its old specimen.
+struct Relapse : Watcher {
+  Relapse(NodeId now, NodeId earlier, int& to_make)
+      : judge(now), specimen("audits/0-" + std::to_string(earlier) + "-"), errors(to_make) {}
+  void on_message(const wire::Message& sent) override {
+    for (const auto& debt : sent.order().audit().debts()) {
+      if (debt.judge() == judge) errors = debt.path().starts_with(specimen) ? 1 : 0;
+    }
+  }
+
+  NodeId judge;
+  std::string specimen;
+  int& errors;
+};
+
 class Dispute : public Script {
  protected:
   /// Machine `odd` errs in as many kernels as `errors_` says. No save overtakes a shadow.
@@ -123,6 +138,29 @@ class Dispute : public Script {
 
   Names deposits() { return cluster().job_disk().list("audits"); }
 
+  /// An earlier process, which may have erred, has left a specimen on the one machine whose mount
+  /// still works. The other node cannot be retired, since half have been. Gives that process.
+  NodeId hang_the_only_other_judge() {
+    make_kernels_long();
+    begin_with(0, 4, 0, 2);
+    run_until_event("saved");
+    const NodeId earlier = node(0).id();
+    node(0).crash();
+    errors_ = 0;
+    run_until_event("rollback");
+    start(0);
+    run_until([&] { return works(0); });
+    for (const int number : {2, 3}) {
+      run_until_event("saved");
+      node(number).ail(Ailment::kCrash);
+      run_until_event("sick");
+    }
+    run_until_event("saved");
+    run_to_the_last_boundary();
+    machine(1).mount = {.kind = MountHealth::kHangs, .hangs_until_healed = true};
+    return earlier;
+  }
+
   /// In its next kernel, and nobody hears from it again.
   void let_node_1_see_and_die(const std::function<bool()>& see) {
     see_ = see;
@@ -201,6 +239,7 @@ class Dispute : public Script {
   bool throws_ = false;
   bool is_wrong_node_first_ = false;
   std::function<bool()> see_;
+  std::optional<Relapse> relapse_;
   bool should_finish_ = true;
 };
 
@@ -341,26 +380,32 @@ TEST_P(Dispute, AJudgeWhoseMountHangsDoesNotKeepTheJobFromFinishing) {
   EXPECT_THAT(deposits(), IsEmpty());
 }
 
-/// An earlier process has left a specimen on the one machine whose mount still works. The other
-/// node cannot be retired, since half have been.
 TEST_P(Dispute, NorDoesTheOnlyOtherJudge) {
-  make_kernels_long();
-  begin_with(1, 4, 0, 2);
-  run_until_event("saved");
-  node(0).crash();
-  run_until_event("rollback");
-  start(0);
-  run_until([&] { return works(0); });
-  for (const int number : {2, 3}) {
-    run_until_event("saved");
-    node(number).ail(Ailment::kCrash);
-    run_until_event("sick");
-  }
-  run_until_event("saved");
-  run_to_the_last_boundary();
-  machine(1).mount = {.kind = MountHealth::kHangs, .hangs_until_healed = true};
+  hang_the_only_other_judge();
   run_until_event("finished");
   EXPECT_THAT(events("suspended"), IsEmpty());
+}
+
+TEST_P(Dispute, AWrongMachineDoesNotJudgeItselfWhileAnotherIsBrieflyUnable) {
+  errors_ = kAlways;
+  const NodeId earlier = hang_the_only_other_judge();
+  cluster().add(relapse_.emplace(node(0).id(), earlier, errors_));
+  run_until([&] {
+    return std::ranges::any_of(cluster().record().members(), &wire::Member::cannot_write);
+  });
+  run_for(1 + 20 * GetParam());
+  machine(1).mount = {};
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n0"));
+}
+
+TEST_P(Dispute, TheWaitForAnotherJudgeMakesNoLeaverLate) {
+  hang_the_only_other_judge();
+  run_for(60);
+  const Seconds asked_at = cluster().now();
+  node(GetParam() % 2).demand_release(30);
+  run_until_event("released");
+  EXPECT_LT(cluster().now() - asked_at, 30);
+  should_finish_ = false;
 }
 
 TEST_P(Dispute, AWrongNodeWithLongKernelsIsCaughtAfterItsDeath) {

@@ -265,7 +265,8 @@ BELLOWS_STANDS_IN(link, int, const char* from, const char* to) {
   return next_link()(from, to);
 }
 
-BELLOWS_STANDS_IN(linkat, int, int source, const char* from, int folder, const char* to, int flags) {
+BELLOWS_STANDS_IN(linkat, int, int source, const char* from, int folder, const char* to,
+                  int flags) {
   before_changing(folder, to);
   return next_linkat()(source, from, folder, to, flags);
 }

@@ -69,16 +69,22 @@ bool Debts::can_judge(const wire::Member& member) const {
   return !member.cannot_write() || office_.draft().layout().nodes_size() == 1;
 }
 
-/// No machine judges its own, if another can. A second try begins with another judge.
-void Debts::assign(const wire::Layout& layout, int tries, wire::Audit& audit) {
-  std::set<NodeId> taken;
+/// A mount may mend, so it is worth waiting for another judge: until the end, and then for a while.
+bool Debts::must_judge_itself(const wire::Layout& layout) {
+  if (layout.nodes_size() == 1) return true;
   const auto able = std::ranges::count_if(layout.nodes(), [&](NodeId node) {
     const auto* member = find_member(office_.draft(), node);
     return member != nullptr && can_judge(*member);
   });
-  // A mount may mend, so until the end it is worth waiting for another.
-  const bool is_alone =
-      layout.nodes_size() == 1 || (able == 1 && office_.order().cursor().finished());
+  if (able != 1 || !office_.order().cursor().finished()) return false;
+  alone_since_ = std::min(alone_since_, office_.context.now());
+  return office_.context.due(alone_since_ + 2 * tuning::kDiskPatience);
+}
+
+/// No machine judges its own, if another can. A second try begins with another judge.
+void Debts::assign(const wire::Layout& layout, int tries, wire::Audit& audit) {
+  std::set<NodeId> taken;
+  const bool is_alone = must_judge_itself(layout);
   for (const auto& specimen : specimens()) {
     if (!is_to_try(specimen, tries)) continue;
     const int nodes = layout.nodes_size();

@@ -42,6 +42,7 @@ class Debts {
 
  private:
   bool is_to_try(const Deposits::Specimen& specimen, int tries) const;
+  bool must_judge_itself(const wire::Layout& layout);
 
   Office& office_;
   Tasks tasks_;
@@ -53,7 +54,8 @@ class Debts {
   std::uint64_t tried_ = 0;
   std::uint64_t listed_ = 0;
   NodeId last_gone_ = 0;
-  Seconds next_look_ = 0;  ///< Never, while one is under way.
+  Seconds next_look_ = 0;         ///< Never, while one is under way.
+  Seconds alone_since_ = kNever;  ///< When the job's end first had only one able judge.
   std::string error_;
 };
 

@@ -119,7 +119,11 @@ bool Triage::is_to_be_tried(NodeId node) const {
   // That holds though it is retired for something else.
   const bool is_undecided = retirement_of(record, node) == nullptr ||
                             (is_needed && !find_member(record, node)->cannot_write());
-  return matters && record.members_size() > 1 && is_undecided &&
+  // The one node that is left would have to judge its own specimens.
+  const bool is_missed =
+      office_.order().cursor().finished() && find_member(record, node)->cannot_write() &&
+      std::ranges::count(record.members(), false, &wire::Member::cannot_write) == 1;
+  return ((matters && is_undecided) || is_missed) && record.members_size() > 1 &&
          (!next_trial_.contains(node) || office_.context.has_passed(next_trial_.at(node)));
 }
 
