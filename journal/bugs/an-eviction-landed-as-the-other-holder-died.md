@@ -7,6 +7,6 @@ So it was if a node came back from a short cut, and its partner died before the 
 
 **Fix.** It keeps its saved copies when it joins again, until it hears of a newer save. A recovery that lacks a tile puts such a node to work, even if it has since been asked for, and finds the copy there.
 
-**Test.** `LastCopy.ANodeThatIsPutOutJustAsItsPartnerDiesBringsTheSaveBack` and the two after it.
+**Test.** `LastCopy.ANodeThatIsPutOutJustAsItsPartnerDiesBringsTheSaveBack` and the two after it. Seed 3610207 of the regressions has a coordinator that is itself leaving.
 
 **Cost.** Such a node holds those copies for one more save, within its `--memory`.

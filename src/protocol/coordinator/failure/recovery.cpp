@@ -212,10 +212,11 @@ void Recovery::review() {
     return begin("the save has been written");
   }
   if (record.has_restore()) return check_restore();
-  if (busy_ || !office_.scribe.is_settled() || is_about_to_hand_over()) return;
-  if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
+  if (busy_ || !office_.scribe.is_settled()) return;
   // With their copies, the job may be able to do without one that it is waiting for.
   if (!office_.silent.empty()) enlist_those_who_are_back();
+  if (!office_.scribe.is_settled() || is_about_to_hand_over()) return;
+  if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
   if (!has_stock() || !office_.safekeeping.collect() || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
   office_.recovered_copies.clear();
