@@ -31,6 +31,23 @@ TEST_P(Transfers, AGrowLeavesTheKernelsTheirCore) {
   EXPECT_THAT(events("resize_abort"), IsEmpty());
 }
 
+TEST_P(Transfers, SavesGoOnThroughAGrowThatIsSlowedForTheKernels) {
+  const auto more = [](Scenario& scenario) {
+    with_full_cores(0.055)(scenario);
+    scenario.settings.clear_save_every();
+  };
+  begin_at({.kernel_s = 0.22, .crossing_s = 0.02, .tiles = 216, .more = more, .is_timed = false}, 2,
+           2);
+  run_for(30);
+  for (const int number : {2, 3}) start(number);
+  for (int saves = 0; saves < 2; ++saves) {
+    const Seconds began = cluster().now();
+    run_until_event("saved");
+    EXPECT_LT(cluster().now() - began, 150);
+  }
+  run_until([&] { return works(2) && works(3); });
+}
+
 TEST_P(Transfers, AShrinkLeavesTheKernelsTheirCore) {
   begin_at({.kernel_s = 0.08, .crossing_s = 0.05, .tiles = 216, .more = with_full_cores(0.04)}, 4,
            0);
@@ -98,6 +115,35 @@ TEST_P(Transfers, NoDeadlineForcesAStall) {
   const Seconds stall_s =
       longest_step_until([&] { return cluster().alive().size() == 2; }) - 108 * 0.08;
   require(stall_s < 2, fmt::format("a superstep stalled for {:.1f} s", stall_s));
+}
+
+// Left alone, this drain mostly takes 75 s. A crawl as its save begins makes about every other
+// late.
+TEST_P(Transfers, ASurvivorThatFallsBehindInADrainsSaveMakesNoLeaverLate) {
+  expect_to_fail("seeds-that-are-sent-again-wait-behind-a-save.md", "the leavers went after");
+  const auto more = [](Scenario& scenario) {
+    with_full_cores(0.055)(scenario);
+    scenario.settings.clear_save_every();
+  };
+  begin_at({.kernel_s = 0.037, .crossing_s = 0.37, .tiles = 216, .more = more, .is_timed = false},
+           4, 0);
+  for (int drains = 0; drains < 12 && cluster().failure().empty(); ++drains) {
+    if (drains > 0) {
+      for (const int number : {2, 3}) start(number);
+      run_until([&] { return works(2) && works(3); });
+      run_until_event("saved");
+    }
+    run_for(20);
+    reclaim(2, 4, 90);
+    const Seconds began = cluster().now();
+    run_for(15);
+    const auto saved_bytes = [&] { return node(3).gauges().sent.save_bytes(); };
+    run_until([&, before = saved_bytes()] { return saved_bytes() > before; });
+    crawl(1, 20, 5);
+    time_until_gone(2, 4);
+    const Seconds took = cluster().now() - began;
+    require(took < 90, fmt::format("the leavers went after {:.0f} s", took));
+  }
 }
 
 TEST_P(Transfers, ADeepShrinkKeepsItsSpeedUntilTheCommit) {

@@ -65,7 +65,7 @@ void Receiver::advance(Restraint restraint) {
 void Receiver::start_pulls() {
   next_start_ = kNever;
   for (auto& [purpose, queue] : queued_) {
-    if (restraint_ == Restraint::kOnlyRepairs && purpose != wire::REPAIR) return;
+    if (holds_back(restraint_, purpose)) continue;
     // The queue is long and its sources are few, so each is found to be full only once.
     std::vector<NodeId> full;
     for (auto next = queue.begin(); next != queue.end();) {

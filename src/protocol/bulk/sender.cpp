@@ -63,7 +63,7 @@ void Sender::advance(Restraint restraint) {
 /// When to start one, or to look again. A transfer that has long been idle gives up its slot.
 Seconds Sender::next_slot_for(wire::Purpose purpose, Restraint restraint) const {
   if (purpose == wire::REPAIR) restraint = Restraint::kNone;
-  if (restraint == Restraint::kOnlyRepairs) return kNever;
+  if (holds_back(restraint, purpose)) return kNever;
   std::size_t busy = 0;
   Seconds first_idle = kNever;
   for (const auto& [key, transfer] : transfers_) {
@@ -73,7 +73,7 @@ Seconds Sender::next_slot_for(wire::Purpose purpose, Restraint restraint) const 
     first_idle = std::min(first_idle, idle_at);
   }
   const auto slots = tuning::kTransfers + load_.tiles_in_a_moment(tile_bytes_);
-  const auto at_once = restraint == Restraint::kFewAtOnce ? tuning::kFromOneSource : slots;
+  const auto at_once = restraint == Restraint::kNone ? slots : tuning::kFromOneSource;
   const bool has_slot = busy < at_once && transfers_.size() < 2 * slots;
   return std::max(right_of_way_.waits_until(purpose), has_slot ? 0 : first_idle);
 }

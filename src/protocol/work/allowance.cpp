@@ -30,9 +30,12 @@ void Allowance::advance(const Doing& doing) {
   const Seconds allowed = allowed_s(doing.pins);
   // A grow is in no hurry, so it is not given the chance to overshoot again.
   const bool stays_slow = restraint_ != Restraint::kNone && is_resizing() && !drains;
+  // No deadline ends its slowing either, so a save that is overdue must not wait for that.
+  const bool lets_save_pass = !drains && context_.order().save().urgent();
+  const auto strictest = lets_save_pass ? Restraint::kNoGrow : Restraint::kOnlyRepairs;
   restraint_ = Restraint::kNone;
   if (!may_stall && (stays_slow || has_lost(allowed / 3)))
-    restraint_ = has_lost(allowed) ? Restraint::kOnlyRepairs : Restraint::kFewAtOnce;
+    restraint_ = has_lost(allowed) ? strictest : Restraint::kFewAtOnce;
 
   if (!drains) return clear_report();
   const Seconds noticed_s = tuning::kLeastFromKernels * budget;

@@ -52,7 +52,7 @@ std::optional<wire::Tally> Work::advance() {
   judge_.advance();
   move_bytes();
   replicas_.advance(saves_.has_tiles_to_pin());
-  if (allowance_.restraint() == Restraint::kOnlyRepairs && !is_computing()) move_bytes();
+  if (allowance_.restraint() > Restraint::kFewAtOnce && !is_computing()) move_bytes();
   outbox_.flush();
   if (share_.can_close()) share_.close();
   report_costs();
