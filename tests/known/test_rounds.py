@@ -42,3 +42,10 @@ def test_one_long_kernel_holds_no_later_superstep(tmp_path):
     record = play("campaign.py --sick --program marsh --seed 932200 --faults 5", tmp_path)
     if any(0 < later - first < 4 for first, later in pairwise(long_supersteps(record))):
         pytest.fail(f"these supersteps took over 10 s: {long_supersteps(record)}")
+
+
+@open_at_times("an-estimate-can-be-a-third-too-long.md")
+def test_a_release_takes_as_long_as_its_estimate(tmp_path):
+    record = play("promise_check.py --scenes estimates --seed 981080", tmp_path)
+    if breaches := [text for promise, text in strict.judge(record) if promise == "D30"]:
+        pytest.fail(breaches[0])
