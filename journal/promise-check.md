@@ -533,3 +533,79 @@ The campaign's checker no longer excuses gaps in the history, a save that is los
 
 B13, D7, D9, D60 and D61 at all, and D30 by nothing. D1 on a mix of processors, D15 with power cuts, D5 beyond odd arithmetic, D55's move of JOB, D58 beyond a search for keys, and D59 beyond the modes of folders.
 D12, D21, D25, D27, D32, D34, D35, D37, D42 and D43 were judged at most by the campaign's checker. `heavy` was not played, and no job ran on more than one machine.
+
+## The ninth check
+
+It was made as the eighth was, by someone who had written none of the runtime but one small fix below. Ten scenes are new: `medleys`, `languages`, `slips`, `kestrels`, `lone`, `estimates`, `moves`, `slurm`,
+`wronger` and `hidden`. The judge now also holds deadlines to D21, and some warnings to what happened. Every node was a process of its own, and each seed was new.
+
+| Version | Command, in `tests/faults` | Seeds | Rounds | No breach | Faults |
+|---|---|---|--:|--:|--:|
+| `cb45b61` | `promise_check.py`: each old scene twice, `hundred` and `heavy` too | 970000 to 970077, 972000 to 972003 | 82 | 63 | 561 |
+| `cb45b61` | The new scenes as they were written, and the harsher old ones | 971000 to 971007, 971100 to 971123, 974000 to 974039, 975000 to 975064, 977000 to 977013 | 151 | 121 | 980 |
+| `cb45b61` | `--scenes wronger` | 976000 to 976099 | 100 | 6 | 215 |
+| `cb45b61` | `campaign.py --timed`: plain, `--rough` and `--sick`, under both judges | 973000 to 973003, 973100 to 973103, 973200 to 973203 | 12 | 7 | 180 |
+| `e31d150` | `promise_check.py`: each scene but `hundred` and `heavy`, and more of those with silences | 978000 to 978056, 979000 to 979048, 980000 to 980022 | 127 | 101 | 1,058 |
+| `4f58019` | 26 of the scenes | 981000 to 981100 | 101 | 84 | 674 |
+| `9a1e29c` | 20 of the scenes, and `hundred` | 982000 to 982050, 983000 | 52 | 46 | 360 |
+| `fb9ac63` | Mostly `wronger` | 984000 to 984037 | 38 | 11 | 242 |
+
+The 651 rounds of scenes had 11,219 node processes, 1,774,813 supersteps, 66,796 saves, 5,540 resizes, 4,428 demands for a node, and 2,469 rollbacks and resumes. Three jobs had 112 nodes, and no breach.
+Up to 11 rounds shared 7 cores with builds and other tests, and the machine's load was 23 to 388 on 32 cores, so **no stall here is a clean measurement.**
+The run from 980000 was stopped early, and its unfinished rounds are not counted. The build of `4f58019` followed an interrupted one, and may have had stale parts. **Versions after `fb9ac63` were not checked.**
+
+**486 jobs finished, and three of them with a wrong answer:** `wronger` 976001, 976035 and 976099. [A wrong node was alone at a suspension](bugs/a-wrong-node-that-is-alone-at-a-suspension.md).
+At `fb9ac63` those three seeds, and all 29 new rounds of that scene, stopped in doubt or ended exactly. A job that only ever had one node, a wrong one, [can still be resumed to a wrong answer](bugs/wrong-node-that-no-audit-meets.md).
+All 427 exports and 1,354 snapshots were exact. 8 jobs were cancelled on purpose, and 10 were given up, so their answers are unknown. 147 stopped in doubt, each with a wrong node or a faulty program.
+The judge counts the stops for a wrong node against B14, which is why so few rounds of `wronger` have no breach. No loss of a single node and no stop went back past a save, and no fall back went past a checkpoint.
+
+### New breaches
+
+| Id | Rounds | What the record shows | Since |
+|---|---|---|---|
+| B1 | The three above | **A wrong answer** | mended |
+| D33, D36 | `zombie` 978012 | Three nodes of five slept, and the ledger was wiped. A newcomer took office, counted the two healthy nodes as lost too, and gave up the save at once | [mended](bugs/a-majority-gave-up-the-save.md). That seed then waited, and went on from memory |
+| D32 | `amends` 982043 | A resume stood for 95 s, for a node that had exited long before. The new waits for silent nodes brought this | [open](bugs/an-old-loss-holds-up-a-later-recovery.md) |
+| B8 | `hidden` 978023, 978054, 978055; `stuck` 981077 | Leavers that were cut off, or on 20 kbit/s, stayed until that was mended. The eighth check saw it too, but it had no page | [open](bugs/a-leaver-that-is-cut-off-stays.md) |
+| D30 | `estimates` 971007, 981080 | Three estimates were 27 to 33% too long | [open](bugs/an-estimate-can-be-a-third-too-long.md) |
+| B2 | campaign 973201 | As 114112: `layout` showed a save with no holders after the job had failed | [mended](bugs/a-failed-job-showed-a-save-with-no-holders.md), by the checker |
+
+### Known breaches that came again
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| B8 | `stuck` 978052, 981051 | [All were asked back on a store that was full or crawled](bugs/leavers-stay-if-the-save-cannot-be-written.md) |
+| D22 | `deadlines` 981041 | 12 s for a `--within` of 5, with the coordinator paused and the ledger away, and no warning |
+| B7 | `stuck` 970063 | [The last resort](bugs/a-release-needed-supersteps.md) rolled back, for a kernel that hung everywhere |
+| B3, D10 | `hosts` 970011 | The job had shrunk to one host, which died. The judge counts a host as one loss |
+| B10 | `churn` 970029, 970068; `calm` 980007, 981084, 982047 | Up to 3.4 s [on slow links](bugs/a-grow-on-full-links-stalls.md) |
+| B10 | `heavy` 972001, 982023 | 2.9 s, and **4.6 s after that was [worked on](bugs/moving-bytes-stalls-supersteps.md),** in a grow from 2 nodes to 11. The full test suite shared its cores, so it wants a quiet machine |
+| B10 | All four of `longsteps` | [A deep shrink slows before its commit](bugs/a-deep-shrink-slows-before-its-commit.md) |
+| D32 | `zombie` 970051, 978039, 978048, 979012 | No superstep for 60 s: [the wait for the only copies of a save](bugs/a-minority-gave-up-the-save.md) |
+| D14 | 7 rounds, as `store` 981061 | No checkpoint while the store was full or failed, or during that wait |
+| D38 | 6 of `sickjoin` | [A mount that hangs before its node joins](bugs/a-node-too-sick-to-join-is-not-named.md) is never named |
+| D24, D39, D49 | 25 rounds, as `noledger` 979028 | [Exit codes](bugs/exit-codes-where-promises-collide.md), and [SIGTERM at a launch](bugs/a-signal-before-a-node-has-begun.md) |
+| D45 | 17 rounds up to `e31d150`, and none since | [A false gap in the history](bugs/a-false-gap-in-the-history.md). Four of them are in the first row, which was judged before that rule, and count as having no breach there |
+
+### The check's own mistakes
+
+They are counted above as they were judged.
+
+| Rounds | Judged | Mistake |
+|---|---|---|
+| `languages` 971104, 971112, 971120 | B1 | The reference took supersteps for time steps. With the right count it gives each job's digest |
+| 18 of `wronger` from 976000; 979023, 984002 | A hang | The scene went on with a job that had stopped in doubt. It still does if the stop comes late |
+| `kestrels` 971005; `medleys` 971111, 974002, 974007, 974010 | A hang | The scene waited for every node to work, with fewer tiles than nodes |
+| `slurm` 971000, 974000, 974016; 971100, 971108, 971116 | A hang; D50 | It named an allocation wrongly; the judge did not know that `submit` resumes a job |
+| `slurm` 971000, `slips` 971102 | D21 | The new rule read deadlines from the last status of a job that had ended |
+| `hidden` 977005 | B8 | The leavers were paused through their deadline |
+| `estimates` 980002 | A hang | Its program had not been built |
+| `trio` 978053 | A hang | As in the eighth check, members of the ledger lost their disks 4 s apart, before the last had caught up. D36 allows one. The ledger never came back, and the scene is unchanged |
+
+The new scenes and rules have had no second reader.
+
+### Not exercised
+
+B13 was read and not run: `src` and `include` are C++, but for the C and Fortran bindings, the messages' definitions and the report's page. D12 and D25 were judged only by the campaign's rules.
+D1 on a mix of processors, D15 with power cuts, D5 beyond odd arithmetic, D7's check mode, `overwrites` and staggered points, D9's messages, D58 beyond a search for keys, D59 beyond the modes of folders, and D61 with SEG-Y or shots.
+Warnings are judged only for gaps in the history, and for a few causes that were never dealt. No job ran on more than one machine.

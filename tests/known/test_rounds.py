@@ -49,3 +49,10 @@ def test_a_release_takes_as_long_as_its_estimate(tmp_path):
     record = play("promise_check.py --scenes estimates --seed 981080", tmp_path)
     if breaches := [text for promise, text in strict.judge(record) if promise == "D30"]:
         pytest.fail(breaches[0])
+
+
+@open_at_times("an-old-loss-holds-up-a-later-recovery.md")
+def test_a_resume_waits_for_no_node_that_has_exited(tmp_path):
+    record = play("promise_check.py --scenes amends --seed 982043", tmp_path)
+    if waits := [entry for entry in record.of["gave_up"] if entry["what"] == "a superstep"]:
+        pytest.fail(f"the job stood {record.at(waits[0]['t'])}")
