@@ -585,7 +585,7 @@ The judge counts the stops for a wrong node against B14, which is why so few rou
 | D14 | 7 rounds, as `store` 981061 | No checkpoint while the store was full or failed, or during that wait |
 | D38 | 6 of `sickjoin` | [A mount that hangs before its node joins](bugs/a-node-too-sick-to-join-is-not-named.md) is never named |
 | D24, D39, D49 | 25 rounds, as `noledger` 979028 | [Exit codes](bugs/exit-codes-where-promises-collide.md), and [SIGTERM at a launch](bugs/a-signal-before-a-node-has-begun.md) |
-| D45 | 17 rounds up to `e31d150`, and none since | [A false gap in the history](bugs/a-false-gap-in-the-history.md). Four of them are in the first row, which was judged before that rule, and count as having no breach there |
+| D45 | 16 rounds up to `e31d150`, and none since | [A false gap in the history](bugs/a-false-gap-in-the-history.md). Four of them are in the first row, which was judged before that rule, and count as having no breach there |
 
 ### The check's own mistakes
 
