@@ -5,38 +5,33 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Open, wholly or in part
 
-- [A colleague who can swap a job's folder can still have a program started](a-colleague-who-swaps-the-folder-can-still-start-a-program.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
-- [A warning says that the history lacks supersteps which it has](a-false-gap-in-the-history.md)
+- [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)
+- [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
-- [A job can be set back just as its disk gets room](a-job-stops-just-as-its-disk-gets-room.md)
-- [A joining node undoes `suspend` if the job was already suspending itself](a-joiner-undoes-a-suspension-that-was-under-way.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
-- [In a shrink, a light phase is held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
-- [A node that is lost while its kernel hangs is never named, and stays](a-lost-node-with-a-hung-kernel-stays.md)
+- [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
 - [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
 - [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
-- [In a shrink, a save that spills stalls a superstep for as long as the disk takes](a-save-that-spills-stalls-a-shrink.md)
-- [A node that is signalled before it has begun dies, or wakes in the wrong place](a-signal-before-a-node-has-begun.md)
-- [After one long kernel, a switch stood still for as long again](a-standstill-after-a-long-kernel.md)
+- [A node that is signalled before it has begun dies, or woke in the wrong place](a-signal-before-a-node-has-begun.md)
+- [With no idle core, a stall budget of a second or less is overshot](a-small-stall-budget-is-overshot.md)
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
-- [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [A leaver that heard nobody left with the last copy of a save](cut-off-leaver-took-the-last-copy.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
-- [Newcomers behind a firewall blocked drains and recoveries](firewalled-newcomers-block-drains.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
 - [Leavers stay past their deadline if the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md)
 - [A file for which `main()` only asked could come or go](main-only-asked-for-a-file.md)
-- [If about half of the nodes fall sick, the job stops or waits](many-sick-nodes-stop-the-job.md)
-- [Moving tiles takes the kernels' processor time, and nothing bounds that](moving-bytes-stalls-supersteps.md)
+- [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md)
 - [On thin links, a job that grew and shrank made no save for minutes](no-saves-on-thin-links.md)
+- [If one tile needs most of the notice to cross a link, a release costs a rollback](one-huge-seed-is-waited-for-too-late.md)
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
+- [Beside many faults, a job can wait too long or go back for nothing](rare-waits-and-rollbacks-beside-many-faults.md)
 - [Beside several faults that last, leavers can be late](several-sick-nodes-make-leavers-late.md)
 - [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
 - [The loop kept its time in a variable of `main()`, and ran past its end](the-loop-kept-its-own-time.md)
@@ -49,48 +44,72 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A checkpoint waited for ever on a sick node](a-checkpoint-waited-for-a-sick-node.md)
 - [After a handover on a full disk, a claim to be coordinator could be too large for the ledger](a-claim-was-too-large-for-the-ledger.md)
 - [One call that hung on a full disk stopped all checkpoints](a-clean-up-that-hung-stopped-checkpoints.md)
+- [A colleague who could swap a job's folder could still have a program started](a-colleague-who-swaps-the-folder-can-still-start-a-program.md)
+- [Tiles were committed to a newcomer that was already suspected dead](a-commit-went-to-a-suspect.md)
 - [A kernel that only compared undeclared corners passed every check](a-compared-corner-passed-every-check.md)
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
+- [An ordinary drain put more than three minutes of work at risk](a-drain-put-more-than-three-minutes-at-risk.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
+- [`layout` showed a save with no holders once a job had failed](a-failed-job-showed-a-save-with-no-holders.md)
+- [A warning said that the history lacked supersteps which it had](a-false-gap-in-the-history.md)
 - [A file that was being replaced could be read cut short](a-file-was-read-cut-short-as-it-was-replaced.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)
 - [`create` called a full disk an input/output error](a-full-disk-was-called-an-io-error.md)
 - [A node with a full scratch disk was never named, if few saves spilled](a-full-scratch-disk-was-never-named.md)
 - [A node was evicted with the last copy, on the word of a holder that had fallen silent since](a-holder-was-counted-on-after-it-fell-silent.md)
+- [A kernel that hung during a recovery made a leaver late](a-hung-kernel-held-up-the-last-resort.md)
 - [A kernel that hung on one node was waited for without end](a-hung-kernel-was-waited-for-without-end.md)
+- [A job was set back just as its disk got room](a-job-stops-just-as-its-disk-gets-room.md)
+- [A joining node undid `suspend` if the job was already suspending itself](a-joiner-undoes-a-suspension-that-was-under-way.md)
 - [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
+- [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)
 - [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)
+- [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
+- [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [The history said that a node behind a firewall had stopped](a-living-node-was-said-to-have-stopped.md)
+- [A node that was lost while its kernel hung was never named, and stayed](a-lost-node-with-a-hung-kernel-stays.md)
 - [A coordinator whose mount had healed never finished its checkpoint](a-manifest-was-never-tried-again.md)
 - [A shared library with a marked function crashed the program as it was loaded](a-marked-library-crashed-the-loader.md)
 - [A node that could reach nobody gave up everybody's save](a-minority-gave-up-the-save.md)
 - [On a full disk, a node that misread was believed](a-misreader-was-believed-on-a-full-disk.md)
+- [A node whose mount took small files, but no part, was never named](a-mount-that-failed-only-parts-was-kept.md)
 - [A newcomer whose connections were refused deposed a healthy coordinator](a-newcomer-deposed-a-healthy-coordinator.md)
+- [A healthy newcomer was sent away after a drain](a-newcomer-was-blamed-for-a-drains-pace.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
+- [A node that joined again brought back copies that nobody had checked](a-node-brought-back-unchecked-copies.md)
 - [A node was called sick and lost, and worked on](a-node-was-called-sick-and-worked-on.md)
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
+- [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
+- [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
+- [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)
 - [`status` showed a save that the history never mentioned](a-save-was-shown-but-never-logged.md)
 - [Leavers stayed for ever, because one owner of the save had gone](a-save-whose-owner-had-gone-was-not-written.md)
 - [With `--release-within 3`, a drain was given up after 0.7 s](a-short-notice-was-spent-on-margins.md)
 - [A snapshot or an export that was spoilt in the making was published](a-spoilt-draft-was-published.md)
 - [A spot check caught a slip, a healthy node was blamed, and the job finished](a-spot-check-blamed-a-healthy-node.md)
 - [A spot check took fifty times a flat tile's memory](a-spot-check-outgrew-the-memory.md)
+- [After one long kernel, a switch stood still for as long again](a-standstill-after-a-long-kernel.md)
 - [A job that had stopped on a full disk made no saves, and two losses minutes apart took its last](a-stopped-job-made-no-saves-on-a-full-disk.md)
 - [A suspension waited for its superstep until the leavers were killed](a-suspension-waited-past-the-deadline.md)
 - [A program that checked its log was called impure](a-trial-in-a-copy-blamed-a-correct-program.md)
 - [A want of memory in the compressor was taken for a bug, or for damage](a-want-of-memory-in-zstd-was-taken-for-a-bug.md)
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
+- [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
+- [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
+- [An old ledger forgot that a wrong node had worked, and the job finished wrong](an-old-ledger-forgot-who-had-worked.md)
+- [Leavers were late because another checkpoint kept the save off the disk](another-checkpoint-kept-the-save-off-the-disk.md)
 - [After an upgrade of Bellows, neither version could resume a job](another-version-spoilt-the-job.md)
 - [Audits took a node with large tiles over its memory](audits-took-nodes-over-their-memory.md)
 - [Both copies of a tile could be in one rack, or on one host, unannounced](both-copies-in-one-place.md)
 - [A moment's failure of Slurm's controller stalled a job, or ended it](busy-slurm-controller-ended-the-job.md)
+- [`cancel` dropped the decisions that only the ledger had](cancel-dropped-what-only-the-ledger-had.md)
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
 - [A network that lost only large packets stopped saves and releases](chunks-lost-for-ever.md)
@@ -115,12 +134,14 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [SIGTERM killed a node that had only just been started](early-sigterm-killed-a-node.md)
 - [An empty deck was taken for an output, and not held fixed](empty-deck-was-not-held.md)
 - [A job whose ledger was empty waited for ever for its first size](empty-ledger-waited-for-the-first-size.md)
+- [A release's estimate was a third too high under a skewed load](estimates-ran-high-under-skew.md)
 - [An eviction that had waited for the ledger took the last copy](eviction-outwaited-the-other-copy.md)
 - [`export` broke its word in three ways](export-broke-its-word.md)
 - [`export` and `report` passed over damage, and exited with 0](export-past-damage-succeeded.md)
 - [A very large halo killed the node that had to send it](face-too-large-to-send.md)
 - [An `amend` that failed was half done](failed-amend-was-half-done.md)
 - [Suspensions that failed one after another stopped saves](failing-suspensions-stopped-saves.md)
+- [Newcomers behind a firewall blocked drains and recoveries](firewalled-newcomers-block-drains.md)
 - [Idle connections used up a node's open files](flood-used-up-a-nodes-descriptors.md)
 - [Floods untied a node from `run`, and locked the ledger on an old kernel](floods-got-past-two-defences.md)
 - [A full disk left gaps in the history](full-disk-left-gaps-in-the-history.md)
@@ -128,6 +149,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A store that was almost full, or slow for all, got healthy nodes retired](full-or-slow-store-retired-healthy-nodes.md)
 - [A private ledger that had once been full took no write again](full-private-ledger-stayed-full.md)
 - [To make room, the job deleted its only good checkpoint](good-checkpoint-was-deleted-for-room.md)
+- [Half of a job was counted as lost just as its links healed](half-a-job-was-lost-as-it-healed.md)
 - [After a power cut, the history had the coordinator as lost](history-loses-a-living-node.md)
 - [The history trusted a second fsync, and output was lost](history-trusted-a-second-fsync.md)
 - [One hung thread ended all saves, and nobody was named](hung-copy-thread.md)
@@ -144,6 +166,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A coordinator that woke late cut the movie](late-coordinator-cut-the-movie.md)
 - [A writer that woke late could spoil a published snapshot or export](late-writer-spoils-a-published-file.md)
 - [A leaver that nobody could release stayed for ever](leaver-outlived-its-deadline.md)
+- [Leavers stayed for as long as a recovery waited for the ledger](leavers-stayed-while-a-recovery-waited.md)
 - [Leavers took the last copy of a save](leavers-took-the-last-copy.md)
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
@@ -154,10 +177,13 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Two copies of a time loop could get each other's exception](loops-swapped-their-exceptions.md)
 - [Bytes that were lost while the job stood still were never asked for again](lost-chunks-were-not-asked-for-while-the-job-stood.md)
 - [A node that was lost during `suspend` resumed the job by itself](lost-node-undoes-suspend.md)
+- [A job waited for good once about half of its nodes were sick](many-sick-nodes-stop-the-job.md)
 - [Fortran's MATMUL gave other bits on another make of processor](matmul-differs-by-processor.md)
+- [Moving tiles took the kernels' processor time, and nothing bounded that](moving-bytes-stalls-supersteps.md)
 - [A node that was added from outside a container died at once](node-added-from-outside-a-container-died.md)
 - [A node that started before `amend` computed with the old arguments](node-computed-with-old-arguments.md)
 - [A node's process stayed after its release, or ignored SIGTERM](node-outlived-its-release.md)
+- [Nodes that came and went kept a recovery waiting for good](nodes-that-came-and-went-kept-a-recovery-waiting.md)
 - [A stop that all nodes had died in ended the next run](old-stop-ended-the-next-run.md)
 - [When all nodes were reclaimed, one bad mount blocked the last checkpoint](one-bad-mount-blocked-the-last-checkpoint.md)
 - [One failed read made `export` write an older step](one-failed-read-exported-an-older-step.md)
@@ -211,6 +237,8 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [During an audit, the coordinator's traffic grew with the number of nodes](the-audits-cost-grew-with-the-job.md)
 - [The job's end was written only once](the-end-was-written-only-once.md)
 - [A `scancel` of the core was undone if the leader was just looking at the queue](the-leader-replaced-a-cancelled-core.md)
+- [The save was given up though its holder was back, or about to be](the-save-was-given-up-though-its-holder-was-near.md)
+- [Three fault tests raced the job on a busy machine](three-fault-tests-raced-the-job.md)
 - [A newcomer whose kernel threw held up releases, and had the job suspended](throwing-newcomer-held-up-releases.md)
 - [A core that just fitted was never restored after it lost a machine](tight-core-never-came-back.md)
 - [Floating-point traps that main() set killed the runtime's own threads](traps-crashed-the-runtime.md)

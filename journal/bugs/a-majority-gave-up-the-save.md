@@ -10,7 +10,10 @@ And on real processes, a newcomer took over a wiped ledger while the others were
 It waits for as long as the work since the last checkpoint took, from two failure timeouts up to 120 s, and never into a leaver's last moments.
 A leaver would not come back, so one that may have the only copy is not put out meanwhile. Nodes that only the history remembers are waited for too. After a link heals, every node gets a failure timeout to answer.
 
+**Still open.** No wait can cover every partition, since the job must also outlive a real loss. A node that comes back just after the wait has ended is too late, and one that was leaving as the ledger forgot it does not come back.
+
 **Test.** `LastCopy.AMajorityWaitsForTheOnlyCopiesToComeBack` and the three after it, `ANewcomerThatTakesOverAnEmptyLedgerWaitsForTheOthers`, and `test_the_larger_side_waits_for_the_only_copies_of_the_save`.
+`OpenBugs.ALongPartitionCostsNoSave` is expected to fail.
 
 **Cost.** When both holders of a tile really die, the job stands idle for that long before it goes back to its checkpoint. It is two failure timeouts if their machines refuse connections,
 and nothing if they are restarted, or ran on the coordinator's machine. A longer partition still counts as two losses. `Departure` has a new field.

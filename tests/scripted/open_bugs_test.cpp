@@ -19,6 +19,18 @@ class OpenBugs : public TimedScript {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
 
+// ---- Saves.
+
+TEST_P(OpenBugs, ALongPartitionCostsNoSave) {
+  expect_to_fail("a-majority-gave-up-the-save.md", "cost the save");
+  begin(4);
+  cut({0}, {1, 2, 3}, 300);
+  cut({1}, {2, 3}, 300);
+  cut({2}, {3}, 300);
+  run_until_event("rollback");
+  require(cluster().record().restore().source() == wire::Restore::MEMORY, "it cost the save");
+}
+
 // ---- Releases.
 
 // Its seed needs 110 s. To stand still from the first would be in time.
