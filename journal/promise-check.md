@@ -565,7 +565,7 @@ The judge counts the stops for a wrong node against B14, which is why so few rou
 |---|---|---|---|
 | B1 | The three above | **A wrong answer** | mended |
 | D33, D36 | `zombie` 978012 | Three nodes of five slept, and the ledger was wiped. A newcomer took office, counted the two healthy nodes as lost too, and gave up the save at once | [mended](bugs/a-majority-gave-up-the-save.md). That seed then waited, and went on from memory |
-| D32 | `amends` 982043 | A resume stood for 95 s, for a node that had exited long before. The new waits for silent nodes brought this | [open](bugs/an-old-loss-holds-up-a-later-recovery.md) |
+| D32 | `amends` 982043 | A resume stood for 95 s, for a node that had exited long before. The new waits for silent nodes brought this | [mended since](bugs/an-old-loss-holds-up-a-later-recovery.md) |
 | B8 | `hidden` 978023, 978054, 978055; `stuck` 981077 | Leavers that were cut off, or on 20 kbit/s, stayed until that was mended. The eighth check saw it too, but it had no page | [open](bugs/a-leaver-that-is-cut-off-stays.md) |
 | D30 | `estimates` 971007, 981080 | Three estimates were 27 to 33% too long | [open](bugs/an-estimate-can-be-a-third-too-long.md) |
 | B2 | campaign 973201 | As 114112: `layout` showed a save with no holders after the job had failed | [mended](bugs/a-failed-job-showed-a-save-with-no-holders.md), by the checker |

@@ -51,7 +51,6 @@ def test_a_release_takes_as_long_as_its_estimate(tmp_path):
         pytest.fail(breaches[0])
 
 
-@open_at_times("an-old-loss-holds-up-a-later-recovery.md")
 def test_a_resume_waits_for_no_node_that_has_exited(tmp_path):
     record = play("promise_check.py --scenes amends --seed 982043", tmp_path)
     if waits := [entry for entry in record.of["gave_up"] if entry["what"] == "a superstep"]:

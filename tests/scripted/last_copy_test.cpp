@@ -220,6 +220,28 @@ TEST_P(LastCopy, AMajorityWaitsNoLongerThanTheWorkIsWorth) {
   EXPECT_LT(cluster().now() - died_at, std::min(work, 120.0) + 4 * kTimeout);
 }
 
+TEST_P(LastCopy, NobodyWaitsForANodeThatWasLostBeforeTheLastSave) {
+  begin(6);
+  run_for(120);
+  node(5).cut_power();
+  run_until_event("rollback");
+  run_until_event("saved");
+  run_until_event("saved");
+  if (GetParam() % 2 == 0) {
+    wire::Request request;
+    request.mutable_suspend();
+    client().ask(request);
+    run_until([&] { return cluster().alive().empty(); });
+    for (int number = 0; number < 5; ++number) start(number);
+    run_until_event("saved");
+  }
+  const Seconds died_at = cluster().now();
+  for (int number = 1; number < 5; ++number) node(number).crash();
+  for (int number = 1; number < 5; ++number) start(number);
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - died_at, 5 * kTimeout);
+}
+
 // It knows of the others only by their names in the history.
 TEST_P(LastCopy, ANewcomerThatTakesOverAnEmptyLedgerWaitsForTheOthers) {
   begin(4, 1);

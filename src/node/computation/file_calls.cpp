@@ -213,10 +213,13 @@ BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
 
+// A sanitizer makes the folder for its reports before any code that it watches can run.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 BELLOWS_STANDS_IN(mkdir, int, const char* path, mode_t mode) {
   before_changing(AT_FDCWD, path);
   return next_mkdir()(path, mode);
 }
+#endif
 
 BELLOWS_STANDS_IN(rename, int, const char* from, const char* to) {
   before_changing(AT_FDCWD, from);

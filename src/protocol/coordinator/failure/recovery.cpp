@@ -71,6 +71,11 @@ void Recovery::stop_for_disk(const std::string& why) {
 void Recovery::begin(const std::string& why) {
   if (has_ended(office_.draft())) return;
   began_at_ = office_.context.now();
+  // Those who were lost before a save have nothing of it to bring back.
+  const auto& order = office_.context.order();
+  if (office_.draft().has_restore() && order.era() == office_.draft().era() && order.has_kept() &&
+      !order.kept().repair())
+    office_.changes.await_nobody();
   office_.changes.begin_era(why);
 }
 

@@ -179,6 +179,10 @@ void Draft::await(NodeId departed, Seconds until) {
   }
 }
 
+void Draft::await_nobody() {
+  for (auto& departure : *edit().mutable_departures()) departure.clear_awaited_until();
+}
+
 void Draft::refuse(NodeId departed) {
   for (auto& departure : *edit().mutable_departures()) {
     if (departure.id() == departed) departure.set_why(wire::Departure::REFUSED);
@@ -287,6 +291,7 @@ void Draft::set_suspending(const std::string& why) {
 }
 
 void Draft::end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending) {
+  await_nobody();
   if (has_ended(record_)) return;
   BELLOWS_CHECK(state != wire::FINISHED || !has_open_dispute(record_));
   abort_resizes("the job has ended");

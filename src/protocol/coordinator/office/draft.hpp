@@ -43,6 +43,7 @@ class Draft {
   void reinstate(const wire::Member& member);
   /// One that has gone may come back with its saved copies, until that job time.
   void await(NodeId departed, Seconds until);
+  void await_nobody();
   /// One that has gone turns out to have been sick.
   void refuse(NodeId departed);
   void keep(wire::Receipt receipt);
