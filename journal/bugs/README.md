@@ -10,16 +10,19 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
+- [A leaver that is cut off can stay past its deadline](a-leaver-that-is-cut-off-stays.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
 - [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
 - [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
 - [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
+- [A sick node or a leaver went just as its partner died](a-sick-node-or-a-leaver-went-as-its-partner-died.md)
 - [A node that is signalled before it has begun dies, or woke in the wrong place](a-signal-before-a-node-has-begun.md)
 - [With no idle core, a stall budget of a second or less is overshot](a-small-stall-budget-is-overshot.md)
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
+- [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [A leaver that heard nobody left with the last copy of a save](cut-off-leaver-took-the-last-copy.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
@@ -32,6 +35,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
 - [Beside many faults, a job can wait too long or go back for nothing](rare-waits-and-rollbacks-beside-many-faults.md)
+- [A leaver can be late if a survivor falls behind after all its tiles have come](seeds-that-are-sent-again-wait-behind-a-save.md)
 - [Beside several faults that last, leavers can be late](several-sick-nodes-make-leavers-late.md)
 - [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
 - [The loop kept its time in a variable of `main()`, and ran past its end](the-loop-kept-its-own-time.md)
@@ -90,6 +94,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [`status` showed a save that the history never mentioned](a-save-was-shown-but-never-logged.md)
 - [Leavers stayed for ever, because one owner of the save had gone](a-save-whose-owner-had-gone-was-not-written.md)
 - [With `--release-within 3`, a drain was given up after 0.7 s](a-short-notice-was-spent-on-margins.md)
+- [A sick node with the last copy ran out of time in a wait for another node](a-sick-node-ran-out-of-time-in-a-wait-for-another.md)
 - [A snapshot or an export that was spoilt in the making was published](a-spoilt-draft-was-published.md)
 - [A spot check caught a slip, a healthy node was blamed, and the job finished](a-spot-check-blamed-a-healthy-node.md)
 - [A spot check took fifty times a flat tile's memory](a-spot-check-outgrew-the-memory.md)
@@ -104,6 +109,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
 - [An old ledger forgot that a wrong node had worked, and the job finished wrong](an-old-ledger-forgot-who-had-worked.md)
+- [A recovery waited for a node that was lost long before](an-old-loss-holds-up-a-later-recovery.md)
 - [Leavers were late because another checkpoint kept the save off the disk](another-checkpoint-kept-the-save-off-the-disk.md)
 - [After an upgrade of Bellows, neither version could resume a job](another-version-spoilt-the-job.md)
 - [Audits took a node with large tiles over its memory](audits-took-nodes-over-their-memory.md)
@@ -205,6 +211,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [`bellows run` killed its job when it could not read JOB, or could not print](run-died-of-what-it-only-watched.md)
 - [`run` said that no node was left, of a job that had ended well](run-missed-the-end-of-its-job.md)
 - [A sick node was put out with a save that the history did not have](save-missing-from-the-history.md)
+- [Saves stopped while a grow was slowed for the kernels' sake](saves-stopped-in-a-slowed-grow.md)
 - [Another user could swap a node's scratch folder, and read the grid](scratch-was-swapped-by-a-stranger.md)
 - [A newcomer that had just been caught was given the same tiles unchecked](seed-was-committed-unchecked.md)
 - [A job saw two nodes differ, and finished with a wrong digest all the same](seen-difference-was-only-a-warning.md)

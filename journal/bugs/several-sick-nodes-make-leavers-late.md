@@ -1,6 +1,6 @@
 # Beside several faults that last, leavers can be late
 
-**How it showed.** In the simulator's harshest mix, where several nodes stay sick and the disk stays full for minutes, a leaver misses its deadline in about one run of 400.
+**How it showed.** In the simulator's harshest mix, where several nodes stay sick and the disk stays full for minutes, a leaver misses its deadline in about one run of 500.
 It stays because it may have the last copy of a saved tile. Nothing is lost, unless the machine is then taken away.
 
 **Cause.** It differs from run to run, and not all were traced. In those that were, both ways out were shut at once. The tiles could not be moved, because a kernel hung or a link crawled.

@@ -97,7 +97,9 @@ void Detector::review() {
   for (const auto& [node, open_case] : cases_) office_.suspects.insert(node);
   if (cases_.empty()) unheard_since_ = kNever;
   note_the_silent();
-  if (!std::exchange(is_anyone_kept_, false) || office_.is_running()) stuck_since_ = kNever;
+  // A wait for some other node is not held against one that is kept for its copies.
+  if (!std::exchange(is_anyone_kept_, false) || office_.is_running() || !office_.silent.empty())
+    stuck_since_ = kNever;
   if (const auto sentence = links_.review(); sentence && may_put_out(sentence->node)) {
     links_.carried_out(*sentence);
     evict(sentence->node, sentence->why, sentence->how);
