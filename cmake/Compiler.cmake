@@ -10,6 +10,9 @@ add_compile_options(-Wall -ffp-contract=off
                     "$<$<COMPILE_LANGUAGE:C,CXX>:-Wextra;-Wno-missing-field-initializers>"
                     $<$<COMPILE_LANGUAGE:Fortran>:-Wno-unused-dummy-argument>)
 
+# Sanitizers find misuse of memory, undefined behaviour and races. Off, as they slow every job down,
+# by an amount that was not measured. Turn them on, with the presets asan and tsan, to test a
+# change. See journal/test-suite.md.
 set(BELLOWS_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize")
 if(BELLOWS_SANITIZE)
   add_compile_options(-O1 -fsanitize=${BELLOWS_SANITIZE} -fno-sanitize-recover=all

@@ -44,7 +44,9 @@ class [[nodiscard]] PhaseBuilder {
   }
 
   /// As writes(), but the kernel promises to write every cell, so the copy is not cleared first.
-  /// Check mode catches a broken promise.
+  /// Check mode catches a broken promise. It gained 2 to 4% on a 7-point stencil. It is not what
+  /// writes() does, as a cell left out would differ between nodes. Use it where the kernel is sure
+  /// to write them all. See journal/same-bits.md.
   template <class... Handles>
   PhaseBuilder& overwrites(Handles... handles) {
     return use(grid::Access::kOverwrite, id_of(handles)...);

@@ -16,6 +16,8 @@
 
 /// Put before a function in another file, C or C++, to give it the same two versions. It must not
 /// throw. Sanitizers cannot run the resolver that picks a version, so they get the plain one.
+/// It gains AVX2, by an amount that was not measured. It is not automatic, as the header cannot
+/// reach other files: use it where a kernel spends its time in one. See journal/same-bits.md.
 #if defined(BELLOWS_HAS_TWO_VERSIONS) && !defined(__SANITIZE_ADDRESS__) && \
     !defined(__SANITIZE_THREAD__)
 #define BELLOWS_VECTORISED __attribute__((target_clones("avx2", "default")))
@@ -25,6 +27,8 @@
 
 /// Put before a loop in which no iteration reads what another writes. A wide stencil needs it: the
 /// compiler gives up on vectorising when there are more than ten possible overlaps to rule out.
+/// Without it Kestrel's stencil ran three times slower. It is not automatic, as on a loop that does
+/// read what it writes it changes the answer. See journal/kestrel.md.
 #ifdef __clang__
 #define BELLOWS_INDEPENDENT _Pragma("clang loop vectorize(assume_safety)")
 #else

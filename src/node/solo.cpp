@@ -57,6 +57,10 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
 }
 
 void run_solo(std::shared_ptr<const grid::Definition> definition) {
+  // BELLOWS_CHECK=1 finds impure kernels, reads beyond the halo and unwritten cells in every tile
+  // and superstep, where spot checks only sample. Off, as it is many times slower (no figure was
+  // recorded). Turn it on, with a small grid, after any change to a kernel. See
+  // journal/spot-checks.md.
   const grid::Bystander bystander =
       variable("BELLOWS_CHECK") == "1" ? start_bystander(*definition) : nullptr;
   const wire::Schema schema = cut_into_tiles(*definition, variable("BELLOWS_TILE"));

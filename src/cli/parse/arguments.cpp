@@ -39,6 +39,9 @@ void add_durability_options(CLI::App& command, wire::Settings& settings) {
   const auto set_etcd = [&settings](const std::vector<std::string>& urls) {
     settings.mutable_etcd()->Assign(urls.begin(), urls.end());
   };
+  // --etcd spares the job a ledger of its own to serve. The gain was not measured. Off, as a
+  // private one needs nothing of the site. Give it where the site runs an etcd that all nodes
+  // reach. See journal/ledger.md.
   command
       .add_option_function<std::vector<std::string>>("--etcd", set_etcd,
                                                      "The site's etcd (default: a private one)")
@@ -46,6 +49,9 @@ void add_durability_options(CLI::App& command, wire::Settings& settings) {
       ->allow_extra_args(false)
       ->option_text("URL,...")
       ->group(kJobOptions);
+  // --save-every fixes how many supersteps lie between saves, and 0 spares their cost. Its gain was
+  // not measured. Off, as the budget fits the interval to what saves are seen to cost. Give it for
+  // a known interval, or 0 if a loss may go back to a checkpoint. See journal/lanes.md.
   add_setting(command, "--save-every", settings, &Settings::set_save_every,
               "Between saves on two nodes; 0 for none (default: as --save-budget allows)")
       ->check(between(0, 1e9))
@@ -74,6 +80,9 @@ void add_ports_option(CLI::App& command, wire::Settings& settings) {
     settings.set_lowest_port(ends.first);
     settings.set_highest_port(ends.second);
   };
+  // --ports lets a job through a firewall; there is no gain in speed to measure. Off, as a range
+  // can run out. Give it where machines take connections only on some ports. See
+  // journal/real-machines.md.
   command
       .add_option_function<Ends>("--ports", set_ports,
                                  "What nodes and a private etcd may listen on (default: any)")
@@ -124,11 +133,19 @@ CLI::Validator between(double least, double most) {
 }
 
 void add_computation_options(CLI::App& command, wire::Settings& settings) {
+  // --portable-math lets in nodes with older processors, which are otherwise refused. Off, as the
+  // answer then differs from a plain run's (in about 700 of a million results of sin, exp or pow)
+  // and kernels lose AVX2, at a cost that was not measured. Turn it on if some nodes are older than
+  // the machine that creates the job. See journal/one-computation.md.
   command
       .add_flag_callback(
           "--portable-math", [&settings] { settings.set_portable_math(true); },
           "Use the versions of sin, exp and the like that any processor can run")
       ->group(kJobOptions);
+  // --unchecked lets a file or library differ between nodes, and spares reading it; the gain was
+  // not measured. Off, as a difference that matters then gives a wrong answer unseen. Give it only
+  // for what cannot change the answer, such as a cache or a log. See journal/one-computation.md and
+  // journal/bugs/large-input-edited-in-place.md.
   command
       .add_option_function<std::vector<std::string>>(
           "--unchecked",
@@ -146,6 +163,10 @@ void add_job_options(CLI::App& command, JobOptions& job) {
   add_durability_options(command, settings);
   add_ports_option(command, settings);
   add_computation_options(command, settings);
+  // --max-nodes cuts finer tiles, so that a job that grows far can still even out its load. That
+  // gain was not measured by itself. Off, as small tiles cost time: a superstep of Kestrel on 4 GiB
+  // took 66 to 68 ms with 8, and 74 to 92 with 64. Give it if the job may grow to nodes that would
+  // get few tiles each. See journal/tiles.md.
   command.add_option("--max-nodes", job.max_nodes, "Cut enough tiles for this many nodes")
       ->check(between(1, 100'000))
       ->option_text("N")
@@ -160,10 +181,20 @@ void add_job_options(CLI::App& command, JobOptions& job) {
     const auto turn_on = [&settings, set] { (settings.*set)(true); };
     command.add_flag_callback(name, turn_on, help)->group(kJobOptions);
   };
+  // --no-encryption saves processor time: 4 to 6 us for 16 KiB, against 15 to 24. Off, as whoever
+  // can listen on the network then reads the grid. Turn it on if the network is trusted, and the
+  // processors limit the traffic. See journal/transport.md.
   add_flag("--no-encryption", &wire::Settings::set_no_encryption,
            "Authenticate connections, but send in the clear");
+  // --no-balancing spares moves that do not pay: in two runs of six of an even job, one cost 0.8 s
+  // and gained nothing. The switch itself was not measured. Off, as one slow node or costly region
+  // then sets the pace. Turn it on if nodes and cells are all alike. See journal/catching-mpi.md,
+  // and journal/one-controller.md for when tiles are balanced.
   add_flag("--no-balancing", &wire::Settings::set_no_balancing,
            "Never move tiles only to even out the load");
+  // --saves-within-rack keeps saves off the uplinks, where by the sizing formula one takes 18
+  // supersteps at 8:1. The gain was not measured. Off, as the loss of a rack then takes both
+  // copies. Turn it on if uplinks are worse than about 2:1. See journal/planner-layouts.md.
   add_flag("--saves-within-rack", &wire::Settings::set_saves_within_rack,
            "Keep saves off the uplinks; losing a rack then goes back to a checkpoint");
   add_setting(command, "--stall-budget", settings, &wire::Settings::set_stall_budget_s,
@@ -195,11 +226,25 @@ void add_node_options(CLI::App& command, node::Options& node) {
       ->check(between(0, 1e9));
   add("--scratch", node.scratch, "DIR", "Local disk for saved copies that do not fit in memory");
   add("--listen", node.listen, "HOST", "A host name, address or interface (default: loopback)");
+  // --bulk-listen keeps moves and saves off the network that carries halos. The gain was not
+  // measured, and no journal entry covers it. Off, as it needs a second network: give it if there
+  // is one.
   add("--bulk-listen", node.bulk_listen, "HOST", "The same for moves and saves, if it differs");
   add("--host-id", node.host_id, "ID", "Nodes that fail together share one (default: host name)");
+  // --rack lets a save outlive a rack, and keeps moves inside racks: in a planned grow from 64 to
+  // 117 nodes, those across racks fell from 82% to 11%. Off, as a node cannot tell its rack, unless
+  // Slurm does. Give it if racks fail as one or have thin uplinks. See journal/planner-layouts.md.
   add("--rack", node.rack, "NAME", "Second copies go to another rack where they can");
+  // --metrics shows whether a node's link or its processor is the limit. Off, as anyone who reaches
+  // the port can read the counters. Turn it on where Prometheus watches the machines. Neither gain
+  // nor cost was measured, and no journal entry covers it.
   add("--metrics", node.metrics, "HOST:PORT|DIR", "Serve Prometheus metrics, or keep NAME.prom");
+  // --trace shows what each thread waits for. Off, as it writes up to 256 MiB a node. Turn it on to
+  // explain a slow job. Neither gain nor cost was measured, and no journal entry covers it.
   add("--trace", node.trace, "DIR", "Write NAME.json, a timeline for Perfetto");
+  // --preemptible keeps a copy of the node's tiles on nodes that stay, and has `release --any` take
+  // it first. Off, as only the scheduler knows; `submit` sets it for extras. Turn it on for a node
+  // that may be taken back. The gain was not measured, and no journal entry covers it.
   command.add_flag("--preemptible", node.preemptible, "The scheduler may well take the node back")
       ->group("Node options");
 }

@@ -188,8 +188,14 @@ Examples:
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("A,B");
+  // --anywhere exports the newest checkpoint without waiting for an iteration to end; the gain was
+  // not measured. Off, as the fields may then be half-way through an update. Turn it on to debug,
+  // or if no other checkpoint is left. See journal/time-loop.md.
   out.add_flag("--anywhere", args.exporting.anywhere,
                "Even from inside one of the program's iterations");
+  // --with adds writers on other machines: 8, each held to 100 MB/s, wrote 780 MB/s. It was not
+  // measured on a parallel filesystem. Off, as it needs the site's launcher, and gains little on
+  // one disk. Give it for a large job that is not running. See journal/snapshots.md.
   out.add_option("--with", args.exporting.launcher, "A command that starts writers elsewhere")
       ->type_name("LAUNCHER");
   out.callback([&args] { export_job(Job::open(args.folder), args.out, args.exporting); });

@@ -36,6 +36,9 @@ void add_submit_options(CLI::App& command, Wishes& wishes) {
   add("--nodes", submission.core, "N", "The core: what the job starts on, and keeps")
       ->required()
       ->check(between(1, 100'000));
+  // --extras lets the job grow onto idle machines. The gain was not measured; an urgent job had 3
+  // of 8 nodes back in 2.1 s, on a small grid. Off, as it needs a partition whose jobs Slurm may
+  // preempt: give it if the site has one. See journal/slurm.md.
   add("--extras", submission.extras, "N", "Up to this many more, which Slurm may take back")
       ->check(between(0, 100'000));
   add("--core-with", wishes.core_with, "'OPTIONS'", "For sbatch, for the core alone");
@@ -43,8 +46,15 @@ void add_submit_options(CLI::App& command, Wishes& wishes) {
   add("--margin", submission.margin_s, "SECONDS",
       "Leave at least so long before a time limit (default: 150)")
       ->check(between(1, 65535));
+  // --together has Slurm start the core's machines at once, so that none idles until the last is
+  // granted. The gain was not measured. Off, as the loss of the first machine then ends the others
+  // (in 29 to 30 s) and costs the work since the last checkpoint. Turn it on if the idling is too
+  // dear, or the site limits the number of jobs. See journal/slurm.md.
   command.add_flag("--together", submission.together,
                    "Ask for the core as one allocation, which ends if its first machine fails");
+  // --no-renewal keeps the job from using more than one time limit's worth of the account; there is
+  // no gain in speed to measure. Off, as a long job should finish unattended. Turn it on to look at
+  // the job before it goes on. See "Renewal" in journal/slurm.md.
   command.add_flag_callback(
       "--no-renewal", [&submission] { submission.renew = false; },
       "Stay suspended at the core's time limit, and ask for no other core");
