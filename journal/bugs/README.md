@@ -24,6 +24,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
+- [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
 - [A leaver that heard nobody left with the last copy of a save](cut-off-leaver-took-the-last-copy.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
@@ -119,7 +120,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
 - [A network that lost only large packets stopped saves and releases](chunks-lost-for-ever.md)
-- [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
+- [Built by g++ 12, a struct with a long array in it lost real values](clearing-padding-zeroed-real-values.md)
 - [A colleague could still have code run, and files replaced or renamed, as the job's owner](colleague-still-had-three-ways-in.md)
 - [A colleague could swap a job's folders, and read its grid or choose its result](colleague-swapped-a-folder.md)
 - [A colon in JOB's path let another user run code as the job's owner](colon-in-job-ran-a-strangers-code.md)

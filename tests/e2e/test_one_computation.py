@@ -632,11 +632,23 @@ def test_a_library_that_picks_its_own_build_gets_only_processors_that_pick_alike
     assert "whether libtwo_builds.so uses AVX2" in job.refused("run", nodes=1)
 
 
-@pytest.mark.parametrize("version", [14, 19])
-def test_padding_is_cleared_under_clang(version):
+def bytes_left_by_clang(version):
     if not (BIN / f"padded-{version}").exists():
         pytest.skip(f"needs clang++-{version}")
     lines = subprocess.check_output(program(f"padded-{version}"), text=True).splitlines()
+    return dict(map(str.split, lines))
+
+
+@pytest.mark.parametrize(
+    "version", [pytest.param(14, marks=still_open("clang-hashed-a-byte-of-the-stack.md")), 19]
+)
+def test_padding_is_cleared_in_a_class_that_is_closed_to_view(version):
+    if bytes_left_by_clang(version)["gap"] != 2 * "x...xxxxxxxx":
+        pytest.fail("its padding is left")
+
+
+@pytest.mark.parametrize("version", [14, 19])
+def test_padding_is_cleared_under_clang(version):
     expected = {
         "plain": "x...xxxxxx..",
         "nested": "x...x...xxxxxx..xxxxxxxxxx......",
@@ -650,6 +662,7 @@ def test_padding_is_cleared_under_clang(version):
         "perhaps": "x.......xxxxxxxxx.......",
         "sealed": 16 * "x",
         "greedy": 16 * "x",
+        "anonymous": "xx......xxxxxxxx",
     }
-    left = dict(map(str.split, lines))
+    left = bytes_left_by_clang(version)
     assert [kind for kind in expected if left[kind] != 2 * expected[kind]] == []

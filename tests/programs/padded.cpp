@@ -92,6 +92,19 @@ struct WithGreedy : Greedy {
   std::complex<float> wave;
 };
 
+struct Anonymous {
+  short kind;
+  union {
+    char letter;
+    double value;
+  };
+};
+
+class SealedWithGap {
+  [[maybe_unused]] char kind_ = 0;
+  [[maybe_unused]] std::complex<float> wave_;
+};
+
 template <class T>
 void show(const char* name) {
   alignas(T) static std::array<std::byte, 2 * sizeof(T)> bytes;
@@ -117,4 +130,6 @@ int main() {
   show<Perhaps>("perhaps");
   show<Sealed>("sealed");
   show<WithGreedy>("greedy");
+  show<Anonymous>("anonymous");
+  show<SealedWithGap>("gap");
 }

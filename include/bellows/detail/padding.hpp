@@ -183,8 +183,8 @@ constexpr bool is_filled_by(std::index_sequence<kEach...> each) {
 }
 
 template <class T>
-concept Fillable =
-    std::is_aggregate_v<T> && is_filled_by<T>(std::make_index_sequence<filler_count<T>()>());
+concept Fillable = std::is_class_v<T> && std::is_aggregate_v<T> &&
+                   is_filled_by<T>(std::make_index_sequence<filler_count<T>()>());
 
 template <class T, std::size_t... kEach>
 void mark_by_filling(std::byte* mask, std::index_sequence<kEach...>) {
@@ -211,6 +211,9 @@ void mark_values(std::byte* mask, std::type_identity<T>) {
     std::memset(mask, 0xff, 10);
   } else if constexpr (std::is_empty_v<T>) {
     return;
+  } else if constexpr (__clang_major__ < 15 && Fillable<T>) {
+    // First, since a structured binding does not compile if it meets an anonymous union.
+    mark_by_filling<T>(mask, std::make_index_sequence<filler_count<T>()>());
   } else if constexpr (kCanVisitMembers<T>) {
     mark_members<T>(mask);
   } else if constexpr (!std::is_class_v<T>) {
@@ -220,8 +223,6 @@ void mark_values(std::byte* mask, std::type_identity<T>) {
     std::memcpy(mask, kMask.data(), sizeof(T));
   } else if constexpr (std::has_unique_object_representations_v<T>) {
     std::memset(mask, 0xff, sizeof(T));  // NOLINT(bugprone-sizeof-expression)
-  } else if constexpr (Fillable<T>) {
-    mark_by_filling<T>(mask, std::make_index_sequence<filler_count<T>()>());
   } else {
     mark_all_unseen<T>(mask);
   }
@@ -235,6 +236,19 @@ std::vector<std::byte> value_mask() {
   if (std::count(mask.begin(), mask.end(), std::byte{0xff}) == sizeof(T)) mask.clear();
   return mask;
 }
+#else
+/// g++ 12 clears a long array's padding in a loop, and then loses its place: it zeroes real values
+/// for the padding of later members. Inside a union it makes no loops.
+template <class T>
+union Unrolled {
+  T value;
+};
+
+/// The optimiser would take minutes over so many stores.
+template <class T>
+[[gnu::optimize("O0"), gnu::noinline]] void clear_large(Unrolled<T>* element) {
+  __builtin_clear_padding(element);
+}
 #endif
 
 /// An empty type, such as NoGlobals, is nothing but padding.
@@ -243,7 +257,12 @@ void clear_padding([[maybe_unused]] std::byte* elements, [[maybe_unused]] std::s
   if constexpr (std::is_empty_v<T>) std::memset(elements, 0, count * sizeof(T));
 #if __has_builtin(__builtin_clear_padding)
   for (std::size_t i = 0; i < count; ++i) {
-    __builtin_clear_padding(reinterpret_cast<T*>(elements) + i);
+    auto* const element = reinterpret_cast<Unrolled<T>*>(elements) + i;
+    if constexpr (sizeof(T) > 1024) {  // NOLINT(bugprone-sizeof-expression)
+      clear_large(element);
+    } else {
+      __builtin_clear_padding(element);
+    }
   }
 #else
   // Never destroyed, since kernels may still run as the process exits.
