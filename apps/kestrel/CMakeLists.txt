@@ -7,4 +7,4 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(kestrel ${sources})
 target_include_directories(kestrel PRIVATE .)
 target_link_libraries(kestrel PRIVATE
-  Bellows::bellows CLI11::CLI11 fmt::fmt HDF5::HDF5 ${SEGYIO_LIBRARY})
+  Bellows::bellows Bellows::hdf5 CLI11::CLI11 fmt::fmt HDF5::HDF5 ${SEGYIO_LIBRARY})

@@ -23,6 +23,12 @@ namespace hdf5 {
 /// What the template below does, for a field that the definition has.
 void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset);
 
+/// For a program that calls HDF5 itself; both arguments are a `hid_t`. HDF5 gives zeros, and no
+/// error, for cells that should lie in another file which is absent or short. This opens the files
+/// behind a virtual dataset, or one with external storage, and throws unless they have its cells:
+/// all of them, or at least those of the dataspace `wanted`.
+void check_sources(std::int64_t dataset, std::int64_t wanted = 0);
+
 }  // namespace hdf5
 
 /// A dataset's extent, x first, for sizing a grid to it. Throws if it cannot be read.

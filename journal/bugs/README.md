@@ -167,6 +167,8 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An integer sum that wrapped was undefined within a tile](integer-sums-overflowed.md)
 - [With every checkpoint damaged, the job started again by itself](job-started-again-by-itself.md)
 - [Kernels read a variable that the loop had set, and only one node saw it](kernels-read-a-variable-that-the-loop-sets.md)
+- [Kestrel inverted zeros for a missing part of its HDF5 shots](kestrel-read-zeros-for-a-missing-source.md)
+- [Kestrel computed on a SEG-Y model whose traces were out of order](kestrel-took-a-scrambled-model.md)
 - [Kestrel died of a thick sponge, and accepted nan](kestrel-took-odd-options-badly.md)
 - [A large input that was edited while nodes had it mapped gave a wrong answer](large-input-edited-in-place.md)
 - [The last audit could be left out, and a wrong node's results then stood](last-audit-could-be-left-out.md)
@@ -178,6 +180,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
 - [Commands took a live job for a stopped one](live-job-taken-for-a-stopped-one.md)
+- [`bellows::load` put the field's largest number in place of any that was larger](load-clamped-numbers.md)
 - [bellows::load read zeros for a missing part of an HDF5 dataset](load-read-zeros-for-a-missing-source.md)
 - [No connection was made over a round trip of 0.9 s](long-round-trip-never-connected.md)
 - [A loop that waited inside an OpenMP region crashed the coordinator in a rollback](loop-waited-in-a-parallel-region.md)

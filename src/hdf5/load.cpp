@@ -1,10 +1,12 @@
 #include <fmt/ranges.h>
 
+#include <cmath>
+#include <cstring>
+
 #include "base/check.hpp"
 #include "bellows/hdf5.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
-#include "hdf5/sources.hpp"
 
 namespace bellows {
 namespace hdf5 {
@@ -59,6 +61,25 @@ void check_dataset(const Hdf5Dataset& dataset, const std::vector<Index>& extent,
   });
 }
 
+/// HDF5 calls an infinity too large, when it narrows this machine's own reals.
+bool is_infinite(hid_t type, const void* number) {
+  const auto as = [&]<class Real>(Real real) {
+    std::memcpy(&real, number, sizeof real);
+    return std::isinf(real);
+  };
+  return (H5Tequal(type, H5T_NATIVE_DOUBLE) > 0 && as(0.0)) ||
+         (H5Tequal(type, H5T_NATIVE_LDOUBLE) > 0 && as(0.0L));
+}
+
+/// HDF5 silently puts the field's largest number in place of any that is larger.
+H5T_conv_ret_t note_overflow(H5T_conv_except_t trouble, hid_t from, hid_t /*to*/, void* given,
+                             void* /*result*/, void* has_overflowed) {
+  const bool is_out_of_range =
+      trouble == H5T_CONV_EXCEPT_RANGE_HI || trouble == H5T_CONV_EXCEPT_RANGE_LOW;
+  if (is_out_of_range && !is_infinite(from, given)) *static_cast<bool*>(has_overflowed) = true;
+  return H5T_CONV_UNHANDLED;
+}
+
 /// Reads the cells of `box`, and no others.
 void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& type,
               const grid::RawView& cells) {
@@ -71,8 +92,11 @@ void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& typ
     const Handle in_memory(H5Screate_simple(rank, reversed(with_margin, rank).data(), nullptr));
     select(in_file, box.lower, size, rank);
     select(in_memory, {}, size, rank);
-    checked(
-        H5Dread(data, number_type(type).value(), *in_memory, *in_file, H5P_DEFAULT, cells.first));
+    bool has_overflowed = false;
+    const Handle transfer(H5Pcreate(H5P_DATASET_XFER));
+    checked(H5Pset_type_conv_cb(*transfer, note_overflow, &has_overflowed));
+    checked(H5Dread(data, number_type(type).value(), *in_memory, *in_file, *transfer, cells.first));
+    if (has_overflowed) throw Error("it holds a number that does not fit a field of {}", type);
     check_sources(data, *in_file);
   });
 }

@@ -1,5 +1,3 @@
-#include "hdf5/sources.hpp"
-
 #include <algorithm>
 #include <array>
 #include <filesystem>
@@ -11,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "bellows/hdf5.hpp"
 #include "hdf5/handle.hpp"
 
 namespace bellows::hdf5 {

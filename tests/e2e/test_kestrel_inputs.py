@@ -79,7 +79,54 @@ def model_in(path):
     return write_model(path, MODEL)
 
 
+def reordered(path, order):
+    """`order` gives the traces that are to come at each place, from a table of their numbers."""
+    with segyio.open(path, "r+", ignore_geometry=True) as file:
+        headers = [dict(header) for header in file.header]
+        for place, trace in enumerate(order(np.arange(len(headers)).reshape(SHAPE[1:])).flat):
+            file.header[place] = headers[trace]
+    return path
+
+
+def with_lines_swapped(path):
+    return reordered(model_in(path), lambda traces: traces[[0, 1, 3, 2, *range(4, SHAPE[1])]])
+
+
+def with_a_trace_twice(path):
+    return reordered(model_in(path), lambda traces: np.where(traces == 100, 99, traces))
+
+
+def in_two_files(path, kind="virtual"):
+    """Shots whose traces lie in another file, which has the suffix `.part`."""
+    part = path.with_suffix(".part")
+    with h5py.File(shots_in(path), "r+") as file:
+        traces = file.pop("traces")[...].astype("f4")
+        if kind == "external":
+            traces.tofile(part)
+            file.create_dataset("traces", traces.shape, "f4", external=[(part, 0, traces.nbytes)])
+            return part
+        with h5py.File(part, "w") as other:
+            layout = h5py.VirtualLayout(traces.shape, "f4")
+            layout[...] = h5py.VirtualSource(other.create_dataset("part", data=traces))
+        file.create_virtual_dataset("traces", layout)
+    return part
+
+
+def without_its_source(path):
+    in_two_files(path).unlink()
+    return path
+
+
+def with_short_storage(path):
+    cut(in_two_files(path, "external"), 4)
+    return path
+
+
 BAD_FILES = {
+    "lines swapped": ("--model", ".sgy", with_lines_swapped, "trace 48 is at inline"),
+    "trace twice": ("--model", ".sgy", with_a_trace_twice, "trace 100 is at inline"),
+    "missing source": ("--observed", ".h5", without_its_source, "bad.part"),
+    "short storage": ("--observed", ".h5", with_short_storage, "truncated"),
     "missing model": ("--model", ".h5", lambda path: path, "missing"),
     "missing shots": ("--observed", ".sgy", lambda path: path, "missing"),
     "short hdf5": ("--model", ".h5", lambda path: cut(model_in(path), 100), "truncated"),
@@ -104,6 +151,17 @@ def test_a_bad_file_is_refused_before_there_is_a_job(job, tmp_path, case):
     command = program("kestrel", "--grid", "24,20,17", *options)
     assert complaint in job.refused("create", "--", *command, nodes=1)
     assert not (job.path / "settings.json").exists()
+
+
+@pytest.mark.parametrize("kind", ["virtual", "external"])
+def test_the_file_behind_a_dataset_is_kept_by_the_job(job, tmp_path, kind):
+    part = in_two_files(tmp_path / "shots.h5", kind)
+    options = "--model", model_in(tmp_path / "model.h5"), "--observed", tmp_path / "shots.h5"
+    expected = output(*options, "--steps", 5).split()[-1]
+    job.create(1, program("kestrel", *options, "--steps", 5))
+    part.unlink()
+    job.run(1)
+    assert job.digest() == expected
 
 
 @pytest.mark.parametrize(

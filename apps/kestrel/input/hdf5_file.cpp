@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <bellows/hdf5.hpp>
 #include <mutex>
 #include <stdexcept>
 #include <utility>
@@ -27,6 +28,16 @@ struct Handle {
 
   hid_t id;
 };
+
+/// HDF5 would give zeros for a part that lies in another file, and is missing.
+void check_sources(const std::string& path, const std::string& dataset, hid_t data, hid_t wanted) {
+  try {
+    bellows::hdf5::check_sources(data, wanted);
+  } catch (const std::exception& error) {
+    throw std::runtime_error(
+        fmt::format("cannot read '{}' in {}: {}", dataset, path, error.what()));
+  }
+}
 
 }  // namespace
 
@@ -56,6 +67,7 @@ Hdf5File::Indices Hdf5File::shape(const std::string& dataset, int rank) const {
     throw std::runtime_error(
         fmt::format("{} needs a dataset '{}' with {} dimensions", path_, dataset, rank));
   }
+  check_sources(path_, dataset, data.id, H5S_ALL);
   std::vector<hsize_t> sides(rank);
   H5Sget_simple_extent_dims(space.id, sides.data(), nullptr);
   return {sides.begin(), sides.end()};
@@ -75,6 +87,7 @@ void Hdf5File::read_into(void* values, bool as_double, const std::string& datase
   if (!selected || H5Dread(data.id, type, to.id, from.id, H5P_DEFAULT, values) < 0) {
     throw std::runtime_error(fmt::format("cannot read numbers from '{}' in {}", dataset, path_));
   }
+  check_sources(path_, dataset, data.id, size.empty() ? H5S_ALL : from.id);
 }
 
 }  // namespace kestrel

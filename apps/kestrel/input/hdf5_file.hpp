@@ -23,7 +23,7 @@ class Hdf5File {
   Hdf5File& operator=(const Hdf5File&) = delete;
   ~Hdf5File();
 
-  /// Throws unless the dataset is there, with `rank` dimensions.
+  /// Throws unless the dataset is there, with `rank` dimensions and all the files behind it.
   Indices shape(const std::string& dataset, int rank) const;
 
   /// A block of a dataset, with the last dimension varying fastest. T is float or double.

@@ -33,11 +33,7 @@ class Hdf5Model : public ModelFile {
 /// One trace for each column. Crosslines count along x and inlines along y, in the file's order.
 class SegyModel : public ModelFile {
  public:
-  explicit SegyModel(const std::string& path) : file_(path) {
-    const auto lines_of = [this](Index trace) {
-      const SegyFile::Header header = file_.header(trace);
-      return std::array{header[SEGY_TR_CROSSLINE], header[SEGY_TR_INLINE]};
-    };
+  explicit SegyModel(const std::string& path) : path_(path), file_(path) {
     const Index traces = file_.traces();
     const auto first = lines_of(0);
     const int slow = traces > 1 && lines_of(1)[0] == first[0] ? 0 : 1;
@@ -55,6 +51,9 @@ class SegyModel : public ModelFile {
     extent_[2] = file_.samples();
     stride_[fast] = 1;
     stride_[slow] = line;
+    first_ = first;
+    increment_[fast] = lines_of(1)[fast] - first[fast];
+    increment_[slow] = lines_of(line)[slow] - first[slow];
   }
 
   Triple extent() const override { return extent_; }
@@ -62,14 +61,37 @@ class SegyModel : public ModelFile {
   void read(const Box& box, bellows::View<float> velocity) const override {
     for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
       for (Index i = box.lower[0]; i < box.upper[0]; ++i) {
-        const auto column = file_.read(i * stride_[0] + j * stride_[1], box.lower[2], box.upper[2]);
+        const auto column = file_.read(trace_at(i, j), box.lower[2], box.upper[2]);
         for (Index n = 0; n < box.size(2); ++n) velocity(i, j, box.lower[2] + n) = column[n];
       }
     }
   }
 
  private:
+  /// A crossline and an inline.
+  using Lines = std::array<Index, 2>;
+
+  Lines lines_of(Index trace) const {
+    const SegyFile::Header header = file_.header(trace);
+    return {header[SEGY_TR_CROSSLINE], header[SEGY_TR_INLINE]};
+  }
+
+  /// Throws unless its header agrees with its place in the file.
+  Index trace_at(Index i, Index j) const {
+    const Index trace = i * stride_[0] + j * stride_[1];
+    const Lines expected{first_[0] + i * increment_[0], first_[1] + j * increment_[1]};
+    const Lines found = lines_of(trace);
+    if (found == expected) return trace;
+    throw std::runtime_error(fmt::format(
+        "{} is not a whole cube sorted by inline or crossline: trace {} is at inline {} and "
+        "crossline {}, where {} and {} are due",
+        path_, trace, found[1], found[0], expected[1], expected[0]));
+  }
+
+  std::string path_;
   SegyFile file_;
+  Lines first_{};
+  Lines increment_{};
   Triple extent_{};
   std::array<Index, 2> stride_{};
 };

@@ -1,4 +1,5 @@
 #include <array>
+#include <cmath>
 #include <filesystem>
 #include <fstream>
 #include <functional>
@@ -66,6 +67,37 @@ TEST_F(Load, BadFilesAreRefusedBeforeTheStart) {
   EXPECT_THAT(describing(loading({30, 20})), throws_error("truncated"));
   std::ofstream(dataset.path) << "not HDF5";
   EXPECT_THAT(describing(loading({30, 20})), throws_error("signature"));
+}
+
+TEST_F(Load, ANumberThatDoesNotFitTheFieldIsRefused) {
+  const auto store = [&](hid_t type, double value) {
+    const hsize_t one = 1;
+    const Handle file(H5Fcreate(dataset.path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT));
+    const Handle space(H5Screate_simple(1, &one, nullptr));
+    const Handle data(H5Dcreate2(*file, "v", type, *space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
+    checked(H5Dwrite(*data, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, &value));
+  };
+  const auto starting = [&]<class T>(T) {
+    Program<> program({.extent = {1}});
+    load(program, program.field<T>("v"), dataset);
+    program.phase("p").kernel([](auto&) {});
+    return [engine = grid::engine_of(grid::repeated(program, 1))] { engine->start(0); };
+  };
+  for (const bool is_big_endian : {false, true}) {
+    store(is_big_endian ? H5T_STD_I64BE : H5T_STD_I64LE, 3e9);
+    EXPECT_THAT(starting(std::int32_t{}), throws_error("does not fit a field of i32"));
+    EXPECT_NO_THROW(starting(std::uint32_t{})());
+    EXPECT_NO_THROW(starting(float{})());
+    store(is_big_endian ? H5T_STD_I64BE : H5T_STD_I64LE, -1);
+    EXPECT_THAT(starting(std::uint32_t{}), throws_error("does not fit"));
+    const hid_t real = is_big_endian ? H5T_IEEE_F64BE : H5T_IEEE_F64LE;
+    store(real, 1e300);
+    EXPECT_THAT(starting(float{}), throws_error("does not fit"));
+    for (const double value : {1e-300, -1e-300, 0.1, HUGE_VAL, -HUGE_VAL, std::nan("")}) {
+      store(real, value);
+      EXPECT_NO_THROW(starting(float{})()) << value;
+    }
+  }
 }
 
 /// Makes `path` a dataset of 20 x 30 whose cells lie where `place` says.
