@@ -16,7 +16,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
 - [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
-- [A sick node or a leaver went just as its partner died](a-sick-node-or-a-leaver-went-as-its-partner-died.md)
 - [A node that is signalled before it has begun dies, or woke in the wrong place](a-signal-before-a-node-has-begun.md)
 - [With no idle core, a stall budget of a second or less is overshot](a-small-stall-budget-is-overshot.md)
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
@@ -95,6 +94,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [`status` showed a save that the history never mentioned](a-save-was-shown-but-never-logged.md)
 - [Leavers stayed for ever, because one owner of the save had gone](a-save-whose-owner-had-gone-was-not-written.md)
 - [With `--release-within 3`, a drain was given up after 0.7 s](a-short-notice-was-spent-on-margins.md)
+- [A sick node or a leaver went just as its partner died](a-sick-node-or-a-leaver-went-as-its-partner-died.md)
 - [A sick node with the last copy ran out of time in a wait for another node](a-sick-node-ran-out-of-time-in-a-wait-for-another.md)
 - [A snapshot or an export that was spoilt in the making was published](a-spoilt-draft-was-published.md)
 - [A spot check caught a slip, a healthy node was blamed, and the job finished](a-spot-check-blamed-a-healthy-node.md)

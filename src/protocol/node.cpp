@@ -41,6 +41,7 @@ class Node::Parts {
   void dispatch(const wire::Peer& from, wire::Message message);
   void advance_parts();
   void follow_view();
+  void wait_in_reserve();
   void accuse(const wire::Suspicion& suspicion);
   void seek_coordinator();
   void take_office(wire::Record record, const wire::Succession* succession);
@@ -133,9 +134,9 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
 /// A node that comes back after it was counted as lost learns so from the first that it talks to.
 bool Node::Parts::turn_away_if_departed(const wire::Peer& from) {
   if (!context_.has_view() || context_.view().member(from.id) != nullptr) return false;
-  const auto why = why_departed(context_.record(), from.id);
-  if (why) broadcast_.dismiss(from, *why);
-  return why.has_value();
+  const bool has_departed = why_departed(context_.record(), from.id).has_value();
+  if (has_departed) broadcast_.dismiss(from);
+  return has_departed;
 }
 
 void Node::Parts::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
@@ -160,11 +161,12 @@ void Node::Parts::follow_view() {
   const auto previous = std::exchange(followed_, context_.shared_view());
   const auto& record = context_.record();
   if (has_ended(record) || context_.view().member(context_.self()) == nullptr) {
-    if (const auto* self = previous ? previous->member(context_.self()) : nullptr) {
-      if (self->has_deadline()) demand_release(0);
-    }
+    const auto* self = previous ? previous->member(context_.self()) : nullptr;
+    const bool stays = dismissal_of(record, context_.self()).in_reserve_until() > 0;
+    if (self != nullptr && self->has_deadline() && !stays) demand_release(0);
     return exit_.leave(record);
   }
+  if (!exit_.is_taken_back()) return;
   if (!previous || previous->record().term() != record.term()) election_.reset();
   if (!work_ || work_->era() != record.era())
     work_.emplace(context_, copies_, checkpoint_, specimen_);
@@ -197,8 +199,19 @@ void Node::Parts::seek_coordinator() {
   election_->advance();
 }
 
+void Node::Parts::wait_in_reserve() {
+  coordinator_.reset();
+  election_.reset();
+  if (work_) {
+    work_.reset();
+    copies_.hold_in_reserve();
+  }
+  exit_.wait_in_reserve([this](auto record) { broadcast_.adopt(std::move(record)); });
+}
+
 void Node::Parts::advance_parts() {
   follow_view();
+  if (exit_.is_in_reserve()) return wait_in_reserve();
   exit_.advance(coordinator_.has_value(), election_ && election_->is_awaited());
   exit_.hold_deadline([this] { return copies_.inventory(); });
   if (context_.has_stopped()) return;

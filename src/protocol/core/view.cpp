@@ -109,6 +109,19 @@ std::string evidence_against(const wire::Record& record, NodeId node) {
   return retirement != nullptr ? retirement->evidence() : "";
 }
 
+wire::Dismissal dismissal_of(const wire::Record& record, NodeId node) {
+  wire::Dismissal dismissal;
+  dismissal.set_term(record.term());
+  dismissal.set_version(record.version());
+  dismissal.set_why(why_departed(record, node).value_or(wire::Departure::LOST));
+  dismissal.set_evidence(evidence_against(record, node));
+  for (const auto& departure : record.departures()) {
+    if (departure.id() == node && !has_ended(record))
+      dismissal.set_in_reserve_until(departure.reserve().until());
+  }
+  return dismissal;
+}
+
 bool is_wanted_back(const wire::Record& record, const wire::Member& member) {
   const auto* retirement = retirement_of(record, member.info().id());
   return retirement != nullptr ? retirement->is_wanted_back() : member.has_deadline();

@@ -50,8 +50,7 @@ int erase_if(google::protobuf::RepeatedPtrField<Item>& list, Unwanted unwanted) 
 }
 
 /// For a record, or anything else that names one by its term and version.
-template <class Versioned>
-bool is_newer(const Versioned& a, const wire::Record& b) {
+bool is_newer(const auto& a, const auto& b) {
   return std::pair(a.term(), a.version()) > std::pair(b.term(), b.version());
 }
 
@@ -77,6 +76,8 @@ std::optional<wire::Departure::Why> why_departed(const wire::Record& record, Nod
 const wire::Retirement* retirement_of(const wire::Record& record, NodeId node);
 /// Why it was; empty for any other node.
 std::string evidence_against(const wire::Record& record, NodeId node);
+/// What the record has to say to a node that is not a member.
+wire::Dismissal dismissal_of(const wire::Record& record, NodeId node);
 /// Whether the scheduler has asked for it. A sick node has a deadline too.
 bool is_wanted_back(const wire::Record& record, const wire::Member& member);
 

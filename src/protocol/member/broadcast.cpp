@@ -44,6 +44,16 @@ void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* receiv
       context_.world().disconnect(node);
   }
   dismiss_released_below(context_.self(), *previous);
+  if (context_.record().coordinator() == context_.self()) dismiss_reserves(previous->record());
+}
+
+/// They look in the ledger too, but a sick node may not reach it.
+void Broadcast::dismiss_reserves(const wire::Record& previous) {
+  for (const auto& was : previous.departures()) {
+    if (was.has_reserve() && why_departed(context_.record(), was.id()) &&
+        dismissal_of(context_.record(), was.id()).in_reserve_until() == 0)
+      dismiss(peer_of(was.reserve().member()));
+  }
 }
 
 void Broadcast::forward(const View* previous, const wire::News* received) {
@@ -67,7 +77,7 @@ void Broadcast::dismiss_released_below(NodeId node, const View& previous) {
   for (const NodeId child : previous.children(node)) {
     if (context_.view().member(child) != nullptr) continue;
     if (why_departed(context_.record(), child) == wire::Departure::RELEASED)
-      dismiss(peer_of(*previous.member(child)), wire::Departure::RELEASED);
+      dismiss(peer_of(*previous.member(child)));
     dismiss_released_below(child, previous);
   }
 }
@@ -116,13 +126,9 @@ void Broadcast::tell(const wire::Peer& peer) {
 }
 
 /// Hundreds may leave at once. A record for each would fill the link for many seconds.
-void Broadcast::dismiss(const wire::Peer& peer, wire::Departure::Why why) {
+void Broadcast::dismiss(const wire::Peer& peer) {
   wire::Message message;
-  auto& dismissal = *message.mutable_dismissal();
-  dismissal.set_term(context_.record().term());
-  dismissal.set_version(context_.record().version());
-  dismissal.set_why(why);
-  dismissal.set_evidence(evidence_against(context_.record(), peer.id));
+  *message.mutable_dismissal() = dismissal_of(context_.record(), peer.id);
   context_.send(peer, kNewsLane, std::move(message));
 }
 

@@ -23,13 +23,14 @@ class Broadcast {
   /// Sends the whole record, to a child that could not read a delta.
   void tell(const wire::Peer& peer);
   /// Tells a node that it is out.
-  void dismiss(const wire::Peer& peer, wire::Departure::Why why);
+  void dismiss(const wire::Peer& peer);
 
   void advance();
 
  private:
   void adopt(std::shared_ptr<const View> view, const wire::News* received);
   void forward(const View* previous, const wire::News* received);
+  void dismiss_reserves(const wire::Record& previous);
   void dismiss_released_below(NodeId node, const View& previous);
   void send_order(NodeId child);
   void send_orders();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/record_codec.hpp"
+
 #include "wire/promises.hpp"
 
 namespace bellows::protocol {
@@ -73,7 +75,7 @@ void Exit::leave(const wire::Record& record) {
   const auto why = why_departed(record, context_.self());
   const bool is_retired = why == wire::Departure::REFUSED && record.state() != wire::FAILED;
   if (why == wire::Departure::RELEASED || is_retired || !has_ended(record))
-    return leave_as(why, evidence_against(record, context_.self()));
+    return obey(dismissal_of(record, context_.self()));
   if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
   if (record.needs_mending())
     return context_.stop(Kind::kFailed, "the job is suspended: " + record.outcome());
@@ -82,11 +84,39 @@ void Exit::leave(const wire::Record& record) {
 }
 
 void Exit::receive(const wire::Dismissal& dismissal) {
-  if (!context_.has_view() || is_newer(dismissal, context_.record()))
-    leave_as(dismissal.why(), dismissal.evidence());
+  if (!context_.has_view() || is_newer(dismissal, context_.record())) obey(dismissal);
 }
 
-void Exit::leave_as(std::optional<wire::Departure::Why> why, const std::string& evidence) {
+void Exit::obey(const wire::Dismissal& dismissal) {
+  if (reserve_ && is_newer(*reserve_, dismissal)) return;
+  if (dismissal.in_reserve_until() == 0 || !context_.has_view())
+    return leave_as(dismissal.why(), dismissal.evidence());
+  if (!std::exchange(reserve_, dismissal))
+    context_.world().log("this node is out, and stays until the job has copied its saved tiles");
+  context_.again();
+}
+
+void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
+  const wire::Dismissal& word = reserve_.value();
+  const Seconds until = word.in_reserve_until() - context_.job_time() + context_.now();
+  if (context_.due(std::min(until, own_deadline() - tuning::kExitMargin)))
+    return leave_as(word.why(), word.evidence());
+  if (!context_.due(next_ledger_look_)) return;
+  next_ledger_look_ = kNever;
+  context_.world().read_ledger(tasks_.guard([this, adopt](const std::optional<LedgerEntry>& entry) {
+    next_ledger_look_ = context_.after(tuning::kElectionRound);
+    auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
+    if (!record || !reserve_ || !is_newer(*record, *reserve_)) return;
+    find_member(*record, context_.self()) != nullptr ? adopt(std::move(*record)) : leave(*record);
+  }));
+}
+
+bool Exit::is_taken_back() {
+  if (reserve_ && is_newer(context_.record(), *reserve_)) reserve_.reset();
+  return !reserve_;
+}
+
+void Exit::leave_as(wire::Departure::Why why, const std::string& evidence) {
   using Kind = Outcome::Kind;
   if (why == wire::Departure::RELEASED) return context_.stop(Kind::kDone, "released");
   if (why == wire::Departure::REFUSED) {

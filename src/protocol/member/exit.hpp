@@ -16,7 +16,7 @@ inline constexpr const char* kLeftUnreleased =
 class Exit {
  public:
   Exit(Context& context, const Contacts& contacts)
-      : context_(context), farewell_(context, contacts) {}
+      : context_(context), farewell_(context, contacts), tasks_(context.world()) {}
 
   /// The scheduler wants this node back within so many seconds.
   void demand_release(Seconds within);
@@ -31,16 +31,27 @@ class Exit {
   void receive(const wire::Dismissal& dismissal);
   void receive(const wire::Peer& from, const wire::Farewell& farewell);
 
+  /// It has been put out, but stays with its saved copies in case the other holders die first.
+  bool is_in_reserve() const { return reserve_.has_value(); }
+  /// To be called again and again meanwhile. `adopt` is given a record that has this node again.
+  void wait_in_reserve(const std::function<void(wire::Record)>& adopt);
+  /// For a view that has this node. Returns false if that is from before it was put out.
+  bool is_taken_back();
+
  private:
+  void obey(const wire::Dismissal& dismissal);
   Seconds own_deadline();
-  void leave_as(std::optional<wire::Departure::Why> why, const std::string& evidence);
+  void leave_as(wire::Departure::Why why, const std::string& evidence);
 
   Context& context_;
   Farewell farewell_;
+  Tasks tasks_;
+  std::optional<wire::Dismissal> reserve_;  ///< The newest, while it says to stay.
   // By this node's own clock.
   Seconds leave_by_ = kNever;
   Seconds asked_at_ = kNever;
   Seconds next_look_ = 0;
+  Seconds next_ledger_look_ = 0;
   Seconds needed_at_ = -kNever;  ///< When it last had to stay, past its deadline.
 };
 

@@ -118,6 +118,7 @@ wire::Record Hearsay::claim() const {
   }
   if (is_amended || (wire::is_resumable(record) && !context_.has_view())) {
     record.clear_members();
+    for (auto& departure : *record.mutable_departures()) departure.clear_reserve();
     record.set_state(wire::STARTING);
     record.clear_outcome();
     record.clear_needs_mending();

@@ -102,7 +102,7 @@ void Detector::review() {
     stuck_since_ = kNever;
   if (const auto sentence = links_.review(); sentence && may_put_out(sentence->node)) {
     links_.carried_out(*sentence);
-    evict(sentence->node, sentence->why, sentence->how);
+    put_out(sentence->node, sentence->why, sentence->how);
   }
   evict_the_sick();
   std::erase_if(verdicts_, [&](const Verdict& verdict) { return review(verdict); });
@@ -294,7 +294,7 @@ void Detector::evict_the_sick() {
     if (retirement.id() == office_.context.self()) {
       stand_down(retirement);
     } else {
-      evict(retirement.id(), retirement.evidence(), wire::Departure::LOST);
+      put_out(retirement.id(), retirement.evidence(), wire::Departure::LOST);
     }
   }
 }
@@ -339,6 +339,23 @@ void Detector::stand_down(const wire::Retirement& retirement) {
   event.set_node(retirement.name());
   event.set_why(retirement.evidence());
   office_.chronicle.log(std::move(event));
+}
+
+/// The other holders were heard just now, but they may die before the ledger has taken this, or the
+/// repair has ended. So a node that could not come back by itself is asked to stay meanwhile.
+void Detector::put_out(NodeId node, const std::string& why, wire::Departure::Why how) {
+  const auto& record = office_.draft();
+  const wire::Member member = *find_member(record, node);
+  const bool may_be_missed = !contacts_.is_gone(node) && !recovery_.can_do_without(member) &&
+                             last_copy_.is_left_to_others_by(node);
+  const Seconds now = office_.context.job_time();
+  Seconds until = now + tuning::kLongestReserve;
+  if (is_wanted_back(record, member))
+    until = std::min(until, member.last_deadline() - office_.last_moments());
+  evict(node, why, how);
+  const bool comes_back =
+      why_departed(record, node) == wire::Departure::LOST && !is_set_aside(record, node);
+  if (may_be_missed && !comes_back && until > now) office_.changes.hold_in_reserve(member, until);
 }
 
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {

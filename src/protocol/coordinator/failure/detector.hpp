@@ -75,6 +75,7 @@ class Detector {
   void evict_the_sick();
   void resign_if_cut_from_ledger();
   void stand_down(const wire::Retirement& retirement);
+  void put_out(NodeId node, const std::string& why, wire::Departure::Why how);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
   void await(NodeId node, const std::string& name, Seconds patience);
   /// Returns whether the verdict is done with.

@@ -63,11 +63,17 @@ bool LastCopy::is_safe_with(const Stays& stays) const {
   if (recovery_.is_save_listed_by(is_left)) return true;
   // Too many have died, and nothing is left to protect.
   return recovery_.has_stock() && !recovery_.is_save_listed_by([](NodeId) { return true; }) &&
-         recovery_.absentees().empty();
+         recovery_.absentees().empty() && recovery_.reserves().empty();
 }
 
 bool LastCopy::is_safe_without(NodeId node) const {
   return is_safe_with([node](NodeId other) { return other != node; });
+}
+
+bool LastCopy::is_left_to_others_by(NodeId node) const {
+  if (!is_at_stake()) return false;
+  if (office_.draft().has_restore()) return is_safe_without(node);
+  return recovery_.is_save_listed_by([node](NodeId other) { return other != node; });
 }
 
 bool LastCopy::may_need(NodeId node, const Stays& is_there) const {

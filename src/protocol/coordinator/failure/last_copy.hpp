@@ -31,6 +31,8 @@ class LastCopy {
   /// Whether the last save would be no worse off if only these working members were left.
   bool is_safe_with(const Stays& stays) const;
   bool is_safe_without(NodeId node) const;
+  /// It is safe only because the others have it, and not because it is on disk or lost already.
+  bool is_left_to_others_by(NodeId node) const;
   /// A guess, for when stock has yet to be taken: by the holders as they were last known.
   bool may_need(NodeId node, const Stays& is_there) const;
   /// Whether the save would be left on one node, with no other for a repair to copy it to. That is

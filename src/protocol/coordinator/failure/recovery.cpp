@@ -210,6 +210,7 @@ void Recovery::write_save_first(NodeId node) {
 
 void Recovery::review() {
   const auto& record = office_.draft();
+  if (!is_short_of_copies()) office_.changes.dismiss_reserves();
   if (record.restore().packed() && office_.is_running()) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();
@@ -227,7 +228,8 @@ void Recovery::review() {
   office_.recovered_copies.clear();
   auto save = find_save(situation);
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
-  if ((!save || save->cursor.step() < office_.saved_step) && waits_for_absentees()) return;
+  const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
+  if (lacks_save && (take_back_reserves() || waits_for_absentees())) return;
   if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
     restore_from_memory(std::move(situation), std::move(*save));
@@ -236,13 +238,46 @@ void Recovery::review() {
   }
 }
 
+/// From a loss until the save that the job goes back to has its second copies again, or is on disk.
+bool Recovery::is_short_of_copies() const {
+  const auto& record = office_.draft();
+  const auto& order = office_.order();
+  if (!record.has_restore()) return true;
+  if (record.restore().source() != wire::Restore::MEMORY ||
+      record.restore().cursor().step() <= order.checkpoint_step())
+    return false;
+  return !office_.is_running() || (order.kept().repair() && order.kept().level() < wire::SAVE_SAFE);
+}
+
+std::vector<wire::Member> Recovery::reserves() const {
+  std::vector<wire::Member> found;
+  for (const auto& departure : office_.draft().departures()) {
+    // Job time can jump when no coordinator has handed it on.
+    const Seconds left = departure.reserve().until() - office_.context.job_time();
+    if (left > 0 && left < 2 * tuning::kLongestReserve &&
+        member_named(office_.draft(), departure.name()) == nullptr)
+      found.push_back(departure.reserve().member());
+  }
+  return found;
+}
+
+/// They are as sick as they were, and go again by the rule of the last copy.
+bool Recovery::take_back_reserves() {
+  const auto members = reserves();
+  for (const auto& member : members) {
+    office_.changes.reinstate(member);
+    office_.changes.announce("joined", member);
+  }
+  return !members.empty();
+}
+
 /// Nodes that were put out may only be cut off or paused, and would come back with the copies that
 /// are missing. The wait costs less than the work. But leavers take their copies along, so it ends
 /// in time for them.
 std::vector<wire::Departure> Recovery::absentees() const {
   const auto& record = office_.draft();
   const Seconds now = office_.context.job_time();
-  if (record.has_restore() || office_.is_save_on_disk()) return {};
+  if (!is_short_of_copies() || office_.is_save_on_disk()) return {};
   const bool has_time = !office_.is_a_leaver_due();
   const auto counts = [&](const wire::Departure& departure) {
     if (departure.awaited_until() == 0) return false;
@@ -307,6 +342,7 @@ void Recovery::start_when_enough_have_joined() {
   }
   // The job is about to stop, and a node that is back may have the save.
   if (staying == 0) enlist_those_who_are_back();
+  if (staying == 0 || record.suspending()) take_back_reserves();
   if (has_working_members(record) || (staying > 0 && record.suspending() && waits_for_absentees()))
     return;
   if (staying == 0) return office_.end_job(wire::SUSPENDED, kAllReleased);

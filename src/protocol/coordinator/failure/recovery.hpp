@@ -51,6 +51,8 @@ class Recovery {
   bool is_save_listed_by(const std::function<bool(NodeId)>& counts) const;
   /// Those who were put out, and may yet bring copies of it back.
   std::vector<wire::Departure> absentees() const;
+  /// Those who were put out, and have stayed with their copies.
+  std::vector<wire::Member> reserves() const;
   bool has_read_failed() const { return has_read_failed_; }
 
   /// The job cannot go on with a node that has the last copy of a saved tile. So the save goes to
@@ -80,6 +82,8 @@ class Recovery {
   bool enlist_everyone();
   void check_restore();
   bool knows_the_last_save();
+  bool is_short_of_copies() const;
+  bool take_back_reserves();
   void enlist_those_who_are_back();
   bool waits_for_absentees();
   std::optional<Save> find_save(const Situation& situation) const;

@@ -181,6 +181,20 @@ void Draft::await(NodeId departed, Seconds until) {
 
 void Draft::await_nobody() {
   for (auto& departure : *edit().mutable_departures()) departure.clear_awaited_until();
+  dismiss_reserves();
+}
+
+void Draft::hold_in_reserve(const wire::Member& departed, Seconds until) {
+  for (auto& departure : *edit().mutable_departures()) {
+    if (departure.id() != departed.info().id()) continue;
+    *departure.mutable_reserve()->mutable_member() = departed;
+    departure.mutable_reserve()->set_until(until);
+  }
+}
+
+void Draft::dismiss_reserves() {
+  if (std::ranges::none_of(record_.departures(), &wire::Departure::has_reserve)) return;
+  for (auto& departure : *edit_aside().mutable_departures()) departure.clear_reserve();
 }
 
 void Draft::refuse(NodeId departed) {
