@@ -137,6 +137,7 @@ void LoopRun::conclude() {
   decision_.trail = trail_.SerializeAsString();
   trail_.set_globals(std::move(top));
   std::size_t allowed = kMaxTrailBytes;  // Output has a limit of its own.
+  allowed += trail_.closing().hashes_size() * sizeof(std::uint64_t);
   for (const std::string& line : trail_.opening()) allowed += line.size() + kLineOverheadBytes;
   if (decision_.trail.size() > allowed) {
     throw Error("one iteration took over {} MiB of reductions; let the body return more often",
@@ -156,6 +157,7 @@ void LoopRun::iterate() {
   }
   has_strayed_ = is_replaying();
   trail_.set_has_returned(true);
+  trail_.mutable_closing()->mutable_hashes()->Add(closing_.begin(), closing_.end());
   decision_.phase.reset();
 }
 
@@ -172,9 +174,18 @@ bool LoopRun::call_body() {
   const FloatModeGuard float_mode;
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
-  // It had returned before the job was amended, so the history has all that it had to say.
-  if (trail_.has_returned()) output_ = {};
+  // An older Bellows did not note what the body said last. If it returns again, that was all.
+  if (trail_.has_returned() && !trail_.has_closing()) output_ = {};
   return goes_on;
+}
+
+/// If the body had returned before the job was amended, the history has what it said then.
+void LoopRun::emit(std::string_view line) {
+  closing_.push_back(hash_bytes(line));
+  const auto& told = trail_.closing().hashes();
+  const auto same = is_replaying() ? told.end() : std::ranges::find(told, closing_.back());
+  if (same == told.end()) return output_.emit(line);
+  trail_.mutable_closing()->mutable_hashes()->erase(same);
 }
 
 void LoopRun::begin_iteration() {
@@ -193,6 +204,7 @@ void LoopRun::begin_iteration() {
   phases_hash_ = globals_hash_ = 0;
   results_taken_ = 0;
   results_.clear();
+  closing_.clear();
   last_phase_ = nullptr;
   may_export_ = true;
 }
@@ -228,12 +240,14 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
         definition_.marks_debuts && std::ranges::count(trail_.phases_run(), phase) == 0;
     decision_.is_debut = is_debut;
     trail_.set_has_returned(false);
+    trail_.clear_closing();
     fiber_.pause();
     if (is_debut) trail_.add_phases_run(phase);
   }
   ++step;
   decision_ = {};
   output_ = {};
+  closing_.clear();
   may_export_ = false;
   last_phase_ = &definition_.phases[phase];
   phases_hash_ = hash_of(*last_phase_, phases_hash_);

@@ -54,7 +54,7 @@ class LoopRun final : private LoopContext {
   void run(Phase phase) override;
   const std::byte* result(std::uint32_t reduction) override;
   const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
-  void emit(std::string_view line) override { output_.emit(line); }
+  void emit(std::string_view line) override;
   void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override {
     add_snapshot(definition_, options, fields, decision_.snapshots);
   }
@@ -85,6 +85,7 @@ class LoopRun final : private LoopContext {
   const PhaseSpec* last_phase_ = nullptr;
   bool may_export_ = true;
   Output output_;
+  std::vector<std::uint64_t> closing_;  ///< This iteration's lines since its last superstep.
   Decision decision_;  ///< In the making, while the body runs.
   Fiber fiber_{[this] { iterate(); }};
 };

@@ -422,6 +422,26 @@ TEST_F(TimeLoop, AJobThatIsExtendedLosesNoLineAndRepeatsNone) {
   EXPECT_THAT(job.output, ElementsAre("before 0", "after 0", "before 1", "after 1"));
 }
 
+TEST_F(TimeLoop, NorDoesOneWhoseBodyHadReturnedHalfWay) {
+  for (const bool runs_more : {false, true}) {
+    const auto lasting = [=, this](std::uint64_t iterations) {
+      return engine([=, this](Loop<Globals>& loop) {
+        loop.run(measure).emit(fmt::format("misfit {}", loop.iteration()));
+        if (loop.iteration() + 1 >= iterations) return false;
+        loop.emit("next");
+        if (runs_more) loop.run(add);
+        return true;
+      });
+    };
+    Job job(lasting(1));
+    job.finish();
+    job.amend(lasting(1));
+    job.amend(lasting(2));
+    job.finish();
+    EXPECT_THAT(job.output, ElementsAre("misfit 0", "next", "misfit 1")) << runs_more;
+  }
+}
+
 TEST_F(TimeLoop, AProgramIsRefusedTilesThatItsLimitsForbid) {
   program.loop(intricate(1));
   const wire::Schema schema = describe(*program.definition(), Triple{3, 2, 1});

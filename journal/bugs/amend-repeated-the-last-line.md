@@ -1,0 +1,10 @@
+# A finished job that was amended to go on repeated its last line, or lost its next
+
+**How it showed.** A tester of the clients let Kestrel finish one iteration, and amended it to three. The line with the first misfit was then in the history twice.
+A body that emits a line only if it goes on lost that line.
+
+**Cause.** The last iteration is run again, to hear whether it is still the last. What it emitted after its last superstep was all dropped if the body returned again, and all kept if it did not.
+
+**Fix.** The final state notes a hash of each of those lines, and just those are dropped. A job that an older Bellows finished has no such note, and is treated as before.
+
+**Test.** `TimeLoop.NorDoesOneWhoseBodyHadReturnedHalfWay` in `tests/unit/grid/loop_test.cpp`.
