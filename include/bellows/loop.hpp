@@ -20,7 +20,7 @@ class Loop {
       : context_(context), globals_(detail::from_bytes<Globals>(context.globals)) {}
   Loop(const Loop&) = delete;
   Loop& operator=(const Loop&) = delete;
-  ~Loop() { context_.globals = detail::to_bytes(globals_); }
+  ~Loop() { show_globals(); }
 
   /// Runs one superstep on all tiles, whose kernels see the globals as they are now.
   Loop& run(Phase phase) {
@@ -68,6 +68,7 @@ class Loop {
   template <class... Handles>
   void snapshot(const Snapshot& options, Handles... fields) {
     static_assert(sizeof...(fields) > 0, "name the fields that the snapshot is to have");
+    show_globals();
     context_.snapshot(options, std::array<std::uint32_t, sizeof...(fields)>{fields.id...});
   }
   template <class First, class... Handles>
@@ -78,12 +79,17 @@ class Loop {
 
   /// `bellows export` waits for the end of an iteration, since the fields may mean little before.
   /// In a long iteration, call this wherever they do mean something.
-  void allow_export() { context_.allow_export(); }
+  void allow_export() {
+    show_globals();
+    context_.allow_export();
+  }
 
  private:
+  void show_globals() { context_.globals = detail::to_bytes(globals_); }
+
   template <class Action>
   void in_superstep(const Action& action) {
-    context_.globals = detail::to_bytes(globals_);
+    show_globals();
     action();
     globals_ = detail::from_bytes<Globals>(context_.globals);
   }

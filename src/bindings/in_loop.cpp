@@ -70,6 +70,7 @@ void bellows_snapshot(bellows_loop* loop, int count, const bellows_field* fields
   std::vector<std::uint32_t> ids(std::max(count, 0));
   std::transform(fields, fields + ids.size(), ids.begin(),
                  [](bellows_field field) { return field.id; });
+  loop->context.globals = loop->globals.bytes();
   loop->context.snapshot(snapshot, ids);
 }
 
@@ -90,5 +91,6 @@ void bellows_emit(bellows_loop* loop, const char* line) {
 }
 
 void bellows_allow_export(bellows_loop* loop) {
+  loop->context.globals = loop->globals.bytes();
   loop->context.allow_export();
 }

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/check.hpp"
+#include "grid/loop/snapshot_request.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -88,7 +89,7 @@ void write_attribute(hid_t file, const char* name, hid_t type, const Shape& shap
 void write_attributes(hid_t file, const wire::Manifest& manifest,
                       const grid::Selection& selection) {
   const Step step = manifest.cursor().step();
-  const Bytes& globals = manifest.cursor().globals();
+  const Bytes globals = grid::globals_of(manifest);
   const double time = manifest.snapshot().time();
   write_attribute(file, "step", H5T_NATIVE_UINT64, {}, &step);
   write_attribute(file, "globals", H5T_NATIVE_UINT8, {globals.size()}, globals.data());

@@ -76,7 +76,8 @@ class LoopContext {
 
   std::uint64_t step = 0;
   std::uint64_t iteration = 0;
-  std::string globals;  ///< Bring them up to date before a superstep, and read them again after it.
+  /// Bring them up to date before a superstep, a snapshot or an export, and read them again after a superstep.
+  std::string globals;
   Phase planned;        ///< For between(), which keeps its choice here for the next iteration.
 
  protected:

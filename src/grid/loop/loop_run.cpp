@@ -130,6 +130,7 @@ void LoopRun::conclude() {
   if (step >= definition_.most_steps) decision_.phase.reset();
   if (!decision_.phase) decision_.globals = globals;
   decision_.is_inside_iteration = decision_.phase && !may_export_;
+  omit_cursors_globals();
   trail_.set_phases_hash(phases_hash_);
   trail_.set_globals_hash(globals_hash_);
   Bytes top = std::move(*trail_.mutable_globals());
@@ -142,6 +143,13 @@ void LoopRun::conclude() {
   if (decision_.trail.size() > allowed) {
     throw Error("one iteration took over {} MiB of reductions; let the body return more often",
                 kMaxTrailBytes >> 20);
+  }
+}
+
+void LoopRun::omit_cursors_globals() {
+  if (trail_.globals_at_export() == decision_.globals) trail_.clear_globals_at_export();
+  for (wire::Snapshot& snapshot : decision_.snapshots) {
+    if (snapshot.globals() == decision_.globals) snapshot.clear_globals();
   }
 }
 
@@ -249,6 +257,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   output_ = {};
   closing_.clear();
   may_export_ = false;
+  trail_.clear_globals_at_export();
   last_phase_ = &definition_.phases[phase];
   phases_hash_ = hash_of(*last_phase_, phases_hash_);
   globals_hash_ = hash_bytes(globals, globals_hash_);

@@ -56,9 +56,12 @@ class LoopRun final : private LoopContext {
   const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
   void emit(std::string_view line) override;
   void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override {
-    add_snapshot(definition_, options, fields, decision_.snapshots);
+    add_snapshot(definition_, options, fields, globals, decision_.snapshots);
   }
-  void allow_export() override { may_export_ = true; }
+  void allow_export() override {
+    may_export_ = true;
+    trail_.set_globals_at_export(globals);
+  }
 
   void iterate();
   bool run_body();
@@ -67,6 +70,7 @@ class LoopRun final : private LoopContext {
   void run_superstep(std::uint32_t phase, std::string_view after_globals);
   void take_results();
   void conclude();
+  void omit_cursors_globals();
   bool is_replaying() const { return step < replay_until_; }
 
   const Definition& definition_;

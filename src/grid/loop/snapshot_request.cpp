@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/check.hpp"
+#include "wire/trail.pb.h"
 
 namespace bellows::grid {
 namespace {
@@ -44,7 +45,7 @@ void choose_cells(const Grid& grid, const Snapshot& options, wire::Snapshot& sna
 }  // namespace
 
 void add_snapshot(const Definition& definition, const Snapshot& options,
-                  std::span<const std::uint32_t> fields, std::vector<wire::Snapshot>& snapshots) {
+                  std::span<const std::uint32_t> fields, std::string_view globals, std::vector<wire::Snapshot>& snapshots) {
   wire::Snapshot snapshot;
   check_series(options.series);
   snapshot.set_series(options.series);
@@ -60,6 +61,7 @@ void add_snapshot(const Definition& definition, const Snapshot& options,
   if (options.time) snapshot.set_time(*options.time);
 
   const auto same_file = std::ranges::find(snapshots, options.series, &wire::Snapshot::series);
+  snapshot.set_globals(same_file != snapshots.end() ? same_file->globals() : std::string(globals));
   if (same_file != snapshots.end()) {
     if (same_file->SerializeAsString() == snapshot.SerializeAsString()) return;
     throw Error(
@@ -69,6 +71,18 @@ void add_snapshot(const Definition& definition, const Snapshot& options,
   if (snapshots.size() == kMostInASuperstep)
     throw Error("it asked for more than {} snapshots at one superstep", kMostInASuperstep);
   snapshots.push_back(std::move(snapshot));
+}
+
+std::string globals_of(const wire::Manifest& manifest) {
+  if (manifest.snapshot().has_globals()) return manifest.snapshot().globals();
+  const wire::Cursor& cursor = manifest.cursor();
+  wire::Trail trail;
+  if (cursor.finished() || !trail.ParseFromString(cursor.trail())) return cursor.globals();
+  if (trail.has_globals_at_export()) return trail.globals_at_export();
+  if (!trail.has_globals()) return cursor.globals();
+  if (trail.first_step() == cursor.step()) return trail.globals();
+  // Before a cell is read, its name follows them.
+  return cursor.globals().substr(0, trail.globals().size());
 }
 
 }  // namespace bellows::grid

@@ -12,6 +12,7 @@
 #include "store/disk/posix_disk.hpp"
 #include "store/snapshot/export_folder.hpp"
 #include "store/snapshot/xdmf.hpp"
+#include "support/programs.hpp"
 #include "support/temp_folder.hpp"
 
 namespace bellows::hdf5 {
@@ -46,6 +47,8 @@ class Numbered final : public store::CheckpointReader {
   std::optional<TileId> damaged;
 
   const wire::Manifest& manifest() const override { return manifest_; }
+
+  wire::Manifest& manifest() { return manifest_; }
 
   std::vector<grid::PackedField> read(TileId tile) override {
     if (tile == damaged) throw Error("part-1 is damaged");
@@ -154,6 +157,41 @@ TEST_F(Export, RecordsStepAndGlobals) {
   H5Aread(*Handle(H5Aopen(*file, "globals", H5P_DEFAULT)), H5T_NATIVE_UINT8, globals.data());
   EXPECT_EQ(step, 42);
   EXPECT_EQ(globals, checkpoint.manifest().cursor().globals());
+}
+
+/// The body advances its clock before each superstep, so the next one's globals are a step ahead.
+TEST_F(Export, RecordsTheGlobalsThatGoWithTheCells) {
+  Program<std::int64_t> program({.extent = {4, 4}});
+  const auto u = program.field<double>("u");
+  const Phase tick = program.phase("tick").updates(u).kernel([](auto&) {});
+  program.loop([=](auto& loop) {
+    ++loop.globals();
+    loop.run(tick).allow_export();
+    ++loop.globals();
+    loop.run(tick).snapshot(u);
+    ++loop.globals();
+    loop.read(u, 0);
+    return loop.iteration() < 1;
+  });
+  grid::SerialRun run(grid::engine_of(program.definition(), Triple{2, 2, 1}));
+  for (std::int64_t step = 1; step <= 6; ++step) {
+    run.advance();
+    Numbered checkpoint({4, 4});
+    wire::Cursor& cursor = *checkpoint.manifest().mutable_cursor();
+    cursor.set_step(step);
+    cursor.set_finished(!run.decision().phase);
+    cursor.set_globals(run.decision().globals);
+    cursor.set_trail(run.decision().trail);
+    for (const wire::Snapshot& snapshot : run.decision().snapshots)
+      *checkpoint.manifest().mutable_snapshot() = snapshot;
+    export_checkpoint(checkpoint, path_);
+    const Handle file(H5Fopen(path_.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+    const Handle attribute(H5Aopen(*file, "globals", H5P_DEFAULT));
+    std::int64_t clock = 0;
+    ASSERT_EQ(H5Aget_storage_size(*attribute), sizeof(clock)) << step;
+    H5Aread(*attribute, H5T_NATIVE_UINT8, &clock);
+    EXPECT_EQ(clock, step);
+  }
 }
 
 TEST_F(Export, LeavesTheOldFileIfTheCheckpointIsDamaged) {
