@@ -212,6 +212,61 @@ def test_a_copy_whose_history_is_behind_its_checkpoint_is_refused(running, new_j
     assert copy.events.wait("rollback")["step"] == step
 
 
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_so_is_a_backup_that_is_restored_in_place(running, tmp_path, is_suspended):
+    """The backup met the history first, and the checkpoints later."""
+    job = running(1, failure_timeout=2)
+    backup = tmp_path / "backup"
+    if is_suspended:
+        job.command("suspend")
+        job.runner.wait()
+        shutil.copytree(job.path / "final-status", backup / "final-status")
+    shutil.copytree(job.path / "events", backup / "events")
+    reached = job.status()["step"]
+    if is_suspended:
+        job.run(1)
+    wait_until(lambda: job.status()["step"] > reached + 2, "further supersteps")
+    step = int(job.command("checkpoint").split()[-1])
+    job.runner.kill()
+    job.runner.wait()
+    shutil.rmtree(job.path / "events")
+    shutil.copytree(backup, job.path, dirs_exist_ok=True)
+
+    assert "output would be missing" in job.refused("run", nodes=1)
+    assert "output would be missing" in job.refused("node")
+    same = ("--", *GAUNTLET.command(pace=0.1))
+    assert "--unchecked history" in job.refused("amend", *same)
+    assert f"from step {step}" in job.command("amend", *same, unchecked="history")
+    job.run(1)
+    wait_until(lambda: job.status()["step"] > step, "the job to go on")
+
+
+def test_a_backup_that_is_unpacked_over_an_amended_job_is_refused(job, tmp_path):
+    job.run(1, HEAT.command(5))
+    job.digest()
+    job.command("amend", "--", *HEAT.command(10))
+    backup = tmp_path / "backup"
+    shutil.copytree(job.path, backup, symlinks=True)
+    job.command("amend", "--", *HEAT.command(20))
+    subprocess.run(["cp", "-af", f"{backup}/.", job.path], check=True)
+    for command in (["run", "--nodes", 1], ["export", tmp_path / "out.h5"]):
+        assert "two programs" in job.refused(*command)
+    assert "two programs" in job.refused("amend", "--", *HEAT.command(10))
+
+
+def test_nor_may_the_history_be_from_before_an_amendment(job, tmp_path):
+    job.run(1, HEAT.command(5))
+    job.digest()
+    shutil.copytree(job.path / "events", tmp_path / "events")
+    job.command("amend", "--", *HEAT.command(10))
+    shutil.rmtree(job.path / "events")
+    shutil.move(tmp_path / "events", job.path)
+    assert "before it was amended" in job.refused("amend", "--", *HEAT.command(20))
+    assert "before it was amended" in job.refused("run", nodes=1)
+    job.command("amend", "--", *HEAT.command(20), unchecked="history")
+    assert job.run(1).wait() == 0
+
+
 def test_a_disk_too_small_for_the_program_is_called_full(small_disk, tmp_path):
     folder, resize = small_disk
     resize("512k")

@@ -10,7 +10,6 @@
 #include "cli/show/text.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
-#include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
 #include "store/settings.hpp"
 
@@ -34,21 +33,6 @@ bool has_same_key(const wire::Home& now, const wire::Home& then) {
   const std::int64_t b = then.key_changed_ns();
   const bool is_coarse = a % kNanoseconds == 0 || b % kNanoseconds == 0;
   return a == 0 || b == 0 || a == b || (is_coarse && a / kNanoseconds == b / kNanoseconds);
-}
-
-/// A running job is copied one folder after another. The program's output in between would be
-/// missing for good.
-void check_history_is_whole(const Job& copy) {
-  if (copy.final_status()) return;
-  const Step told = store::summarise(*copy.disk, store::Extent::kWritten).last_step.value_or(0);
-  for (const wire::Manifest& manifest : store::Checkpoints(copy.disk).list().manifests) {
-    const wire::Cursor& cursor = manifest.cursor();
-    if (cursor.step() <= told || cursor.amendments() != copy.settings.amendments()) continue;
-    throw Error(
-        "the history in {0} ends at step {1}, before its checkpoint of step {2}, so output would "
-        "be missing; copy `events` and `snapshots` from {3} again, or remove {0}/checkpoints/{4}",
-        copy.name, told, cursor.step(), copy.settings.home().path(), manifest.name());
-  }
 }
 
 /// They can be had from the original, but this job will not write them again.
@@ -84,7 +68,6 @@ void make_own(Job& copy, const JobLock& lock) {
     throw Error("{} is the running job {}, seen another way: {}; name it by that path", copy.name,
                 original, *runner);
   }
-  check_history_is_whole(copy);
   if (chmod(copy.folder.way().c_str(), 0700) != 0) {
     throw Error("{} is a copy of {}, and not yours to change; copy it to a folder of your own",
                 copy.name, original);

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 
+#include "cli/client/mixture.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/sighting.hpp"
@@ -25,8 +26,9 @@ namespace {
 
 using wire::Ingredient;
 
-/// For `--unchecked`. It is the user's word for one amendment, and so is not kept.
+/// For `--unchecked`. Each is the user's word for one amendment, and so is not kept.
 constexpr const char* kAudits = "audits";
+constexpr const char* kHistory = "history";
 
 std::string field_text(const wire::FieldSchema& field) {
   std::string layout = field.width_last() ? ", width last" : "";
@@ -126,7 +128,7 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   wire::Settings amended = job.settings;
   *amended.mutable_command() = options.settings.command();
   for (const std::string& pattern : options.settings.unchecked()) {
-    if (pattern != kAudits) amended.add_unchecked(pattern);
+    if (pattern != kAudits && pattern != kHistory) amended.add_unchecked(pattern);
   }
   if (options.settings.portable_math()) amended.set_portable_math(true);
   amended.set_amendments(amended.amendments() + 1);
@@ -235,11 +237,19 @@ void set_aside_snapshots(const Job& job) try {
       error.what()));
 }
 
+void refuse_mixture(const Job& job, const JobOptions& options) {
+  if (const auto what = find_later_program(job)) throw Error("{}", *what);
+  if (std::ranges::count(options.settings.unchecked(), kHistory) > 0) return;
+  if (const auto gap = find_gap_in_history(job))
+    throw Error("{}; to do without that output, pass `--unchecked {}`", *gap, kHistory);
+}
+
 }  // namespace
 
 void amend_job(const std::string& folder, const JobOptions& options) {
   const Job found = Job::open_to_run(folder);
   const JobLock lock(found);
+  refuse_mixture(Job::open_to_run(folder), options);
   const Job job = reopen(found, lock);
   const std::uint64_t term = job.last_term();
   CoordinatorClient coordinator(job);

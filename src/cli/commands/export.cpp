@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "base/check.hpp"
+#include "cli/client/mixture.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
@@ -147,6 +148,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
       .threads = writing_threads(),
       .invite = [&](const auto& folder) { return invite_writers(job, folder, options.launcher); },
       .is_interrupted = [] { return stop_signal() != 0; }};
+  if (const auto what = find_later_program(job)) throw Error("{}", *what);
   checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
   const auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.

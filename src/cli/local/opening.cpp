@@ -3,20 +3,30 @@
 #include <fmt/format.h>
 
 #include "cli/client/home.hpp"
+#include "cli/client/mixture.hpp"
 #include "cli/local/program.hpp"
 #include "store/disk/files.hpp"
-#include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {
 
-/// An earlier try may have got that far.
-bool is_in_history(const Job& amended) {
-  std::uint32_t told = 0;
-  store::HistoryReader(*amended.disk).read_new([&](std::string_view line) {
-    if (line.find(R"("event":"amended")") != std::string_view::npos) ++told;
-  });
-  return told >= amended.settings.amendments();
+/// What cannot be read now shows nothing, and the job has its own ways to wait for it.
+std::optional<std::string> find_mixture(const Job& job) try {
+  if (const auto last = job.final_status(); last && is_over(*last)) return std::nullopt;
+  const auto later = find_later_program(job);
+  return later ? later : find_gap_in_history(job);
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+/// A job that runs, or is being amended, may only look so from here.
+void refuse_mixture(const std::string& folder) {
+  const Job seen = Job::open_to_run(folder);
+  if (!find_mixture(seen)) return;
+  const JobLock lock(seen);
+  const Job job = Job::open_to_run(folder);
+  if (find_runner(job)) return;
+  if (const auto what = find_mixture(job)) throw Error("{}", *what);
 }
 
 }  // namespace
@@ -37,6 +47,7 @@ Job open_as_own(const std::string& folder) {
 Job open_to_start(const std::string& folder) {
   wait_for_writer(Job::open_to_run(folder));
   Job::open_to_run(folder).check_format();
+  refuse_mixture(folder);
   return open_as_own(folder);
 }
 
@@ -51,9 +62,11 @@ void tell_of_amendment(const Job& job, const JobLock& lock) {
   wire::Event event;
   event.set_event("amended");
   event.set_step(job.settings.amended_step());
+  event.set_amendments(job.settings.amendments());
   event.set_text(fmt::format("{}", fmt::join(job.settings.command(), " ")));
   event.set_why(store::read_file(*job.disk, job.untold_amendment_path()).value_or(""));
-  if (!is_in_history(job)) job.note_in_history(event);
+  // An earlier try may have got that far.
+  if (!history_has_amendment(job, job.settings.amendments())) job.note_in_history(event);
   job.disk->remove(job.untold_amendment_path());
   store::sync_path(*job.disk, job.untold_amendment_path());
 }

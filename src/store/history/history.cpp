@@ -238,6 +238,8 @@ void include(Summary& summary, const wire::Event& event) {
   if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
   // What lies beyond the checkpoint will be computed by another program, which has its own output.
   if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
+  if (kind == "amended")
+    summary.amendments = std::max<std::uint64_t>(summary.amendments + 1, event.amendments());
   summary.reached = reached_after(summary.reached, summary.last_step, event);
   summary.saved = saved_after(summary.saved, event);
   summary.snapshot = snapshot_after(summary.snapshot, event);

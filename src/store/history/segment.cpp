@@ -63,7 +63,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .checkpoint = number_at(closing, "checkpoint").value_or(0),
                            .snapshot = snapshot_at(closing),
                            .microseconds = number_at(closing, "us").value_or(0),
-                           .reached = number_at(closing, "reached")}};
+                           .reached = number_at(closing, "reached"),
+.amendments = number_at(closing, "amendments").value_or(0)}};
 }
 
 }  // namespace
@@ -99,6 +100,7 @@ std::string close_batch(std::string lines, const Summary& summary) {
     fmt::format_to(out, R"(,"snapshot_amendments":{})", summary.snapshot->amendments);
   if (summary.microseconds > 0) fmt::format_to(out, R"(,"us":{})", summary.microseconds);
   if (summary.reached) fmt::format_to(out, R"(,"reached":{})", *summary.reached);
+  if (summary.amendments > 0) fmt::format_to(out, R"(,"amendments":{})", summary.amendments);
   lines += closing_end(lines);
   return lines;
 }

@@ -402,6 +402,7 @@ void Chronicle::write() {
       deposed_ = *written.value;
       failing_ = false;
       if (!deposed_) synced_ = mark;
+      if (!deposed_ && sync) synced_step_ = last_step_.value_or(0);
       in_doubt_ = in_doubt_ && !sync;
       BELLOWS_CHECK(synced <= std::ssize(unsynced_) && synced_bytes <= unsynced_output_bytes_);
       unsynced_.erase(unsynced_.begin(), unsynced_.begin() + synced);

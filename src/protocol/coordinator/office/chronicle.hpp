@@ -69,6 +69,8 @@ class Chronicle {
   /// Stands for all that has been logged so far.
   std::uint64_t mark() const { return logged_; }
   bool is_synced(std::uint64_t mark) const { return mark <= synced_; }
+  /// The highest superstep that the history is known to have durably.
+  Step synced_step() const { return std::max(synced_step_, inherited_.last_step.value_or(0)); }
   /// So much that may not be dropped is waiting for the disk that the job must wait too.
   bool is_full() const;
   /// There is output that the disk has refused, or has not taken in time.
@@ -135,6 +137,7 @@ class Chronicle {
   std::deque<Waiter> waiters_;
   std::uint64_t logged_ = 0;
   std::uint64_t synced_ = 0;
+  Step synced_step_ = 0;
   std::uint64_t batches_begun_ = 0;
   std::uint64_t batches_ended_ = 0;
   std::uint64_t failures_ = 0;

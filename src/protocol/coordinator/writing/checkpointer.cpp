@@ -347,6 +347,8 @@ void Checkpointer::follow_parts() {
 
 void Checkpointer::publish() {
   BELLOWS_CHECK(is_publishing() && attempt_->manifest.has_cursor());
+  attempt_->manifest.set_told_step(
+      std::min(attempt_->manifest.cursor().step(), office_.chronicle.synced_step()));
   // Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
   const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk),
                      manifest = attempt_->manifest, self = office_.context.self()] {

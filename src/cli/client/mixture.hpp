@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cli/client/job.hpp"
+
+// A running job is copied one folder after another, and a backup may be unpacked over a job that
+// has gone on since. JOB is then a mixture of several moments. Each `find` gives a sentence on what
+// does not fit and what to do, or nothing.
+namespace bellows::cli {
+
+/// The history or a checkpoint is of a program that came after the one in the settings.
+std::optional<std::string> find_later_program(const Job& job);
+
+/// The history lacks what happened before a checkpoint or an amendment, and would never get it.
+std::optional<std::string> find_gap_in_history(const Job& job);
+
+bool history_has_amendment(const Job& job, std::uint32_t number);
+
+}  // namespace bellows::cli
