@@ -17,7 +17,8 @@ Post::Line& Post::line_to(const wire::Peer& peer, wire::Lane lane) {
 
 void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   auto& line = line_to(to, lane);
-  if (message.has_order() || message.has_tally()) {
+  const bool is_state = message.has_order() || message.has_tally();
+  if (is_state) {
     for (auto& held : line.kept | std::views::reverse) {
       if (held.number() <= line.transmitted) break;
       if (held.kind_case() != message.kind_case() ||
@@ -30,21 +31,28 @@ void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   }
   ++total_sent_;
   message.set_number(++line.sent);
-  auto& kept = line.kept.emplace_back(std::move(message));
-  const std::size_t bytes = kept.ByteSizeLong();
-  traffic_ += bytes;
-  const auto trouble = troubles_.find({to.id, lane});
+  traffic_ += line.kept.emplace_back(std::move(message)).ByteSizeLong();
+  if (!is_state || line.bytes_on_their_way < tuning::kOrderWindowBytes) send_held(line);
+}
+
+void Post::send_held(Line& line) {
+  const auto trouble = troubles_.find({line.peer.id, line.lane});
   if (trouble != troubles_.end() && !trouble->second.is_resent) return;
-  line.unasked_bytes += bytes + tuning::kMessageOverheadBytes;
-  kept.set_wants_ack(line.unasked_bytes >= tuning::kAskAfterBytes);
-  if (kept.wants_ack()) line.unasked_bytes = 0;
-  transmit(line, kept);
+  while (line.sizes_on_their_way.size() < line.kept.size())
+    transmit(line, line.kept[line.sizes_on_their_way.size()]);
 }
 
 void Post::transmit(Line& line, wire::Message& message) {
   BELLOWS_CHECK(message.number() > 0 && message.number() <= line.sent);
   message.set_lane(static_cast<std::uint32_t>(line.lane));
-  line.transmitted = std::max(line.transmitted, message.number());
+  if (message.number() > line.transmitted) {
+    const std::size_t bytes = message.ByteSizeLong() + tuning::kMessageOverheadBytes;
+    line.transmitted = message.number();
+    line.bytes_on_their_way += line.sizes_on_their_way.emplace_back(bytes);
+    line.unasked_bytes += bytes;
+    message.set_wants_ack(line.unasked_bytes >= tuning::kAskAfterBytes);
+    if (message.wants_ack()) line.unasked_bytes = 0;
+  }
   message.set_is_oldest(&message == &line.kept.front());
   message.set_received(line.received);
   owed_acks_.erase({line.peer.id, line.lane});
@@ -78,8 +86,12 @@ bool Post::admit(const wire::Peer& from, const wire::Message& message) {
 
 void Post::count_off(Line& line, const wire::Message& message) {
   const auto before = line.kept.size();
-  while (!line.kept.empty() && line.kept.front().number() <= message.received())
+  while (!line.kept.empty() && line.kept.front().number() <= message.received()) {
     line.kept.pop_front();
+    if (line.sizes_on_their_way.empty()) continue;
+    line.bytes_on_their_way -= line.sizes_on_their_way.front();
+    line.sizes_on_their_way.pop_front();
+  }
   if (line.kept.size() < before) line.counted_at = world_.now();
   if (line.kept.empty()) line.unasked_bytes = 0;
 
@@ -94,6 +106,7 @@ void Post::count_off(Line& line, const wire::Message& message) {
   } else if (why == wire::Ack::ANSWER && !std::exchange(trouble->second.is_resent, true)) {
     for (auto& kept : line.kept) transmit(line, kept);
   }
+  if (line.bytes_on_their_way < tuning::kOrderWindowBytes) send_held(line);
 }
 
 void Post::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {

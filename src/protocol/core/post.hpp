@@ -22,7 +22,7 @@ class Post {
 
   /// Arrives once and in order, unless either end leaves the job. But of the orders, or tallies of
   /// one shape, that are held back only the newest is sent, or they would pile up for as long as
-  /// the trouble lasts.
+  /// the trouble lasts. They are also held back from a peer that is far behind in counting.
   void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
 
   /// Whether it has sent numbered messages, and so counts on the answers.
@@ -75,6 +75,8 @@ class Post {
     std::uint64_t sent = 0;
     std::uint64_t transmitted = 0;  ///< Later ones have been held back.
     std::deque<wire::Message> kept;
+    std::deque<std::size_t> sizes_on_their_way;  ///< Of the kept ones that have been transmitted.
+    std::size_t bytes_on_their_way = 0;
     std::size_t unasked_bytes = 0;  ///< Sent since an ack last came or was asked for.
     std::optional<Seconds> counted_at;
   };
@@ -93,6 +95,7 @@ class Post {
   };
 
   Line& line_to(const wire::Peer& peer, wire::Lane lane);
+  void send_held(Line& line);
   void transmit(Line& line, wire::Message& message);
   void send_ack(const Line& line, wire::Ack::Why why);
   void count_off(Line& line, const wire::Message& message);

@@ -181,6 +181,9 @@ inline constexpr int kLeastFanOut = 8;
 inline constexpr std::size_t kMaxPlaces = 3;
 /// Most acks ride on messages that go the other way. This bounds what is kept when none does.
 inline constexpr std::size_t kAskAfterBytes = 128 << 10;
+/// With more than this on its way to a peer, an order waits, and the next takes its place.
+inline constexpr std::size_t kOrderWindowBytes = 2 << 20;
+static_assert(kOrderWindowBytes > kAskAfterBytes, "or no ack would come to end the wait");
 /// The memory that keeping a message takes, beyond its contents.
 inline constexpr std::size_t kMessageOverheadBytes = 512;
 /// Failed resends after which a link is bad, though it passes probes: large packets are lost, say.

@@ -173,6 +173,24 @@ TEST(Post, HoldsBackOnlyTheNewestOrder) {
   EXPECT_EQ(resent.back().order().serial(), 100);
 }
 
+TEST(Post, PilesUpNoOrdersForAPeerThatHangs) {
+  Pair pair;
+  for (std::uint64_t serial = 1; serial <= 1000; ++serial) {
+    wire::Message message;
+    message.mutable_order()->set_serial(serial);
+    message.mutable_order()->mutable_cursor()->set_globals(std::string(60'000, 'g'));
+    pair.a.post.send(pair.b.peer, Lane::kControl, message);
+  }
+  EXPECT_LT(pair.a.post.backlog(Lane::kControl).bytes, 4 << 20);
+
+  auto& link = pair.a.in_flight[Lane::kControl];
+  while (!link.empty()) pair.deliver_one(pair.a, Lane::kControl);
+  pair.b.post.advance();
+  pair.deliver_one(pair.b, Lane::kControl);
+  ASSERT_EQ(link.size(), 1);
+  EXPECT_EQ(link.back().order().serial(), 1000);
+}
+
 TEST(Post, GoesOnWhenEitherEndHasForgottenTheOther) {
   Pair pair;
   wire::Record record;
