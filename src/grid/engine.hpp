@@ -109,6 +109,9 @@ class Tile {
   /// Where its fields lie, until the next compute().
   virtual std::vector<std::span<const std::byte>> memory() const = 0;
 
+  /// Of its lists, as its last superstep left them. Any thread may ask at any time.
+  virtual std::uint64_t list_bytes() const = 0;
+
   /// Of every field's own cells. Halos do not count.
   virtual std::uint64_t hash() const = 0;
 };

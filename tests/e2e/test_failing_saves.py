@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from harness import Workload, bring_to_an_end, put_end_near
+from harness import Workload, bring_to_an_end, program, put_end_near
 
 FRAIL = Workload("frail --size 384 --steps {steps}")
 TILE = "64,64"
@@ -108,3 +108,20 @@ def test_survivors_that_cannot_hold_the_save_write_it_out_and_suspend(job, tmp_p
     command = put_end_near(job, FRAIL)
     job.run(2)
     assert job.digest() == reference(command, tile=TILE)
+
+
+@pytest.mark.parametrize("leavers", [1, 3])
+def test_a_drain_counts_what_is_in_lists(job, tmp_path, leavers):
+    """128 MiB fit on three nodes of 100 MiB, and not on one."""
+    job.create(4, program("hoarder"), checkpoint_every=0)
+    job.ledger()
+    for name in "abcd":
+        job.node(name, memory="100M", scratch=tmp_path)
+    job.events.wait("saved", step=lambda step: step > 1)
+    job.command("release", any=leavers)
+    if leavers == 1:
+        assert job.events.wait("resize_begin", to=3)["bytes"] >= 16 << 20
+        job.events.wait("released")
+    else:
+        job.events.wait("suspended")
+    assert not job.events.all("rollback")

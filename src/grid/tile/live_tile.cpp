@@ -52,6 +52,7 @@ void LiveTile::start() {
     start_ = run.finish();
   });
   add_seams(start_);
+  measure_lists();
   for (const std::uint32_t field : blueprint_->halo_fields) fill_outside(field);
 }
 
@@ -94,7 +95,14 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
     fill_outside(field);
   }
   add_seams(partial);
+  measure_lists();
   return partial;
+}
+
+void LiveTile::measure_lists() {
+  std::uint64_t bytes = 0;
+  for (const FieldData& field : fields_) bytes += field.list.size();
+  list_bytes_.store(bytes, std::memory_order_relaxed);
 }
 
 /// Of the fields that have just changed. The others were compared when they last did.
@@ -352,6 +360,7 @@ void LiveTile::unpack(Step step, std::span<const FieldBuffer> fields, std::strin
     versions_[field].step = fields[field].version;
     unpack_field(field, fields[field].bytes);
   }
+  measure_lists();
   if (rim.empty()) return;
   if (rim.size() != rim_bytes()) {
     throw Error("a rim of {} bytes does not fit tile {}", rim.size(), id_);

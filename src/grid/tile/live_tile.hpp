@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -39,6 +40,7 @@ class LiveTile final : public Tile {
   PinnedField pin(std::uint32_t field) const override;
   Bytes pack_rim() const override;
   std::vector<std::span<const std::byte>> memory() const override;
+  std::uint64_t list_bytes() const override { return list_bytes_; }
   std::uint64_t hash() const override;
 
  private:
@@ -70,6 +72,7 @@ class LiveTile final : public Tile {
   FieldSet guard_halos(std::uint32_t phase);
   void check_halos(FieldSet guarded) const;
   void add_seams(Partial& partial) const;
+  void measure_lists();
   void fill_outside(std::uint32_t field);
   void unpack_field(std::uint32_t field, const Buffer& packed);
   std::uint64_t hash_field(std::uint32_t field) const;
@@ -87,6 +90,7 @@ class LiveTile final : public Tile {
   std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;
   mutable Pins pins_;
+  std::atomic<std::uint64_t> list_bytes_ = 0;
 };
 
 }  // namespace bellows::grid

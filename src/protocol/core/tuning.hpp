@@ -414,6 +414,8 @@ inline constexpr double kScrubShare = 0.01;
 
 /// In nodes. A census brings every tile's cost to one node, so a larger job takes them less often.
 inline constexpr double kLargeJob = 256;
+/// A tile's lists are counted in whole units of this. Less fits in the slack of any plan.
+inline constexpr std::uint64_t kListUnitBytes = 64 << 10;
 /// How long a new coordinator's first plan waits for its census.
 inline constexpr Seconds kCensusPatience = 0.3;
 /// Of a link's nominal rate, or of its best half second: what it keeps up.

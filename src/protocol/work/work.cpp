@@ -223,6 +223,7 @@ void Work::reserve_memory() {
   for (const TileId tile : duties_.owned) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
+  replicas_.for_each([&](const Replica& replica) { live += replicas_.list_bytes(replica.id); });
   const auto for_audits = specimens_.claim_memory(live);
   const auto needed =
       std::max({memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits,
@@ -382,7 +383,10 @@ void Work::report_costs() {
     if (!is_measured(tile)) continue;
     costs.add_tiles(tile);
     costs.add_seconds(static_cast<float>(replicas_.find(tile)->cost));
+    costs.add_list_units(replicas_.list_bytes(tile) / tuning::kListUnitBytes);
   }
+  if (std::ranges::none_of(costs.list_units(), std::identity())) costs.clear_list_units();
+  if (!costs.list_units().empty()) reserve_memory();  // Lists grow without any plan.
   *context_.edit_report().mutable_costs() = std::move(costs);
 }
 

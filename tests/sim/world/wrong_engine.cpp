@@ -34,6 +34,7 @@ class WrongTile : public grid::Tile {
   bool copy_pinned(std::uint32_t phase) override { return tile_->copy_pinned(phase); }
   Bytes pack_rim() const override { return tile_->pack_rim(); }
   std::vector<std::span<const std::byte>> memory() const override { return tile_->memory(); }
+  std::uint64_t list_bytes() const override { return tile_->list_bytes(); }
   std::uint64_t hash() const override { return tile_->hash(); }
 
  private:

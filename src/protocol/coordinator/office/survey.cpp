@@ -54,14 +54,29 @@ wire::Layout make_layout(const Situation& situation, const plan::Assignment& own
   }
   layout.set_separation(least_separation(situation.problem, owners, keepers));
   note_costs(situation.problem.tiling, situation.problem.work, layout);
+  const auto& lists = situation.list_units;
+  if (std::ranges::any_of(lists, std::identity()))
+    layout.mutable_list_units()->Assign(lists.begin(), lists.end());
   return layout;
 }
 
-Survey::Survey(Office& office) : office_(office), prices_(office.context, office.draft().layout()) {
-  for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
-    bytes_.push_back(office.context.engine().packed_bytes(tile));
-    live_bytes_.push_back(office.context.engine().live_bytes(tile));
-  }
+Survey::Survey(Office& office)
+    : office_(office),
+      prices_(office.context, office.draft().layout()),
+      bytes_(office.context.tile_count()),
+      live_bytes_(bytes_.size()),
+      list_units_(bytes_.size()) {
+  const auto& lists = office.draft().layout().list_units();
+  const bool has_lists = std::ssize(bytes_) == lists.size();
+  for (TileId tile = 0; tile < bytes_.size(); ++tile)
+    set_size(tile, has_lists ? lists[tile] : 0);
+}
+
+void Survey::set_size(TileId tile, std::uint32_t list_units) {
+  const std::uint64_t list_bytes = list_units * tuning::kListUnitBytes;
+  bytes_[tile] = office_.context.engine().packed_bytes(tile) + list_bytes;
+  live_bytes_[tile] = office_.context.engine().live_bytes(tile) + list_bytes;
+  list_units_[tile] = list_units;
 }
 
 Situation Survey::situation() const {
@@ -70,6 +85,7 @@ Situation Survey::situation() const {
 
 Situation Survey::situation(const std::function<bool(const wire::Member&)>& counts) const {
   Situation situation{{office_.context.engine().tiling(), prices_.work(), bytes_, live_bytes_}};
+  situation.list_units = list_units_;
   auto& problem = situation.problem;
   problem.keep_across_racks = !office_.context.settings().saves_within_rack();
   std::map<std::string, std::uint32_t> hosts;
@@ -140,6 +156,10 @@ void Survey::observe(NodeId node, const wire::Costs& costs) {
   if (!is_sound || awaited_ == 0 || costs.census() != office_.order().census()) return;
   if (std::exchange(answered_[node], costs.census()) == costs.census()) return;
   prices_.observe(node, costs);
+  for (int i = 0; i < costs.tiles_size(); ++i) {
+    const std::uint32_t units = i < costs.list_units_size() ? costs.list_units(i) : 0;
+    if (units != list_units_[costs.tiles(i)]) set_size(costs.tiles(i), units);
+  }
   busy_[node] = std::accumulate(costs.seconds().begin(), costs.seconds().end(), 0.0);
   handicaps_.erase(node);
   bottleneck_.observe(node, costs);

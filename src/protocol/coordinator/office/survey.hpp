@@ -17,6 +17,7 @@ struct Situation {
   plan::Problem problem;
   std::vector<NodeId> ids;
   std::unordered_map<NodeId, plan::NodeIndex> indices;
+  std::vector<std::uint32_t> list_units;  ///< How much of each tile's bytes is in lists.
 
   plan::NodeIndex index_of(NodeId node) const;
 };
@@ -62,12 +63,14 @@ class Survey {
  private:
   void take_census();
   void time_saves();
+  void set_size(TileId tile, std::uint32_t list_units);
 
   Office& office_;
   Prices prices_;
   Bottleneck bottleneck_{office_};
   std::vector<std::uint64_t> bytes_;
   std::vector<std::uint64_t> live_bytes_;
+  std::vector<std::uint32_t> list_units_;
   std::map<NodeId, double> handicaps_;
   std::map<NodeId, Seconds> busy_;
   std::map<NodeId, std::uint64_t> answered_;

@@ -245,7 +245,7 @@ bool Saves::should_pull_instead(TileId tile) const {
 /// take up memory. So if there is no room for them, it waits until it has been shelved.
 Replicas::Visit Saves::pin_visit(TileId tile) {
   const auto shelf = context_.config().shelf;
-  auto room = shelf->claim(context_.engine().packed_bytes(tile));
+  auto room = shelf->claim(context_.engine().packed_bytes(tile) + replicas_.list_bytes(tile));
   const bool has_room = room != nullptr;
   const auto snapshot = std::make_shared<std::optional<Snapshot>>();
   const auto copy = std::make_shared<std::optional<store::Copy>>();

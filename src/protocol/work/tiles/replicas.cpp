@@ -78,6 +78,12 @@ Replicas::Slot* Replicas::slot_of(TileId id, const std::shared_ptr<grid::Tile>& 
   return found != slots_.end() && found->second.tile == tile ? &found->second : nullptr;
 }
 
+std::uint64_t Replicas::list_bytes(TileId id) const {
+  const auto found = slots_.find(id);
+  const std::uint64_t bytes = found == slots_.end() ? 0 : found->second.tile->list_bytes();
+  return bytes - bytes % tuning::kListUnitBytes;
+}
+
 void Replicas::restart_cost(TileId id, Seconds cost) {
   auto& replica = slots_.at(id).replica;
   replica.cost = cost;

@@ -90,6 +90,8 @@ class Replicas {
   bool is_computing(TileId id) const;
   bool is_being_visited(TileId id) const;
   std::size_t size() const { return slots_.size(); }
+  /// In whole units. Zero for a tile that is not here.
+  std::uint64_t list_bytes(TileId id) const;
   /// kNever if some replica has yet to be timed.
   Seconds longest_cost() const;
 

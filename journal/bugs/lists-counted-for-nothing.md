@@ -1,0 +1,13 @@
+# Tile lists counted for nothing when a job was fitted onto fewer nodes
+
+**How it showed.** A tester of the core kept 512 MiB in tile lists, on eight nodes with `--memory 256M`, and released seven. The last grew to 958 MiB.
+Under a memory limit the leavers stayed for 118 s, and the job then tried for ever to recover. With the same bytes in a field it suspended in 6 s, as promised.
+
+**Cause.** A tile's size was worked out from the program's declarations, which do not say how long a list is.
+
+**Fix.** Nodes report the size of large lists with their tiles' costs, at least once a minute in a job of moderate size. Plans and estimates count them, and so does a node when it decides which saved copies go to its scratch disk.
+A layout notes the sizes that it was planned with, for the next coordinator. Both are new optional fields.
+
+A job that has yet to compute, as when it is resumed with a new ledger, does not know the sizes. So do not resume it on fewer nodes than can hold its lists.
+
+**Test.** `test_a_drain_counts_what_is_in_lists` in `tests/e2e/test_failing_saves.py`.
