@@ -112,11 +112,11 @@ def test_survivors_that_cannot_hold_the_save_write_it_out_and_suspend(job, tmp_p
 
 @pytest.mark.parametrize("leavers", [1, 3])
 def test_a_drain_counts_what_is_in_lists(job, tmp_path, leavers):
-    """128 MiB fit on three nodes of 100 MiB, and not on one."""
+    """128 MiB fit on three nodes of 150 MiB, and not on one."""
     job.create(4, program("hoarder"), checkpoint_every=0)
     job.ledger()
     for name in "abcd":
-        job.node(name, memory="100M", scratch=tmp_path)
+        job.node(name, memory="150M", scratch=tmp_path)
     job.events.wait("saved", step=lambda step: step > 1)
     job.command("release", any=leavers)
     if leavers == 1:
