@@ -19,6 +19,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node that is signalled before it has begun dies, or woke in the wrong place](a-signal-before-a-node-has-begun.md)
 - [With no idle core, a stall budget of a second or less is overshot](a-small-stall-budget-is-overshot.md)
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
+- [If the loop's body works for long in one iteration, releasing the coordinator stalls the job](a-successor-replays-the-loop-in-one-stall.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
@@ -59,6 +60,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [`layout` showed a save with no holders once a job had failed](a-failed-job-showed-a-save-with-no-holders.md)
 - [A warning said that the history lacked supersteps which it had](a-false-gap-in-the-history.md)
 - [A file that was being replaced could be read cut short](a-file-was-read-cut-short-as-it-was-replaced.md)
+- [The globals in a snapshot or an export were a step ahead of its cells](a-files-globals-were-a-step-ahead.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)
 - [`create` called a full disk an input/output error](a-full-disk-was-called-an-io-error.md)
 - [A node with a full scratch disk was never named, if few saves spilled](a-full-scratch-disk-was-never-named.md)
@@ -88,6 +90,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
+- [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
 - [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)
@@ -107,6 +110,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
+- [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
 - [An old ledger forgot that a wrong node had worked, and the job finished wrong](an-old-ledger-forgot-who-had-worked.md)
@@ -179,6 +183,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Leavers took the last copy of a save](leavers-took-the-last-copy.md)
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
+- [Tile lists counted for nothing when a job was fitted onto fewer nodes](lists-counted-for-nothing.md)
 - [Commands took a live job for a stopped one](live-job-taken-for-a-stopped-one.md)
 - [`bellows::load` put the field's largest number in place of any that was larger](load-clamped-numbers.md)
 - [bellows::load read zeros for a missing part of an HDF5 dataset](load-read-zeros-for-a-missing-source.md)
@@ -203,6 +208,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [One of two snapshots of a superstep went missing](one-series-of-a-superstep-went-missing.md)
 - [A difference that had been seen could be forgotten, and the job then finished with a wrong digest](open-dispute-could-be-forgotten.md)
 - [OpenMP in main() or in a plug-in made the answer depend on a node's cores](openmp-teams-outside-kernels.md)
+- [Orders piled up for a newcomer that hung, until working nodes ran out of memory](orders-piled-up-for-a-hung-newcomer.md)
 - [On a full disk, a program that prints made no saves, and its leavers were held](output-on-a-full-disk-stops-saves.md)
 - [A 64-bit integer beyond an edge went through a double](outside-value-lost-its-digits.md)
 - [A node that was paused on another machine was taken for dead](paused-node-was-taken-for-dead.md)

@@ -76,9 +76,10 @@ class LoopContext {
 
   std::uint64_t step = 0;
   std::uint64_t iteration = 0;
-  /// Bring them up to date before a superstep, a snapshot or an export, and read them again after a superstep.
+  /// Bring them up to date before a superstep, a snapshot or an export, and read them again after a
+  /// superstep.
   std::string globals;
-  Phase planned;        ///< For between(), which keeps its choice here for the next iteration.
+  Phase planned;  ///< For between(), which keeps its choice here for the next iteration.
 
  protected:
   ~LoopContext() = default;

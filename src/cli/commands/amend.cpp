@@ -5,9 +5,9 @@
 
 #include "base/check.hpp"
 
-#include "cli/client/mixture.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/opening.hpp"

@@ -7,8 +7,8 @@
 #include <variant>
 
 #include "base/check.hpp"
-#include "cli/client/mixture.hpp"
 #include "cli/client/coordinator_client.hpp"
+#include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/commands/export_writers.hpp"

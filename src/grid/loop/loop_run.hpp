@@ -90,7 +90,7 @@ class LoopRun final : private LoopContext {
   bool may_export_ = true;
   Output output_;
   std::vector<std::uint64_t> closing_;  ///< This iteration's lines since its last superstep.
-  Decision decision_;  ///< In the making, while the body runs.
+  Decision decision_;                   ///< In the making, while the body runs.
   Fiber fiber_{[this] { iterate(); }};
 };
 

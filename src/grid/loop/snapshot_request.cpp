@@ -45,7 +45,8 @@ void choose_cells(const Grid& grid, const Snapshot& options, wire::Snapshot& sna
 }  // namespace
 
 void add_snapshot(const Definition& definition, const Snapshot& options,
-                  std::span<const std::uint32_t> fields, std::string_view globals, std::vector<wire::Snapshot>& snapshots) {
+                  std::span<const std::uint32_t> fields, std::string_view globals,
+                  std::vector<wire::Snapshot>& snapshots) {
   wire::Snapshot snapshot;
   check_series(options.series);
   snapshot.set_series(options.series);

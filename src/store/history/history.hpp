@@ -34,7 +34,7 @@ struct Summary {
   Step checkpoint = 0;            ///< The last that was reported, or gone back to.
   std::optional<SnapshotMark> snapshot;  ///< The highest of any `snapshot` event.
   std::uint64_t microseconds = 0;        ///< The highest `t`.
-  std::optional<Step> reached;  ///< Of the last `step` event, or of a later `rollback` among them.
+  std::optional<Step> reached;   ///< Of the last `step` event, or of a later `rollback` among them.
   std::uint64_t amendments = 0;  ///< How many `amended` events there are.
 
   bool operator==(const Summary&) const = default;

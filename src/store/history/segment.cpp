@@ -64,7 +64,7 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .snapshot = snapshot_at(closing),
                            .microseconds = number_at(closing, "us").value_or(0),
                            .reached = number_at(closing, "reached"),
-.amendments = number_at(closing, "amendments").value_or(0)}};
+                           .amendments = number_at(closing, "amendments").value_or(0)}};
 }
 
 }  // namespace

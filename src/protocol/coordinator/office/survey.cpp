@@ -68,8 +68,7 @@ Survey::Survey(Office& office)
       list_units_(bytes_.size()) {
   const auto& lists = office.draft().layout().list_units();
   const bool has_lists = std::ssize(bytes_) == lists.size();
-  for (TileId tile = 0; tile < bytes_.size(); ++tile)
-    set_size(tile, has_lists ? lists[tile] : 0);
+  for (TileId tile = 0; tile < bytes_.size(); ++tile) set_size(tile, has_lists ? lists[tile] : 0);
 }
 
 void Survey::set_size(TileId tile, std::uint32_t list_units) {
