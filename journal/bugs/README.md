@@ -40,6 +40,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Beside several faults that last, leavers can be late](several-sick-nodes-make-leavers-late.md)
 - [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
 - [The loop kept its time in a variable of `main()`, and ran past its end](the-loop-kept-its-own-time.md)
+- [What `main()` had put into a thread-local variable was lost](thread-local-variables-were-lost.md)
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md)
 - [A node that computes wrongly for good still gives a wrong answer, if no audit meets its fault](wrong-node-that-no-audit-meets.md)
 
@@ -55,6 +56,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
+- [A node that did not find a deck computed with the defaults](a-deck-that-a-node-did-not-find.md)
 - [An ordinary drain put more than three minutes of work at risk](a-drain-put-more-than-three-minutes-at-risk.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
 - [`layout` showed a save with no holders once a job had failed](a-failed-job-showed-a-save-with-no-holders.md)
@@ -75,6 +77,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)
 - [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
+- [A virtual dataset that was named through a link was loaded as zeros](a-link-to-a-virtual-dataset-gave-zeros.md)
 - [The history said that a node behind a firewall had stopped](a-living-node-was-said-to-have-stopped.md)
 - [A node that was lost while its kernel hung was never named, and stayed](a-lost-node-with-a-hung-kernel-stays.md)
 - [A coordinator whose mount had healed never finished its checkpoint](a-manifest-was-never-tried-again.md)
@@ -87,6 +90,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
 - [A node that joined again brought back copies that nobody had checked](a-node-brought-back-unchecked-copies.md)
 - [A node was called sick and lost, and worked on](a-node-was-called-sick-and-worked-on.md)
+- [A passing error of the disk loaded a tile of zeros](a-passing-error-of-the-disk-gave-zeros.md)
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A release had no last resort](a-release-needed-supersteps.md)

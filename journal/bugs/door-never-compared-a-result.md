@@ -9,7 +9,7 @@ program, or `long double` functions, would have passed, as MATMUL once did.
 0.25 s. It keeps the hashes that a second process repeats. A node whose processor, caches, number of cores or locale differ must
 get the same. A kernel that misbehaves there has no result and leaves no trace. Machines that are alike are not probed, so joining
 is as quick as it was, and a faulty node is left to the comparisons that can tell which of two is wrong. The probe sees only what
-its cells and the first globals reach: a time step that begins as zero hides a good deal. `long double` functions are sampled if
+its cells and [the loop's first supersteps](a-deck-that-a-node-did-not-find.md) reach. `long double` functions are sampled if
 the program calls any.
 
 **Test.** `test_another_machine_must_get_the_same_from_the_kernels` and

@@ -174,10 +174,14 @@ wire::Schema describe(const Definition& definition, std::optional<Triple> tile_s
   wire::Schema schema = schema_of(definition, tile_shape ? counts_for(definition, *tile_shape)
                                                          : automatic_counts(definition, max_nodes));
   check_halos(definition, tiling_of(schema));
+  run_preflights(definition);
+  return schema;
+}
+
+void run_preflights(const Definition& definition) {
   for (const auto& preflight : definition.preflights) {
     run_user_code({.function = "the job"}, preflight, "was refused");
   }
-  return schema;
 }
 
 void check_limits(const Definition& definition, const Tiling& tiling) {

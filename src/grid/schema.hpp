@@ -12,6 +12,9 @@
 
 namespace bellows::grid {
 
+/// Throws Error if one of them throws.
+void run_preflights(const Definition& definition);
+
 /// Checks the program, runs its preflights, and cuts the grid into tiles no larger than
 /// `tile_shape`. Without one, the tiling depends only on the grid, the fields and the most nodes
 /// that the job may get, which is zero if nobody has said.

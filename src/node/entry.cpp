@@ -16,11 +16,13 @@
 #include "grid/float_mode.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/program.hpp"
+#include "node/computation/bequest.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
+#include "node/draws.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
@@ -74,8 +76,12 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   const auto parent = take_variable(kParentVariable);
   wire::Settings answer;
   answer.set_format(store::kFormat);
+  // Before the preflights, which no node runs.
+  Inputs* const inputs = watched_inputs();
+  const auto sought = inputs != nullptr ? inputs->sought_by_main() : std::vector<std::string>();
   *answer.mutable_schema() = cut_into_tiles(definition, tile);
   describe_computation(definition, answer);
+  answer.mutable_computation()->mutable_sought()->Assign(sought.begin(), sought.end());
   answer.mutable_computation()->set_is_wrapped(parent && *parent != std::to_string(getppid()));
   return answer.SerializeToFileDescriptor(kDescriptionDescriptor) ? EXIT_SUCCESS : EXIT_FAILURE;
 } catch (const std::exception& error) {
@@ -98,16 +104,30 @@ void judge_deposits(const grid::Engine& engine, store::Disk& job, std::uint32_t 
   if (!trouble.empty()) throw Error("{}", trouble);
 }
 
+int repeat_self(const grid::Definition& definition, const wire::Candidacy& asked,
+                const std::string& folder) {
+  if (asked.is_plain()) {
+    grid::run_preflights(definition);
+  } else {
+    wire::Settings job = asked.settings();
+    job.mutable_computation()->clear_sought();  // No node is held to them yet.
+    if (const auto difference = find_difference(definition, job, store::posix_disk(folder)))
+      throw Error("{}", *difference);
+    note_what_main_found(job, store::posix_disk(folder));
+  }
+  if (!repeat(definition, asked.settings().computation())
+           .SerializeToFileDescriptor(kDescriptionDescriptor))
+    throw Error("cannot answer `bellows`");
+  return EXIT_SUCCESS;
+}
+
 int verify_self(std::shared_ptr<const grid::Definition> definition, const std::string& folder) try {
   wire::Candidacy asked;
   if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
   const wire::Settings& job = asked.settings();
+  if (asked.wants_repeat()) return repeat_self(*definition, asked, folder);
   if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
     throw Error("{}", *difference);
-  if (asked.wants_probe()) note_what_main_found(job, store::posix_disk(folder));
-  if (asked.wants_probe() && !repeat_probe(*definition, job.computation().probe())
-                                  .SerializeToFileDescriptor(kDescriptionDescriptor))
-    throw Error("cannot answer `bellows`");
   const auto engine = grid::make_engine(std::move(definition), job.schema());
   const wire::Cursor& cursor = asked.cursor();
   if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
@@ -122,6 +142,8 @@ int verify_self(std::shared_ptr<const grid::Definition> definition, const std::s
 }  // namespace
 
 int run_program(std::shared_ptr<const grid::Definition> definition) try {
+  forget_draws();
+  Bequest::of_main().take_stock();
   grid::set_traps_aside();
   give_threads_large_stacks();
   Inputs* const inputs = watched_inputs();

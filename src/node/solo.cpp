@@ -15,6 +15,7 @@
 #include "grid/serial_run.hpp"
 #include "hdf5/skeleton.hpp"
 #include "node/bystander.hpp"
+#include "node/computation/probe.hpp"
 #include "node/entry.hpp"
 #include "node/spot_checks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -64,6 +65,10 @@ void run_solo(std::shared_ptr<const grid::Definition> definition) {
   const grid::Bystander bystander =
       variable("BELLOWS_CHECK") == "1" ? start_bystander(*definition) : nullptr;
   const wire::Schema schema = cut_into_tiles(*definition, variable("BELLOWS_TILE"));
+  if (bystander) {
+    const wire::Probe probe = run_probe(*definition, schema.tiles());
+    if (!probe.unlike().empty()) throw bound_to_main(probe.unlike(0));
+  }
   definition = bystander ? grid::with_checks(std::move(definition), bystander)
                          : with_spot_checks(std::move(definition), steady_seconds);
 

@@ -480,12 +480,17 @@ def test_main_hears_the_first_answer_of_a_file_that_it_only_asks_for(job, tmp_pa
 
 
 @pytest.mark.parametrize(
-    "way", ["exists", pytest.param("brief", marks=still_open("main-only-asked-for-a-file.md"))]
+    "way, steps",
+    [
+        ("exists", 5),
+        ("brief", 5),
+        pytest.param("brief", 50, marks=still_open("main-only-asked-for-a-file.md")),
+    ],
 )
-def test_a_folder_that_main_only_asks_for_may_not_vanish(job, tmp_path, way, monkeypatch):
+def test_a_folder_that_main_only_asks_for_may_not_vanish(job, tmp_path, way, steps, monkeypatch):
     monkeypatch.setenv("RECIPE_HURRY", "1")  # A kernel that sleeps cannot be probed.
     (tmp_path / "switch").mkdir()
-    command = program("recipe", 5, way, tmp_path / "switch")
+    command = program("recipe", steps, way, tmp_path / "switch")
     expected = solo(command)
     job.create(1, command)
     (tmp_path / "switch").rmdir()

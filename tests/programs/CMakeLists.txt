@@ -6,14 +6,14 @@ target_link_libraries(gauntlet_program PUBLIC bellows_grid)
 add_executable(gauntlet gauntlet_main.cpp)
 target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
 
-foreach(program album ballast dawdler fickle frail glacier highway hoarder marsh medley orchard reef slipper survey thinker toil traders)
+foreach(program album ballast dawdler fickle frail glacier highway hoarder homebody marsh medley orchard reef slipper survey thinker toil traders)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()
 # It stands in for the only function that is used of the hash library, and then calls that.
 target_link_options(frail PRIVATE LINKER:--no-as-needed)
 
-foreach(name wrong_clock swap_at_exec)
+foreach(name hiccup wrong_clock swap_at_exec)
   add_library(${name} MODULE ${name}.cpp)
   set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

@@ -123,7 +123,7 @@ wire::Settings describe_program(const Launch& launch) {
   return settings;
 }
 
-wire::Probe verify_program(const Launch& launch, const wire::Candidacy& asked) {
+wire::Computation verify_program(const Launch& launch, const wire::Candidacy& asked) {
   const Capture question;
   const int descriptor = question.descriptor();
   BELLOWS_CHECK(asked.SerializeToFileDescriptor(descriptor) && lseek(descriptor, 0, SEEK_SET) == 0);
@@ -131,12 +131,12 @@ wire::Probe verify_program(const Launch& launch, const wire::Candidacy& asked) {
   if (lseek(descriptor, 0, SEEK_CUR) == 0) {
     throw Error("{} ended before it called program.run()", launch.program());
   }
-  wire::Probe probe;
+  wire::Computation answer;
   const std::size_t question_bytes = asked.ByteSizeLong();
-  if (!probe.ParseFromString(
+  if (!answer.ParseFromString(
           question.read(question_bytes + kMaxAnswerBytes).substr(question_bytes)))
     throw Error("{} gave an answer that cannot be read", launch.program());
-  return probe;
+  return answer;
 }
 
 }  // namespace bellows::cli

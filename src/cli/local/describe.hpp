@@ -8,7 +8,7 @@
 namespace bellows::cli {
 
 wire::Settings describe_program(const Launch& launch);
-/// Gives the program's probe, if that was wanted.
-wire::Probe verify_program(const Launch& launch, const wire::Candidacy& asked);
+/// Gives what the program could repeat, if that was wanted.
+wire::Computation verify_program(const Launch& launch, const wire::Candidacy& asked);
 
 }  // namespace bellows::cli

@@ -20,6 +20,7 @@
 #include "node/computation/computation.hpp"
 #include "node/computation/contents.hpp"
 #include "node/computation/inputs.hpp"
+#include "node/computation/probe.hpp"
 #include "node/computation/teams.hpp"
 #include "node/entry.hpp"
 #include "store/disk/files.hpp"
@@ -164,14 +165,56 @@ void hash_large_inputs(const fs::path& job, const wire::Computation& computation
   }
 }
 
-/// Tries the job's program as a node would run it, which also settles what its probe is.
+/// As it runs by itself, with one more variable: where it lies, and with its own input files.
+Launch plain_launch(const wire::Settings& settings, const std::string& name,
+                    const std::string& value) {
+  Launch launch{{settings.command().begin(), settings.command().end()},
+                environment_with(name, value),
+                settings.directory()};
+  launch.set(node::kKeptInputsVariable, "");
+  forbid_teams(launch);
+  if (settings.portable_math())
+    launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
+  return launch;
+}
+
+/// What a node has not repeated may differ from one run to the next anyway, as when the first has
+/// left a cache. But if one process does repeat it, the job would compute something else than that.
+void check_node_is_like_one_process(const wire::Computation& as_node, wire::Candidacy asked) {
+  const wire::Settings& settings = asked.settings();
+  const auto counts = [&](const Ingredient& result) { return !node::is_exempt(result, settings); };
+  if (as_node.sought_size() == settings.computation().sought_size() &&
+      std::ranges::none_of(as_node.probe().unlike(), counts))
+    return;
+  asked.set_is_plain(true);
+  const wire::Computation plain =
+      verify_program(plain_launch(settings, node::kVerifyVariable, ""), asked);
+  for (const std::string& name : plain.sought()) {
+    if (std::ranges::count(as_node.sought(), name) == 0)
+      throw Error("main() finds {} as one process, but not when it is started as a node", name);
+  }
+  for (const Ingredient& result : as_node.probe().unlike()) {
+    if (!counts(result) ||
+        std::ranges::count(plain.probe().results(), result.name(), &Ingredient::name) == 0)
+      continue;
+    throw Error(
+        "{} differs between one process and a node; a node runs no preflights, so set nothing in "
+        "them, and let nothing depend on how the program was started",
+        result.name());
+  }
+}
+
+/// Tries the job's program as a node would run it, which also settles what nodes are held to.
 void try_as_node(const store::Folder& job, wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
-  asked.set_wants_probe(true);
-  const wire::Probe repeated =
+  asked.set_wants_repeat(true);
+  wire::Computation repeated =
       verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
-  *settings.mutable_computation()->mutable_probe() = repeated;
+  check_node_is_like_one_process(repeated, asked);
+  repeated.mutable_probe()->clear_unlike();
+  *settings.mutable_computation()->mutable_probe() = repeated.probe();
+  *settings.mutable_computation()->mutable_sought() = repeated.sought();
 }
 
 }  // namespace
@@ -182,15 +225,10 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   if (const auto edit = node::find_edited_schema(settings)) throw Error("{}", *edit);
   settings.set_command(0, find_program(settings.command(0)));
   settings.set_directory(fs::current_path());
-  Launch launch{{settings.command().begin(), settings.command().end()},
-                environment_with(node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ","))),
-                settings.directory()};
+  Launch launch =
+      plain_launch(settings, node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));
   launch.set(node::kParentVariable, std::to_string(getpid()));
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
-  launch.set(node::kKeptInputsVariable, "");
-  forbid_teams(launch);
-  if (settings.portable_math())
-    launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
   const wire::Settings answer = describe_program(launch);
   *settings.mutable_schema() = answer.schema();
   settings.set_binary_hash(answer.binary_hash());
@@ -203,6 +241,13 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   for (const Ingredient& ingredient : answer.computation().ingredients()) {
     if (was_written_to(ingredient)) computation.add_outputs(ingredient.name());
     if (!node::is_exempt(ingredient, settings)) *computation.add_ingredients() = ingredient;
+  }
+  computation.clear_sought();
+  for (const std::string& name : answer.computation().sought()) {
+    if (!node::is_exempt(node::input_named(name), settings)) computation.add_sought(name);
+  }
+  for (const Ingredient& result : computation.probe().unlike()) {
+    if (!node::is_exempt(result, settings)) throw node::bound_to_main(result);
   }
 }
 
@@ -220,6 +265,7 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
     if (ingredient.kind() == Ingredient::LIBRARY && is_users_own(ingredient))
       copy_into(job, ingredient.path(), folder / "lib" / name);
   }
+  node::write_real_names(*store::posix_disk(job), computation);
   check_fit_for_loader(job.path() / folder / "lib");
   hash_large_inputs(job.way(), computation);
   try {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <system_error>
 #include <tuple>
 
 #include "base/hash.hpp"
@@ -59,8 +60,17 @@ std::optional<std::string> find_edited_input(const Contents& contents) {
   return std::nullopt;
 }
 
+/// Whether main() has read something that may stand in for an input, such as a cache.
+bool has_read_unchecked(Inputs& inputs, const wire::Settings& job) {
+  return std::ranges::any_of(inputs.files_read(), [&](const std::string& name) {
+    return is_exempt(input_named(name), job) &&
+           std::ranges::count(job.computation().outputs(), name) == 0;
+  });
+}
+
 /// Where main() has not heard the first answers, it has asked for a folder or for the program's own
-/// output. The probe decides whether it matters that one has come or gone.
+/// output. That may rightly lead it to other files, and the probe decides whether it matters. But
+/// if it leaves an input unread for no such reason, it has not found it.
 std::optional<std::string> find_other_behaviour(const grid::Definition& definition,
                                                 const wire::Settings& job,
                                                 const Contents& contents) {
@@ -68,6 +78,15 @@ std::optional<std::string> find_other_behaviour(const grid::Definition& definiti
   std::vector<std::string> files;
   if (inputs != nullptr) files = contents.other_answers(inputs->asked_by_main());
   std::erase_if(files, [&](const std::string& name) { return is_exempt(input_named(name), job); });
+  if (inputs != nullptr) {
+    const bool has_reason = !files.empty() || has_read_unchecked(*inputs, job);
+    for (const std::string& name : inputs->missed_by_main(job.computation())) {
+      if (!has_reason && is_input(name, job.computation()))
+        return explain(input_named(name),
+                       "is no longer found by main(), which read it when the job was created");
+      files.push_back(name);
+    }
+  }
   const wire::Probe& probe = job.computation().probe();
   if (files.empty() && is_machine_alike(probe)) return std::nullopt;
   const std::optional<Ingredient> result = find_other_result(definition, probe);
@@ -119,6 +138,15 @@ bool is_exempt(const Ingredient& ingredient, const wire::Settings& job) {
          std::ranges::count(job.computation().outputs(), name) > 0;
 }
 
+std::optional<std::string> find_unreadable_file(Inputs& inputs, const wire::Settings& job) {
+  for (const auto& [name, error] : inputs.unreadable()) {
+    if (is_exempt(input_named(name), job)) continue;
+    return fmt::format("the input file {} could not be read on this node: {}", name,
+                       std::generic_category().message(error));
+  }
+  return std::nullopt;
+}
+
 std::uint64_t hash_of(const wire::Schema& schema) {
   return hash_bytes(schema.SerializeAsString());
 }
@@ -152,6 +180,9 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
            "with `bellows amend`";
   }
   if (auto edit = find_edited_schema(job)) return edit;
+  if (Inputs* const inputs = watched_inputs()) {
+    if (auto trouble = find_unreadable_file(*inputs, job)) return trouble;
+  }
   // Two libraries may have one name. They are then matched in the order of loading.
   std::multimap<std::tuple<int, std::string>, const Ingredient*> expected;
   for (const Ingredient& jobs : job.computation().ingredients()) {
@@ -174,6 +205,18 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
   if (auto edit = find_edited_input(contents)) return edit;
   if (consequence) return consequence;
   return find_other_behaviour(definition, job, contents);
+}
+
+wire::Computation repeat(const grid::Definition& definition, const wire::Computation& first) {
+  wire::Computation again;
+  *again.mutable_probe() = repeat_probe(definition, first.probe());
+  Inputs* const inputs = watched_inputs();
+  const auto missed =
+      inputs != nullptr ? inputs->missed_by_main(first) : std::vector<std::string>();
+  for (const std::string& name : first.sought()) {
+    if (std::ranges::count(missed, name) == 0) again.add_sought(name);
+  }
+  return again;
 }
 
 void note_what_main_found(const wire::Settings& job, std::shared_ptr<store::Disk> disk) {

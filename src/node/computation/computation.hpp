@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "bellows/detail/definition.hpp"
+#include "node/computation/inputs.hpp"
 #include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
@@ -24,8 +25,15 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
                                            const wire::Settings& job,
                                            std::shared_ptr<store::Disk> disk);
 
+/// In a second process on the same machine. Gives as much of the probe, and of the files that
+/// main() sought, as has come out the same.
+wire::Computation repeat(const grid::Definition& definition, const wire::Computation& first);
+
 /// For the process that settles the job's probe, once it has come through the door.
 void note_what_main_found(const wire::Settings& job, std::shared_ptr<store::Disk> disk);
+
+/// Says so, if the program has ever failed to read a file here. It need not have noticed.
+std::optional<std::string> find_unreadable_file(Inputs& inputs, const wire::Settings& job);
 
 std::uint64_t hash_of(const wire::Schema& schema);
 

@@ -1,4 +1,4 @@
-// The C library's calls that take a file's name, read(), lseek(), those that write, and
+// The C library's calls that take a file's name, lseek(), those that read or write, and
 // pthread_create(). Defined in the program itself, these are found before the library's own, by
 // C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which
 // file is meant. They are weak, so a program may define its own.
@@ -11,7 +11,10 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <climits>
 #include <cstdarg>
 #include <cstdio>
 #include <cstring>
@@ -54,6 +57,28 @@ Answer answer_kernel(Inputs& inputs, const std::string& name, bool exists) {
   return {twin != nullptr ? twin->answer(name, exists) : exists};
 }
 
+/// Of the disk or the machine, so that the same call would work on another node.
+bool is_fault(int error) {
+  constexpr std::array kFaults{EIO,    ESTALE,   ETIMEDOUT, EMFILE,    ENFILE,  ENOMEM,
+                               ENODEV, ENOTCONN, ESHUTDOWN, EREMOTEIO, EUCLEAN, EBADMSG};
+  return std::ranges::count(kFaults, error) > 0;
+}
+
+void note_out_of_reach(Inputs& inputs, int folder, const char* path) {
+  const int error = errno;
+  inputs.could_not_reach(folder, path, error);
+  errno = error;
+}
+
+template <class Outcome>
+Outcome after_reading(int descriptor, Outcome outcome) {
+  if (outcome >= 0 || !is_fault(errno)) return outcome;
+  const int error = errno;
+  if (Inputs* const inputs = Inputs::of_process()) inputs->could_not_read(descriptor, error);
+  errno = error;
+  return outcome;
+}
+
 /// `ask` takes the path to ask about. `detail` is where its answer goes, if not a number.
 template <class Detail, class Ask>
 int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
@@ -61,6 +86,7 @@ int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   if (inputs == nullptr) return ask(path);
   const char* const place = inputs->substitute(folder, path);
   const bool exists = ask(place) == 0;
+  if (!exists && is_fault(errno)) note_out_of_reach(*inputs, folder, path);
   if (!exists && errno != ENOENT) return -1;
   const int error = errno;
   Answer answer{exists};
@@ -71,6 +97,24 @@ int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   if (answer.exists && !exists) make_up(detail, answer);
   errno = answer.exists ? error : ENOENT;
   return answer.exists ? 0 : -1;
+}
+
+const RealName* real_name(int folder, const char* path) {
+  const Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  return inputs == nullptr ? nullptr : inputs->real_name(folder, path);
+}
+
+/// For a question that does not follow links, and has had the `outcome`. No copy is a link.
+int tell_of_link(int outcome, int folder, const char* path, void* status) {
+  const RealName* const real = outcome == 0 ? real_name(folder, path) : nullptr;
+  if (real == nullptr || real->link_bytes == 0) return outcome;
+  auto* const file = static_cast<struct stat*>(status);
+  file->st_mode = S_IFLNK | ACCESSPERMS;
+  file->st_size = static_cast<off_t>(real->link_bytes);
+  return outcome;
+}
+int tell_of_link(int outcome, int /*folder*/, const char* /*path*/, int /*rights*/) {
+  return outcome;
 }
 
 void before_changing(int folder, const char* path) {
@@ -118,6 +162,9 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
   if (overwrites || (flags & O_CREAT) != 0) inputs->changing(folder, path);
   auto file = open(overwrites ? path : inputs->substitute(folder, path));
+  if (descriptor_of(file) < 0 && !overwrites &&
+      (is_fault(errno) || errno == ENOENT || (errno == EACCES && (flags & O_ACCMODE) == O_RDONLY)))
+    note_out_of_reach(*inputs, folder, path);
   if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites && (flags & O_CREAT) == 0) {
     inputs->looked_for(folder, path, kAbsent);
     errno = ENOENT;
@@ -191,27 +238,47 @@ bool takes_mode(int flags) {
   }
 
 // A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
-#define BELLOWS_ASKS(name, Detail)                                                 \
-  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                  \
-    return ask_watched(AT_FDCWD, path, detail,                                     \
-                       [&](const char* at) { return next_##name()(at, detail); }); \
+#define BELLOWS_ASKS(name, Detail, follows_links)                                               \
+  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                               \
+    const int outcome = ask_watched(AT_FDCWD, path, detail,                                     \
+                                    [&](const char* at) { return next_##name()(at, detail); }); \
+    return follows_links ? outcome : tell_of_link(outcome, AT_FDCWD, path, detail);             \
   }
-#define BELLOWS_ASKS_AT(name, Detail)                                                             \
-  BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) {          \
-    return ask_watched(folder, path, detail,                                                      \
-                       [&](const char* at) { return next_##name()(folder, at, detail, flags); }); \
+#define BELLOWS_ASKS_AT(name, Detail)                                                        \
+  BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) {     \
+    const int outcome = ask_watched(folder, path, detail, [&](const char* at) {              \
+      return next_##name()(folder, at, detail, flags);                                       \
+    });                                                                                      \
+    return (flags & AT_SYMLINK_NOFOLLOW) == 0 ? outcome                                      \
+                                              : tell_of_link(outcome, folder, path, detail); \
   }
 
 BELLOWS_OPENS()
 BELLOWS_OPENS(64)
-BELLOWS_ASKS(access, int)
-BELLOWS_ASKS(stat, void*)
-BELLOWS_ASKS(stat64, void*)
-BELLOWS_ASKS(lstat, void*)
-BELLOWS_ASKS(lstat64, void*)
+BELLOWS_ASKS(access, int, true)
+BELLOWS_ASKS(stat, void*, true)
+BELLOWS_ASKS(stat64, void*, true)
+BELLOWS_ASKS(lstat, void*, false)
+BELLOWS_ASKS(lstat64, void*, false)
 BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
+
+// Not readlink(), which allocators call before they can give the memory that Inputs needs.
+BELLOWS_STANDS_IN(realpath, char*, const char* path, char* to) {
+  std::array<char, PATH_MAX> found{};  // An old version of the library's cannot do without.
+  const RealName* const real = real_name(AT_FDCWD, path);
+  const char* const name = real != nullptr
+                               ? real->path.c_str()
+                               : next_realpath()(path, to != nullptr ? to : found.data());
+  if (name == nullptr || name == to) return name == nullptr ? nullptr : to;
+  return to != nullptr ? static_cast<char*>(std::memcpy(to, name, std::strlen(name) + 1))
+                       : strdup(name);
+}
+
+BELLOWS_STANDS_IN(__realpath_chk, char*, const char* path, char* to, std::size_t bytes) {
+  return bytes >= PATH_MAX ? stand_in_realpath(path, to) : next___realpath_chk()(path, to, bytes);
+}
 
 // A sanitizer makes the folder for its reports before any code that it watches can run.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
@@ -282,8 +349,20 @@ BELLOWS_STANDS_IN(symlink, int, const char* target, const char* path) {
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
   Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;
   if (inputs != nullptr) inputs->reading(descriptor);
-  return next_read()(descriptor, to, bytes);
+  return after_reading(descriptor, next_read()(descriptor, to, bytes));
 }
+
+#define BELLOWS_READS(suffix)                                                            \
+  BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes, \
+                    off_t from) {                                                        \
+    return after_reading(descriptor, next_pread##suffix()(descriptor, to, bytes, from)); \
+  }                                                                                      \
+  BELLOWS_STANDS_IN(fstat##suffix, int, int descriptor, void* status) {                  \
+    return after_reading(descriptor, next_fstat##suffix()(descriptor, status));          \
+  }
+
+BELLOWS_READS()
+BELLOWS_READS(64)
 
 BELLOWS_STANDS_IN(write, ssize_t, int descriptor, const void* from, std::size_t bytes) {
   before_writing(descriptor);

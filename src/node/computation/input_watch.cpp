@@ -68,6 +68,7 @@ void InputWatch::check() {
   const std::lock_guard lock(mutex_);
   if (!failure_.empty()) throw Error("{}", failure_);
   is_at_ease_ = false;
+  if (const auto trouble = find_unreadable_file(inputs_, settings_)) throw Error("{}", *trouble);
   if (loadings > loadings_seen_) take_libraries();
   loadings_seen_ = std::max<std::uint64_t>(loadings, loadings_seen_);
   for (const auto& file : inputs_.take_opened_late()) pending_.insert(file);

@@ -108,6 +108,10 @@ bool leads_to(int descriptor, const std::string& name) {
   return fs::equivalent(fmt::format("/proc/self/fd/{}", descriptor), name, closed);
 }
 
+bool is_first_thread() {
+  return gettid() == getpid();
+}
+
 /// That library gets at a file's bytes by read() alone.
 bool is_in_libgfortran(const void* code) {
   Dl_info place{};
@@ -157,6 +161,12 @@ std::uint64_t hash_of_input(std::string_view bytes, bool is_whole) {
   return hash;
 }
 
+bool is_input(const std::string& name, const wire::Computation& job) {
+  return std::ranges::any_of(job.ingredients(), [&](const wire::Ingredient& one) {
+    return one.kind() == wire::Ingredient::INPUT && one.name() == name;
+  });
+}
+
 Inputs* Inputs::of_process() {
   if (is_inside) return nullptr;
   const Inside inside;
@@ -169,7 +179,8 @@ Inputs* Inputs::of_process() {
 }
 
 Inputs::Inputs(const std::string& kept_folder)
-    : first_answers_(fs::path(kept_folder).parent_path()) {
+    : first_answers_(fs::path(kept_folder).parent_path()),
+      real_names_(read_real_names(fs::path(kept_folder).parent_path())) {
   std::error_code error;  // What cannot be listed is read from the original, and checked.
   for (fs::recursive_directory_iterator at(kept_folder, error), end; !error && at != end;
        at.increment(error)) {
@@ -183,6 +194,13 @@ const char* Inputs::substitute(int folder, const char* path) const {
   const Inside inside;
   const auto kept = kept_.find(name_of(folder, path));
   return kept == kept_.end() ? path : kept->second.c_str();
+}
+
+const RealName* Inputs::real_name(int folder, const char* path) const {
+  if (!may_be_among(real_names_, path)) return nullptr;
+  const Inside inside;
+  const auto real = real_names_.find(name_of(folder, path));
+  return real == real_names_.end() ? nullptr : &real->second;
 }
 
 std::string Inputs::place_of(const std::string& name) const {
@@ -223,6 +241,7 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
     written_.insert(name);
   } else if (!written_.contains(name)) {
     read_.try_emplace(name, version, writable);
+    if (is_first_thread()) met_by_main_.insert(name);
   }
   return true;
 }
@@ -253,6 +272,7 @@ Answer Inputs::answer_main(int folder, const char* path, const Answer& truth) {
                             ? truth
                             : first_answers_.find_other(name, truth.exists).value_or(truth);
   if (asked_by_main_.size() >= kMaxFiles) return answer;
+  if (is_first_thread()) met_by_main_.insert(name);
   if (asked_by_main_.try_emplace(name, answer).first->second.exists != answer.exists)
     changed_.insert(name);
   return answer;
@@ -310,6 +330,37 @@ std::map<std::string, Answer> Inputs::steady_answers() {
   return answers;
 }
 
+std::vector<std::string> Inputs::sought_by_main() {
+  const std::map<std::string, Answer> steady = steady_answers();
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (const std::string& name : met_by_main_) {
+    // One that is empty and writable is a new log, whose name may well be this process's own.
+    const auto read = read_.find(name);
+    if (read != read_.end() ? !read->second.writable || read->second.version.size > 0
+                            : steady.contains(name) && steady.at(name).exists)
+      names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<std::string> Inputs::missed_by_main(const wire::Computation& job) {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (const std::string& name : job.sought()) {
+    if (read_.contains(name) || written_.contains(name)) continue;
+    if (!asked_by_main_.contains(name) || is_input(name, job)) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<std::string> Inputs::files_read() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (const auto& [name, read] : read_) names.push_back(name);
+  return names;
+}
+
 void Inputs::note_here(const std::string& name, const Version& version) {
   if (grid::own_call()) return note(opened_here, name, version);
   note(opened_by_threads_, name, version);
@@ -323,6 +374,32 @@ void Inputs::forget_missed() {
     std::erase_if(*files, [](const auto& file) {
       return file.second == kAbsent || file.second == kNotFound;
     });
+}
+
+void Inputs::could_not_reach(int folder, const char* path, int error) {
+  if (own_work() == Work::kRuntime) return;
+  const Inside inside;
+  const std::string name = name_of(folder, path);
+  if (kept_.contains(name) || (is_closed_ && not_kept_.contains(name)))
+    note_unreadable(name, error);
+}
+
+void Inputs::could_not_read(int descriptor, int error) {
+  if (own_work() == Work::kRuntime) return;
+  const Inside inside;
+  const std::string name = name_of(descriptor, "");
+  if (name.starts_with('/') && !is_the_machines(name)) note_unreadable(name, error);
+}
+
+void Inputs::note_unreadable(const std::string& name, int error) {
+  const std::lock_guard lock(mutex_);
+  if (unreadable_.size() < kMaxFiles) unreadable_.emplace(name, error);
+  ++late_openings_;
+}
+
+std::map<std::string, int> Inputs::unreadable() {
+  const std::lock_guard lock(mutex_);
+  return unreadable_;
 }
 
 void Inputs::reading(int descriptor) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "node/computation/first_answers.hpp"
+#include "node/computation/real_names.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
@@ -51,6 +52,8 @@ Version version_of(const std::string& name);
 std::uint64_t hash_of_input(std::string_view bytes, bool is_whole);
 inline constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
 
+bool is_input(const std::string& name, const wire::Computation& job);
+
 /// The calls that this thread makes meanwhile are not the program's.
 class Inside {
  public:
@@ -79,6 +82,9 @@ class Inputs {
   /// `path` itself.
   const char* substitute(int folder, const char* path) const;
 
+  /// Null unless that gives a copy.
+  const RealName* real_name(int folder, const char* path) const;
+
   /// Takes note of a file that has just been opened with `flags`. Gives false if it is an input
   /// that has changed since this node was let in, which the program must then not read. `caller` is
   /// an address in the code that opened it.
@@ -102,6 +108,13 @@ class Inputs {
   /// This thread's kernel has not. Its node may lack a mount, which is no standard for others.
   void forget_missed();
 
+  /// A call has failed with `error`, through no fault of the program's. That may carry on with a
+  /// default, as HDF5 does with zeros, so this process can no longer be trusted.
+  void could_not_reach(int folder, const char* path, int error);
+  void could_not_read(int descriptor, int error);
+  /// Those files, each with its error.
+  std::map<std::string, int> unreadable();
+
   /// Anyone is about to change a file. If that is the job's copy, the original takes its place.
   void writing(int descriptor);
 
@@ -122,6 +135,13 @@ class Inputs {
   /// they are plain files or absent.
   std::map<std::string, Answer> steady_answers();
 
+  /// The files that main() has so far read or found, and may not do without. What its other threads
+  /// have opened by now is a matter of timing.
+  std::vector<std::string> sought_by_main();
+  /// Those of the job's that main() has not come upon here.
+  std::vector<std::string> missed_by_main(const wire::Computation& job);
+  std::vector<std::string> files_read();
+
   /// What is opened from now on is the runtime's business, unless a kernel or the loop opens it.
   void stop_noting();
 
@@ -135,7 +155,8 @@ class Inputs {
   /// Those inputs, as main() found them, or else as they were at close().
   const std::map<std::string, Version>& not_kept() const { return not_kept_; }
 
-  /// How often kernels or the loop have opened a file to read it, of which the job has no copy.
+  /// How often kernels or the loop have opened a file to read it, of which the job has no copy, or
+  /// have found one unreadable.
   std::uint64_t late_openings() const { return late_openings_; }
   /// Those files since the last call, as they were when they were opened.
   std::map<std::string, Version> take_opened_late();
@@ -161,6 +182,7 @@ class Inputs {
   explicit Inputs(const std::string& kept_folder);
   std::string place_of(const std::string& name) const;
   void note_here(const std::string& name, const Version& version);
+  void note_unreadable(const std::string& name, int error);
   void note_copy(int descriptor, const Copy& copy);
   void leave_copy(int descriptor);
   bool opened_late(const std::string& name, const Version& version, int flags);
@@ -172,7 +194,9 @@ class Inputs {
   std::mutex mutex_;
   std::map<std::string, Read> read_;
   std::set<std::string> written_;
+  std::set<std::string> met_by_main_;  ///< Those that its own thread has read or asked for.
   const FirstAnswers first_answers_;
+  const std::map<std::string, RealName> real_names_;
   std::map<std::string, Answer> asked_by_main_;
   std::set<std::string> asked_by_kernels_;
   std::set<std::string> asked_by_threads_;
@@ -187,6 +211,7 @@ class Inputs {
   std::map<std::string, Version> opened_by_threads_;
   std::atomic<bool> have_threads_opened_ = false;
   std::map<int, Unread> unread_;  ///< By descriptor, which may have been closed since.
+  std::map<std::string, int> unreadable_;
   std::atomic<std::uint64_t> late_openings_ = 0;
 };
 

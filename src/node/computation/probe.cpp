@@ -1,6 +1,7 @@
 #include "node/computation/probe.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <cmath>
 #include <cstring>
 #include <functional>
+#include <future>
 #include <limits>
 #include <memory>
 #include <numeric>
@@ -22,6 +24,7 @@
 #include "grid/program.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "node/computation/arithmetic.hpp"
+#include "node/computation/bequest.hpp"
 #include "node/computation/sandbox.hpp"
 
 namespace bellows::node {
@@ -142,30 +145,65 @@ bool has_taken_over(const wire::Probe::Reduced& then, const wire::Probe::Reduced
   return false;
 }
 
-/// Gives a hash of the middle tile, after the program's start if there is no `phase`, and then the
+/// The middle tile, with no neighbours to tell it anything. Only for a sandbox.
+class LoneTile {
+ public:
+  enum class Cells : std::uint8_t { kMadeUp, kOfTheStart };
+
+  LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells)
+      : definition_(definition) {
+    mallopt(M_PERTURB, 0xff);  // Cells that are left unwritten are then zero on any thread.
+    auto tried = std::make_shared<grid::Definition>(definition);
+    if (cells == Cells::kMadeUp)
+      tried->starts = {[&](grid::KernelContext& tile) { make_up_cells(definition, tile); }};
+    Triple counts{1, 1, 1};
+    std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
+    engine_ = grid::make_engine(tried, grid::schema_of(definition, counts));
+    id_ = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
+    tile_ = engine_->start(id_);
+  }
+
+  const grid::Engine& engine() const { return *engine_; }
+  std::uint64_t bytes() const { return engine_->packed_bytes(id_); }
+  grid::Partial take_start() { return tile_->take_start(); }
+
+  grid::Partial compute(std::uint32_t phase, std::string_view globals) {
+    for (grid::Side side = 0; side < engine_->side_count(); ++side) {
+      if (engine_->neighbour(id_, side)) tile_->absorb_in_place(grid::SideSet{1} << side);
+    }
+    return tile_->compute(phase, globals);
+  }
+
+  /// Without its lines, which may name the machine or the time.
+  grid::Partial results_of(const grid::Partial& partial) const {
+    return {id_, partial.columns(), {}};
+  }
+
+  std::uint64_t hash_cells(std::uint64_t hash) const {
+    for (std::uint32_t field = 0; field < definition_.fields.size(); ++field) {
+      Bytes cells = tile_->pack(field);
+      if (definition_.fields[field].type == "f32") make_nans_alike<float>(cells);
+      if (definition_.fields[field].type == "f64") make_nans_alike<double>(cells);
+      hash = hash_bytes(cells, hash);
+    }
+    return hash;
+  }
+
+ private:
+  const grid::Definition& definition_;
+  std::shared_ptr<const grid::Engine> engine_;
+  TileId id_ = 0;
+  std::unique_ptr<grid::Tile> tile_;
+};
+
+/// Gives a hash of the tile, after the program's start if there is no `phase`, and then the
 /// value of each reduction.
 Words try_kernel(const grid::Definition& definition, const TileCounts& tiles,
                  std::optional<std::uint32_t> phase) {
-  auto tried = std::make_shared<grid::Definition>(definition);
-  if (phase) tried->starts = {[&](grid::KernelContext& tile) { make_up_cells(definition, tile); }};
-  Triple counts{1, 1, 1};
-  std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
-  const auto engine = grid::make_engine(tried, grid::schema_of(definition, counts));
-  const TileId middle = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
-  const std::unique_ptr<grid::Tile> tile = engine->start(middle);
-  for (grid::Side side = 0; side < engine->side_count(); ++side) {
-    if (engine->neighbour(middle, side)) tile->absorb_in_place(grid::SideSet{1} << side);
-  }
+  LoneTile tile(definition, tiles, phase ? LoneTile::Cells::kMadeUp : LoneTile::Cells::kOfTheStart);
   const grid::Partial partial =
-      phase ? tile->compute(*phase, definition.first_globals) : tile->take_start();
-  std::uint64_t hash = grid::Partial(middle, partial.columns(), {}).hash();
-  for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
-    Bytes cells = tile->pack(field);
-    if (definition.fields[field].type == "f32") make_nans_alike<float>(cells);
-    if (definition.fields[field].type == "f64") make_nans_alike<double>(cells);
-    hash = hash_bytes(cells, hash);
-  }
-  Words words{hash};
+      phase ? tile.compute(*phase, definition.first_globals) : tile.take_start();
+  Words words{tile.hash_cells(tile.results_of(partial).hash())};
   const std::vector<std::uint32_t> reductions = reductions_of(definition, phase);
   for (std::size_t place = 0; place < partial.columns().size(); ++place) {
     words.push_back(std::bit_cast<std::uint64_t>(
@@ -174,40 +212,120 @@ Words try_kernel(const grid::Definition& definition, const TileCounts& tiles,
   return words;
 }
 
+/// The first supersteps, as if the tile were the whole grid. With the first globals alone a kernel
+/// often does nothing, since the time step is still zero.
+Words try_loop(const grid::Definition& definition, const TileCounts& tiles) {
+  constexpr std::uint64_t kBytesInAll = std::uint64_t{16} << 20;
+  LoneTile tile(definition, tiles, LoneTile::Cells::kMadeUp);
+  const Step last = std::clamp<Step>(kBytesInAll / (tile.bytes() + 1), 4, 32);
+  grid::Decision next = tile.engine().first_decision(tile.results_of(tile.take_start()));
+  std::string course;
+  for (Step step = 1; step <= last && next.phase; ++step) {
+    const grid::Partial total = tile.results_of(tile.compute(*next.phase, next.globals));
+    course += fmt::format("{} {} ", *next.phase, total.hash());
+    next = tile.engine().decide(step, *next.phase, next.globals, next.trail, total);
+  }
+  return {tile.hash_cells(hash_bytes(course))};
+}
+
+struct Trial {
+  std::string code;  ///< Whose it is.
+  std::optional<std::uint32_t> phase;
+  std::function<Words()> run;
+
+  std::string name() const { return fmt::format("what {} gives on a probe tile", code); }
+};
+
+std::vector<Trial> trials_of(const grid::Definition& definition, const TileCounts& tiles) {
+  std::vector<Trial> trials;
+  for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase) {
+    trials.push_back({fmt::format("phase '{}'", definition.phases[phase].name), phase,
+                      [&, phase] { return try_kernel(definition, tiles, phase); }});
+  }
+  trials.push_back({"the start", {}, [&] { return try_kernel(definition, tiles, {}); }});
+  trials.push_back({"the loop", {}, [&] { return try_loop(definition, tiles); }});
+  return trials;
+}
+
 const Ingredient* find(const wire::Probe& probe, const std::string& name) {
   const auto found = std::ranges::find(probe.results(), name, &Ingredient::name);
   return found == probe.results().end() ? nullptr : &*found;
 }
 
-/// Runs only the kernels that have a result in `earlier`, if there is that.
+/// Runs only the trials that have a result in `earlier`, if there is that.
 wire::Probe try_kernels(const grid::Definition& definition, const TileCounts& tiles,
                         const Limits& limits, const wire::Probe* earlier) {
   wire::Probe probe;
   *probe.mutable_tiles() = tiles;
   probe.set_machine(describe_machine());
   const Seconds until = steady_seconds() + limits.all;
-  const auto attempt = [&](const std::string& kernel, std::optional<std::uint32_t> phase) {
-    const std::string name = fmt::format("what {} gives on a probe tile", kernel);
-    if (steady_seconds() > until || (earlier != nullptr && find(*earlier, name) == nullptr)) return;
-    const auto words =
-        run_in_sandbox([&] { return try_kernel(definition, tiles, phase); }, limits.each);
-    if (!words) return;
+  for (const Trial& trial : trials_of(definition, tiles)) {
+    if (steady_seconds() > until) break;
+    if (earlier != nullptr && find(*earlier, trial.name()) == nullptr) continue;
+    const auto words = run_in_sandbox(trial.run, limits.each);
+    if (!words) continue;
     Ingredient& result = *probe.add_results();
-    result.set_name(name);
+    result.set_name(trial.name());
     result.set_path("probe");
     result.set_hash(words->front());
-    add_reduced(definition, phase, kernel, *words, probe);
-  };
-  for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase)
-    attempt(fmt::format("phase '{}'", definition.phases[phase].name), phase);
-  attempt("the start", std::nullopt);
+    add_reduced(definition, trial.phase, trial.code, *words, probe);
+  }
   return probe;
+}
+
+/// As a thread of a node would run it. Gives no words if it crashes or throws.
+std::optional<Words> run_on_new_thread(const std::function<Words()>& code) {
+  return std::async(std::launch::async,
+                    [&] { return run_in_sandbox(code, kAtTheDoor.each, Words()); })
+      .get();
+}
+
+/// Each is tried twice, since an impure kernel differs on any thread.
+bool is_bound_to_main(const Trial& trial, std::uint64_t on_main) {
+  const auto is_as_on_main = [&](const Words& words) {
+    return !words.empty() && words[0] == on_main;
+  };
+  const std::optional<Words> elsewhere = run_on_new_thread(trial.run);
+  return elsewhere && !is_as_on_main(*elsewhere) && run_on_new_thread(trial.run) == elsewhere &&
+         is_as_on_main(run_in_sandbox(trial.run, kAtTheDoor.each).value_or(Words()));
 }
 
 }  // namespace
 
+void settle_thread_locals(const grid::Definition& definition, const TileCounts& tiles) {
+  Bequest& bequest = Bequest::of_main();
+  const Seconds until = steady_seconds() + kAtTheDoor.all;
+  for (const Trial& trial : trials_of(definition, tiles)) {
+    if (bequest.is_empty() || steady_seconds() > until) break;
+    const auto written = run_on_new_thread([&] {
+      try {
+        trial.run();
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it may have set some by then.
+      }
+      return bequest.find_written();
+    });
+    if (written) bequest.leave_out(*written);
+  }
+  bequest.hand_down();
+}
+
 wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles) {
-  return try_kernels(definition, tiles, kAtCreation, nullptr);
+  settle_thread_locals(definition, tiles);
+  wire::Probe probe = try_kernels(definition, tiles, kAtCreation, nullptr);
+  for (const Trial& trial : trials_of(definition, tiles)) {
+    const Ingredient* const result = find(probe, trial.name());
+    if (result != nullptr && is_bound_to_main(trial, result->hash())) *probe.add_unlike() = *result;
+  }
+  return probe;
+}
+
+Error bound_to_main(const Ingredient& result) {
+  return Error(
+      "{} differs between the thread of main() and those of a node; if main() or a preflight sets "
+      "a "
+      "thread-local or threadprivate variable, make that an ordinary one, or let each kernel set "
+      "it",
+      result.name());
 }
 
 wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& first) {
@@ -216,6 +334,8 @@ wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& 
   const auto differs = [&](const Ingredient& result) {
     return find(first, result.name())->hash() != result.hash();
   };
+  std::ranges::copy_if(
+      results, google::protobuf::RepeatedFieldBackInserter(second.mutable_unlike()), differs);
   results.erase(std::remove_if(results.begin(), results.end(), differs), results.end());
   return second;
 }

@@ -3,22 +3,30 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/check.hpp"
 #include "bellows/detail/definition.hpp"
 #include "wire/job.pb.h"
 #include "wire/trail.pb.h"
 
 // The ingredients are what is known to bear on an answer. The probe is for the rest, such as a
-// library that is linked in and tunes itself: it runs the start and each phase on one tile.
+// library that is linked in and tunes itself: it runs the start, each phase and the first few
+// supersteps of the loop on one tile.
 namespace bellows::node {
 
 using TileCounts = google::protobuf::RepeatedField<std::uint32_t>;
 
-/// A kernel that does anything but compute, or takes long, has no
-/// result: made-up cells may rightly upset it.
+/// Finds out which of main()'s thread-local variables other threads are to have, and hands those
+/// down. Call it on the thread of main(), before any other runs the program's code.
+void settle_thread_locals(const grid::Definition& definition, const TileCounts& tiles);
+
+/// A kernel that does anything but compute, or takes long, has no result: made-up cells may rightly
+/// upset it. It settles the thread-local variables too. The results that are `unlike` come out
+/// otherwise on a node's threads all the same.
 wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles);
+Error bound_to_main(const wire::Ingredient& result);
 
 /// In a second process on the same machine. Gives the results that came out the same, and which
-/// other machines can therefore be held to.
+/// other machines can therefore be held to. Any that did not are `unlike`.
 wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& first);
 
 /// Such a one is probed only for a reason: a fault of one node is for comparisons on real tiles to

@@ -40,15 +40,17 @@ constexpr std::array kHarmlessCalls{
 /// These must succeed, or a program that checks its log would take another course.
 constexpr std::array kPrintingCalls{SYS_write, SYS_writev};
 
-constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2,
-                                  SYS_getcwd,     SYS_prlimit64,
+constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2, SYS_getcwd,
 #ifdef SYS_access
                                   SYS_access
 #endif
 };
 
-[[noreturn]] void end_copy(int /*signal*/ = 0) {
-  for (;;) syscall(SYS_exit_group, 0);
+constexpr int kCrashed = 128 + SIGSEGV;
+
+[[noreturn]] void end_copy(int signal = 0) {
+  const bool has_crashed = signal == SIGSEGV || signal == SIGBUS || signal == SIGFPE;
+  for (;;) syscall(SYS_exit_group, has_crashed ? kCrashed : 0);
 }
 
 void set_timer(int which, Seconds after) {
@@ -107,11 +109,12 @@ bool forbid_system_calls(Sandbox::Rules given) {
   for (const int call : kPrintingCalls) answer(call, SECCOMP_RET_ALLOW);
   if (given == Sandbox::Rules::kAsInANode) {
     for (const int call : kAskingCalls) answer(call, SECCOMP_RET_ALLOW);
-    // An error of zero, so they seem to have worked. Fibers need the second.
-    for (const int call : {SYS_clock_nanosleep, SYS_rt_sigprocmask})
-      answer(call, SECCOMP_RET_ERRNO);
+    answer(SYS_clock_nanosleep,
+           SECCOMP_RET_ERRNO);  // An error of zero, so it seems to have worked.
   }
-  answer(SYS_rt_sigprocmask, SECCOMP_RET_ERRNO | EPERM);  // Or it could shut out the timers.
+  // Fibers need both. The second only seems to work, or it could shut out the timers.
+  answer(SYS_prlimit64, SECCOMP_RET_ALLOW);
+  answer(SYS_rt_sigprocmask, SECCOMP_RET_ERRNO);
   // The copy has no other thread, so to wait for one is to be stuck.
   rules.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_futex, 0, 3));
   rules.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])));
@@ -169,21 +172,25 @@ std::optional<Words> Sandbox::wait(Seconds patience) {
   constexpr Seconds kPollGap = 0.0005;
   const Seconds give_up = steady_seconds() + patience;
   for (; child_ > 0 && steady_seconds() < give_up; sleep_for(kPollGap)) {
-    if (waitpid(child_, nullptr, WNOHANG) != 0) child_ = -1;
+    int status = 0;
+    if (waitpid(child_, &status, WNOHANG) != 0) child_ = -1;
+    has_crashed_ = WIFEXITED(status) && WEXITSTATUS(status) == kCrashed;
   }
   if (answer_ == nullptr || !answer_->is_whole) return std::nullopt;
   const auto* const first = answer_->words.data();
   return Words(first, first + std::min(answer_->count, kMaxWords));
 }
 
-std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit) {
+std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit,
+                                    const std::optional<Words>& if_it_fails) {
   Sandbox sandbox(limit, Sandbox::Rules::kComputesOnly);
   try {
     if (sandbox.is_inside()) sandbox.leave(code());
   } catch (...) {
-    end_copy();
+    end_copy(SIGSEGV);
   }
-  return sandbox.wait(2 * kPatience * limit);
+  const std::optional<Words> words = sandbox.wait(2 * kPatience * limit);
+  return sandbox.has_crashed() ? if_it_fails : words;
 }
 
 }  // namespace bellows::node

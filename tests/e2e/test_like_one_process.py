@@ -1,0 +1,150 @@
+"""A job computes what one plain process of its program does, or is refused."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pytest
+from harness import BIN, program
+from harness.known import still_open
+
+LATE = 45  # No probe gets as far as this superstep.
+
+
+@pytest.fixture(autouse=True)
+def home(tmp_path, monkeypatch):
+    (tmp_path / "home").mkdir()
+    monkeypatch.chdir(tmp_path / "home")
+    shutil.copy(BIN / "homebody", ".")
+    Path("deck").write_text("3")
+
+
+def homebody(*args):
+    return ["./homebody", *map(str, args)]
+
+
+def alone(command):
+    return subprocess.check_output(command, text=True).split()[-1]
+
+
+def needs_the_probe():
+    if BIN.parent.name.endswith("san"):
+        pytest.skip("a sanitizer makes system calls, so the probe may have no results")
+
+
+def virtual_model():
+    """model.h5 is a link to a file that names its sources from its own folder on."""
+    Path("data").mkdir()
+    layout = h5py.VirtualLayout((16, 16, 16), "f8")
+    for half in range(2):
+        with h5py.File(f"data/{half}.part", "w") as file:
+            file["v"] = np.full((8, 16, 16), 2000.0 + half)
+        layout[8 * half : 8 * half + 8] = h5py.VirtualSource(f"{half}.part", "v", (8, 16, 16))
+    with h5py.File("data/whole.h5", "w") as file:
+        file.create_virtual_dataset("velocity", layout)
+    Path("model.h5").symlink_to("data/whole.h5")
+
+
+@pytest.mark.parametrize("way", ["beside", "switch"])
+def test_a_file_beside_the_binary_is_found(job, way):
+    command = homebody(way, LATE)
+    job.run(2, command)
+    assert job.digest() == alone(command)
+
+
+def test_a_deck_that_has_gone_still_has_its_real_name(job):
+    command = homebody("canonical", LATE)
+    expected = alone(command)
+    job.create(1, command)
+    Path("deck").unlink()
+    job.run(1)
+    assert job.digest() == expected
+
+
+def test_a_node_whose_main_no_longer_finds_a_deck_is_refused(job):
+    Path("decks").mkdir()
+    Path("deck").rename("decks/only")
+    job.create(1, homebody("listed", LATE))
+    Path("decks/only").unlink()
+    assert "decks/only is no longer found by main()" in job.refused("run", nodes=1)
+
+
+def test_a_cache_may_take_the_place_of_a_deck(job):
+    command = homebody("cached")
+    job.run(2, command)
+    assert job.digest() == alone(command)
+    assert "warning" not in job.runner.stderr
+
+
+def test_a_program_whose_copy_computes_otherwise_runs_in_place(job):
+    """No file tells of it."""
+    needs_the_probe()
+    job.run(2, homebody("place"))
+    assert job.digest() == alone(homebody("place"))
+
+
+def test_a_program_that_a_node_would_compute_otherwise_is_refused(job):
+    needs_the_probe()
+    assert "preflights" in job.refused("create", "--", *homebody("preflight"), nodes=1)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("is_cleared_away", [False, True])
+def test_a_virtual_dataset_may_be_named_through_a_link(job, is_cleared_away):
+    virtual_model()
+    expected = alone(homebody("load"))
+    job.create(2, homebody("load"))
+    if is_cleared_away:
+        Path("model.h5").unlink()
+        shutil.rmtree("data")
+    job.run(2)
+    assert job.digest() == expected
+
+
+@pytest.mark.parametrize("call", ["open", "pread"])
+def test_an_error_of_the_disk_that_hdf5_swallows_loads_no_zeros(job, call):
+    virtual_model()
+    Path("model.h5").unlink()
+    os.chdir("data")
+    os.rename("whole.h5", "model.h5")
+    command = program("homebody", "load")
+    job.create(2, command, unchecked="libhiccup.so")
+    job.ledger()
+    job.node("good")
+    job.node("hit", env={"LD_PRELOAD": str(BIN / "libhiccup.so"), "HICCUP": call})
+    assert job.digest() == alone(command)
+    assert job.events.all("sick", node="hit")
+
+
+def test_kernels_and_the_loop_see_what_main_has_set_for_its_thread(job):
+    command = homebody("constant", LATE)
+    job.run(2, command, threads=2)
+    assert job.digest() == alone(command)
+
+
+def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job):
+    needs_the_probe()
+    command = homebody("scratch", LATE)
+    job.run(1, command, threads=3)
+    assert job.digest() == alone(command)
+
+
+@pytest.mark.parametrize("way", ["table", "allocated"])
+def test_what_cannot_be_handed_to_other_threads_is_refused(job, way):
+    needs_the_probe()
+    assert "thread-local" in job.refused("create", "--", *homebody(way), nodes=1)
+    env = {**os.environ, "BELLOWS_CHECK": "1"}
+    checked = subprocess.run(homebody(way), env=env, capture_output=True, text=True)
+    assert checked.returncode == 1 and "thread-local" in checked.stderr
+
+
+@still_open("thread-local-variables-were-lost.md")
+def test_a_thread_local_table_that_counts_only_late_is_noticed(job):
+    command = homebody("table", LATE)
+    if job.attempt("create", "--", *command, nodes=1).returncode == 0:
+        job.run(1)
+        if job.runner.wait() == 0 and job.digest() != alone(command):
+            pytest.fail("the job has finished with another answer")

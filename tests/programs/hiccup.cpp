@@ -1,0 +1,58 @@
+// Preloaded into a node. HICCUP is "open" or "pread". That call fails on files named *.part, for
+// the first two tries at one that come while HDF5 is reading a dataset.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <cstdarg>
+#include <cstdint>
+#include <cstdlib>
+#include <string>
+#include <string_view>
+
+namespace {
+
+thread_local bool is_reading = false;
+std::atomic<int> failures = 0;
+
+bool fails(std::string_view call, std::string_view path) {
+  return is_reading && call == std::getenv("HICCUP") && path.ends_with(".part") && failures++ < 2;
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" int H5Dread(std::int64_t data, std::int64_t type, std::int64_t in_memory,
+                       std::int64_t in_file, std::int64_t options, void* to) {
+  is_reading = true;
+  const int outcome = reinterpret_cast<decltype(&H5Dread)>(dlsym(RTLD_NEXT, "H5Dread"))(
+      data, type, in_memory, in_file, options, to);
+  is_reading = false;
+  return outcome;
+}
+
+extern "C" int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const int mode = (flags & O_CREAT) != 0 ? va_arg(rest, int) : 0;
+  va_end(rest);
+  if (fails("open", path)) return errno = EIO, -1;
+  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
+}
+
+extern "C" ssize_t pread(int descriptor, void* to, size_t bytes, off_t from) {
+  std::array<char, 1024> path{};
+  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
+  if (readlink(link.c_str(), path.data(), path.size() - 1) > 0 && fails("pread", path.data()))
+    return errno = EIO, -1;
+  return syscall(SYS_pread64, descriptor, to, bytes, from);
+}
+
+extern "C" [[gnu::alias("open")]] int open64(const char* path, int flags, ...);
+extern "C" [[gnu::alias("pread")]] ssize_t pread64(int descriptor, void* to, size_t bytes,
+                                                   off_t from);

@@ -1,0 +1,95 @@
+// A correct program that leans on how one process runs. Its first argument says how it comes by the
+// rate at which its cells grow, which is 3 if all is well. The time step is zero at first.
+
+#include <array>
+#include <atomic>
+#include <bellows/bellows.hpp>
+#include <bellows/hdf5.hpp>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Globals {
+  double dt = 0;
+};
+
+thread_local double constant = 1;
+thread_local int steps = 20;
+thread_local std::vector<double> table;
+thread_local double* allocated = nullptr;
+
+/// Through memory that each thread makes for itself when it first needs it.
+double by_way_of_scratch(double value) {
+  static std::atomic<int> threads = 0;
+  static std::array<std::thread::id, 256> owners;
+  thread_local int number = -1;
+  thread_local std::size_t size = 0;
+  thread_local double* scratch = nullptr;
+  if (number < 0) owners.at(number = threads++) = std::this_thread::get_id();
+  if (size == 0) scratch = new double[size = 1];
+  *scratch = value;
+  return owners.at(number) == std::this_thread::get_id() ? *scratch : 0;
+}
+
+double read_deck(const fs::path& path) {
+  double rate = 1;
+  std::ifstream(path) >> rate;
+  return rate;
+}
+
+double rate_by(const std::string& way) {
+  const fs::path beside = fs::read_symlink("/proc/self/exe").parent_path() / "deck";
+  std::error_code none;
+  if (way == "beside") return read_deck(beside);
+  if (way == "switch") return fs::exists(beside) ? 3 : 1;
+  if (way == "canonical") return read_deck(fs::canonical("deck", none));
+  if (way == "listed") {
+    for (const fs::path& deck : fs::directory_iterator("decks")) return read_deck(deck);
+  }
+  if (way == "cached") {
+    if (!fs::exists("cache")) std::ofstream("cache") << read_deck("deck");
+    return read_deck("cache");
+  }
+  if (way == "place")
+    return fs::read_symlink("/proc/self/exe").parent_path() == fs::current_path() ? 3 : 1;
+  return 1;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::string way = argv[1];
+  // From this superstep on the rate counts, which may be later than any probe looks.
+  const bellows::Index first = argc > 2 ? std::atoi(argv[2]) : 0;
+  static double rate = rate_by(way);
+  steps = 50;
+  if (way == "constant" || way == "scratch") constant = way == "scratch" ? by_way_of_scratch(3) : 3;
+  if (way == "table") table = {2};
+  if (way == "allocated") allocated = new double;
+
+  bellows::Program<Globals> program({.extent = {16, 16, 16}});
+  const auto u = program.field<double>("u");
+  if (way == "load") bellows::load(program, u, {"model.h5", "velocity"});
+  if (way == "preflight") program.preflight([] { rate = 3; });
+  const auto grow = program.phase("grow").updates(u).kernel([=](auto& tile) {
+    double gain = way == "scratch" ? by_way_of_scratch(constant) : rate * constant;
+    for (const double more : table) gain += more;
+    if (way == "allocated") *allocated = gain;
+    if (static_cast<bellows::Index>(tile.step()) < first) return;
+    const auto cells = tile.write(u);
+    tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });
+  });
+  const int last = steps;
+  program.loop([=](auto& loop) {
+    loop.globals().dt = 0.5;
+    return static_cast<int>(loop.run(grow).step()) < (way == "constant" ? steps : last);
+  });
+  return program.run();
+}
