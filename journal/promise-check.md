@@ -609,3 +609,62 @@ The new scenes and rules have had no second reader.
 B13 was read and not run: `src` and `include` are C++, but for the C and Fortran bindings, the messages' definitions and the report's page. D12 and D25 were judged only by the campaign's rules.
 D1 on a mix of processors, D15 with power cuts, D5 beyond odd arithmetic, D7's check mode, `overwrites` and staggered points, D9's messages, D58 beyond a search for keys, D59 beyond the modes of folders, and D61 with SEG-Y or shots.
 Warnings are judged only for gaps in the history, and for a few causes that were never dealt. No job ran on more than one machine.
+
+## The tenth check
+
+Made at `a493a1a` by someone who had written none of the code. **Later versions were not checked.** Every node was a process of its own, and every seed but 982023 was new.
+
+| Command, in `tests/faults` | Seeds | Rounds | No breach |
+|---|---|--:|--:|
+| `promise_check.py`: each usual scene four times | 1000000 to 1000195 | 196 | 160 |
+| 31 of the scenes again | 1002000 to 1002199 | 200 | 179 |
+| `--scenes hundred`, of 112 nodes | 1001000, 1001001 | 2 | 2 |
+| `--scenes heavy` | 1001100, 1001101, and 982023 four times | 6 | 2 |
+| `campaign.py`: plain, `--rough` and `--sick`, untimed and under its own checker | from 1003000, 1003100 and 1003200 | 24 | 24 |
+
+The 404 rounds of scenes had 7,734 node processes, 3,003 faults, 992,845 supersteps, 2,833 demands for a node, and 1,974 rollbacks and resumes.
+The load was 45 to 330 on 32 cores, so **no stall here is a clean measurement.**
+
+**369 jobs finished, and none with a wrong answer.** All 314 exports and 802 snapshots were exact. 11 jobs were cancelled on purpose, 23 stopped in doubt, each with a wrong node or a faulty program, and one was given up.
+A second checker, which shares no code with `strict/`, ran 353 of those jobs and the campaigns' 24 again in one process, and got the same digests and output. It also judged rollbacks and releases.
+No loss of a single node went back past a save, and no fall back to the disk went past a checkpoint.
+
+### New breaches
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| B16 | 139 rollbacks, as in `crashes` 1000069 | A recovery from memory went to a save that was older than a reported checkpoint. The checkpoint stayed. Only the second checker saw it |
+| D32 | `zombie` 1002011 | [The wait for an old loss](bugs/an-old-loss-holds-up-a-later-recovery.md) came back when the next loss was the coordinator's: 110 s, for 0.6 s of work. Repeated 3 times of 3 |
+| D22 | `deadlines` 1000025 | The ledger went away between a drain's commit and the release, and the deadline passed with no warning. Repeated 5 times of 5 |
+| B8 | `stuck` 1000124 | Leavers that were cut off, and left by themselves, took up to 120.8 s. Repeated 6 times of 6. Only the second checker saw it |
+
+### Breaches that came again
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| B10 | `heavy` 982023, all four runs | 2.3 to 4.0 s in a grow on 600 Mbit/s. It still wants a quiet machine |
+| B10, D13 | `calm` 1000081, 1000130 | On slow links, [stalls](bugs/a-grow-on-full-links-stalls.md) of up to 5.8 s, and [no save](bugs/no-saves-on-thin-links.md) for up to 283 s |
+| B10 | All four of `longsteps` | [A deep shrink slows before its commit](bugs/a-deep-shrink-slows-before-its-commit.md) |
+| B14 | 3 of `crashes`; `sicksmall` 1002025; 13 of `wrong` and `wronger` | The job stopped: for [many crashes](bugs/many-crashes-stop-the-job.md), for a crash on its only working node, and in doubt |
+| B16 | `zombie` 1000012, 1002166; `hidden` 1002012, 1002074 | Both holders were [hidden for longer than the wait](bugs/a-majority-gave-up-the-save.md). Only the second checker counts it |
+| B3, D10 | `hosts` 1000011, 1000158 | All working nodes were on one host, which lost several |
+| D32 | `zombie` 1002135, 1002166 | [The wait for the only copies of a save](bugs/a-minority-gave-up-the-save.md) |
+| D14 | 5 rounds, as `store` 1000018 | No checkpoint while the store was full or failed |
+| D38 | `sickjoin` 1000016, 1000163 | [A node too sick to join](bugs/a-node-too-sick-to-join-is-not-named.md) is never named |
+| D24, D39, D49 | 23 rounds, as `noledger` 1000028 | [Exit codes](bugs/exit-codes-where-promises-collide.md), and [SIGTERM at a launch](bugs/a-signal-before-a-node-has-begun.md) |
+
+`trio` 1002178 was given up, as before: two members of the ledger lost their data 5 s apart, and D36 allows one. One member with an old disk, tried alone, caught up 3 times of 3.
+
+### What the judge lets through
+
+The ninth check's scenes and rules now had their second reader. Nothing was changed.
+
+- `checkpoint_is_kept` skips rollbacks from memory, and `leavers_go_in_time` allows a second. Each hid a breach above.
+- Any earlier `suspended` or `released` satisfies `suspend` and `release --wait`, and any earlier checkpoint of that step satisfies `checkpoint`.
+  A fault that was once dealt to a node excuses all later blame of it, and any fault of the ledger or the site excuses an exit with an error.
+  The second checker is stricter in these, and found nothing more but nodes that could not start on a stale store.
+- A demand whose command got no reply is not timed, and `medleys` compares output but no digest. The rig kills a node at `released`, so few exits after a release are timed.
+
+### Not exercised
+
+As in the ninth check. D32 and B10 were not judged in the campaigns, and the second checker's timed rules not under wrong clocks.
