@@ -148,3 +148,15 @@ def test_a_joining_node_does_not_resume_a_job_that_had_suspended_itself_first(jo
     assert not joiner.running and joiner.wait() == 0
     job.node("b")
     job.events.wait("rollback")
+
+
+def test_leavers_do_not_wait_for_the_end_of_a_long_iteration(job):
+    """A checkpoint would wait 10 s for a boundary at which the fields can be exported."""
+    job.start("ab", program("slog"), release_within=9)
+    nodes = job.nodes
+    job.wait_status(lambda status: status["step"] > 50, "some supersteps")
+    for node in nodes.values():
+        node.signal(signal.SIGTERM)
+    assert [node.wait() for node in nodes.values()] == [0, 0]
+    for released in job.events.all("released"):
+        assert released["t"] < released["deadline"]

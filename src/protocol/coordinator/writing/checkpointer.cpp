@@ -24,6 +24,16 @@ bool works(const Office& office, NodeId node) {
   return member != nullptr && member->working() && !office.silent.contains(node);
 }
 
+/// They may be waiting for this very checkpoint, which matters more than what can be exported.
+bool have_leavers_time_to_spare(const Office& office) {
+  const Seconds needed = tuning::kTimeLeftForAudits * release_within(office.context.settings()) +
+                         office.order().checkpoint_s() + office.order().step_s();
+  return std::ranges::none_of(office.draft().members(), [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() &&
+           member.deadline() < office.context.job_time() + needed;
+  });
+}
+
 /// Who is to write each tile of the kept save: its owner, or another holder if that has gone.
 std::optional<wire::Layout> writers_of_kept(const Office& office, const wire::Layout& owners) {
   wire::Layout writers;
@@ -88,7 +98,7 @@ bool Checkpointer::is_between_iterations() const {
 bool Checkpointer::awaits_end_of_iteration() const {
   const Seconds patience = std::clamp(10 * office_.order().step_s(), 10.0, 30.0);
   return is_due() && !is_between_iterations() && !office_.draft().restore().packed() &&
-         office_.context.now() < due_since_ + patience;
+         office_.context.now() < due_since_ + patience && have_leavers_time_to_spare(office_);
 }
 
 bool Checkpointer::is_wanted() const {
