@@ -6,6 +6,7 @@
 #include "base/clock.hpp"
 #include "node/crash.hpp"
 #include "node/machine.hpp"
+#include "protocol/member/exit.hpp"
 
 namespace bellows::node {
 namespace {
@@ -118,7 +119,9 @@ void ProcessWorld::stop(protocol::Outcome outcome) {
 void ProcessWorld::shut_down() {
   server_.serve(nullptr);
   for (ThreadPool& pool : pools_) pool.cancel();
-  transport_->drain(kDrainTimeout);
+  // Its deadline has come, and it may be cut off.
+  const bool is_due = outcome_ && outcome_->why == protocol::kLeftUnreleased;
+  transport_->drain(is_due ? 0 : kDrainTimeout);
   transport_.reset();
 }
 
