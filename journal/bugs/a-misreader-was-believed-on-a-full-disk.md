@@ -6,8 +6,8 @@ If it was the only node, the job stopped, said that no checkpoint verified, and 
 **Cause.** A node that finds damage tests its own reading, with a small file that it writes. If the disk refused that file, the node passed. One that assembles a snapshot took no such test at all.
 
 **Fix.** Damage to a snapshot counts only once its finder has passed the test, so the snapshot waits for room.
-A lone node that cannot take the test stops the job saying so, and does not offer a fresh start.
+A coordinator that cannot take the test stops the job saying so, and does not offer a fresh start. At first that held only for a lone node, but two can misread as well as one.
 
-**Test.** `Snapshots.NodesThatMisreadOnAFullDiskGiveNoneUp` and `Checkpoints.ALoneNodeThatMisreadsOnAFullDiskDoesNotAdviseAFreshStart`.
+**Test.** `Snapshots.NodesThatMisreadOnAFullDiskGiveNoneUp` and `Checkpoints.ALoneNodeThatMisreadsOnAFullDiskDoesNotAdviseAFreshStart`, with `NorDoSeveral`.
 
 **Cost.** A snapshot that really is damaged is given up only once the disk has room.

@@ -180,6 +180,43 @@ TEST_P(Checkpoints, ALoneNodeThatMisreadsOnAFullDiskDoesNotAdviseAFreshStart) {
   EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
 }
 
+TEST_P(Checkpoints, NorDoSeveral) {
+  begin(2);
+  checkpoint();
+  for (const int number : {0, 1}) {
+    sicken(number, MountHealth::kFlipsReads);
+    machine(number).mount.paths = "checkpoints/";
+  }
+  fill_disk(100);
+  restart(2);
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_THAT(cluster().record().outcome(), HasSubstr("to test its own reading"));
+  run_for(100);
+  for (const int number : {0, 1}) machine(number).mount = {};
+  start(1);
+}
+
+// It took the role from the sick node, and was then asked for.
+TEST_P(Checkpoints, ACoordinatorThatIsLeavingIsTheLastDeputy) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload(1);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.kernel_s.assign(1, 0.5);
+  };
+  begin(1, 1);
+  start(1);
+  run_for(5);
+  fill_disk(30);
+  sicken(0, MountHealth::kFailsWrites);
+  node(0).ail(Ailment::kCrash);
+  run_until([&] { return cluster().record().coordinator() == node(1).id(); });
+  node(1).demand_release(120);
+  run_for(70);
+  EXPECT_THAT(cluster().alive(), ::testing::IsEmpty());
+  machine(0).mount = {};
+  start(1);
+}
+
 TEST_P(Checkpoints, ABadWriterIsNotReleasedAsHealthyIfTheJobIsSuspendedFirst) {
   adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 20; };
   begin(4);

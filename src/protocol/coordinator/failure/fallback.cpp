@@ -126,8 +126,8 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
 std::string Fallback::objection_to_start(const Listing& listing) const {
   if (!given_up_.empty() && !listing.may_start_again)
     return "no node can read its checkpoints, so mend the disk: " + given_up_.rbegin()->second;
-  if (listing.may_misread && office_.draft().members_size() == 1 && !listing.may_start_again)
-    return "its checkpoints look damaged, but its only node cannot write a file to test its own "
+  if (listing.may_misread && !listing.may_start_again)
+    return "its checkpoints look damaged, but its coordinator cannot write a file to test its own "
            "reading; make room or mend the disk, and resume it, on another machine if you can";
   if (office_.context.settings().amended_step() > 0)
     return "the checkpoint that it was amended at is lost; amend it again to go on from an earlier "

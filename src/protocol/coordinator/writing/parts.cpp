@@ -257,10 +257,12 @@ bool Parts::is_fit(const wire::Member& member) const {
     return report.checkpoint() == name_ &&
            (report.state() == Report::FAILED || report.state() == Report::SPOILT);
   };
-  // A job that is stopping needs all its working nodes until the checkpoint is whole.
-  const bool stays = office_.is_ending() || office_.draft().restore().packed()
-                         ? member.working() || !member.has_deadline()
-                         : member.working() && !is_draining(member);
+  // A job that is stopping needs its coordinator and its working nodes until the checkpoint is
+  // whole.
+  const bool stays =
+      office_.is_ending() || office_.draft().restore().packed()
+          ? member.working() || !member.has_deadline() || node == office_.context.self()
+          : member.working() && !is_draining(member);
   const bool is_sick =
       member.cannot_write() || office_.report_under_order(node).cannot_be_drained();
   return stays && !is_sick && !unfit_.contains(node) &&
