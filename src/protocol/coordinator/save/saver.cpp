@@ -8,6 +8,16 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+bool has_lost_a_node(const Office& office, std::uint64_t number) {
+  const auto layout = office.context.layout(number);
+  return layout && std::ranges::any_of(layout->nodes(), [&](NodeId node) {
+           return !office.context.view().is_working(node);
+         });
+}
+
+}  // namespace
 
 void Saver::reset() {
   final_digest_.reset();
@@ -108,7 +118,10 @@ void Saver::progressed(const wire::SaveTally& tally) {
   if (save.cursor().finished()) final_digest_ = tally.digest();
   if (!save.replicate() && !office_.are_saves_on()) failures_ = 0;
   if (!save.replicate()) return drop();
-  if (!is_kept(save)) {
+  // The tally is of those who are left, and says nothing of what went with a leaver.
+  if (has_lost_a_node(office_, save.layout())) {
+    if (!is_kept(save) || tally.level() == wire::SAVE_WHOLE) drop();
+  } else if (!is_kept(save)) {
     if (would_expose_needlessly(save.layout())) return drop();
     const bool is_disputed = save.step() >= first_step_to_repeat(office_.draft());
     is_held_up_ =
